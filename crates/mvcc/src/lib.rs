@@ -1,0 +1,26 @@
+//! Who wrote what, when it committed, and who may see it.
+//!
+//! A database tells the cluster two things, by two roads:
+//!
+//! ```text
+//!              stream (one a shard, through Raft)     versions and side records, stamped
+//!   database ─────────────────────────────────────►   with their writer and command
+//!            ─────────────────────────────────────►   which writers committed, in order,
+//!              feed (one, to every node)              and how far each one's streams reach
+//! ```
+//!
+//! A writer counts as aborted until the feed says that it committed. A [`Snapshot`] is a place in
+//! the feed, so whether it sees a version is a pure function, [`Snapshot::sees`], which every
+//! replica computes alike. `docs/visibility.md` argues that this keeps the promises.
+//!
+//! Nothing here does I/O, and nothing here knows which database is speaking.
+
+mod feed;
+mod ids;
+mod snapshot;
+mod stream;
+
+pub use feed::{Commit, Event, FeedBatch, FeedRecord};
+pub use ids::{Command, Generation, Incarnation, Position, Serial, ShardId, Stamp, Writer};
+pub use snapshot::{Outcome, Own, RolledBack, Running, Snapshot};
+pub use stream::{Batch, Change, Mark, Marks};

@@ -1,0 +1,135 @@
+//! The visibility rule. This is its one home: the index's bitmaps are a fast path, and are tested
+//! against it.
+//!
+//! A stamp *counts* at a snapshot if its command was not rolled back, and it is either the caller's
+//! own and earlier, or committed within the snapshot. A version is visible if the stamp that
+//! created it counts, and the stamp of none of its side records does.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Marks, Position, Stamp, Writer};
+
+/// What a query may see.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// No commit after this position is included.
+    pub position: Position,
+    /// Writers that are left out although they may have committed by `position`.
+    pub running: Option<Running>,
+    /// The caller's own changes, if it has made any.
+    pub own: Option<Own>,
+}
+
+/// The writers that a snapshot treats as running, for a database such as PostgreSQL whose commits
+/// become visible in another order than they are logged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Running {
+    /// None of these writers committed at or before this position.
+    pub since: Position,
+    /// This writer and all later ones had not finished: PostgreSQL's `xmax`.
+    pub from: Writer,
+    /// Nor had these earlier ones: PostgreSQL's `xip`.
+    pub writers: Vec<Writer>,
+}
+
+/// A writer's view of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Own {
+    /// The caller.
+    pub writer: Writer,
+    /// The command that asks. It sees earlier commands, and not itself.
+    pub command: Command,
+    /// The commands undone so far.
+    pub rolled_back: RolledBack,
+    /// How much of each shard's stream a replica needs before it may answer.
+    pub marks: Marks,
+}
+
+/// The commands that a writer undid by rolling back to savepoints.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RolledBack(Vec<Range<Command>>);
+
+/// What the feed has said of a writer.
+#[derive(Clone, Copy, Debug)]
+pub enum Outcome<'a> {
+    /// Nothing. Running, aborted and crashed are all the same to a reader.
+    Uncommitted,
+    /// It committed at this position, without these commands.
+    Committed(Position, &'a RolledBack),
+}
+
+impl Snapshot {
+    /// The snapshot of every commit up to `position`, and nothing else.
+    pub fn at(position: Position) -> Self {
+        Snapshot { position, running: None, own: None }
+    }
+
+    /// Whether a version is visible, given its stamp, those of its side records, and what became
+    /// of their writers.
+    pub fn sees<'a>(
+        &self,
+        created: Stamp,
+        side_records: impl IntoIterator<Item = Stamp>,
+        outcome: impl Fn(Writer) -> Outcome<'a>,
+    ) -> bool {
+        let counts = |stamp: Stamp| self.counts(stamp, outcome(stamp.writer));
+        counts(created) && !side_records.into_iter().any(counts)
+    }
+
+    /// Whether what was done under `stamp` has happened, as far as this snapshot is concerned.
+    pub fn counts(&self, stamp: Stamp, outcome: Outcome<'_>) -> bool {
+        // The caller comes first: PostgreSQL leaves a transaction out of its own running set.
+        match (&self.own, outcome) {
+            (Some(own), _) if own.writer == stamp.writer => own.includes(stamp.command),
+            (_, Outcome::Committed(position, rolled_back)) => {
+                self.includes(stamp.writer, position) && !rolled_back.contains(stamp.command)
+            }
+            (_, Outcome::Uncommitted) => false,
+        }
+    }
+
+    /// Whether the commit of `writer`, at `position`, is within this snapshot.
+    pub fn includes(&self, writer: Writer, position: Position) -> bool {
+        position <= self.position
+            && !self.running.as_ref().is_some_and(|running| running.contains(writer))
+    }
+
+    /// The position up to which every commit is included.
+    pub fn settled(&self) -> Position {
+        self.running.as_ref().map_or(self.position, |running| running.since.min(self.position))
+    }
+}
+
+impl Running {
+    fn contains(&self, writer: Writer) -> bool {
+        writer >= self.from || self.writers.contains(&writer)
+    }
+}
+
+impl Own {
+    /// Whether the caller sees what its `command` did.
+    pub fn includes(&self, command: Command) -> bool {
+        command < self.command && !self.rolled_back.contains(command)
+    }
+}
+
+impl RolledBack {
+    /// Undoes `commands`, which reach up to the writer's present.
+    pub fn add(&mut self, mut commands: Range<Command>) {
+        if commands.is_empty() {
+            return;
+        }
+        while let Some(inner) = self.0.pop_if(|last| last.end >= commands.start) {
+            commands = inner.start.min(commands.start)..inner.end.max(commands.end);
+        }
+        self.0.push(commands);
+    }
+
+    /// Whether `command` was undone.
+    pub fn contains(&self, command: Command) -> bool {
+        let at = self.0.partition_point(|range| range.end <= command);
+        self.0.get(at).is_some_and(|range| range.start <= command)
+    }
+}

@@ -1,0 +1,78 @@
+//! The stream of changes from the database to one shard.
+//!
+//! Changes are numbered without gaps for each incarnation and shard, and a replica applies each
+//! number once. So a resent batch does no harm, and one number, a [`Mark`], says "all of this
+//! writer's changes" before any of them has been sent.
+
+use serde::{Deserialize, Serialize};
+use snapdex_schema::{Key, Row};
+
+use crate::{Incarnation, Serial, ShardId, Snapshot, Stamp, Writer};
+
+/// One element of a shard's stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// A new version. An update is a side record followed by a version.
+    Version(Stamp, Row),
+    /// The end of the version that this key had for the writer: its own latest, if it has one
+    /// that is neither ended nor rolled back, and otherwise the committed one. The database's row
+    /// lock keeps that from changing until the writer ends.
+    SideRecord(Stamp, Key),
+    /// The writer will never commit, and nothing of its follows. This only frees space.
+    Abort(Writer),
+    /// A row that the table held when the build scanned it.
+    Base(Row),
+    /// Every base row has been sent, as this snapshot saw them. Commits that it includes are in
+    /// the base already, so their changes are discarded; all others apply on top of it.
+    BaseComplete(Snapshot),
+}
+
+/// A run of changes: one entry of a shard's Raft log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Whose stream this is. Once a shard has applied a batch, it ignores older incarnations.
+    pub incarnation: Incarnation,
+    /// The number of the first change.
+    pub first: Serial,
+    /// The changes, numbered consecutively.
+    pub changes: Vec<Change>,
+}
+
+/// The last change that a writer put in one shard's stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The shard.
+    pub shard: ShardId,
+    /// The change's number, in the stream of the writer's incarnation.
+    pub serial: Serial,
+}
+
+/// A writer's mark in each shard that it changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks(Vec<Mark>);
+
+impl Marks {
+    /// Notes a later change to `shard`.
+    pub fn advance(&mut self, shard: ShardId, serial: Serial) {
+        match self.0.binary_search_by_key(&shard, |mark| mark.shard) {
+            Ok(at) => self.0[at].serial = serial,
+            Err(at) => self.0.insert(at, Mark { shard, serial }),
+        }
+    }
+
+    /// The mark in `shard`, if the writer changed it.
+    pub fn get(&self, shard: ShardId) -> Option<Serial> {
+        let at = self.0.binary_search_by_key(&shard, |mark| mark.shard).ok()?;
+        Some(self.0[at].serial)
+    }
+
+    /// Every mark, in the order of shards.
+    pub fn iter(&self) -> impl Iterator<Item = Mark> {
+        self.0.iter().copied()
+    }
+
+    /// Whether the writer changed no shard.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}

@@ -1,0 +1,11 @@
+//! What an index holds, and how asking for it can fail.
+//!
+//! These are plain data, shared by the database's side and the cluster's.
+
+mod definition;
+mod error;
+mod row;
+
+pub use definition::{Field, FieldId, FieldType, IndexDefinition, IndexSort, KeyType, Mapping};
+pub use error::{Error, ErrorKind, Result};
+pub use row::{Key, Row, Value};
