@@ -2,6 +2,7 @@
 //!
 //! These are plain data, shared by the database's side and the cluster's.
 
+pub mod analysis;
 mod definition;
 mod error;
 mod row;

@@ -1,0 +1,120 @@
+//! Rounding instants down to days, months and the like, in a time zone.
+//!
+//! Rounding is done on the local clock. Where that clock jumps, a local time may happen twice or
+//! not at all, and a step's start must still be one instant, at or before all that it holds.
+
+use jiff::Timestamp;
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+
+/// How a `date_histogram` cuts time into steps.
+#[derive(Clone, Debug)]
+pub struct DateSteps {
+    /// The length of a step.
+    pub interval: DateInterval,
+    /// Whose clock the steps follow.
+    pub zone: TimeZone,
+    /// How much later than the round time each step starts.
+    pub offset_micros: i64,
+}
+
+/// The length of a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateInterval {
+    /// A positive number of microseconds on the local clock, counted from 1970. Calendar seconds,
+    /// minutes and hours are of this kind too.
+    Fixed(i64),
+    /// From one local midnight to another.
+    Calendar(CalendarUnit),
+}
+
+/// The intervals whose length varies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CalendarUnit {
+    /// A day.
+    Day,
+    /// A week, from Monday.
+    Week,
+    /// A month.
+    Month,
+    /// Three months, from January, April, July or October.
+    Quarter,
+    /// A year.
+    Year,
+}
+
+impl DateSteps {
+    /// The start of the step that holds this instant.
+    pub fn floor(&self, micros: i64) -> i64 {
+        let micros = clamp(micros.saturating_sub(self.offset_micros));
+        let start = match self.interval {
+            DateInterval::Fixed(step_micros) => self.floor_fixed(micros, step_micros),
+            DateInterval::Calendar(unit) => self.floor_calendar(micros, unit),
+        };
+        start + self.offset_micros
+    }
+
+    /// The start of the step after the one that starts at `start`.
+    pub fn next(&self, start: i64) -> i64 {
+        const DAY: i64 = 86_400_000_000;
+        let stride = match self.interval {
+            DateInterval::Fixed(step_micros) => step_micros,
+            DateInterval::Calendar(CalendarUnit::Day) => DAY,
+            DateInterval::Calendar(CalendarUnit::Week) => 7 * DAY,
+            DateInterval::Calendar(CalendarUnit::Month) => 31 * DAY,
+            DateInterval::Calendar(CalendarUnit::Quarter) => 92 * DAY,
+            DateInterval::Calendar(CalendarUnit::Year) => 366 * DAY,
+        };
+        let later = (1..=4).map(|n| self.floor(start + n * stride)).find(|&next| next > start);
+        let Some(mut next) = later else { return i64::MAX };
+        // Where the clock changed, a short step may lie in between.
+        loop {
+            match self.floor(next - 1) {
+                earlier if earlier > start && earlier < next => next = earlier,
+                _ => return next,
+            }
+        }
+    }
+
+    /// The last instant, up to `micros`, at which the local clock showed a multiple of the step.
+    fn floor_fixed(&self, mut micros: i64, step_micros: i64) -> i64 {
+        loop {
+            let start = micros - (micros + self.utc_offset_micros(micros)).rem_euclid(step_micros);
+            let change = self.zone.preceding(instant(micros + 1)).next();
+            match change.map(|change| change.timestamp().as_microsecond()) {
+                Some(change) if change > start => micros = change - 1,
+                _ => return start,
+            }
+        }
+    }
+
+    fn floor_calendar(&self, micros: i64, unit: CalendarUnit) -> i64 {
+        let date = self.zone.to_datetime(instant(micros)).date();
+        let first = match unit {
+            CalendarUnit::Day => Ok(date),
+            CalendarUnit::Week => {
+                date.checked_sub(jiff::Span::new().days(date.weekday().to_monday_zero_offset()))
+            }
+            CalendarUnit::Month => Ok(date.first_of_month()),
+            CalendarUnit::Quarter => Date::new(date.year(), (date.month() - 1) / 3 * 3 + 1, 1),
+            CalendarUnit::Year => Ok(date.first_of_year()),
+        };
+        first
+            .and_then(|first| self.zone.to_timestamp(first.at(0, 0, 0, 0)))
+            .map_or(micros, |start| start.as_microsecond())
+    }
+
+    fn utc_offset_micros(&self, micros: i64) -> i64 {
+        i64::from(self.zone.to_offset(instant(micros)).seconds()) * 1_000_000
+    }
+}
+
+/// Brings an instant within the years that a calendar is kept for, with room to round down.
+fn clamp(micros: i64) -> i64 {
+    const FIRST: i64 = -377_000_000_000_000_000;
+    micros.clamp(FIRST, Timestamp::MAX.as_microsecond() - 1)
+}
+
+fn instant(micros: i64) -> Timestamp {
+    Timestamp::from_microsecond(micros).unwrap_or(Timestamp::MAX)
+}

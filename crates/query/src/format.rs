@@ -1,0 +1,13 @@
+//! The `_as_string` form of keys and figures.
+
+/// How a number of the response is also written as a string: a date, `true`, or `1,250.00`.
+#[derive(Clone, Debug)]
+pub struct Format {}
+
+impl Format {
+    /// The string for a number, given as the response prints it: so a date is in milliseconds, and
+    /// a boolean is 0 or 1. Anything else, such as `NaN`, comes back as it is.
+    pub fn print(&self, number: &str) -> String {
+        number.to_owned()
+    }
+}

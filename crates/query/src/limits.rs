@@ -1,0 +1,22 @@
+//! What one request may ask for. Passing a limit is a 400.
+
+/// The size of a body.
+pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// How deep a body's objects and arrays may nest.
+pub const MAX_DEPTH: usize = 64;
+/// The queries in a request, counting each analysed word as one.
+pub const MAX_CLAUSES: usize = 1024;
+/// The values in one `terms` or `ids` query.
+pub const MAX_TERMS: usize = 65_536;
+/// The most that `from + size` may be.
+pub const MAX_RESULT_WINDOW: usize = 10_000;
+/// The keys of one `sort` or `order`, and the sources of one `composite`.
+pub const MAX_KEYS: usize = 16;
+/// The aggregations in a request, at all levels.
+pub const MAX_AGGREGATIONS: usize = 256;
+/// The buckets in a response: the members of every `buckets`, at all levels.
+pub const MAX_BUCKETS: usize = 65_535;
+/// The shards of an index.
+pub const MAX_SHARDS: u16 = 1024;
+/// The fields of an index.
+pub const MAX_FIELDS: usize = 1000;

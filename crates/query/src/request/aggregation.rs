@@ -1,0 +1,207 @@
+//! The aggregation tree.
+//!
+//! An aggregation is given a set of rows. A metric boils them down to figures; the others share
+//! them out among buckets, and give each bucket's rows to their sub-aggregations. A row with
+//! several values joins each of their buckets once.
+
+use super::{Nulls, Query, Range, Scalar, Values};
+use crate::{DateSteps, Format};
+
+/// One named aggregation.
+#[derive(Clone, Debug)]
+pub struct Aggregation {
+    /// Its member's name in the response, with the prefix that `typed_keys` asks for.
+    pub name: String,
+    /// An object that the response repeats as `meta`.
+    pub meta: Option<serde_json::Value>,
+    /// What it works out.
+    pub kind: AggregationKind,
+    /// What is worked out in each bucket. A metric has none.
+    pub subs: Vec<Aggregation>,
+}
+
+/// The kinds of [`Aggregation`].
+#[derive(Clone, Debug)]
+pub enum AggregationKind {
+    /// Figures about a field's values.
+    Metric(Metric),
+    /// One bucket, printed in place, of the rows that match.
+    Filter(Query),
+    /// A bucket for each query.
+    Filters(Filters),
+    /// A bucket for each of the top values.
+    Terms(Terms),
+    /// A bucket for each range of values.
+    Ranges(Ranges),
+    /// A bucket for each step of numbers or dates.
+    Histogram(Histogram),
+    /// A page of the buckets of several keys together. Only at the top level.
+    Composite(Composite),
+}
+
+/// Figures about a field's values.
+#[derive(Clone, Debug)]
+pub struct Metric {
+    /// Which figures.
+    pub kind: MetricKind,
+    /// A `keyword` only for `ValueCount` and `Cardinality`.
+    pub values: Values,
+    /// If set, figures other than counts are printed `_as_string` too.
+    pub format: Option<Format>,
+}
+
+/// The kinds of [`Metric`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MetricKind {
+    /// How many values.
+    ValueCount,
+    /// How many distinct values.
+    Cardinality,
+    /// Their exact sum.
+    Sum,
+    /// The least.
+    Min,
+    /// The greatest.
+    Max,
+    /// Their mean.
+    Avg,
+    /// Count, min, max, avg and sum.
+    Stats,
+}
+
+/// A bucket for each query. `other_bucket` is just one more query, at the end.
+#[derive(Clone, Debug)]
+pub struct Filters {
+    /// The queries, in the order of the response.
+    pub queries: Vec<Query>,
+    /// A name for each, if `buckets` is an object. Otherwise it is an array, with no keys.
+    pub names: Option<Vec<String>>,
+}
+
+/// A bucket for each of the top values.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    /// The values.
+    pub values: Values,
+    /// How many buckets to return: at least 1, and possibly far more than there are.
+    pub size: usize,
+    /// Buckets with fewer rows are left out. At 0, every value that any row of the snapshot has
+    /// (`missing` included, if some row lacks a value) gets a bucket, even if empty here.
+    pub min_doc_count: u64,
+    /// The order. Its last key, and no other, is [`OrderBy::Key`].
+    pub order: Vec<Order>,
+    /// If set, buckets have a `key_as_string`.
+    pub format: Option<Format>,
+}
+
+/// One key of the order of buckets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// What is compared.
+    pub by: OrderBy,
+    /// Whether the largest comes first.
+    pub descending: bool,
+}
+
+/// What buckets are ordered by.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OrderBy {
+    /// The bucket's key.
+    Key,
+    /// Its `doc_count`.
+    Count,
+    /// A figure of a sub-aggregation. One that is `null` sorts last, whatever the direction.
+    Sub {
+        /// Places in `subs`, level by level. All but the last are `Filter`s.
+        path: Vec<usize>,
+        /// The metric's own kind or, for `Stats`, one of its five. `None` if the path ends at a
+        /// `Filter`, whose `doc_count` is meant.
+        figure: Option<MetricKind>,
+    },
+}
+
+/// A bucket for each range of values. The ranges may overlap.
+#[derive(Clone, Debug)]
+pub struct Ranges {
+    /// The values, which are not `keyword`s.
+    pub values: Values,
+    /// The buckets, in the order of the response. Empty ones are returned too.
+    pub buckets: Vec<RangeBucket>,
+    /// Whether `buckets` is an object, not an array.
+    pub keyed: bool,
+}
+
+/// One bucket of [`Ranges`].
+#[derive(Clone, Debug)]
+pub struct RangeBucket {
+    /// Its `key`, or its name if the buckets are keyed.
+    pub key: String,
+    /// The values that fall in it.
+    pub range: Range,
+    /// Members to print before `doc_count`: `from`, `to` and their `_as_string`s.
+    pub bounds: serde_json::Map<String, serde_json::Value>,
+}
+
+/// A bucket for each step of numbers or dates.
+#[derive(Clone, Debug)]
+pub struct Histogram {
+    /// The values: dates for [`Steps::Dates`], and numbers otherwise.
+    pub values: Values,
+    /// The steps.
+    pub steps: Steps,
+    /// Buckets with fewer rows are left out. At 0, the gaps between buckets are filled.
+    pub min_doc_count: u64,
+    /// Values whose buckets exist even if empty: `Double`s for numbers, `Int`s for dates. There are
+    /// none unless `min_doc_count` is 0.
+    pub extended_bounds: Vec<Scalar>,
+    /// The order. Its last key, and no other, is [`OrderBy::Key`].
+    pub order: Vec<Order>,
+    /// Whether `buckets` is an object, not an array.
+    pub keyed: bool,
+    /// If set, buckets have a `key_as_string`. It always is for dates.
+    pub format: Option<Format>,
+}
+
+/// How values are rounded down to a bucket's key.
+#[derive(Clone, Debug)]
+pub enum Steps {
+    /// A value, as a double, is in step `n = floor((value - offset) / interval)`, whose key is the
+    /// [`Scalar::Double`] `n * interval + offset`. If that is not finite, it is in no bucket.
+    Numbers {
+        /// Positive and finite.
+        interval: f64,
+        /// Finite.
+        offset: f64,
+    },
+    /// The key is a [`Scalar::Int`] of microseconds.
+    Dates(DateSteps),
+}
+
+/// A page of the buckets of several keys together, in the order of those keys.
+#[derive(Clone, Debug)]
+pub struct Composite {
+    /// The parts of a bucket's key. A row joins a bucket for each combination of its values.
+    pub sources: Vec<CompositeSource>,
+    /// How many buckets to return, at least 1.
+    pub size: usize,
+    /// Only buckets strictly after this key: a part for each source, `None` for `null`.
+    pub after: Option<Vec<Option<Scalar>>>,
+}
+
+/// One part of a [`Composite`]'s key.
+#[derive(Clone, Debug)]
+pub struct CompositeSource {
+    /// Its name in `key` and `after_key`.
+    pub name: String,
+    /// The values.
+    pub values: Values,
+    /// If set, values are rounded down to their step's key.
+    pub steps: Option<Steps>,
+    /// Whether the largest comes first.
+    pub descending: bool,
+    /// Where the `null` key of rows with no value goes, whatever the direction. If `None`, such
+    /// rows join no bucket.
+    pub missing_bucket: Option<Nulls>,
+    /// If set, the part is printed as a string in this format, not as a number.
+    pub format: Option<Format>,
+}

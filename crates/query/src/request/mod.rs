@@ -1,0 +1,88 @@
+//! The parsed request: plain data, bound to one mapping.
+
+mod aggregation;
+mod query;
+mod scalar;
+
+pub use aggregation::*;
+pub use query::{Bool, Query};
+pub use scalar::{Range, Scalar};
+use snapdex_schema::FieldId;
+
+use crate::Format;
+
+/// One search.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// Which rows match, and how they score. Aggregations see all of its matches.
+    pub query: Query,
+    /// Narrows the hits and their total, but not the aggregations. It moves no score.
+    pub post_filter: Option<Query>,
+    /// How many hits to skip.
+    pub from: usize,
+    /// How many hits to return.
+    pub size: usize,
+    /// The order of hits, never empty. Ties break by primary key, ascending.
+    pub sort: Vec<SortKey>,
+    /// Whether each hit prints its `sort` values. If not, the order is by score, descending.
+    pub sort_values: bool,
+    /// Whether each hit prints its `_score`, or `null`.
+    pub scores: bool,
+    /// Whether `max_score` is the best score of all that `hits.total` counts, or `null`.
+    pub max_score: bool,
+    /// One value for each sort key, `None` for a missing one. Only rows that sort strictly later
+    /// on those keys are hits. It changes neither the total nor `max_score`.
+    pub search_after: Option<Vec<Option<Scalar>>>,
+    /// The fields of each hit's `_source`, in the mapping's order. `None` leaves `_source` out.
+    pub source: Option<Vec<FieldId>>,
+    /// The top-level aggregations, in the order asked.
+    pub aggregations: Vec<Aggregation>,
+}
+
+/// One key of the order of hits.
+#[derive(Clone, Debug)]
+pub struct SortKey {
+    /// Where a row's value comes from.
+    pub by: SortBy,
+    /// Whether the largest value comes first.
+    pub descending: bool,
+    /// Where rows with no value go, whatever the direction.
+    pub nulls: Nulls,
+    /// If set, the value is printed as a string in this format, not as a number.
+    pub format: Option<Format>,
+}
+
+/// What hits are sorted by.
+#[derive(Clone, Debug)]
+pub enum SortBy {
+    /// The score: in `search_after`, a [`Scalar::Double`] that holds the `f32`.
+    Score,
+    /// The primary key: in `search_after`, a [`Scalar::Int`] or [`Scalar::Text`], as its type is.
+    Id,
+    /// A field that is not `text`.
+    Field {
+        /// The row's values.
+        values: Values,
+        /// Whether a row with several values sorts by its largest, or by its smallest.
+        largest: bool,
+    },
+}
+
+/// Where the lack of a value sorts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Nulls {
+    /// Before every value.
+    First,
+    /// After every value.
+    Last,
+}
+
+/// The distinct values that a row has in a field that is not `text`: none for NULL, and for an
+/// array its elements without NULLs or repeats.
+#[derive(Clone, Debug)]
+pub struct Values {
+    /// The field.
+    pub field: FieldId,
+    /// A row with no value is treated as having this one.
+    pub missing: Option<Scalar>,
+}

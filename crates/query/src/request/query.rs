@@ -1,0 +1,89 @@
+//! The query tree.
+//!
+//! Only words and phrases in `text` fields have scores of their own. The other leaves are filters
+//! and score 0; where OpenSearch gives one a constant score, the parser wraps it in
+//! [`Query::Constant`]. Boosts are already multiplied down into the leaves, as in Lucene.
+
+use snapdex_schema::{FieldId, Key};
+
+use super::{Range, Scalar};
+
+/// A set of rows, each with an `f32` score.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Query {
+    /// Every row.
+    All,
+    /// No row.
+    None,
+    /// Rows with one of these values in a field of any type; for `text`, with one of these words.
+    Terms {
+        /// The field.
+        field: FieldId,
+        /// Ascending, distinct, and at least one.
+        values: Vec<Scalar>,
+    },
+    /// Rows with a value (for `text`, a word) in the range. A prefix is a range too.
+    Range {
+        /// The field.
+        field: FieldId,
+        /// The values that match.
+        range: Range,
+    },
+    /// Rows where the field is not NULL; for an array, where some element is not.
+    Exists(FieldId),
+    /// Rows with one of these keys, which are ascending, distinct and of the mapping's key type.
+    Ids(Vec<Key>),
+    /// Rows with this word in a `text` field, scored by BM25.
+    Word {
+        /// The field.
+        field: FieldId,
+        /// The analysed word.
+        word: String,
+        /// The product of the boosts above it.
+        boost: f32,
+    },
+    /// Rows with these words side by side in a `text` field, scored by BM25. The frequency is the
+    /// number of positions at which the phrase starts, and the idf is the sum of the words'.
+    Phrase {
+        /// The field.
+        field: FieldId,
+        /// Two or more analysed words, which may repeat.
+        words: Vec<String>,
+        /// The product of the boosts above it.
+        boost: f32,
+    },
+    /// The rows that `filter` matches, all with one score.
+    Constant {
+        /// Its own scores are ignored.
+        filter: Box<Query>,
+        /// The score.
+        score: f32,
+    },
+    /// A boolean combination.
+    Bool(Bool),
+    /// Rows that match any of the queries, scored by the best and a share of the others.
+    DisMax {
+        /// The alternatives.
+        queries: Vec<Query>,
+        /// The share, from 0 to 1.
+        tie_breaker: f32,
+    },
+}
+
+/// Rows that match all of `must` and `filter`, none of `must_not`, and enough of `should`.
+///
+/// The score is the sum in `f64` of the scores of `must` and then of the matching `should`, in
+/// order, rounded to `f32`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Bool {
+    /// Required, and scored.
+    pub must: Vec<Query>,
+    /// Required, and not scored.
+    pub filter: Vec<Query>,
+    /// Scored where they match.
+    pub should: Vec<Query>,
+    /// Forbidden.
+    pub must_not: Vec<Query>,
+    /// How many of `should` must match: at most all, and at least 1 if nothing else is required.
+    pub minimum_should_match: usize,
+}
