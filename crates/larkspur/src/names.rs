@@ -1,0 +1,199 @@
+//! Readable names for ranks. Distinct ranks of one kind always get distinct names.
+//!
+//! The ranks that turn up most are real words, and the rest are made from syllables. A title's word
+//! is always one lower-case token, and no name needs quoting in JSON, SQL or `COPY`.
+
+use std::fmt;
+use std::sync::LazyLock;
+
+/// How many words titles can use.
+pub const WORDS: u32 = 1_000_000;
+
+type List = LazyLock<Vec<&'static str>>;
+
+macro_rules! list {
+    ($text:literal) => {
+        LazyLock::new(|| $text.split_whitespace().collect())
+    };
+}
+
+static COMMON_WORDS: List = list!(
+    "vintage black blue leather white red classic green small large cotton wool handmade grey
+     brown pink soft silver gold wooden retro summer winter light dark striped linen silk mini
+     modern rare original long short warm floral navy yellow orange purple cream beige set pair
+     unused boxed antique velvet denim suede canvas steel glass ceramic brass copper oak pine
+     bamboo knitted woven printed plain checked dotted slim wide round square oval folding portable
+     waterproof wireless electric manual heavy sturdy elegant casual formal sporty cosy bright pale
+     matte glossy polished rustic nordic french italian japanese english spring autumn travel
+     office outdoor indoor family junior baby unisex deluxe premium basic spare extra limited
+     signed restored repaired sealed complete matching reversible adjustable padded lined quilted
+     embroidered engraved painted carved recycled organic natural gift bundle collection edition
+     medium tall tiny giant double single triple compact smart quiet fast lucky festive olive teal
+     coral ivory amber ruby jade pearl marble walnut cedar maple cork rubber nylon satin lace tweed
+     fleece cashmere mohair felt paper stone enamel chrome bronze pewter crystal wicker"
+);
+
+/// Twelve words for each of the first categories, in the order of [`CATEGORIES`].
+static TRADE_WORDS: List = list!(
+    "boots trainers sandals heels loafers brogues slippers clogs pumps laces sole wellingtons
+     dress gown maxi midi wrap sleeveless pleated cocktail sundress tunic pinafore frock
+     jacket coat parka blazer raincoat hooded bomber trench anorak gilet cape overcoat
+     bag backpack tote satchel handbag clutch wallet purse strap suitcase holdall pouch
+     book novel paperback hardback atlas poetry cookbook illustrated memoir history stories guide
+     toy doll teddy blocks train robot kite puppet marbles rattle yoyo plush
+     chair table desk shelf sofa stool cabinet bench wardrobe dresser armchair drawers
+     ring necklace earrings bracelet brooch pendant chain locket bangle charm cufflinks anklet
+     pan kettle teapot knife bowl mug plates whisk skillet grater jug toaster
+     phone charger case cable screen unlocked battery adapter dock earbuds stylus handset
+     bike saddle helmet pedals wheel tyre pump gears brakes pannier bell frame
+     camera lens tripod flash film zoom filter shutter viewfinder rangefinder prime reflex
+     vinyl album jazz soul rock blues live stereo pressing sleeve opera folk
+     watch dial quartz automatic chronograph bezel pocket diver wrist winder pilot digital
+     planter spade seeds hose rake shears trowel trellis hammock mower bulbs lantern
+     lamp shade chandelier sconce spotlight dimmer candle torch neon globe bedside reading"
+);
+
+/// How many of the words at the head of a category's own list can be real.
+const TRADE_WORDS_EACH: u32 = 12;
+
+static CATEGORIES: List = list!(
+    "shoes dresses coats bags books toys furniture jewellery kitchen phones bicycles cameras
+     records watches garden lighting shirts trousers knitwear hats tools games puzzles art rugs
+     bedding computers audio instruments camping fishing fitness crafts stationery stamps coins
+     pets beauty clocks mirrors"
+);
+
+static BRANDS: List = list!(
+    "Alder Birchwood Corvid Dunmore Eastgate Fennel Greyling Harrow Inkwell Juniper Kestrel Linnet
+     Marlow Northway Oakhurst Pipit Quill Redfern Saltmarsh Thistle Upland Vetch Wren Yarrow"
+);
+
+static TAGS: List = list!(
+    "sale free-shipping gift eco bestseller local rare handmade bundle clearance refurbished
+     collectable last-one pick-up offers-welcome pet-free smoke-free with-receipt warranty charity"
+);
+
+static CONDITIONS: List = list!("good very-good new like-new worn");
+
+static ORIGINS: List = list!(
+    "FR DE GB IT ES PL NL BE LT CZ SE PT AT DK FI IE RO HU SK GR US CA NO CH LV EE SI HR BG LU
+     JP KR CN IN AU NZ BR MX AR CL TR UA RS IS MT CY MA EG ZA KE NG SG TH VN ID MY PH TW PE CO"
+);
+
+/// A name, ready to be printed without allocating.
+#[derive(Clone, Copy, Debug)]
+pub struct Name(Form);
+
+#[derive(Clone, Copy, Debug)]
+enum Form {
+    Real(&'static str),
+    Nested(&'static str, &'static str),
+    Invented([u8; 7]),
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Form::Real(name) => f.write_str(name),
+            Form::Nested(outer, inner) => write!(f, "{outer}/{inner}"),
+            Form::Invented(letters) => f.write_str(str::from_utf8(letters).or(Err(fmt::Error))?),
+        }
+    }
+}
+
+/// A word of a title. The last ranks are real too: they head the categories' own lists.
+pub fn word(rank: u32) -> Name {
+    let from_the_end = (WORDS - 1).wrapping_sub(rank) as usize;
+    match COMMON_WORDS.get(rank as usize).or(TRADE_WORDS.get(from_the_end)) {
+        Some(word) => Name(Form::Real(word)),
+        None => Name(Form::Invented(invent(rank))),
+    }
+}
+
+/// The rank of the real word at this place in a category's own list, if there is one.
+pub(crate) fn trade_word(category: u32, place: u32) -> Option<u32> {
+    let at = category * TRADE_WORDS_EACH + place;
+    (place < TRADE_WORDS_EACH && (at as usize) < TRADE_WORDS.len()).then(|| WORDS - 1 - at)
+}
+
+/// A category, such as `shoes` or `shoes/leather`.
+pub fn category(rank: u32) -> Name {
+    let outer = CATEGORIES[rank as usize % CATEGORIES.len()];
+    Name(match rank as usize / CATEGORIES.len() {
+        0 => Form::Real(outer),
+        round => Form::Nested(outer, COMMON_WORDS[(round - 1) % COMMON_WORDS.len()]),
+    })
+}
+
+/// A brand.
+pub fn brand(rank: u32) -> Name {
+    Name(BRANDS.get(rank as usize).map_or_else(
+        || {
+            let mut letters = invent(rank);
+            letters[0].make_ascii_uppercase();
+            Form::Invented(letters)
+        },
+        |brand| Form::Real(brand),
+    ))
+}
+
+/// A tag.
+pub fn tag(rank: u32) -> Name {
+    Name(
+        TAGS.get(rank as usize).map_or_else(|| Form::Invented(invent(rank)), |tag| Form::Real(tag)),
+    )
+}
+
+/// The state that an item is in.
+pub fn condition(rank: u32) -> Name {
+    Name(Form::Real(CONDITIONS[rank as usize % CONDITIONS.len()]))
+}
+
+/// The country that an item is sent from.
+pub fn origin(rank: u32) -> Name {
+    Name(Form::Real(ORIGINS[rank as usize % ORIGINS.len()]))
+}
+
+/// One of 1,024,000 words of three syllables.
+fn invent(rank: u32) -> [u8; 7] {
+    const CONSONANTS: &[u8] = b"bcdfghklmnprstvz";
+    const VOWELS: &[u8] = b"aeiou";
+    // The factor is prime to the number of words, and keeps neighbouring ranks from looking alike.
+    let mut rest = rank as usize * 632_867 % 1_024_000;
+    [CONSONANTS, VOWELS, CONSONANTS, VOWELS, CONSONANTS, VOWELS, b"nk"].map(|letters| {
+        let letter = letters[rest % letters.len()];
+        rest /= letters.len();
+        letter
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    fn assert_distinct(name: fn(u32) -> Name, ranks: u32) {
+        let mut seen = HashSet::new();
+        for name in (0..ranks).map(name) {
+            assert!(seen.insert(name.to_string()), "two ranks are called {name}");
+        }
+    }
+
+    #[test]
+    fn distinct_ranks_have_distinct_names() {
+        assert_distinct(word, WORDS);
+        assert_distinct(category, 2_000);
+        assert_distinct(brand, 50_000);
+        assert_distinct(tag, 5_000);
+        assert_distinct(condition, 5);
+        assert_distinct(origin, 60);
+    }
+
+    #[test]
+    fn a_word_is_one_token() {
+        for word in (0..WORDS).map(word) {
+            assert!(word.to_string().bytes().all(|byte| byte.is_ascii_lowercase()), "{word}");
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! What shoppers search for, and what the finance department asks.
+//!
+//! Each search takes its words and values from one random listing, so common values are asked for
+//! more often, and nearly every search finds something.
+
+use crate::listing::Purpose;
+use crate::table::joined;
+use crate::{Catalogue, Listing, Random, Zipf, names};
+
+/// The sum of prices by category and month.
+pub const FINANCE_REPORT: &str = concat!(
+    r#"{"size":0,"aggs":{"categories":{"terms":{"field":"category","size":2000},"aggs":{"#,
+    r#""months":{"date_histogram":{"field":"listed_at","calendar_interval":"month"},"#,
+    r#""aggs":{"price":{"sum":{"field":"price"}}}}}}}}"#,
+);
+
+const FIVE_FACETS: &str = concat!(
+    r#""categories":{"terms":{"field":"category","size":10}},"#,
+    r#""brands":{"terms":{"field":"brand","size":10}},"#,
+    r#""conditions":{"terms":{"field":"condition","size":5}},"#,
+    r#""origins":{"terms":{"field":"origin","size":60}},"#,
+    r#""prices":{"range":{"field":"price","ranges":[{"to":500},{"from":500,"to":1000},"#,
+    r#"{"from":1000,"to":2500},{"from":2500,"to":5000},{"from":5000,"to":10000},"#,
+    r#"{"from":10000,"to":25000},{"from":25000}]}}"#,
+);
+
+const TWO_MORE_FACETS: &str = concat!(
+    r#""tags":{"terms":{"field":"tags","size":10}},"#,
+    r#""sellers":{"terms":{"field":"seller_id","size":10}}"#,
+);
+
+const IN_STOCK: &str = r#"{"range":{"stock":{"gt":0}}}"#;
+const CHEAPEST: &str = r#""sort":[{"price":"asc"}]"#;
+const NEWEST: &str = r#""sort":[{"listed_at":"desc"}]"#;
+
+/// One search of the mix.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Search {
+    /// What it asks for.
+    pub kind: SearchKind,
+    /// Its place in the pool, unless it was made fresh.
+    pub pooled: Option<u64>,
+    /// The `_search` body: a JSON object on one line.
+    pub body: String,
+}
+
+/// The kinds of search, with their shares of the mix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum SearchKind {
+    /// 30%: one word, by score.
+    OneWord,
+    /// 30%: two words, both required, by score.
+    BothWords,
+    /// 2.5%: any of two or three words.
+    AnyWord,
+    /// 2.5%: a phrase of two words.
+    Phrase,
+    /// 15%: a word, a category, a price range and in stock, with one to three brands ticked.
+    Filtered,
+    /// 15%: a category, in stock, by price or newest.
+    Browse,
+    /// 5%: one seller's listings, newest first.
+    Seller,
+}
+
+impl SearchKind {
+    fn draw(random: &mut Random) -> Self {
+        match random.below(1000) {
+            0..300 => Self::OneWord,
+            300..600 => Self::BothWords,
+            600..625 => Self::AnyWord,
+            625..650 => Self::Phrase,
+            650..800 => Self::Filtered,
+            800..950 => Self::Browse,
+            _ => Self::Seller,
+        }
+    }
+}
+
+impl Catalogue {
+    /// The next search of the mix: half are fresh, and half come from a pool of a million.
+    pub fn search(&self, random: &mut Random) -> Search {
+        if random.percent(50) {
+            return self.fresh_search(random);
+        }
+        self.pooled_search(Zipf::new(1_000_000, 10).draw(random))
+    }
+
+    /// The search at this place in the pool.
+    pub fn pooled_search(&self, rank: u64) -> Search {
+        let search = self.fresh_search(&mut self.sequence(Purpose::SearchPool, rank));
+        Search { pooled: Some(rank), ..search }
+    }
+
+    /// A search that repeats an earlier one only by chance.
+    pub fn fresh_search(&self, random: &mut Random) -> Search {
+        let listing = self.listing(random.below(self.rows()) as i64 + 1);
+        let kind = SearchKind::draw(random);
+        let clauses = self.clauses(kind, &listing, random);
+        let aggs = match random.below(1000) {
+            0..765 => format!(r#","aggs":{{{FIVE_FACETS}}}"#),
+            765..850 => format!(r#","aggs":{{{FIVE_FACETS},{TWO_MORE_FACETS}}}"#),
+            _ => String::new(),
+        };
+        let body = format!(r#"{{"size":20,"track_total_hits":true,{clauses}{aggs}}}"#);
+        Search { kind, pooled: None, body }
+    }
+
+    /// The members of the body that say what matches, and in which order.
+    fn clauses(&self, kind: SearchKind, listing: &Listing, random: &mut Random) -> String {
+        let category =
+            format!(r#"{{"term":{{"category":"{}"}}}}"#, names::category(listing.category));
+        match kind {
+            SearchKind::OneWord => format!(r#""query":{}"#, words(listing, 1, "or", random)),
+            SearchKind::BothWords => format!(r#""query":{}"#, words(listing, 2, "and", random)),
+            SearchKind::AnyWord => {
+                format!(r#""query":{}"#, words(listing, random.within(2..=3), "or", random))
+            }
+            SearchKind::Phrase => {
+                let at = random.below(listing.words.len() as u64 - 1) as usize;
+                let phrase = joined(&listing.words[at..at + 2], names::word, " ");
+                format!(r#""query":{{"match_phrase":{{"title":"{phrase}"}}}}"#)
+            }
+            SearchKind::Filtered => {
+                let word = words(listing, 1, "or", random);
+                let (low, high) = (listing.price_cents / 2, listing.price_cents * 2);
+                let price = format!(r#"{{"range":{{"price":{{"gte":{low},"lte":{high}}}}}}}"#);
+                let filters =
+                    format!(r#""must":[{word}],"filter":[{category},{price},{IN_STOCK}]"#);
+                let ticked = self.ticked_brands(listing, random);
+                format!(r#""query":{{"bool":{{{filters}}}}},"post_filter":{ticked}"#)
+            }
+            SearchKind::Browse => {
+                let order = if random.percent(50) { CHEAPEST } else { NEWEST };
+                format!(r#""query":{{"bool":{{"filter":[{category},{IN_STOCK}]}}}},{order}"#)
+            }
+            SearchKind::Seller => {
+                format!(r#""query":{{"term":{{"seller_id":{}}}}},{NEWEST}"#, listing.seller_id)
+            }
+        }
+    }
+
+    /// A query for the listing's brand, and up to two more that its category is likely to have.
+    fn ticked_brands(&self, listing: &Listing, random: &mut Random) -> String {
+        let mut brands = vec![listing.brand];
+        brands.extend((0..random.below(3)).map(|_| self.brand(listing.category, random)));
+        format!(r#"{{"terms":{{"brand":["{}"]}}}}"#, joined(&brands, names::brand, r#"",""#))
+    }
+}
+
+/// A query for the words at `count` different places in the listing's title.
+fn words(listing: &Listing, count: u64, operator: &str, random: &mut Random) -> String {
+    let mut left = listing.words.clone();
+    let chosen: Vec<_> =
+        (0..count).map(|_| left.swap_remove(random.below(left.len() as u64) as usize)).collect();
+    let text = joined(&chosen, names::word, " ");
+    format!(r#"{{"match":{{"title":{{"query":"{text}","operator":"{operator}"}}}}}}"#)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    #[test]
+    fn the_mix_has_its_shares() {
+        let (catalogue, mut random) = (Catalogue::new(1, 100_000), Random::new(2));
+        let searches: Vec<_> = (0..40_000).map(|_| catalogue.fresh_search(&mut random)).collect();
+        let assert_share = |percent: f64, test: &dyn Fn(&Search) -> bool| {
+            let found = searches.iter().filter(|search| test(search)).count() as f64 / 400.0;
+            assert!((found - percent).abs() < 1.0, "{found}% instead of {percent}%");
+        };
+        let facets = |search: &Search| {
+            let body: Value = serde_json::from_str(&search.body).unwrap();
+            body["aggs"].as_object().map_or(0, |aggs| aggs.len())
+        };
+        assert_share(30.0, &|search| search.kind == SearchKind::BothWords);
+        assert_share(15.0, &|search| search.body.contains("post_filter"));
+        assert_share(20.0, &|search| search.body.contains(r#""sort":"#));
+        assert_share(76.5, &|search| facets(search) == 5);
+        assert_share(8.5, &|search| facets(search) == 7);
+    }
+
+    #[test]
+    fn the_pool_repeats_itself() {
+        let catalogue = Catalogue::new(1, 100_000);
+        assert_eq!(catalogue.pooled_search(3), catalogue.pooled_search(3));
+        assert_ne!(catalogue.pooled_search(3).body, catalogue.pooled_search(4).body);
+    }
+
+    #[test]
+    fn the_report_is_json() {
+        serde_json::from_str::<Value>(FINANCE_REPORT).unwrap();
+    }
+}
