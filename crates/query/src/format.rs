@@ -11,3 +11,9 @@ impl Format {
         number.to_owned()
     }
 }
+
+/// An instant as `_source` shows it: `2027-01-04T10:30:00.000Z`, with six decimals if need be.
+pub fn iso_8601(micros: i64) -> String {
+    let instant = jiff::Timestamp::from_microsecond(micros).unwrap_or_default();
+    if micros % 1000 == 0 { format!("{instant:.3}") } else { format!("{instant:.6}") }
+}

@@ -11,5 +11,5 @@ pub mod limits;
 mod request;
 
 pub use calendar::{CalendarUnit, DateInterval, DateSteps};
-pub use format::Format;
+pub use format::{Format, iso_8601};
 pub use request::*;
