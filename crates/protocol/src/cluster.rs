@@ -1,0 +1,98 @@
+//! The members of a cluster, as every process is told them when it starts.
+
+use std::collections::HashSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Who belongs to a cluster, and where they listen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cluster {
+    /// Tells this cluster's processes and folders from another's.
+    pub name: String,
+    /// The search nodes.
+    pub nodes: Vec<Member>,
+    /// The replicas of the database, or whatever embeds its link.
+    pub stores: Vec<Member>,
+}
+
+/// One process of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its name, unique in the cluster.
+    pub name: String,
+    /// The `host:port` at which other members reach it.
+    pub address: String,
+}
+
+/// A member's id. It is a hash of the name, so the order of a list of members does not matter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberId(pub u64);
+
+impl MemberId {
+    /// The id of the member called `name`. It is never 0.
+    pub fn of(name: &str) -> Self {
+        MemberId(stable_hash(name.as_bytes()).max(1))
+    }
+}
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl Member {
+    /// This member's id.
+    pub fn id(&self) -> MemberId {
+        MemberId::of(&self.name)
+    }
+}
+
+impl Cluster {
+    /// The nodes, then the stores.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.nodes.iter().chain(&self.stores)
+    }
+
+    /// The name of the member `id`, for people to read.
+    pub fn name_of(&self, id: MemberId) -> String {
+        let member = self.members().find(|member| member.id() == id);
+        member.map_or_else(|| id.to_string(), |member| member.name.clone())
+    }
+
+    /// The nodes that replicate the cluster's map: the first five by name.
+    pub fn map_members(&self) -> Vec<MemberId> {
+        let mut nodes: Vec<&Member> = self.nodes.iter().collect();
+        nodes.sort_by_key(|node| &node.name);
+        nodes.into_iter().take(5).map(Member::id).collect()
+    }
+
+    /// Says what is wrong with the list of members, if anything is.
+    pub fn check(&self) -> Result<(), String> {
+        if self.nodes.is_empty() || self.stores.is_empty() {
+            return Err("a cluster needs at least one node and one store".into());
+        }
+        let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());
+        for member in self.members() {
+            if !ids.insert(member.id()) {
+                return Err(format!("two members are called {}; rename one", member.name));
+            }
+            if !addresses.insert(&member.address) {
+                return Err(format!("two members have the address {}", member.address));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A hash that is the same on every machine and in every release, since member ids and the routing
+/// of rows rest on it: FNV-1a, then SplitMix64's finaliser to spread it over all the bits.
+pub fn stable_hash(bytes: &[u8]) -> u64 {
+    let hash = bytes.iter().fold(0xcbf2_9ce4_8422_2325_u64, |hash, &byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3)
+    });
+    let hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    hash ^ (hash >> 31)
+}

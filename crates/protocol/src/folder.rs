@@ -1,0 +1,189 @@
+//! A member's folder on disk.
+//!
+//! Before a process touches anything in it, the folder must be empty, or say that it belongs to
+//! this member of this cluster in this format. It is then locked for as long as the process lives.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cluster, Member};
+
+/// The version of the folder's layout.
+const FORMAT: u32 = 1;
+const IDENTITY: &str = "identity.json";
+
+/// A folder that this process holds.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+/// Why a folder cannot be used. It has not been changed.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use the folder {}: {reason}", path.display())]
+pub struct FolderError {
+    path: PathBuf,
+    reason: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    format: u32,
+    cluster: String,
+    member: String,
+    /// Raft's majorities are counted among these, so a restart must not change them.
+    nodes: Vec<String>,
+    stores: Vec<String>,
+}
+
+impl Folder {
+    /// Takes `path` for the member called `name`, making it if need be, and writes `pid` in it.
+    pub fn claim(path: &Path, cluster: &Cluster, name: &str) -> Result<Folder, FolderError> {
+        claim(path, &Identity::new(cluster, name))
+            .map_err(|error| FolderError { path: path.into(), reason: error.to_string() })
+    }
+
+    /// Where the folder is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+fn claim(path: &Path, identity: &Identity) -> io::Result<Folder> {
+    fs::create_dir_all(path)?;
+    let lock = File::open(path)?;
+    lock.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => {
+            io::Error::other("another process is using it; stop that one, or give another --dir")
+        }
+        TryLockError::Error(error) => error,
+    })?;
+    match fs::read(path.join(IDENTITY)) {
+        Ok(found) => identity.check(&found).map_err(io::Error::other)?,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            expect_empty(path)?;
+            write_atomically(&path.join(IDENTITY), &serde_json::to_vec_pretty(identity)?)?;
+            File::open(path.join(".."))?.sync_all()?;
+        }
+        Err(error) => return Err(error),
+    }
+    write_atomically(&path.join("pid"), format!("{}\n", std::process::id()).as_bytes())?;
+    Ok(Folder { path: path.into(), _lock: lock })
+}
+
+fn expect_empty(path: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(path)? {
+        let name = entry?.file_name();
+        if !["identity.json.new", "pid", "lost+found"].iter().any(|harmless| name == *harmless) {
+            return Err(io::Error::other(format!(
+                "it holds {} but no {IDENTITY}, so it is not Snapdex's; give an empty folder",
+                name.display()
+            )));
+        }
+    }
+    Ok(())
+}
+
+impl Identity {
+    fn new(cluster: &Cluster, member: &str) -> Self {
+        let names = |members: &[Member]| {
+            let mut names: Vec<String> = members.iter().map(|m| m.name.clone()).collect();
+            names.sort();
+            names
+        };
+        Identity {
+            format: FORMAT,
+            cluster: cluster.name.clone(),
+            member: member.into(),
+            nodes: names(&cluster.nodes),
+            stores: names(&cluster.stores),
+        }
+    }
+
+    fn check(&self, found: &[u8]) -> Result<(), String> {
+        #[derive(Deserialize)]
+        struct AnyFormat {
+            format: u32,
+        }
+        let damaged = |error| {
+            format!("{IDENTITY} is damaged ({error}); empty the folder to refill it from its peers")
+        };
+        let AnyFormat { format } = serde_json::from_slice(found).map_err(damaged)?;
+        if format != FORMAT {
+            return Err(format!(
+                "it has format version {format}, and this release reads {FORMAT}; \
+                 run the release that wrote it"
+            ));
+        }
+        let found: Identity = serde_json::from_slice(found).map_err(damaged)?;
+        if (&found.cluster, &found.member) != (&self.cluster, &self.member) {
+            return Err(format!(
+                "it belongs to {} of cluster {}, not to {} of cluster {}; check --dir",
+                found.member, found.cluster, self.member, self.cluster
+            ));
+        }
+        if (&found.nodes, &found.stores) != (&self.nodes, &self.stores) {
+            return Err(format!(
+                "its cluster was made with the nodes {} and the stores {}; \
+                 addresses may change, but members may not",
+                found.nodes.join(", "),
+                found.stores.join(", ")
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Replaces the file at `path`, so that after a crash it is whole, and either old or new.
+pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let new = path.with_added_extension("new");
+    let mut file = File::create(&new)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(&new, path)?;
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cluster(name: &str, nodes: &[&str]) -> Cluster {
+        let member = |name: &&str| Member { name: name.to_string(), address: String::new() };
+        Cluster { name: name.into(), nodes: nodes.iter().map(member).collect(), stores: vec![] }
+    }
+
+    fn refusal(path: &Path, cluster: &Cluster, name: &str) -> String {
+        Folder::claim(path, cluster, name).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn a_folder_serves_one_member_of_one_cluster() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, ours) = (dir.path(), cluster("shop", &["a", "b"]));
+        let held = Folder::claim(path, &ours, "a").unwrap();
+        assert!(refusal(path, &ours, "a").contains("another process"));
+        drop(held);
+
+        assert!(refusal(path, &ours, "b").contains("belongs to a"));
+        assert!(refusal(path, &cluster("bank", &["a", "b"]), "a").contains("cluster shop"));
+        assert!(refusal(path, &cluster("shop", &["a"]), "a").contains("members may not"));
+        Folder::claim(path, &cluster("shop", &["b", "a"]), "a").unwrap();
+    }
+
+    #[test]
+    fn a_foreign_folder_is_left_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, ours) = (dir.path(), cluster("shop", &["a"]));
+        fs::write(path.join("thesis.tex"), "").unwrap();
+        assert!(refusal(path, &ours, "a").contains("not Snapdex's"));
+        fs::write(path.join(IDENTITY), r#"{"format": 99}"#).unwrap();
+        assert!(refusal(path, &ours, "a").contains("format version 99"));
+        assert_eq!(fs::read_dir(path).unwrap().count(), 2);
+    }
+}

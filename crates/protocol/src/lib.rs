@@ -1,0 +1,17 @@
+//! How processes find and talk to one another.
+//!
+//! A [`Cluster`] names its members, and each member owns a [`Folder`]. The transport carries typed
+//! requests and messages between them. [`to_node`] and [`to_database`] are everything that the
+//! cluster and a database say to each other: whatever speaks them can take the stand-in's place.
+
+mod cluster;
+mod folder;
+pub mod map;
+pub mod status;
+pub mod to_database;
+pub mod to_node;
+mod transport;
+
+pub use cluster::{Cluster, Member, MemberId, stable_hash};
+pub use folder::{Folder, FolderError, write_atomically};
+pub use transport::{BindError, CallError, Message, Network, Peer, Request, Router, bind};

@@ -1,0 +1,160 @@
+//! How the cluster is: what each process reports of itself, and the picture made from them all.
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Generation, Position, ShardId};
+
+use crate::map::Boot;
+
+/// The whole cluster: the body of `GET /_status`, and what `snapdex status --json` prints.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The worst health of the database, the map and any shard.
+    pub health: Health,
+    /// The feed's position, if the database has a leader.
+    pub position: Option<Position>,
+    /// The database's replicas.
+    pub stores: Vec<MemberStatus>,
+    /// The search nodes. Those with a `group` replicate the map.
+    pub nodes: Vec<MemberStatus>,
+    /// The generations in the map, those being built among them.
+    pub indexes: Vec<IndexStatus>,
+    /// The snapshots that the database holds open.
+    pub snapshots: Vec<OpenSnapshot>,
+}
+
+/// What can be lost without harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// Some Raft group has no leader, or some shard no replica that can answer.
+    Red,
+    /// Everything works, but some replica is away, behind or not voting.
+    Yellow,
+    /// Every replica is caught up and voting, so any one process may lose its disk.
+    Green,
+}
+
+/// A node or a store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Its name.
+    pub name: String,
+    /// Where its peers reach it.
+    pub address: String,
+    /// Whether it answered just now.
+    pub up: bool,
+    /// Its part in the database's group, for a store, or in the map's, for a node.
+    pub group: Option<GroupReport>,
+}
+
+/// One generation of an index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexStatus {
+    /// The index's name.
+    pub name: String,
+    /// The generation.
+    pub generation: Generation,
+    /// Its shards, in order.
+    pub shards: Vec<ShardStatus>,
+}
+
+/// One shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// Its number.
+    pub number: u16,
+    /// Its health.
+    pub health: Health,
+    /// The node that leads it.
+    pub leader: Option<String>,
+    /// Its copies.
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// One copy of a shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The node that should hold it.
+    pub node: String,
+    /// How many positions it is behind the feed.
+    pub lag: Option<u64>,
+    /// What it says of itself, if it answered.
+    pub report: Option<ReplicaReport>,
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// This run of its process.
+    pub boot: Boot,
+    /// Its part in the map's group, if it has one.
+    pub map: Option<GroupReport>,
+    /// The version of its copy of the map.
+    pub map_version: u64,
+    /// The replicas that it has open.
+    pub replicas: Vec<ReplicaReport>,
+}
+
+/// What a store says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreReport {
+    /// Its part in the database's group. It is `leading` only once it takes sessions.
+    pub group: GroupReport,
+    /// The last position that it has applied.
+    pub position: Position,
+    /// The open snapshots, if it leads.
+    pub snapshots: Vec<OpenSnapshot>,
+}
+
+/// What one member of a Raft group says of its part in it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GroupReport {
+    /// The term that it is in.
+    pub term: u64,
+    /// Whether it leads.
+    pub leading: bool,
+    /// Whether it votes, as it does not between starting and catching up.
+    pub voting: bool,
+    /// For a leader, whether every member is live, caught up and voting.
+    pub whole: bool,
+}
+
+/// What a replica of a shard says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    /// The shard.
+    pub shard: ShardId,
+    /// Its part in the shard's group.
+    pub group: GroupReport,
+    /// Whether its base is complete, so that it can answer.
+    pub ready: bool,
+    /// It has applied the feed up to here.
+    pub position: Position,
+    /// After a restart it would need the feed from here.
+    pub durable_position: Position,
+    /// Versions that a fresh snapshot sees.
+    pub live_versions: u64,
+    /// Versions that have ended, or whose writers aborted.
+    pub dead_versions: u64,
+    /// Versions whose writers are still open.
+    pub unresolved_versions: u64,
+    /// Side records that it holds.
+    pub side_records: u64,
+    /// Its sealed segments.
+    pub segments: u64,
+    /// The size of its files.
+    pub disk_bytes: u64,
+}
+
+/// A snapshot that the database holds open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenSnapshot {
+    /// Where it stands in the feed.
+    pub position: Position,
+    /// What holds it, in words: a session, or a pin and its index. Never the token.
+    pub holder: String,
+    /// How long it has been open.
+    pub age_seconds: u64,
+}

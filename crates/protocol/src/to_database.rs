@@ -1,0 +1,121 @@
+//! What search nodes ask of the database, through its link.
+//!
+//! The database alone knows which snapshots are open. A token means nothing to a node: it is a
+//! secret that the database looks up, so it can be neither forged nor used once it is closed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{FeedBatch, Generation, Position, Snapshot};
+use snapdex_schema::{Error, ErrorKind, Result};
+
+use crate::requests;
+use crate::status::StoreReport;
+
+requests! {
+    Fresh = 1 => Result<Grant, Refusal>;
+    Resolve = 2 => Result<Grant, Refusal>;
+    Pin = 3 => Result<String, Refusal>;
+    Unpin = 4 => Result<Vec<bool>, Refusal>;
+    ReadFeed = 5 => Result<FeedReply, Refusal>;
+    Describe = 6 => StoreReport;
+}
+
+/// Asks for a snapshot with every commit that anybody could have seen before now.
+#[derive(Serialize, Deserialize)]
+pub struct Fresh;
+
+/// Asks for the snapshot behind a token, if it is still open.
+#[derive(Serialize, Deserialize)]
+pub struct Resolve {
+    /// A transaction's token or a pin's.
+    pub token: String,
+    /// Keeps a pin for at least this much longer.
+    pub keep_alive: Option<Duration>,
+}
+
+/// Pins a fresh snapshot. The reply is its token.
+#[derive(Serialize, Deserialize)]
+pub struct Pin {
+    /// The index that the token names.
+    pub index: String,
+    /// How long the pin lasts, unless it is extended or released.
+    pub keep_alive: Duration,
+}
+
+/// Releases pins. The reply says of each whether it was open.
+#[derive(Serialize, Deserialize)]
+pub struct Unpin {
+    /// The pins' tokens.
+    pub tokens: Vec<String>,
+}
+
+/// Waits for the feed to pass a position, up to [`crate::to_node::LONG_POLL`].
+#[derive(Serialize, Deserialize)]
+pub struct ReadFeed {
+    /// The position that the caller has reached.
+    pub after: Position,
+}
+
+/// Asks any store, leader or not, how it is.
+#[derive(Serialize, Deserialize)]
+pub struct Describe;
+
+/// Why the database did not do as asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// This store cannot speak for the database. Another may.
+    NotLeading,
+    /// The database's final word, for the client.
+    Failed(Error),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Refusal::Failed(error)
+    }
+}
+
+/// A stretch of the feed, or word that it is gone.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FeedReply {
+    /// What follows the caller's position. It is empty if nothing happened.
+    Batch(FeedBatch),
+    /// The feed is kept only after this position. A replica from before it must copy a peer.
+    Trimmed(Position),
+}
+
+/// Leave to search at a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    /// The snapshot.
+    pub snapshot: Snapshot,
+    /// The indexes that exist now.
+    pub indexes: Arc<Vec<CatalogEntry>>,
+    /// For a pin, the index that it names.
+    pub pinned_index: Option<String>,
+}
+
+/// An index, as the database knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogEntry {
+    /// Its name.
+    pub name: String,
+    /// The generation that serves it.
+    pub generation: Generation,
+    /// Snapshots before this position do not have it.
+    pub since: Position,
+}
+
+impl Grant {
+    /// The generation that serves the index `name` at this snapshot.
+    pub fn generation(&self, name: &str) -> Result<Generation> {
+        match self.indexes.iter().find(|entry| entry.name == name) {
+            Some(entry) if entry.since <= self.snapshot.position => Ok(entry.generation),
+            Some(_) => Err(ErrorKind::NoIndex
+                .because(format!("index [{name}] was created after this snapshot was taken"))),
+            None => Err(ErrorKind::NoIndex.because(format!("no such index [{name}]"))),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What a link asks of search nodes. Each request is safe to repeat.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Generation, Incarnation, Position, Serial, ShardId, Snapshot};
+use snapdex_schema::{IndexDefinition, Result};
+
+use crate::map::ClusterMap;
+use crate::status::NodeReport;
+use crate::{MemberId, requests};
+
+/// How long a request for news is held when there is none.
+pub const LONG_POLL: Duration = Duration::from_secs(1);
+
+requests! {
+    Append = 20 => Result<Applied, NotLeader>;
+    ChangeMap = 21 => Result<Arc<ClusterMap>, NotLeader>;
+    WatchMap = 22 => Option<Arc<ClusterMap>>;
+    Report = 23 => NodeReport;
+    Search = 24 => Result<String>;
+}
+
+/// Puts a batch in a shard's log. The reply comes once a majority has it on disk.
+#[derive(Serialize, Deserialize)]
+pub struct Append {
+    /// The shard.
+    pub shard: ShardId,
+    /// A [`snapdex_mvcc::Batch`] in postcard, which goes into the log as it is.
+    pub batch: Bytes,
+}
+
+/// How far a shard's stream has durably come.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Applied {
+    /// The newest incarnation that the shard has heard from.
+    pub incarnation: Incarnation,
+    /// Its last change.
+    pub serial: Serial,
+}
+
+/// The node does not lead that group, or stopped leading before it knew the outcome.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct NotLeader {
+    /// Who might.
+    pub hint: Option<MemberId>,
+}
+
+/// Changes the map. The reply is a map from after the change was tried.
+#[derive(Serialize, Deserialize)]
+pub enum ChangeMap {
+    /// Places a new generation on the nodes, unless a later one has been added.
+    Add {
+        /// The generation.
+        generation: Generation,
+        /// What it indexes.
+        definition: IndexDefinition,
+        /// The feed's present position.
+        start: Position,
+    },
+    /// Removes generations, with their data.
+    Drop(Vec<Generation>),
+}
+
+/// Waits for a later map than the caller's, up to [`LONG_POLL`].
+#[derive(Serialize, Deserialize)]
+pub struct WatchMap {
+    /// The version that the caller has.
+    pub after: u64,
+}
+
+/// Asks a node how it and its replicas are.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    /// Replicas are given a moment to reach this position, so that a busy one is not called late.
+    pub expected: Position,
+}
+
+/// Runs a search at a snapshot that the database vouches for. The reply is the response's JSON.
+#[derive(Serialize, Deserialize)]
+pub struct Search {
+    /// The generation to search.
+    pub generation: Generation,
+    /// The request's JSON.
+    pub body: String,
+    /// The snapshot, which stays open until the reply has come.
+    pub snapshot: Snapshot,
+}

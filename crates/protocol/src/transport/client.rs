@@ -1,0 +1,212 @@
+//! The calling side: a connection to each peer, opened on first use and reopened when it fails.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use super::frame::{self, Frame, Kind, Outbox};
+use super::{Message, Request};
+use crate::{Cluster, Member, MemberId};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Why a call has no reply. The peer may have acted on it all the same.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{peer} did not answer: {reason}")]
+pub struct CallError {
+    peer: String,
+    reason: String,
+}
+
+/// This process's connections to the members of its cluster.
+#[derive(Clone)]
+pub struct Network {
+    cluster: Arc<Cluster>,
+    peers: Arc<HashMap<MemberId, Peer>>,
+}
+
+/// One member, as something to call.
+#[derive(Clone)]
+pub struct Peer(Arc<Connection>);
+
+struct Connection {
+    member: Member,
+    cluster: String,
+    runtime: Handle,
+    started: Once,
+    down: AtomicBool,
+    outbox: Arc<Outbox>,
+    next_call: AtomicU64,
+    calls: Mutex<HashMap<u64, oneshot::Sender<Result<Bytes, String>>>>,
+}
+
+impl Network {
+    /// Prepares connections, which will run on the current Tokio runtime.
+    pub fn new(cluster: &Cluster) -> Self {
+        let peer = |member: &Member| {
+            Peer(Arc::new(Connection {
+                member: member.clone(),
+                cluster: cluster.name.clone(),
+                runtime: Handle::current(),
+                started: Once::new(),
+                down: AtomicBool::new(false),
+                outbox: Arc::default(),
+                next_call: AtomicU64::new(0),
+                calls: Mutex::default(),
+            }))
+        };
+        let peers = cluster.members().map(|member| (member.id(), peer(member))).collect();
+        Network { cluster: Arc::new(cluster.clone()), peers: Arc::new(peers) }
+    }
+
+    /// The cluster that this network spans.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// The member `id`, if there is one.
+    pub fn peer(&self, id: MemberId) -> Option<Peer> {
+        self.peers.get(&id).cloned()
+    }
+
+    /// Calls the member `id`.
+    pub async fn call<R: Request>(&self, id: MemberId, request: &R) -> Result<R::Reply, CallError> {
+        match self.peers.get(&id) {
+            Some(peer) => peer.call(request).await,
+            None => Err(CallError { peer: id.to_string(), reason: "it is not a member".into() }),
+        }
+    }
+
+    /// Calls all of `members` at once, and returns the replies that come within `patience`.
+    pub async fn survey<R: Request>(
+        &self,
+        members: &[Member],
+        request: &R,
+        patience: Duration,
+    ) -> HashMap<MemberId, R::Reply> {
+        let calls = members.iter().map(Member::id).map(|id| async move {
+            Some((id, timeout(patience, self.call(id, request)).await.ok()?.ok()?))
+        });
+        futures::future::join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// Whether the last attempt to reach `id` failed. It is a hint for choosing among peers.
+    pub fn is_down(&self, id: MemberId) -> bool {
+        self.peers.get(&id).is_none_or(|peer| peer.0.down.load(Relaxed))
+    }
+}
+
+impl Peer {
+    /// Sends `request`, and waits until it is answered or the connection fails. A peer that is
+    /// alive may take as long as it likes, so callers bring their own deadline.
+    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
+        let failed = |reason: String| CallError { peer: self.0.member.name.clone(), reason };
+        let call = Call { connection: &self.0, id: self.0.next_call.fetch_add(1, Relaxed) };
+        let frame = frame::encode(Kind::Request, R::METHOD, call.id, request)
+            .ok_or_else(|| failed("the request is too large to send".into()))?;
+        let (sender, reply) = oneshot::channel();
+        self.0.calls.lock().insert(call.id, sender);
+        if !self.push(&frame) {
+            return Err(failed("too much is waiting to be sent to it".into()));
+        }
+        let body = reply.await.map_err(|error| failed(error.to_string()))?.map_err(failed)?;
+        postcard::from_bytes(&body).map_err(|error| failed(format!("a garbled reply: {error}")))
+    }
+
+    /// Sends `message`, or drops it if the peer is down or far behind. It never blocks.
+    pub fn send<M: Message>(&self, message: &M) {
+        if let Some(frame) = frame::encode(Kind::Message, M::METHOD, 0, message) {
+            self.push(&frame);
+        }
+    }
+
+    fn push(&self, frame: &[u8]) -> bool {
+        self.0.started.call_once(|| drop(self.0.runtime.spawn(keep_connected(self))));
+        self.0.outbox.push(frame)
+    }
+}
+
+/// Forgets a call when its caller stops waiting.
+struct Call<'a> {
+    connection: &'a Connection,
+    id: u64,
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        self.connection.calls.lock().remove(&self.id);
+    }
+}
+
+/// Runs a peer's connection until the peer is dropped.
+fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
+    let weak = Arc::downgrade(&peer.0);
+    let outbox = peer.0.outbox.clone();
+    async move {
+        loop {
+            let connected = weak.upgrade()?.connect().await;
+            let error = match connected {
+                Ok(stream) => {
+                    let receive = |frame| match weak.upgrade() {
+                        Some(connection) => connection.receive(frame),
+                        None => Err(io::ErrorKind::NotConnected.into()),
+                    };
+                    frame::converse(stream, &outbox, receive).await
+                }
+                Err(error) => error,
+            };
+            weak.upgrade()?.fail(&error);
+            sleep(RECONNECT_PAUSE).await;
+        }
+    }
+}
+
+impl Connection {
+    async fn connect(&self) -> io::Result<TcpStream> {
+        let connecting = TcpStream::connect(&self.member.address);
+        let mut stream = timeout(CONNECT_TIMEOUT, connecting).await??;
+        // Dialling a free local port can pick that same port, which would keep its owner out.
+        if stream.local_addr()? == stream.peer_addr()? {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        frame::greet(&mut stream, &self.cluster).await?;
+        if self.down.swap(false, Relaxed) {
+            tracing::info!("reached {}", self.member.name);
+        }
+        Ok(stream)
+    }
+
+    fn receive(&self, frame: Frame) -> io::Result<()> {
+        let reply = match frame.kind {
+            Kind::Reply => Ok(frame.body),
+            Kind::Refusal => Err(postcard::from_bytes(&frame.body).unwrap_or_default()),
+            _ => return Err(io::Error::other("it sent a frame that is not a reply")),
+        };
+        if let Some(caller) = self.calls.lock().remove(&frame.call) {
+            let _ = caller.send(reply);
+        }
+        Ok(())
+    }
+
+    fn fail(&self, error: &io::Error) {
+        if !self.down.swap(true, Relaxed) {
+            let Member { name, address } = &self.member;
+            tracing::warn!("cannot reach {name} at {address}: {error}");
+        }
+        // In this order, a call whose frame is thrown away is always among those that fail.
+        self.outbox.clear();
+        for (_, caller) in self.calls.lock().drain() {
+            let _ = caller.send(Err(error.to_string()));
+        }
+    }
+}

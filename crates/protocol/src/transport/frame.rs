@@ -1,0 +1,199 @@
+//! What goes over a connection: a greeting each way, and then frames.
+//!
+//! ```text
+//! greeting   "SNAPDEX\n" | version u16 | hash of the cluster's name u64
+//! frame      length u32 | crc32 u32 | kind u8 | method u16 | call u64 | postcard body
+//! ```
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use crate::stable_hash;
+
+const MAGIC: &[u8; 8] = b"SNAPDEX\n";
+const VERSION: u16 = 1;
+const PREFIX_BYTES: usize = 8;
+const HEADER_BYTES: usize = 11;
+const MAX_FRAME_BYTES: usize = 256 << 20;
+/// An outbox that holds this much takes no more.
+const OUTBOX_BYTES: usize = 64 << 20;
+const READ_BYTES: usize = 64 << 10;
+
+/// Each side sends something at least this often, an empty frame if need be.
+const BEAT: Duration = Duration::from_millis(250);
+/// A peer that misses this many beats in a row is given up. Counting beats rather than time
+/// means that a process which was itself paused does not blame its peers.
+const MISSED_BEATS: u32 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Beat,
+    Message,
+    Request,
+    Reply,
+    /// The request could not be served; the body says why.
+    Refusal,
+}
+
+pub struct Frame {
+    pub kind: Kind,
+    pub method: u16,
+    pub call: u64,
+    pub body: Bytes,
+}
+
+/// Encodes a frame, unless it would be too large.
+pub fn encode(kind: Kind, method: u16, call: u64, body: &impl Serialize) -> Option<Vec<u8>> {
+    let mut frame = Vec::with_capacity(128);
+    frame.put_bytes(0, PREFIX_BYTES);
+    frame.put_u8(kind as u8);
+    frame.put_u16_le(method);
+    frame.put_u64_le(call);
+    let mut frame = postcard::to_extend(body, frame).ok()?;
+    let (mut prefix, rest) = frame.split_at_mut(PREFIX_BYTES);
+    if rest.len() > MAX_FRAME_BYTES {
+        return None;
+    }
+    prefix.put_u32_le(rest.len() as u32);
+    prefix.put_u32_le(crc32fast::hash(rest));
+    Some(frame)
+}
+
+/// Takes the first frame off `buffer`, if it is all there.
+fn decode(buffer: &mut BytesMut) -> io::Result<Option<Frame>> {
+    let Some(mut prefix) = buffer.get(..PREFIX_BYTES) else { return Ok(None) };
+    let (length, checksum) = (prefix.get_u32_le() as usize, prefix.get_u32_le());
+    if !(HEADER_BYTES..=MAX_FRAME_BYTES).contains(&length) {
+        return Err(io::Error::other(format!("a frame claims to have {length} bytes")));
+    }
+    if buffer.len() < PREFIX_BYTES + length {
+        return Ok(None);
+    }
+    buffer.advance(PREFIX_BYTES);
+    let mut body = buffer.split_to(length).freeze();
+    if crc32fast::hash(&body) != checksum {
+        return Err(io::Error::other("a frame fails its checksum"));
+    }
+    let kind = *[Kind::Beat, Kind::Message, Kind::Request, Kind::Reply, Kind::Refusal]
+        .get(usize::from(body.get_u8()))
+        .ok_or_else(|| io::Error::other("a frame is of no known kind"))?;
+    Ok(Some(Frame { kind, method: body.get_u16_le(), call: body.get_u64_le(), body }))
+}
+
+/// Exchanges greetings, and fails unless the other side belongs to the same cluster.
+pub async fn greet(stream: &mut TcpStream, cluster: &str) -> io::Result<()> {
+    let mut ours = MAGIC.to_vec();
+    ours.put_u16_le(VERSION);
+    ours.put_u64_le(stable_hash(cluster.as_bytes()));
+    let mut theirs = vec![0; ours.len()];
+    stream.set_nodelay(true)?;
+    stream.write_all(&ours).await?;
+    timeout(BEAT * MISSED_BEATS, stream.read_exact(&mut theirs)).await??;
+    let problem = match ours.iter().zip(&theirs).position(|(ours, theirs)| ours != theirs) {
+        None => return Ok(()),
+        Some(0..8) => "it does not speak Snapdex's peer protocol; check the port",
+        Some(8..10) => "it speaks another version of the peer protocol; run the same release",
+        Some(_) => "it belongs to another cluster; check the cluster's name and addresses",
+    };
+    Err(io::Error::new(io::ErrorKind::InvalidData, problem))
+}
+
+/// Frames that wait to be written.
+#[derive(Default)]
+pub struct Outbox {
+    bytes: Mutex<Vec<u8>>,
+    filled: Notify,
+}
+
+impl Outbox {
+    /// Queues a frame, or returns false if too much is waiting.
+    pub fn push(&self, frame: &[u8]) -> bool {
+        let mut bytes = self.bytes.lock();
+        if bytes.len() >= OUTBOX_BYTES {
+            return false;
+        }
+        if bytes.is_empty() {
+            self.filled.notify_one();
+        }
+        bytes.extend_from_slice(frame);
+        true
+    }
+
+    pub fn clear(&self) {
+        *self.bytes.lock() = Vec::new();
+    }
+}
+
+/// Writes `outbox` to the stream and hands its frames to `receive`, until the connection fails.
+pub async fn converse(
+    stream: TcpStream,
+    outbox: &Outbox,
+    receive: impl FnMut(Frame) -> io::Result<()>,
+) -> io::Error {
+    let (reader, writer) = stream.into_split();
+    let Err(error) = tokio::select! {
+        end = read_frames(reader, outbox, receive) => end,
+        end = write_frames(writer, outbox) => end,
+    };
+    error
+}
+
+type Ended = io::Result<std::convert::Infallible>;
+
+async fn read_frames(
+    mut reader: OwnedReadHalf,
+    outbox: &Outbox,
+    mut receive: impl FnMut(Frame) -> io::Result<()>,
+) -> Ended {
+    let beat = encode(Kind::Beat, 0, 0, &()).unwrap_or_default();
+    let mut next_beat = std::pin::pin!(tokio::time::sleep(BEAT));
+    let mut missed = 0;
+    let mut buffer = BytesMut::new();
+    loop {
+        // The buffer grows with what arrives, not with what a frame claims.
+        if buffer.capacity() - buffer.len() < READ_BYTES / 4 {
+            buffer.reserve(READ_BYTES);
+        }
+        tokio::select! {
+            read = reader.read_buf(&mut buffer) => {
+                if read? == 0 {
+                    return Err(io::ErrorKind::ConnectionReset.into());
+                }
+                missed = 0;
+                while let Some(frame) = decode(&mut buffer)? {
+                    if frame.kind != Kind::Beat {
+                        receive(frame)?;
+                    }
+                }
+            }
+            () = &mut next_beat => {
+                missed += 1;
+                if missed > MISSED_BEATS {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                outbox.push(&beat);
+                next_beat.as_mut().reset(Instant::now() + BEAT);
+            }
+        }
+    }
+}
+
+async fn write_frames(mut writer: OwnedWriteHalf, outbox: &Outbox) -> Ended {
+    let mut writing = Vec::new();
+    loop {
+        std::mem::swap(&mut writing, &mut *outbox.bytes.lock());
+        writer.write_all(&writing).await?;
+        writing.clear();
+        writing.shrink_to(4 * READ_BYTES);
+        outbox.filled.notified().await;
+    }
+}

@@ -1,0 +1,44 @@
+//! Typed requests and messages over one TCP connection to each peer.
+//!
+//! Senders append frames to the connection's outbox, and one task writes whatever has gathered, so
+//! batching grows with load and costs no delay. A connection that falls silent is given up, which
+//! turns a paused or cut-off peer into an ordinary error. Nothing is resent: whoever asked knows
+//! whether it is safe to ask again.
+
+mod client;
+mod frame;
+mod server;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use client::{CallError, Network, Peer};
+pub use server::{BindError, Router, bind};
+
+/// A question with one reply.
+///
+/// Methods 1 to 19 are [`crate::to_database`], 20 to 39 [`crate::to_node`], 40 to 99 between nodes
+/// and 100 to 199 consensus.
+pub trait Request: Serialize + DeserializeOwned + Send + 'static {
+    /// Tells this type from every other on the wire.
+    const METHOD: u16;
+    /// What comes back.
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// A notice with no reply. Messages to one peer arrive in order, but any may be lost.
+pub trait Message: Serialize + DeserializeOwned + Send + 'static {
+    /// Tells this type from every other on the wire. Requests use the same numbers.
+    const METHOD: u16;
+}
+
+/// Declares types to be requests: `Type = method => Reply;`.
+#[macro_export]
+macro_rules! requests {
+    ($($request:ty = $method:literal => $reply:ty;)*) => {$(
+        impl $crate::Request for $request {
+            const METHOD: u16 = $method;
+            type Reply = $reply;
+        }
+    )*};
+}

@@ -1,0 +1,177 @@
+//! The answering side: a table of handlers, and a task for each connection.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, Semaphore};
+
+use super::frame::{self, Frame, Kind, Outbox};
+use super::{Message, Request};
+use crate::Cluster;
+
+/// Requests that one connection may have in progress.
+const MAX_REQUESTS: usize = 16 << 10;
+
+/// Decodes a frame and acts on it. For a request, it returns the work of making the reply's frame.
+type Handler = Box<dyn Fn(&Frame) -> postcard::Result<Option<Replying>> + Send + Sync>;
+type Replying = BoxFuture<'static, Option<Vec<u8>>>;
+
+/// What a process does with each type of request and message.
+#[derive(Default)]
+pub struct Router {
+    handlers: HashMap<u16, Handler>,
+}
+
+/// Why a process cannot listen.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot listen on {address}: {reason}")]
+pub struct BindError {
+    address: String,
+    reason: String,
+}
+
+/// Listens on `address`.
+pub async fn bind(address: &str) -> Result<TcpListener, BindError> {
+    TcpListener::bind(address).await.map_err(|error| {
+        let reason = match error.kind() {
+            io::ErrorKind::AddrInUse => {
+                "the port is in use; stop what holds it, or choose another".into()
+            }
+            _ => error.to_string(),
+        };
+        BindError { address: address.into(), reason }
+    })
+}
+
+impl Router {
+    /// Answers requests of type `R`, each in a task that runs on even if the caller goes away.
+    pub fn request<R: Request, F>(self, answer: impl Fn(R) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        self.route(R::METHOD, move |frame| {
+            let (reply, call) = (answer(postcard::from_bytes(&frame.body)?), frame.call);
+            let encode = move |reply| frame::encode(Kind::Reply, R::METHOD, call, &reply);
+            Ok(Some(reply.map(encode).boxed()))
+        })
+    }
+
+    /// Takes messages of type `M`, in order, on the connection's own task: `take` must not block.
+    pub fn message<M: Message>(self, take: impl Fn(M) + Send + Sync + 'static) -> Self {
+        self.route(M::METHOD, move |frame| {
+            take(postcard::from_bytes(&frame.body)?);
+            Ok(None)
+        })
+    }
+
+    fn route(
+        mut self,
+        method: u16,
+        handler: impl Fn(&Frame) -> postcard::Result<Option<Replying>> + Send + Sync + 'static,
+    ) -> Self {
+        let earlier = self.handlers.insert(method, Box::new(handler));
+        assert!(earlier.is_none(), "method {method} has two handlers");
+        self
+    }
+
+    /// Serves the members of `cluster`. It never ends, and dropping it closes its connections.
+    pub fn serve(
+        self,
+        listener: TcpListener,
+        cluster: &Cluster,
+    ) -> impl Future<Output = ()> + Send + use<> {
+        let (router, cluster) = (Arc::new(self), cluster.name.clone());
+        async move {
+            let mut connections = tokio::task::JoinSet::new();
+            loop {
+                while connections.try_join_next().is_some() {}
+                match listener.accept().await {
+                    Ok((stream, from)) => {
+                        let (router, cluster) = (router.clone(), cluster.clone());
+                        connections.spawn(async move {
+                            let error = router.serve_connection(stream, &cluster).await;
+                            if error.kind() == io::ErrorKind::InvalidData {
+                                tracing::warn!("refused a connection from {from}: {error}");
+                            }
+                        });
+                    }
+                    Err(error) => {
+                        tracing::warn!("cannot accept a connection: {error}");
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn serve_connection(&self, mut stream: TcpStream, cluster: &str) -> io::Error {
+        if let Err(error) = frame::greet(&mut stream, cluster).await {
+            return error;
+        }
+        let replies = Arc::new(Replies::default());
+        let slots = Arc::new(Semaphore::new(MAX_REQUESTS));
+        let receive = |frame| {
+            self.dispatch(&frame, &replies, &slots);
+            Ok(())
+        };
+        tokio::select! {
+            error = frame::converse(stream, &replies.outbox, receive) => error,
+            () = replies.overflowed.notified() => io::Error::other("it does not read its replies"),
+        }
+    }
+
+    fn dispatch(&self, frame: &Frame, replies: &Arc<Replies>, slots: &Arc<Semaphore>) {
+        let (kind, method, call) = (frame.kind, frame.method, frame.call);
+        let refuse = |reason| {
+            if kind == Kind::Request {
+                replies.refuse(method, call, reason);
+            }
+        };
+        let Some(handler) = self.handlers.get(&method) else {
+            return refuse("it does not serve such requests");
+        };
+        let Ok(slot) = slots.clone().try_acquire_owned() else {
+            return refuse("it has too many requests in progress");
+        };
+        match handler(frame) {
+            Ok(Some(replying)) => {
+                let replies = replies.clone();
+                tokio::spawn(async move {
+                    match std::panic::AssertUnwindSafe(replying).catch_unwind().await {
+                        Ok(Some(reply)) => replies.push(&reply),
+                        Ok(None) => replies.refuse(method, call, "the reply is too large to send"),
+                        Err(_) => replies.refuse(method, call, "it failed; see its log"),
+                    }
+                    drop(slot);
+                });
+            }
+            Ok(None) => refuse("it takes that as a message, not a request"),
+            Err(_) => refuse("it cannot read the request"),
+        }
+    }
+}
+
+/// A connection's way back. A reply cannot just be dropped, since its caller would wait for ever,
+/// so one that does not fit closes the connection.
+#[derive(Default)]
+struct Replies {
+    outbox: Outbox,
+    overflowed: Notify,
+}
+
+impl Replies {
+    fn push(&self, frame: &[u8]) {
+        if !self.outbox.push(frame) {
+            self.overflowed.notify_one();
+        }
+    }
+
+    fn refuse(&self, method: u16, call: u64, reason: &str) {
+        self.push(&frame::encode(Kind::Refusal, method, call, &reason).unwrap_or_default());
+    }
+}
