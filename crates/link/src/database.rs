@@ -1,0 +1,75 @@
+//! What the cluster needs of a database.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use snapdex_mvcc::Position;
+use snapdex_protocol::Router;
+use snapdex_protocol::status::StoreReport;
+use snapdex_protocol::to_database::{
+    Describe, Fresh, Grant, Pin, ReadFeed, Refusal, Resolve, Unpin,
+};
+use snapdex_protocol::to_node::LONG_POLL;
+
+use crate::Feed;
+
+/// One process of a database, leader or not. One that does not lead answers
+/// [`Refusal::NotLeading`].
+///
+/// Whatever concerns snapshots must be answered only after confirming, with a round begun after
+/// the call, that this process still leads: a deposed leader's idea of the present is stale.
+#[async_trait]
+pub trait Database: Send + Sync + 'static {
+    /// Whether this process believes that it leads. It only steers readers of the feed.
+    fn is_leading(&self) -> bool;
+
+    /// The feed, as far as this process has applied its log.
+    fn feed(&self) -> &Feed;
+
+    /// A snapshot with every commit that has been acknowledged or seen. The feed has reached it.
+    async fn fresh(&self) -> Result<Grant, Refusal>;
+
+    /// The snapshot behind an open token. A pin is kept for at least `keep_alive` longer.
+    async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant, Refusal>;
+
+    /// Durably pins a fresh snapshot, if `index` exists, and returns its token.
+    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, Refusal>;
+
+    /// Durably releases pins, and says of each whether it was open.
+    async fn unpin(&self, tokens: &[String]) -> Result<Vec<bool>, Refusal>;
+
+    /// Lets every process of the database [`Feed::trim`] its feed. Failing does no harm.
+    async fn trim_feed(&self, through: Position);
+
+    /// How this process is.
+    async fn describe(&self) -> StoreReport;
+}
+
+/// Adds the answers to everything that nodes ask of a database.
+pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
+    macro_rules! with_database {
+        (|$database:ident, $request:pat_param| $answer:expr) => {{
+            let $database = database.clone();
+            move |$request| {
+                let $database = $database.clone();
+                async move { $answer }
+            }
+        }};
+    }
+    router
+        .request(with_database!(|db, Fresh| db.fresh().await))
+        .request(with_database!(|db, Resolve { token, keep_alive }| {
+            db.resolve(&token, keep_alive).await
+        }))
+        .request(with_database!(|db, Pin { index, keep_alive }| db.pin(&index, keep_alive).await))
+        .request(with_database!(|db, Unpin { tokens }| db.unpin(&tokens).await))
+        .request(with_database!(|db, Describe| db.describe().await))
+        .request(with_database!(|db, ReadFeed { after }| {
+            if !db.is_leading() {
+                return Err(Refusal::NotLeading);
+            }
+            let _ = tokio::time::timeout(LONG_POLL, db.feed().passes(after)).await;
+            Ok(db.feed().read(after))
+        }))
+}

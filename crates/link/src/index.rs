@@ -1,0 +1,96 @@
+//! One generation of an index: its streams, and which of them a row takes.
+
+use std::sync::Arc;
+
+use snapdex_mvcc::{Change, Generation, ShardId, Snapshot};
+use snapdex_protocol::stable_hash;
+use snapdex_schema::{ErrorKind, IndexDefinition, Result, Row, Value};
+
+use crate::stream::Stream;
+
+/// The most that the mapped columns of one row may hold.
+pub const MAX_ROW_BYTES: usize = 4 << 20;
+
+/// What an index's queues may hold between them, unless it has very few or very many shards.
+const QUEUE_BYTES: usize = 64 << 20;
+
+/// A handle on one generation of an index.
+#[derive(Clone)]
+pub struct Index {
+    generation: Generation,
+    definition: Arc<IndexDefinition>,
+    streams: Arc<[Arc<Stream>]>,
+}
+
+impl Index {
+    pub(crate) fn new(generation: Generation, definition: Arc<IndexDefinition>) -> Self {
+        let capacity_bytes =
+            (QUEUE_BYTES / usize::from(definition.shards)).clamp(256 << 10, 4 << 20);
+        let stream = |number| {
+            Arc::new(Stream::new(ShardId { generation, number }, &definition.name, capacity_bytes))
+        };
+        Index { generation, streams: (0..definition.shards).map(stream).collect(), definition }
+    }
+
+    /// The generation.
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    /// What it indexes.
+    pub fn definition(&self) -> &Arc<IndexDefinition> {
+        &self.definition
+    }
+
+    /// Sends one row of the base, whose routing column holds `routing`. Many tasks may do so at
+    /// once.
+    pub async fn base_row(&self, routing: &Value, row: Row) -> Result<()> {
+        self.admit(&row)?;
+        self.route(routing).send(Change::Base(row)).await.map(drop)
+    }
+
+    /// Says that the base was every row that `snapshot` sees, and waits until that is durable.
+    /// Every commit that the snapshot does not include must have gone through a transaction of
+    /// this link.
+    pub async fn complete_base(&self, snapshot: &Snapshot) -> Result<()> {
+        let complete = |stream: &Arc<Stream>| stream.push(Change::BaseComplete(snapshot.clone()));
+        let serials: Vec<_> = self.streams.iter().map(complete).collect();
+        for (stream, serial) in self.streams.iter().zip(serials) {
+            stream.durable(serial).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn streams(&self) -> &[Arc<Stream>] {
+        &self.streams
+    }
+
+    /// Refuses a row that no shard could take.
+    pub(crate) fn admit(&self, row: &Row) -> Result<()> {
+        let problem = if !self.definition.mapping.fits(row) {
+            "does not fit the mapping".into()
+        } else if row.size_bytes() > MAX_ROW_BYTES {
+            format!("has more than {MAX_ROW_BYTES} bytes in its mapped columns")
+        } else {
+            return Ok(());
+        };
+        let IndexDefinition { name, .. } = &*self.definition;
+        Err(ErrorKind::Invalid.because(format!("row {} of [{name}] {problem}", row.key)))
+    }
+
+    /// The stream of the shard that rows with this routing value live on.
+    pub(crate) fn route(&self, routing: &Value) -> &Arc<Stream> {
+        let hash = match routing {
+            Value::Null => 0,
+            Value::Bool(value) => stable_hash(&[u8::from(*value)]),
+            Value::Int(value) | Value::Date(value) => stable_hash(&value.to_le_bytes()),
+            Value::Double(value) => stable_hash(&value.to_le_bytes()),
+            Value::Decimal(value) => stable_hash(&value.to_le_bytes()),
+            Value::Text(text) => stable_hash(text.as_bytes()),
+            Value::Texts(texts) => {
+                texts.iter().flatten().next().map_or(0, |first| stable_hash(first.as_bytes()))
+            }
+        };
+        &self.streams[(hash % self.streams.len() as u64) as usize]
+    }
+}

@@ -1,0 +1,34 @@
+//! The link: what a database embeds to keep a Snapdex cluster exact.
+//!
+//! ```text
+//!   statement ──► Transaction ──► one Stream a shard ──► the shard's Raft log
+//!   COMMIT    ──► prepare: wait until the streams are durable up to the writer's marks
+//!             ──► the database logs the Commit            ◄── the one commit point
+//!             ──► Feed::append, once that log entry is committed ──► every node
+//! ```
+//!
+//! The database keeps three rules:
+//!
+//! 1. Every change to an indexed table that commits after a build's base goes through a
+//!    [`Transaction`], in the order in which it was made, while its row is locked.
+//! 2. It logs what [`Transaction::prepare`] returns in the same atomic step as the commit, and
+//!    releases the rows only when the commit has its position.
+//! 3. It appends to the [`Feed`] only from its committed log, beginning each incarnation with an
+//!    [`snapdex_mvcc::Event::Incarnation`], and starts one [`Link`] for that incarnation.
+//!
+//! Nodes ask for snapshots and read the feed through the [`Database`] trait: see [`routes`].
+
+mod database;
+mod feed;
+mod index;
+mod link;
+mod nodes;
+mod retention;
+mod stream;
+mod transaction;
+
+pub use database::{Database, routes};
+pub use feed::{Feed, FeedImage};
+pub use index::{Index, MAX_ROW_BYTES};
+pub use link::Link;
+pub use transaction::Transaction;

@@ -1,0 +1,189 @@
+//! One incarnation's link: its generations, and the upkeep that runs beside them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdex_mvcc::{Generation, Incarnation, Position, Snapshot, Writer};
+use snapdex_protocol::to_node::{ChangeMap, Report, Search};
+use snapdex_protocol::{Network, map};
+use snapdex_schema::{ErrorKind, IndexDefinition, Result};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::nodes::Nodes;
+use crate::retention::Retention;
+use crate::{Database, Index, Transaction};
+
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A generation is its incarnation followed by this many bits of counter.
+const GENERATION_BITS: u32 = 20;
+
+/// The database's end of the cluster, for one incarnation. It runs until [`Link::stop`].
+#[derive(Clone)]
+pub struct Link(Arc<Shared>);
+
+struct Shared {
+    incarnation: Incarnation,
+    database: Arc<dyn Database>,
+    nodes: Nodes,
+    runtime: Handle,
+    stopped: CancellationToken,
+    /// The generations that the database wants. Upkeep removes all others from the map.
+    indexes: Mutex<BTreeMap<Generation, Index>>,
+    dropped_one: Notify,
+    /// The last generation handed out. Held while adding one, as the map takes them in order.
+    last_generation: tokio::sync::Mutex<Generation>,
+}
+
+impl Link {
+    /// Starts the link, once the incarnation's record is in the feed. `indexes` are all that the
+    /// database's committed state has; what earlier incarnations left half built is removed. It
+    /// does not wait for the cluster, which may be down.
+    pub fn start(
+        incarnation: Incarnation,
+        database: Arc<dyn Database>,
+        network: Network,
+        indexes: impl IntoIterator<Item = (Generation, Arc<IndexDefinition>)>,
+    ) -> Link {
+        let link = Link(Arc::new(Shared {
+            incarnation,
+            database,
+            nodes: Nodes::new(network),
+            runtime: Handle::current(),
+            stopped: CancellationToken::new(),
+            indexes: Mutex::default(),
+            dropped_one: Notify::new(),
+            last_generation: Generation(u64::from(incarnation.0) << GENERATION_BITS).into(),
+        }));
+        for (generation, definition) in indexes {
+            link.open(generation, definition);
+        }
+        let shared = link.0.clone();
+        link.spawn(async move {
+            tokio::join!(map::follow(&shared.nodes.network, &shared.nodes.map), shared.upkeep());
+        });
+        link
+    }
+
+    /// Ends the incarnation: whoever waits for a shard gets an error.
+    pub fn stop(&self) {
+        self.0.stopped.cancel();
+        for index in self.0.indexes.lock().values() {
+            index.streams().iter().for_each(|stream| stream.close_fenced());
+        }
+    }
+
+    /// Opens a writer. No other in this incarnation may have the same `id`.
+    pub fn transaction(&self, id: u64) -> Transaction {
+        Transaction::new(Writer { incarnation: self.0.incarnation, id })
+    }
+
+    /// The generation's handle, unless it has been dropped.
+    pub fn index(&self, generation: Generation) -> Option<Index> {
+        self.0.indexes.lock().get(&generation).cloned()
+    }
+
+    /// Places an empty generation on the nodes. Start capturing changes, send the base, and then
+    /// call [`Index::complete_base`]. If this call fails or is cancelled, nothing is left behind.
+    pub async fn create_generation(&self, definition: IndexDefinition) -> Result<Index> {
+        let mut last = self.0.last_generation.lock().await;
+        let generation = Generation(last.0 + 1);
+        if !self.0.may_drop(generation) {
+            return Err(ErrorKind::Overloaded
+                .because("too many indexes were created since the database started; restart it"));
+        }
+        *last = generation;
+        let start = self.0.database.feed().head();
+        let add = ChangeMap::Add { generation, definition: definition.clone(), start };
+        let map = self.0.nodes.change_map(&add).await?;
+        if map.layouts.get(&generation).is_none_or(|layout| layout.definition != definition) {
+            return Err(ErrorKind::Unavailable.because(
+                "the search cluster has heard from a later incarnation of the database; if the \
+                 database was restored or emptied, empty the nodes' folders too",
+            ));
+        }
+        Ok(self.open(generation, Arc::new(definition)))
+    }
+
+    /// Removes a generation from the cluster, in the background. Call it only when no committed
+    /// state names the generation or ever can: not after a commit whose outcome is unknown.
+    pub fn drop_generation(&self, generation: Generation) {
+        if let Some(index) = self.0.indexes.lock().remove(&generation) {
+            index.streams().iter().for_each(|stream| stream.close_dropped());
+            self.0.dropped_one.notify_one();
+        }
+    }
+
+    /// Searches a generation at `snapshot`, which the feed has reached and the caller holds open.
+    /// Returns the response's JSON.
+    pub async fn search(
+        &self,
+        generation: Generation,
+        snapshot: Snapshot,
+        body: &str,
+    ) -> Result<String> {
+        self.0.nodes.search(&Search { generation, body: body.into(), snapshot }).await
+    }
+
+    fn open(&self, generation: Generation, definition: Arc<IndexDefinition>) -> Index {
+        let index = Index::new(generation, definition);
+        self.0.indexes.lock().insert(generation, index.clone());
+        for stream in index.streams() {
+            if self.0.stopped.is_cancelled() {
+                stream.close_fenced();
+            }
+            let (shared, stream) = (self.0.clone(), stream.clone());
+            self.spawn(async move { stream.run(shared.incarnation, &shared.nodes).await });
+        }
+        index
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.runtime.spawn(self.0.stopped.clone().run_until_cancelled_owned(task));
+    }
+}
+
+impl Shared {
+    /// Whether the generation is this incarnation's or an earlier one's. A later incarnation's are
+    /// none of our business: we may have been deposed without knowing it.
+    fn may_drop(&self, generation: Generation) -> bool {
+        generation.0 >> GENERATION_BITS <= u64::from(self.incarnation.0)
+    }
+
+    /// Removes unwanted generations from the map, and needless records from the feed.
+    async fn upkeep(&self) {
+        let (mut retention, mut trimmed) = (Retention::default(), Position(0));
+        loop {
+            let _ = timeout(UPKEEP_INTERVAL, self.dropped_one.notified()).await;
+            let network = &self.nodes.network;
+            let report = Report { expected: Position(0) };
+            let reports = network.survey(&network.cluster().nodes, &report, UPKEEP_INTERVAL).await;
+
+            // No generation is on its way into the map while we decide.
+            let not_adding = self.last_generation.lock().await;
+            let mut map = map::ClusterMap::clone(&self.nodes.map.borrow());
+            let wanted: Vec<Generation> = self.indexes.lock().keys().copied().collect();
+            let is_unwanted = |generation: &Generation| {
+                self.may_drop(*generation) && wanted.binary_search(generation).is_err()
+            };
+            let unwanted: Vec<_> = map.layouts.keys().copied().filter(is_unwanted).collect();
+            map.layouts.retain(|generation, _| !unwanted.contains(generation));
+            retention.update(&map, reports);
+            let needless = retention.needless_through(&map, self.database.feed());
+            drop(not_adding);
+
+            // An old copy of the map may lack a generation that does need the feed.
+            if needless > trimmed && wanted.iter().all(|wanted| map.layouts.contains_key(wanted)) {
+                self.database.trim_feed(needless).await;
+                trimmed = needless;
+            }
+            if !unwanted.is_empty() {
+                let _ = self.nodes.change_map(&ChangeMap::Drop(unwanted)).await;
+            }
+        }
+    }
+}

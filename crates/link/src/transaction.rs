@@ -1,0 +1,111 @@
+//! One writer's dealings with the cluster.
+//!
+//! It remembers only its mark in each shard and its rolled-back commands, so its size does not
+//! depend on how many rows it changes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use snapdex_mvcc::{
+    Change, Command, Commit, Marks, Own, RolledBack, Serial, ShardId, Stamp, Writer,
+};
+use snapdex_schema::{Key, Result, Row, Value};
+
+use crate::Index;
+use crate::stream::Stream;
+
+/// An open writer. Dropping it tells the shards that it aborted, so close its tokens first, and
+/// call [`Transaction::hand_over`] if its commit may have been logged.
+///
+/// Its methods are cancel-safe: a change is queued whole, or not at all.
+pub struct Transaction {
+    writer: Writer,
+    rolled_back: RolledBack,
+    touched: BTreeMap<ShardId, (Arc<Stream>, Serial)>,
+}
+
+impl Transaction {
+    pub(crate) fn new(writer: Writer) -> Self {
+        Transaction { writer, rolled_back: RolledBack::default(), touched: BTreeMap::new() }
+    }
+
+    /// Adds a version, whose routing column holds `routing`. It waits while the shard's queue is
+    /// full.
+    pub async fn version(
+        &mut self,
+        index: &Index,
+        command: Command,
+        routing: &Value,
+        row: Row,
+    ) -> Result<()> {
+        index.admit(&row)?;
+        let stamp = Stamp { writer: self.writer, command };
+        self.send(index.route(routing), Change::Version(stamp, row)).await
+    }
+
+    /// Ends the version that `key` has, whose routing column holds `routing`. In an update this
+    /// comes before the new version.
+    pub async fn side_record(
+        &mut self,
+        index: &Index,
+        command: Command,
+        routing: &Value,
+        key: Key,
+    ) -> Result<()> {
+        let stamp = Stamp { writer: self.writer, command };
+        self.send(index.route(routing), Change::SideRecord(stamp, key)).await
+    }
+
+    async fn send(&mut self, stream: &Arc<Stream>, change: Change) -> Result<()> {
+        let serial = stream.send(change).await?;
+        self.touched.entry(stream.shard()).or_insert_with(|| (stream.clone(), serial)).1 = serial;
+        Ok(())
+    }
+
+    /// Notes a rollback to a savepoint.
+    pub fn roll_back(&mut self, commands: Range<Command>) {
+        self.rolled_back.add(commands);
+    }
+
+    /// What `command` sees of this writer, if it has changed anything. The changes are sent at
+    /// once, and a replica answers only when it has them.
+    pub fn own(&self, command: Command) -> Option<Own> {
+        let Commit { writer, rolled_back, marks } = self.flush()?;
+        Some(Own { writer, command, rolled_back, marks })
+    }
+
+    /// Waits until a majority of each affected shard has this writer's changes on disk, and returns
+    /// what to log with the commit, if it changed anything. On an error the database must abort.
+    pub async fn prepare(&self) -> Result<Option<Commit>> {
+        let commit = self.flush();
+        for (stream, serial) in self.touched.values() {
+            stream.durable(*serial).await?;
+        }
+        Ok(commit)
+    }
+
+    /// Leaves the outcome to the feed, since the commit is on its way to the database's log. If it
+    /// never gets there, the incarnation must end: that is what tells the shards.
+    pub fn hand_over(mut self) {
+        self.touched.clear();
+    }
+
+    fn flush(&self) -> Option<Commit> {
+        let mut marks = Marks::default();
+        for (shard, (stream, serial)) in &self.touched {
+            stream.hurry(*serial);
+            marks.advance(*shard, *serial);
+        }
+        let rolled_back = self.rolled_back.clone();
+        (!marks.is_empty()).then_some(Commit { writer: self.writer, rolled_back, marks })
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        for (stream, _) in self.touched.values() {
+            stream.push(Change::Abort(self.writer));
+        }
+    }
+}
