@@ -1,0 +1,120 @@
+//! A keyword field's values as ordinals, and how many terms a doc has.
+//!
+//! An array is kept once, as it was written, because `_source` needs its order, repeats and NULLs.
+//! Counting wants none of those, so each element says whether it is to be counted.
+
+use super::lane::Lane;
+use super::strings::Spans;
+use crate::ids::{Doc, Ordinal};
+
+/// One keyword field of one part. [`Terms`](crate::Terms) turns its ordinals into text.
+#[derive(Clone, Copy, Debug)]
+pub struct Keywords<'a> {
+    /// Each doc's run of `codes`, if the field is an array.
+    pub(crate) spans: Option<Spans<'a>>,
+    /// An [`Element`] for each of an array's elements, or else an ordinal for each doc.
+    pub(crate) codes: Lane<'a>,
+}
+
+impl Keywords<'_> {
+    pub(crate) fn none() -> Self {
+        Keywords { spans: None, codes: Lane::constant(Ordinal::NULL.0.into()) }
+    }
+
+    /// Whether a doc can have several values.
+    #[inline]
+    pub fn is_array(&self) -> bool {
+        self.spans.is_some()
+    }
+
+    /// The doc's value, or its first.
+    #[inline]
+    pub fn first(&self, doc: Doc) -> Option<Ordinal> {
+        if self.is_array() {
+            return self.elements(doc).find_map(Element::counted);
+        }
+        Some(Ordinal(self.codes.get(doc.index()) as u32)).filter(|&found| found != Ordinal::NULL)
+    }
+
+    /// Visits each of the doc's distinct values, in no particular order.
+    #[inline]
+    pub fn each(&self, doc: Doc, each: impl FnMut(Ordinal)) {
+        if self.is_array() {
+            self.elements(doc).filter_map(Element::counted).for_each(each);
+        } else {
+            self.first(doc).into_iter().for_each(each);
+        }
+    }
+
+    /// Replaces `ordinals` with each doc's [`first`](Self::first), or [`Ordinal::NULL`]. The loads
+    /// overlap, so this is the way to read scattered docs.
+    pub fn gather(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>) {
+        let codes = self.codes;
+        ordinals.clear();
+        if self.is_array() {
+            ordinals.extend(docs.iter().map(|&doc| self.first(doc).unwrap_or(Ordinal::NULL)));
+        } else {
+            ordinals.extend(docs.iter().map(|doc| Ordinal(codes.get(doc.index()) as u32)));
+        }
+    }
+
+    /// An array as it was written.
+    #[inline]
+    pub(crate) fn elements(&self, doc: Doc) -> impl Iterator<Item = Element> {
+        let span = self.spans.map_or(0..0, |spans| spans.get(doc.index()));
+        span.map(|at| Element::from_code(self.codes.get(at)))
+    }
+}
+
+/// One element of an array.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Element {
+    /// Its value, which may be [`Ordinal::NULL`].
+    pub ordinal: Ordinal,
+    /// Whether it is neither NULL nor a repeat.
+    pub counts: bool,
+}
+
+impl Element {
+    pub fn code(self) -> i64 {
+        i64::from(self.ordinal.0.wrapping_add(1)) << 1 | i64::from(self.counts)
+    }
+
+    #[inline]
+    fn from_code(code: i64) -> Self {
+        Element { ordinal: Ordinal(((code >> 1) as u32).wrapping_sub(1)), counts: code & 1 == 1 }
+    }
+
+    #[inline]
+    fn counted(self) -> Option<Ordinal> {
+        self.counts.then_some(self.ordinal)
+    }
+}
+
+/// The exact length of one field in each doc: a text's words, or a keyword's distinct values.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lengths<'a> {
+    pub(crate) present: Lane<'a>,
+    pub(crate) lengths: Lane<'a>,
+}
+
+impl Lengths<'_> {
+    /// The doc's length, which is 0 for NULL.
+    #[inline]
+    pub fn get(&self, doc: Doc) -> u32 {
+        self.lengths.get(doc.index()) as u32
+    }
+
+    /// Whether the doc's value is not NULL. A text without words is not, nor is an empty array.
+    #[inline]
+    pub fn has(&self, doc: Doc) -> bool {
+        self.present.get(doc.index()) != 0
+    }
+
+    /// Replaces `lengths` with each doc's.
+    pub fn gather(&self, docs: &[Doc], lengths: &mut Vec<u32>) {
+        let lane = self.lengths;
+        lengths.clear();
+        lengths.extend(docs.iter().map(|doc| lane.get(doc.index()) as u32));
+    }
+}

@@ -1,0 +1,90 @@
+//! An array of integers, any of which is read with one load.
+//!
+//! The n-th integer is `base + step × code`, where the code is the `width` bits that start
+//! `offset + n × stride` bits in. When the stride is more than the width, other lanes fill the gaps:
+//!
+//! ```text
+//!   │ category │ brand │ price │ category │ brand │ price │ …
+//!   └───────── doc 0 ──────────┴───────── doc 1 ──────────┘
+//! ```
+//!
+//! so that counting five fields of a match misses the cache once and not five times.
+
+/// See the module's essay. Reading past the end gives `base`, and never panics.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Lane<'a> {
+    bytes: &'a [u8],
+    stride_bits: usize,
+    offset_bits: usize,
+    mask: u64,
+    base: i64,
+    step: i64,
+}
+
+impl<'a> Lane<'a> {
+    /// Codes of `width_bits`, end to end. A width over 57 must be 64, or it could span nine bytes.
+    pub fn packed(bytes: &'a [u8], width_bits: u8) -> Self {
+        let mask = u64::MAX.unbounded_shr(64u32.saturating_sub(width_bits.into()));
+        Lane { bytes, stride_bits: width_bits.into(), offset_bits: 0, mask, base: 0, step: 1 }
+    }
+
+    /// The same value everywhere.
+    pub fn constant(value: i64) -> Self {
+        Lane { bytes: &[0; 8], base: value, ..Lane::default() }
+    }
+
+    /// The value, if the lane has room for only one.
+    #[inline]
+    pub fn as_constant(&self) -> Option<i64> {
+        (self.mask == 0).then_some(self.base)
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> i64 {
+        let bit = index * self.stride_bits + self.offset_bits;
+        let word = match self.bytes.get(bit / 8..bit / 8 + 8).and_then(<[u8]>::first_chunk) {
+            Some(bytes) => u64::from_le_bytes(*bytes),
+            None => last_word(self.bytes, bit / 8),
+        };
+        let code = (word >> (bit % 8)) & self.mask;
+        self.base.wrapping_add(self.step.wrapping_mul(code as i64))
+    }
+}
+
+#[cold]
+fn last_word(bytes: &[u8], at: usize) -> u64 {
+    let rest = bytes.get(at..).unwrap_or_default();
+    rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+/// A lane in the tail, of `BYTES` a value. Unless that is 8, values are read back unsigned.
+#[derive(Default)]
+pub(crate) struct GrowingLane<const BYTES: usize>(Vec<u8>);
+
+impl<const BYTES: usize> GrowingLane<BYTES> {
+    #[inline]
+    pub fn push(&mut self, value: i64) {
+        self.0.extend_from_slice(&value.to_le_bytes()[..BYTES]);
+    }
+
+    #[inline]
+    pub fn pop(&mut self) -> Option<i64> {
+        let last = self.len().checked_sub(1)?;
+        let value = self.lane().get(last);
+        self.0.truncate(last * BYTES);
+        Some(value)
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len() / BYTES
+    }
+
+    #[inline]
+    pub fn lane(&self) -> Lane<'_> {
+        Lane::packed(&self.0, 8 * BYTES as u8)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.capacity()
+    }
+}

@@ -1,0 +1,19 @@
+//! A field's values, found by doc.
+//!
+//! Each kind of column is a few [`Lane`]s and a way to read them. The tail's lanes are arrays of
+//! whole bytes and a segment's are packed to the bit, but that is only a matter of their strides,
+//! so nothing that reads a column asks where it came from.
+
+mod keys;
+mod keywords;
+mod lane;
+mod numbers;
+mod strings;
+
+pub use keys::{KeyRef, Keys};
+pub(crate) use keywords::Element;
+pub use keywords::{Keywords, Lengths};
+pub(crate) use lane::{GrowingLane, Lane};
+pub(crate) use numbers::{GrowingBounds, number_of, split, value_of};
+pub use numbers::{Numbers, double_to_number, number_to_double};
+pub(crate) use strings::{GrowingStrings, Spans, Strings};

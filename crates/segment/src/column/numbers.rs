@@ -1,0 +1,191 @@
+//! Every field that is not text, as integers that order as its values do.
+//!
+//! | field | number |
+//! |---|---|
+//! | `long`, `integer` | itself |
+//! | `date` | microseconds |
+//! | `boolean` | 0 or 1 |
+//! | `scaled_float` | units of its last digit |
+//! | `double` | [`double_to_number`] |
+//!
+//! Only a decimal can outgrow 64 bits, and few do. What is left over goes in a second lane, which
+//! usually takes no room and is never read.
+
+use std::ops::RangeInclusive;
+
+use snapdex_schema::{FieldType, Value};
+
+use super::lane::{GrowingLane, Lane};
+use crate::ids::Doc;
+
+/// One numeric field of one part.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Numbers<'a> {
+    pub(crate) present: Lane<'a>,
+    pub(crate) low: Lane<'a>,
+    pub(crate) high: Lane<'a>,
+    /// Each block's least and greatest number in turn, clamped to 64 bits.
+    pub(crate) bounds: Lane<'a>,
+    /// The same for the whole part.
+    pub(crate) extremes: (i64, i64),
+}
+
+impl Numbers<'_> {
+    /// How many docs share a pair of [`block_bounds`](Self::block_bounds).
+    pub const BLOCK_DOCS: u32 = 1024;
+
+    /// The doc's number, or `None` for NULL.
+    #[inline]
+    pub fn get(&self, doc: Doc) -> Option<i128> {
+        self.has(doc).then(|| {
+            let high = i128::from(self.high.get(doc.index())) << 64;
+            high.wrapping_add(self.narrow(doc).into())
+        })
+    }
+
+    /// Whether the doc's value is not NULL.
+    #[inline]
+    pub fn has(&self, doc: Doc) -> bool {
+        self.present.get(doc.index()) != 0
+    }
+
+    /// Whether it is certain that no doc is NULL.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.present.as_constant() == Some(1)
+    }
+
+    /// Whether every number fits 64 bits. That is always so unless the field is a decimal.
+    #[inline]
+    pub fn is_narrow(&self) -> bool {
+        self.high.as_constant() == Some(0)
+    }
+
+    /// The doc's number if the column [`is_narrow`](Self::is_narrow). A NULL gives any number.
+    #[inline]
+    pub fn narrow(&self, doc: Doc) -> i64 {
+        self.low.get(doc.index())
+    }
+
+    /// Replaces `numbers` with [`narrow`](Self::narrow) of each doc. The loads overlap, so this is
+    /// the way to read scattered docs.
+    pub fn gather(&self, docs: &[Doc], numbers: &mut Vec<i64>) {
+        let low = self.low;
+        numbers.clear();
+        numbers.extend(docs.iter().map(|doc| low.get(doc.index())));
+    }
+
+    /// Keeps the docs whose number is in `range`.
+    pub fn retain(&self, docs: &mut Vec<Doc>, range: &RangeInclusive<i128>) {
+        if !(self.is_narrow() && self.is_full()) {
+            return docs.retain(|&doc| self.get(doc).is_some_and(|number| range.contains(&number)));
+        }
+        let (least, most) = (clamp(*range.start()), clamp(*range.end()));
+        if !range.contains(&least.into()) {
+            return docs.clear();
+        }
+        let low = self.low;
+        Doc::retain(docs, |doc| {
+            low.get(doc.index()).wrapping_sub(least) as u64 <= most.abs_diff(least)
+        });
+    }
+
+    /// A range that holds every number of the part. It is empty if all are NULL.
+    pub fn bounds(&self) -> RangeInclusive<i128> {
+        self.widen(self.extremes)
+    }
+
+    /// The same for the docs from `block × BLOCK_DOCS` up to the next block.
+    #[inline]
+    pub fn block_bounds(&self, block: u32) -> RangeInclusive<i128> {
+        let at = 2 * block as usize;
+        self.widen((self.bounds.get(at), self.bounds.get(at + 1)))
+    }
+
+    #[inline]
+    fn widen(&self, (least, most): (i64, i64)) -> RangeInclusive<i128> {
+        let wide = !self.is_narrow();
+        let least = if wide && least == i64::MIN { i128::MIN } else { least.into() };
+        let most = if wide && most == i64::MAX { i128::MAX } else { most.into() };
+        least..=most
+    }
+}
+
+/// The bounds of a column's blocks, gathered as its numbers go by.
+pub(crate) struct GrowingBounds {
+    pub blocks: GrowingLane<8>,
+    pub extremes: (i64, i64),
+    docs: u32,
+}
+
+const NO_NUMBERS: (i64, i64) = (i64::MAX, i64::MIN);
+
+impl GrowingBounds {
+    pub fn new() -> Self {
+        GrowingBounds { blocks: GrowingLane::default(), extremes: NO_NUMBERS, docs: 0 }
+    }
+
+    #[inline]
+    pub fn push(&mut self, number: Option<i128>) {
+        let (mut least, mut most) = number.map(clamp).map_or(NO_NUMBERS, |number| (number, number));
+        self.extremes = (self.extremes.0.min(least), self.extremes.1.max(most));
+        if !self.docs.is_multiple_of(Numbers::BLOCK_DOCS) {
+            most = most.max(self.blocks.pop().unwrap_or(most));
+            least = least.min(self.blocks.pop().unwrap_or(least));
+        }
+        self.blocks.push(least);
+        self.blocks.push(most);
+        self.docs += 1;
+    }
+}
+
+fn clamp(number: i128) -> i64 {
+    number.clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}
+
+/// A number's low and high lanes. The high one is 0 for any number that fits 64 bits.
+pub(crate) fn split(number: i128) -> (i64, i64) {
+    let low = number as i64;
+    (low, (number.wrapping_sub(low.into()) >> 64) as i64)
+}
+
+/// The number that stands for a double. −0 is −1, just below 0, and every NaN is the one number
+/// above infinity's.
+#[inline]
+pub fn double_to_number(double: f64) -> i64 {
+    const NAN_BITS: i64 = 0x7ff8 << 48;
+    if double.is_nan() { NAN_BITS } else { mirror(double.to_bits() as i64) }
+}
+
+/// The inverse of [`double_to_number`].
+#[inline]
+pub fn number_to_double(number: i64) -> f64 {
+    f64::from_bits(mirror(number) as u64)
+}
+
+/// Turns sign and magnitude into two's complement order, and back.
+#[inline]
+fn mirror(bits: i64) -> i64 {
+    if bits < 0 { bits ^ i64::MAX } else { bits }
+}
+
+pub(crate) fn number_of(value: &Value) -> Option<i128> {
+    match *value {
+        Value::Bool(flag) => Some(flag.into()),
+        Value::Int(number) | Value::Date(number) => Some(number.into()),
+        Value::Double(double) => Some(double_to_number(double).into()),
+        Value::Decimal(number) => Some(number),
+        Value::Null | Value::Text(_) | Value::Texts(_) => None,
+    }
+}
+
+pub(crate) fn value_of(number: i128, kind: FieldType) -> Value {
+    match kind {
+        FieldType::Boolean => Value::Bool(number != 0),
+        FieldType::Long | FieldType::Integer => Value::Int(number as i64),
+        FieldType::Date => Value::Date(number as i64),
+        FieldType::Double => Value::Double(number_to_double(number as i64)),
+        FieldType::ScaledFloat { .. } => Value::Decimal(number),
+        FieldType::Text | FieldType::Keyword { .. } => Value::Null,
+    }
+}

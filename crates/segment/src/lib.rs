@@ -1,0 +1,38 @@
+//! Where a replica keeps its versions, laid out for searching.
+//!
+//! ```text
+//!   push ──► Tail ─── write ──► Segment ─── write ──► Segment
+//!            in memory  (seal)  one file     (merge)
+//!              └───────── Part ───┘
+//!                          ├── Reader   terms and postings, columns, rows
+//!                          └── View     which docs a snapshot sees
+//! ```
+//!
+//! A version is a [`Doc`] of a [`Part`]. It never changes and is never marked as deleted: writers
+//! and snapshots are unknown here, and all that a search needs to know of them is in a [`View`].
+//!
+//! Tails and segments are read through the same concrete types, so one executor serves both with
+//! neither generics nor a call through a pointer. A column is the very same code over either's
+//! bytes, and postings choose between the two once a block.
+
+mod column;
+mod error;
+mod ids;
+mod part;
+mod reader;
+mod segment;
+mod tail;
+mod terms;
+mod view;
+mod write;
+
+pub use column::{KeyRef, Keys, Keywords, Lengths, Numbers, double_to_number, number_to_double};
+pub use error::SegmentError;
+pub use ids::{Doc, Ordinal};
+pub use part::Part;
+pub use reader::Reader;
+pub use segment::Segment;
+pub use tail::Tail;
+pub use terms::{Postings, Terms};
+pub use view::{FieldTotals, View};
+pub use write::{DocMap, write};

@@ -1,0 +1,76 @@
+//! A tail or a segment, for those who do not care which.
+
+use std::fmt;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use snapdex_schema::{Key, Mapping, Row};
+
+use crate::ids::Doc;
+use crate::reader::Reader;
+use crate::segment::Segment;
+use crate::tail::Tail;
+
+/// Some versions, numbered from 0. Cloning one is cheap.
+#[derive(Clone)]
+pub enum Part {
+    /// In memory, and perhaps still growing.
+    Tail(Arc<Tail>),
+    /// In a file, for good.
+    Segment(Arc<Segment>),
+}
+
+impl Part {
+    /// Opens the part for reading.
+    pub fn reader(&self) -> Reader<'_> {
+        match self {
+            Part::Tail(tail) => Reader::of_tail(tail),
+            Part::Segment(segment) => Reader::of_segment(segment),
+        }
+    }
+
+    /// The mapping that its rows follow.
+    pub fn mapping(&self) -> &Arc<Mapping> {
+        match self {
+            Part::Tail(tail) => tail.mapping(),
+            Part::Segment(segment) => segment.mapping(),
+        }
+    }
+
+    /// How many docs there are.
+    pub fn len(&self) -> u32 {
+        match self {
+            Part::Tail(tail) => tail.len(),
+            Part::Segment(segment) => segment.len(),
+        }
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Visits every doc with this key, in no particular order. No lock is held meanwhile.
+    pub fn find(&self, key: &Key, each: impl FnMut(Doc)) {
+        let mut docs = SmallVec::<[Doc; 8]>::new();
+        self.reader().find(key, |doc| docs.push(doc));
+        docs.into_iter().for_each(each);
+    }
+
+    /// The doc's primary key.
+    pub fn key(&self, doc: Doc) -> Key {
+        self.reader().keys().get(doc).to_key()
+    }
+
+    /// See [`Reader::row`].
+    pub fn row(&self, doc: Doc) -> Row {
+        self.reader().row(doc)
+    }
+}
+
+impl fmt::Debug for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = if let Part::Tail(_) = self { "tail" } else { "segment" };
+        write!(f, "a {kind} of {} docs", self.len())
+    }
+}

@@ -1,0 +1,145 @@
+//! Everything that a search can ask of a part.
+//!
+//! Asking for a column costs some nanoseconds and allocates nothing, and what comes back is a small
+//! `Copy` value to keep for the length of a loop. Asking a field for what its type does not have
+//! gives a column of NULLs, or no terms.
+
+use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value};
+
+use crate::column::{Keys, Keywords, Lengths, Numbers, value_of};
+use crate::ids::{Doc, Ordinal};
+use crate::segment::Segment;
+use crate::tail::{Guard, Tail};
+use crate::terms::Terms;
+
+/// An open part. A tail cannot grow while it has one, so keep it for one part's search at most.
+pub struct Reader<'a> {
+    mapping: &'a Mapping,
+    source: Source<'a>,
+}
+
+enum Source<'a> {
+    Tail(Guard<'a>),
+}
+
+impl<'a> Reader<'a> {
+    pub(crate) fn of_tail(tail: &'a Tail) -> Self {
+        Reader { mapping: tail.mapping(), source: Source::Tail(tail.read()) }
+    }
+
+    pub(crate) fn of_segment(segment: &'a Segment) -> Self {
+        Self::of_tail(&segment.tail)
+    }
+
+    /// How many docs there are. A tail may have more than it had when a view of it was made.
+    pub fn len(&self) -> u32 {
+        match &self.source {
+            Source::Tail(tail) => tail.keys.len(),
+        }
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Whether docs are in the order of the mapping's `sort` (NULLs last, and by their numbers or
+    /// bytes), and then of their keys. A segment's are, and a tail's are not.
+    pub fn is_sorted(&self) -> bool {
+        false
+    }
+
+    /// The terms and postings of a text or keyword field.
+    pub fn terms(&self, field: FieldId) -> Terms<'_> {
+        match &self.source {
+            _ if is_numeric(self.kind(field)) => Terms::none(),
+            Source::Tail(tail) => tail.fields[field.index()].terms(),
+        }
+    }
+
+    /// The lengths of a text or keyword field.
+    pub fn lengths(&self, field: FieldId) -> Lengths<'_> {
+        match &self.source {
+            _ if is_numeric(self.kind(field)) => Lengths::default(),
+            Source::Tail(tail) => tail.fields[field.index()].lengths(),
+        }
+    }
+
+    /// The values of a keyword field.
+    pub fn keywords(&self, field: FieldId) -> Keywords<'_> {
+        match &self.source {
+            _ if !matches!(self.kind(field), FieldType::Keyword { .. }) => Keywords::none(),
+            Source::Tail(tail) => tail.fields[field.index()].keywords(),
+        }
+    }
+
+    /// The values of any other field.
+    pub fn numbers(&self, field: FieldId) -> Numbers<'_> {
+        match &self.source {
+            _ if !is_numeric(self.kind(field)) => Numbers::default(),
+            Source::Tail(tail) => tail.fields[field.index()].numbers(),
+        }
+    }
+
+    /// The primary keys.
+    pub fn keys(&self) -> Keys<'_> {
+        match &self.source {
+            Source::Tail(tail) => tail.keys.keys(),
+        }
+    }
+
+    /// Visits every doc with this key, in no particular order.
+    pub fn find(&self, key: &Key, each: impl FnMut(Doc)) {
+        match &self.source {
+            Source::Tail(tail) => tail.keys.find(key.into()).for_each(each),
+        }
+    }
+
+    /// The row that was pushed. If the mapping has no `source`, its text fields are NULL.
+    pub fn row(&self, doc: Doc) -> Row {
+        let values = self.mapping.iter().map(|(field, _)| self.value(field, doc)).collect();
+        Row { key: self.keys().get(doc).to_key(), values }
+    }
+
+    /// One value of [`row`](Self::row).
+    pub fn value(&self, field: FieldId, doc: Doc) -> Value {
+        let text = |ordinal| self.terms(field).text(ordinal).into_owned();
+        let value = match self.kind(field) {
+            FieldType::Text => (self.mapping.source && self.lengths(field).has(doc)).then(|| {
+                let mut text = Vec::new();
+                self.stored(field, doc, &mut text);
+                Value::Text(String::from_utf8(text).unwrap_or_default())
+            }),
+            FieldType::Keyword { array: false } => {
+                self.keywords(field).first(doc).map(text).map(Value::Text)
+            }
+            FieldType::Keyword { array: true } => self.lengths(field).has(doc).then(|| {
+                let keywords = self.keywords(field);
+                let ordinals = keywords.elements(doc).map(|element| element.ordinal);
+                Value::Texts(ordinals.map(|at| (at != Ordinal::NULL).then(|| text(at))).collect())
+            }),
+            kind => self.numbers(field).get(doc).map(|number| value_of(number, kind)),
+        };
+        value.unwrap_or(Value::Null)
+    }
+
+    /// Appends a text field's UTF-8 to `text`.
+    pub(crate) fn stored(&self, field: FieldId, doc: Doc, text: &mut Vec<u8>) {
+        match &self.source {
+            Source::Tail(tail) => tail.fields[field.index()].stored(doc, text),
+        }
+    }
+
+    /// The fields that have terms.
+    pub(crate) fn term_fields(&self) -> impl Iterator<Item = FieldId> {
+        self.mapping.iter().filter(|(_, field)| !is_numeric(field.kind)).map(|(id, _)| id)
+    }
+
+    fn kind(&self, field: FieldId) -> FieldType {
+        self.mapping.field(field).kind
+    }
+}
+
+fn is_numeric(kind: FieldType) -> bool {
+    !matches!(kind, FieldType::Text | FieldType::Keyword { .. })
+}
