@@ -48,28 +48,21 @@ pub trait Database: Send + Sync + 'static {
 
 /// Adds the answers to everything that nodes ask of a database.
 pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
-    macro_rules! with_database {
-        (|$database:ident, $request:pat_param| $answer:expr) => {{
-            let $database = database.clone();
-            move |$request| {
-                let $database = $database.clone();
-                async move { $answer }
-            }
-        }};
-    }
     router
-        .request(with_database!(|db, Fresh| db.fresh().await))
-        .request(with_database!(|db, Resolve { token, keep_alive }| {
+        .request_with(&database, async |db, Fresh| db.fresh().await)
+        .request_with(&database, async |db, Resolve { token, keep_alive }| {
             db.resolve(&token, keep_alive).await
-        }))
-        .request(with_database!(|db, Pin { index, keep_alive }| db.pin(&index, keep_alive).await))
-        .request(with_database!(|db, Unpin { tokens }| db.unpin(&tokens).await))
-        .request(with_database!(|db, Describe| db.describe().await))
-        .request(with_database!(|db, ReadFeed { after }| {
+        })
+        .request_with(&database, async |db, Pin { index, keep_alive }| {
+            db.pin(&index, keep_alive).await
+        })
+        .request_with(&database, async |db, Unpin { tokens }| db.unpin(&tokens).await)
+        .request_with(&database, async |db, Describe| db.describe().await)
+        .request_with(&database, async |db, ReadFeed { after }| {
             if !db.is_leading() {
                 return Err(Refusal::NotLeading);
             }
             let _ = tokio::time::timeout(LONG_POLL, db.feed().passes(after)).await;
             Ok(db.feed().read(after))
-        }))
+        })
 }

@@ -61,6 +61,20 @@ impl Router {
         })
     }
 
+    /// As [`Router::request`], for a function that also takes a clone of `state`.
+    pub fn request_with<S, R: Request, F>(
+        self,
+        state: &S,
+        answer: impl Fn(S, R) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        S: Clone + Send + Sync + 'static,
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let state = state.clone();
+        self.request(move |request| answer(state.clone(), request))
+    }
+
     /// Takes messages of type `M`, in order, on the connection's own task: `take` must not block.
     pub fn message<M: Message>(self, take: impl Fn(M) + Send + Sync + 'static) -> Self {
         self.route(M::METHOD, move |frame| {
