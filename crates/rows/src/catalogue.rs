@@ -1,0 +1,133 @@
+//! Which tables there are.
+//!
+//! As in PostgreSQL, a statement finds tables as they are now, whatever its snapshot. A [`Table`]
+//! is immutable: a [`Definition`] makes a new one around the same rows. So a transaction sees its
+//! own definitions by playing them over the committed table, with the code that will commit them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::heap::Heap;
+use crate::{Position, Schema};
+
+/// The committed tables, by name.
+pub(crate) type Catalogue = BTreeMap<String, Table>;
+
+/// Tells a table from an earlier one with its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u64);
+
+/// A handle on a table, cheap to clone.
+#[derive(Clone)]
+pub struct Table {
+    pub(crate) description: Arc<Description>,
+    pub(crate) heap: Arc<RwLock<Heap>>,
+}
+
+/// All that is known of a table, apart from its rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Description {
+    pub id: TableId,
+    pub schema: Schema,
+    pub created: Position,
+    pub indexes: Vec<Index>,
+    pub attachment: Option<Attachment>,
+}
+
+/// What `CREATE INDEX` said.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Index {
+    /// Its name, which no table or other index has.
+    pub name: String,
+    /// The place of its column.
+    pub column: usize,
+}
+
+/// A table's search index, of which this crate knows only that it comes and goes with commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// What was attached.
+    pub descriptor: Bytes,
+    /// The commit that attached it. To the attaching transaction itself, this is position 0.
+    pub since: Position,
+}
+
+/// A change to the table with some name.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Definition {
+    Create(TableId, Schema),
+    Drop,
+    AddIndex(Index),
+    Attach(Option<Bytes>),
+}
+
+impl Table {
+    /// Its id.
+    pub fn id(&self) -> TableId {
+        self.description.id
+    }
+
+    /// Its name and columns.
+    pub fn schema(&self) -> &Schema {
+        &self.description.schema
+    }
+
+    /// Its secondary indexes.
+    pub fn indexes(&self) -> &[Index] {
+        &self.description.indexes
+    }
+
+    /// Its search index.
+    pub fn attachment(&self) -> Option<&Attachment> {
+        self.description.attachment.as_ref()
+    }
+
+    /// How many keys it has ever had committed: at least the number of its rows.
+    pub fn key_count(&self) -> u64 {
+        self.heap.read().slot_count().into()
+    }
+
+    pub(crate) fn new(description: Description) -> Table {
+        Table { description: Arc::new(description), heap: Arc::default() }
+    }
+
+    /// Builds the indexes that the rows lack. Only the thread that applies commits may call it.
+    pub(crate) fn build_indexes(&self) {
+        for Index { column, .. } in self.indexes() {
+            if self.heap.read().secondary(*column).is_none() {
+                let secondary = self.heap.read().build_secondary(*column);
+                self.heap.write().add_secondary(secondary);
+            }
+        }
+    }
+}
+
+impl Definition {
+    /// What becomes of `table` if this is committed at `position`.
+    pub fn apply(&self, table: Option<Table>, position: Position) -> Option<Table> {
+        let amend = |change: &dyn Fn(&mut Description)| {
+            let mut table = table?;
+            change(Arc::make_mut(&mut table.description));
+            Some(table)
+        };
+        match self {
+            Definition::Create(id, schema) => Some(Table::new(Description {
+                id: *id,
+                schema: schema.clone(),
+                created: position,
+                indexes: Vec::new(),
+                attachment: None,
+            })),
+            Definition::Drop => None,
+            Definition::AddIndex(index) => amend(&|table| table.indexes.push(index.clone())),
+            Definition::Attach(descriptor) => amend(&|table| {
+                table.attachment =
+                    descriptor.clone().map(|descriptor| Attachment { descriptor, since: position });
+            }),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Checkpoints: the whole database at one position, in one file.
+//!
+//! Versions never change, so a checkpoint is just a long read at a snapshot, and commits go on
+//! meanwhile. It includes old versions, because a pinned snapshot outlives a restart. The file is a
+//! magic number and a run of frames, each with its length and checksum:
+//!
+//! ```text
+//!   magic │ Begin │ Note … │ Table │ Versions … │ Table │ Versions … │ End
+//! ```
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::catalogue::{Catalogue, Description};
+use crate::heap::Stored;
+use crate::row::{Slot, append};
+use crate::{Database, Position, Row, Snapshot, Table};
+
+/// The last two bytes are the format's version.
+const MAGIC: [u8; 8] = *b"SDXROW01";
+
+/// The most slots that are read under one hold of a table's lock.
+const CHUNK: u32 = 256;
+
+/// A frame ends with the version that takes it past this size.
+const FRAME_BYTES: usize = 1 << 20;
+
+/// A moment of the database, waiting to be written.
+pub struct Checkpoint {
+    catalogue: Arc<Catalogue>,
+    snapshot: Snapshot,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Frame<'a> {
+    Begin(Position),
+    Note(&'a [u8]),
+    Table(Box<Description>),
+    /// Slot after slot, oldest first. A deletion has no row, and the key of the version before it.
+    Versions(#[serde(borrow)] Vec<(Position, Option<&'a [u8]>)>),
+    End,
+}
+
+impl Checkpoint {
+    /// Fixes the moment, which takes no time.
+    pub fn begin(database: &Database) -> Checkpoint {
+        let (catalogue, snapshot) = database.freeze("checkpoint");
+        Checkpoint { catalogue, snapshot }
+    }
+
+    /// Writes it, along with `notes`: whatever else belongs to the same moment.
+    pub fn write(&self, notes: &[Bytes], out: &mut impl Write) -> io::Result<()> {
+        out.write_all(&MAGIC)?;
+        write_frame(out, &Frame::Begin(self.snapshot.position()))?;
+        for note in notes {
+            write_frame(out, &Frame::Note(note))?;
+        }
+        for table in self.catalogue.values() {
+            write_frame(out, &Frame::Table(Box::new(Description::clone(&table.description))))?;
+            self.write_versions(table, out)?;
+        }
+        write_frame(out, &Frame::End)
+    }
+
+    /// Reads back a database and its notes.
+    pub fn read(input: &mut impl Read) -> io::Result<(Database, Vec<Bytes>)> {
+        let mut magic = [0; MAGIC.len()];
+        input.read_exact(&mut magic)?;
+        if magic != MAGIC {
+            return Err(invalid("it is not a checkpoint, or is in another version's format"));
+        }
+        let (mut position, mut notes, mut tables) = (Position(0), Vec::new(), Vec::<Table>::new());
+        let (mut buffer, mut last_row) = (Vec::new(), None);
+        loop {
+            match read_frame(input, &mut buffer)? {
+                Frame::Begin(at) => position = at,
+                Frame::Note(note) => notes.push(Bytes::copy_from_slice(note)),
+                Frame::Table(description) => tables.push(Table::new(*description)),
+                Frame::Versions(versions) => {
+                    let table = tables.last().ok_or_else(|| invalid("rows precede their table"))?;
+                    load(table, versions, &mut last_row);
+                }
+                Frame::End => break,
+            }
+        }
+        let database = Database::new();
+        let named = tables.into_iter().map(|table| (table.schema().name.clone(), table));
+        database.install(Arc::new(named.collect()), position);
+        Ok((database, notes))
+    }
+
+    fn write_versions(&self, table: &Table, out: &mut impl Write) -> io::Result<()> {
+        let slots = table.heap.read().slot_count();
+        let (mut pending, mut bytes) = (Vec::new(), 0);
+        for start in (0..slots).step_by(CHUNK as usize) {
+            for stored in self.chunk(table, start..slots.min(start.saturating_add(CHUNK))) {
+                bytes += size_of::<Stored>() + stored.row.as_ref().map_or(0, Row::size_bytes);
+                pending.push(stored);
+                if bytes >= FRAME_BYTES {
+                    write_frame(out, &versions_frame(&pending))?;
+                    (pending, bytes) = (Vec::new(), 0);
+                }
+            }
+        }
+        write_frame(out, &versions_frame(&pending))
+    }
+
+    fn chunk(&self, table: &Table, slots: std::ops::Range<u32>) -> Vec<Stored> {
+        let heap = table.heap.read();
+        let versions = slots.flat_map(|slot| heap.versions(Slot(slot)));
+        versions.filter(|stored| stored.since <= self.snapshot.position()).cloned().collect()
+    }
+}
+
+fn versions_frame(versions: &[Stored]) -> Frame<'_> {
+    let borrowed =
+        versions.iter().map(|stored| (stored.since, stored.row.as_ref().map(Row::bytes)));
+    Frame::Versions(borrowed.collect())
+}
+
+/// Where rows moved to is not kept: only a READ COMMITTED statement asks, and none outlives this.
+fn load(table: &Table, versions: Vec<(Position, Option<&[u8]>)>, last_row: &mut Option<Row>) {
+    let (mut heap, key_column) = (table.heap.write(), table.schema().key);
+    for (since, bytes) in versions {
+        match (bytes.map(Row::from_bytes), last_row.take()) {
+            (Some(row), _) => heap.put(row.key(key_column), last_row.insert(row).clone(), since),
+            (None, Some(ended)) => heap.remove(ended.key(key_column), None, since),
+            (None, None) => {}
+        }
+    }
+}
+
+fn write_frame(out: &mut impl Write, frame: &Frame) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    append(frame, &mut bytes);
+    out.write_all(&(bytes.len() as u64).to_le_bytes())?;
+    out.write_all(&crc32fast::hash(&bytes).to_le_bytes())?;
+    out.write_all(&bytes)
+}
+
+fn read_frame<'a>(input: &mut impl Read, buffer: &'a mut Vec<u8>) -> io::Result<Frame<'a>> {
+    let (mut length, mut checksum) = ([0; 8], [0; 4]);
+    input.read_exact(&mut length)?;
+    input.read_exact(&mut checksum)?;
+    // The buffer grows only as bytes arrive, so a damaged length costs at most the file's size.
+    let length = u64::from_le_bytes(length);
+    buffer.clear();
+    let read = input.take(length).read_to_end(buffer)?;
+    if read as u64 != length || crc32fast::hash(buffer) != u32::from_le_bytes(checksum) {
+        return Err(invalid("a checksum does not match"));
+    }
+    postcard::from_bytes(buffer).map_err(|_| invalid("a frame is malformed"))
+}
+
+fn invalid(reason: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
+}

@@ -1,0 +1,135 @@
+//! The state that all transactions share, and the one way to change it.
+//!
+//! A commit's versions are stamped with a position that no snapshot has yet, and that position is
+//! published last. So a large commit can be applied a little at a time, between readers, and still
+//! appear all at once.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+
+use crate::catalogue::{Catalogue, Definition};
+use crate::locks::{LockTable, Locks, Owner};
+use crate::record::Step;
+use crate::snapshot::Register;
+use crate::{OpenSnapshot, Position, Record, Result, Row, Snapshot, SqlState, Table, TableId};
+
+/// A set of tables. Clones are handles on the same one.
+#[derive(Clone, Default)]
+pub struct Database(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    catalogue: RwLock<Arc<Catalogue>>,
+    register: Arc<Register>,
+    locks: Arc<Mutex<LockTable>>,
+    /// Held while a commit is applied.
+    applying: Mutex<()>,
+    last_table: AtomicU64,
+    last_owner: AtomicU64,
+}
+
+impl Database {
+    /// An empty database.
+    pub fn new() -> Database {
+        Database::default()
+    }
+
+    /// The position of the last commit.
+    pub fn position(&self) -> Position {
+        self.0.register.present()
+    }
+
+    /// Opens a snapshot of the present. `owner` says whose it is, in words for an operator.
+    pub fn snapshot(&self, owner: impl Into<Arc<str>>) -> Snapshot {
+        self.0.register.open(None, owner.into())
+    }
+
+    /// Opens a snapshot of a past position, which something else has kept open until now.
+    pub fn snapshot_at(&self, position: Position, owner: impl Into<Arc<str>>) -> Snapshot {
+        self.0.register.open(Some(position), owner.into())
+    }
+
+    /// The snapshots that are open, in the order they were opened.
+    pub fn open_snapshots(&self) -> Vec<OpenSnapshot> {
+        self.0.register.list()
+    }
+
+    /// The committed table with this name.
+    pub fn table(&self, name: &str) -> Option<Table> {
+        self.0.catalogue.read().get(name).cloned()
+    }
+
+    /// Every committed table, by name.
+    pub fn tables(&self) -> Vec<Table> {
+        self.0.catalogue.read().values().cloned().collect()
+    }
+
+    /// Commits `record` at the next position, which even an empty record takes up. It fails only
+    /// if the record is corrupt, and the database must not be used after that.
+    pub fn apply(&self, record: &Record) -> Result<Position> {
+        let _applying = self.0.applying.lock();
+        let position = Position(self.position().0 + 1);
+        let before = self.0.catalogue.read().clone();
+        let mut catalogue = before.clone();
+        let mut table = None;
+        for step in record.steps() {
+            match (step?, &table) {
+                (Step::Define(name, definition), _) => {
+                    define(Arc::make_mut(&mut catalogue), name, &definition, position);
+                }
+                (Step::Table(name), _) => table = catalogue.get(name).cloned(),
+                (Step::Remove { key, moved_to }, Some(table)) => {
+                    table.heap.write().remove(key, moved_to, position);
+                }
+                (Step::Put(bytes), Some(table)) => {
+                    let row = Row::from_bytes(bytes);
+                    let key = row.key(table.schema().key);
+                    table.heap.write().put(key, row, position);
+                }
+                (_, None) => {
+                    return Err(SqlState::DATA_CORRUPTED.because("a commit names an unknown table"));
+                }
+            }
+        }
+        if Arc::ptr_eq(&catalogue, &before) {
+            self.0.register.publish(position);
+        } else {
+            self.install(catalogue, position);
+        }
+        Ok(position)
+    }
+
+    /// Publishes a catalogue and a position, so that whoever sees either sees both.
+    pub(crate) fn install(&self, catalogue: Arc<Catalogue>, position: Position) {
+        for table in catalogue.values() {
+            self.0.last_table.fetch_max(table.id().0, Ordering::Relaxed);
+            table.build_indexes();
+        }
+        let mut current = self.0.catalogue.write();
+        *current = catalogue;
+        self.0.register.publish(position);
+    }
+
+    /// The tables, and a snapshot of the same moment.
+    pub(crate) fn freeze(&self, owner: &str) -> (Arc<Catalogue>, Snapshot) {
+        let catalogue = self.0.catalogue.read();
+        (catalogue.clone(), self.snapshot(owner))
+    }
+
+    pub(crate) fn new_locks(&self) -> Locks {
+        let owner = Owner(self.0.last_owner.fetch_add(1, Ordering::Relaxed));
+        Locks::new(self.0.locks.clone(), owner)
+    }
+
+    pub(crate) fn new_table_id(&self) -> TableId {
+        TableId(self.0.last_table.fetch_add(1, Ordering::Relaxed) + 1)
+    }
+}
+
+fn define(catalogue: &mut Catalogue, name: &str, definition: &Definition, position: Position) {
+    if let Some(table) = definition.apply(catalogue.remove(name), position) {
+        catalogue.insert(name.into(), table);
+    }
+}

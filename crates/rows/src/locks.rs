@@ -1,0 +1,263 @@
+//! The lock table: who holds what, who waits, and whether they wait in a circle.
+//!
+//! Locks are granted first come, first served. A circle of waits can only be closed by a new wait,
+//! so that is when we look for one, and the newcomer is the victim. As in PostgreSQL, a circle that
+//! exists only through the order of a queue is broken by letting someone jump it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use snapdex_schema::Key;
+use tokio::sync::Notify;
+
+use crate::row::Slot;
+use crate::{Result, SqlState, TableId};
+
+/// The most locks that are released under one hold of the table's mutex.
+const RELEASE_CHUNK: usize = 256;
+
+/// What can be locked.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Name {
+    /// A table's or an index's name: shared to use it, exclusive to create or drop it.
+    Relation(String),
+    /// The right to attach a search index to a table, or to detach one.
+    Attachment(TableId),
+    /// The right to end a committed row.
+    Row(TableId, Slot),
+    /// Held by whoever has made or ended a version with this key. Unique checks wait for it.
+    Key(TableId, Key),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Mode {
+    Shared,
+    Exclusive,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Owner(pub u64);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Claim {
+    owner: Owner,
+    mode: Mode,
+}
+
+struct Wait {
+    name: Name,
+    claim: Claim,
+    wake: Arc<Notify>,
+}
+
+#[derive(Default)]
+pub(crate) struct LockTable {
+    /// A tree, because a hash table would stall everyone to grow, and then never shrink.
+    holders: BTreeMap<Name, SmallVec<[Claim; 1]>>,
+    queues: HashMap<Name, Vec<Claim>>,
+    waits: HashMap<Owner, Wait>,
+}
+
+/// One transaction's locks, in the order it took them. Dropping it releases them.
+pub(crate) struct Locks {
+    table: Arc<Mutex<LockTable>>,
+    owner: Owner,
+    held: Vec<(Name, Mode)>,
+}
+
+/// A place in a queue. Dropping it gives up the place, or the lock if that came meanwhile.
+struct Queued<'a> {
+    table: &'a Mutex<LockTable>,
+    name: &'a Name,
+    claim: Claim,
+}
+
+impl Claim {
+    fn conflicts_with(self, other: Claim) -> bool {
+        self.owner != other.owner && self.mode.max(other.mode) == Mode::Exclusive
+    }
+}
+
+impl Locks {
+    pub fn new(table: Arc<Mutex<LockTable>>, owner: Owner) -> Locks {
+        Locks { table, owner, held: Vec::new() }
+    }
+
+    /// How many are held: a point that [`Locks::release_from`] can return to.
+    pub fn count(&self) -> usize {
+        self.held.len()
+    }
+
+    pub async fn acquire(&mut self, name: Name, mode: Mode) -> Result<()> {
+        self.acquire_while(name, mode, || true).await.map(drop)
+    }
+
+    /// Waits for a lock, and says whether it got it. Whenever the lock changes hands the waiter is
+    /// asked whether it is still `wanted`, so that nobody queues for a row that has gone.
+    pub async fn acquire_while(
+        &mut self,
+        name: Name,
+        mode: Mode,
+        wanted: impl Fn() -> bool,
+    ) -> Result<bool> {
+        let claim = Claim { owner: self.owner, mode };
+        let wake = {
+            let mut table = self.table.lock();
+            if table.holds(&name, claim) {
+                return Ok(true);
+            }
+            table.request(&name, claim)?
+        };
+        if let Some(wake) = wake {
+            let queued = Queued { table: &self.table, name: &name, claim };
+            while self.table.lock().waits.contains_key(&self.owner) {
+                if !wanted() {
+                    return Ok(false);
+                }
+                wake.notified().await;
+            }
+            std::mem::forget(queued);
+        }
+        self.held.push((name, mode));
+        Ok(true)
+    }
+
+    /// Releases all but the first `count`.
+    pub fn release_from(&mut self, count: usize) {
+        while self.held.len() > count {
+            let from = count.max(self.held.len().saturating_sub(RELEASE_CHUNK));
+            let mut table = self.table.lock();
+            for (name, mode) in self.held.drain(from..).rev() {
+                table.release(&name, Claim { owner: self.owner, mode });
+            }
+        }
+    }
+}
+
+impl Drop for Locks {
+    fn drop(&mut self) {
+        self.release_from(0);
+    }
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        let mut table = self.table.lock();
+        table.dequeue(self.claim.owner);
+        table.release(self.name, self.claim);
+    }
+}
+
+impl LockTable {
+    fn holders(&self, name: &Name) -> impl Iterator<Item = Claim> + use<'_> {
+        self.holders.get(name).into_iter().flatten().copied()
+    }
+
+    fn holds(&self, name: &Name, claim: Claim) -> bool {
+        self.holders(name).any(|held| held.owner == claim.owner && held.mode >= claim.mode)
+    }
+
+    fn is_free_for(&self, name: &Name, claim: Claim) -> bool {
+        !self.holders(name).any(|held| held.conflicts_with(claim))
+    }
+
+    /// Grants the claim, or else queues it and returns what will wake its owner.
+    fn request(&mut self, name: &Name, claim: Claim) -> Result<Option<Arc<Notify>>> {
+        if !self.queues.contains_key(name) {
+            let holders = self.holders.entry(name.clone()).or_default();
+            if !holders.iter().any(|held| held.conflicts_with(claim)) {
+                holders.push(claim);
+                return Ok(None);
+            }
+        }
+        let wake = Arc::new(Notify::new());
+        self.queues.entry(name.clone()).or_default().push(claim);
+        self.waits.insert(claim.owner, Wait { name: name.clone(), claim, wake: wake.clone() });
+        self.break_circles(claim.owner)?;
+        Ok(Some(wake))
+    }
+
+    fn release(&mut self, name: &Name, claim: Claim) {
+        if let Some(holders) = self.holders.get_mut(name) {
+            holders.retain(|held| *held != claim);
+            if holders.is_empty() {
+                self.holders.remove(name);
+            }
+        }
+        while let Some(&next) = self.queues.get(name).and_then(|queue| queue.first())
+            && self.is_free_for(name, next)
+        {
+            self.grant(next.owner);
+        }
+        let queue = self.queues.get(name).into_iter().flatten();
+        for wait in queue.filter_map(|claim| self.waits.get(&claim.owner)) {
+            wait.wake.notify_one();
+        }
+    }
+
+    fn grant(&mut self, waiter: Owner) {
+        if let Some(Wait { name, claim, wake }) = self.dequeue(waiter) {
+            self.holders.entry(name).or_default().push(claim);
+            wake.notify_one();
+        }
+    }
+
+    fn dequeue(&mut self, waiter: Owner) -> Option<Wait> {
+        let wait = self.waits.remove(&waiter)?;
+        let queue = self.queues.get_mut(&wait.name)?;
+        queue.retain(|claim| claim.owner != waiter);
+        if queue.is_empty() {
+            self.queues.remove(&wait.name);
+        }
+        Some(wait)
+    }
+
+    /// Fails, and takes `newcomer` out of its queue, if it would wait for ever.
+    fn break_circles(&mut self, newcomer: Owner) -> Result<()> {
+        while let Some(circle) = self.circle(newcomer) {
+            let mut waits = circle.iter().filter_map(|owner| self.waits.get(owner));
+            match waits.find(|wait| self.is_free_for(&wait.name, wait.claim)) {
+                Some(jumper) => self.grant(jumper.claim.owner),
+                None => {
+                    self.dequeue(newcomer);
+                    let detail = format!("{} transactions wait for one another.", circle.len());
+                    let error = SqlState::DEADLOCK_DETECTED.because("deadlock detected");
+                    return Err(error.with_detail(detail));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A chain of waits that leads from `start` back to it.
+    fn circle(&self, start: Owner) -> Option<Vec<Owner>> {
+        let mut reached_from = HashMap::<Owner, Owner>::default();
+        let mut frontier = vec![start];
+        while let Some(waiter) = frontier.pop() {
+            for blocker in self.blockers(waiter) {
+                if blocker == start {
+                    let back = |owner: &Owner| reached_from.get(owner).copied();
+                    return Some(std::iter::successors(Some(waiter), back).collect());
+                }
+                reached_from.entry(blocker).or_insert_with(|| {
+                    frontier.push(blocker);
+                    waiter
+                });
+            }
+        }
+        None
+    }
+
+    /// The holders that are in `waiter`'s way and, where a lock can be shared, the queue ahead.
+    /// Elsewhere the queue adds nothing: all in it wait for the one holder.
+    fn blockers(&self, waiter: Owner) -> Vec<Owner> {
+        let Some(Wait { name, claim, .. }) = self.waits.get(&waiter) else { return Vec::new() };
+        let queue = self.queues.get(name).filter(|_| matches!(name, Name::Relation(_)));
+        let ahead = queue.into_iter().flatten().copied().take_while(|other| other != claim);
+        let blockers = self.holders(name).chain(ahead).filter(|other| other.conflicts_with(*claim));
+        blockers.map(|other| other.owner).collect()
+    }
+}

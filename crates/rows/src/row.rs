@@ -1,0 +1,157 @@
+//! Rows, packed.
+//!
+//! A row is one shared allocation in which each value is a tag and as few bytes as it needs. The
+//! same bytes go into the log and into checkpoints. Reading one column skips over those before it
+//! and allocates nothing for them.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bigdecimal::BigDecimal;
+use bigdecimal::num_bigint::BigInt;
+use serde::{Deserialize, Serialize};
+use snapdex_schema::Key;
+
+use crate::{Datum, Position};
+
+/// The values of one version, cheap to clone. [`Schema::row`](crate::Schema::row) makes one.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Row(Arc<[u8]>);
+
+/// A row as a reader found it, which can be handed to [`lock`](crate::Transaction::lock).
+#[derive(Clone, Debug)]
+pub struct Version {
+    /// Its values.
+    pub row: Row,
+    pub(crate) source: Source,
+}
+
+/// Where a version lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    Committed(Slot, Position),
+    /// At this place in the transaction's own changes.
+    Own(usize),
+}
+
+/// Where a table keeps the committed versions of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Slot(pub u32);
+
+/// One value as it is stored. Text stays bytes, so that skipping it costs no check of its UTF-8.
+#[derive(Serialize, Deserialize)]
+enum Packed<'a> {
+    Null,
+    Bool(bool),
+    Int(i64),
+    Double(f64),
+    Numeric { scale: i64, digits: &'a [u8] },
+    Text(&'a [u8]),
+    Timestamp(i64),
+    TextArray(&'a [u8]),
+}
+
+impl Row {
+    /// Every value, in the order of the columns.
+    pub fn values(&self) -> Vec<Datum> {
+        self.packed().map(Packed::unpack).collect()
+    }
+
+    /// Like [`values`](Self::values), but NULL in each column that is not `wanted`.
+    pub fn project(&self, wanted: impl Fn(usize) -> bool) -> Vec<Datum> {
+        let pick = |(at, value): (_, Packed)| if wanted(at) { value.unpack() } else { Datum::Null };
+        self.packed().enumerate().map(pick).collect()
+    }
+
+    /// The value in one column.
+    pub fn get(&self, column: usize) -> Datum {
+        self.packed().nth(column).map_or(Datum::Null, Packed::unpack)
+    }
+
+    /// The primary key, given the place of its column.
+    pub fn key(&self, column: usize) -> Key {
+        self.get(column).into_key().unwrap_or(Key::Int(0))
+    }
+
+    /// The size of the packed values.
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn pack(values: &[Datum]) -> Row {
+        let mut bytes = Vec::with_capacity(256);
+        for value in values {
+            pack(value, &mut bytes);
+        }
+        Row(bytes.into())
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Row {
+        Row(bytes.into())
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn packed(&self) -> impl Iterator<Item = Packed<'_>> {
+        let mut rest = self.bytes();
+        std::iter::from_fn(move || {
+            let value;
+            (value, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(value)
+        })
+    }
+}
+
+fn pack(value: &Datum, out: &mut Vec<u8>) {
+    let mut buffer = Vec::new();
+    let packed = match value {
+        Datum::Null => Packed::Null,
+        Datum::Bool(value) => Packed::Bool(*value),
+        Datum::Int(value) => Packed::Int(*value),
+        Datum::Double(value) => Packed::Double(*value),
+        Datum::Numeric(value) => {
+            let (digits, scale) = value.as_bigint_and_scale();
+            buffer = digits.to_signed_bytes_le();
+            Packed::Numeric { scale, digits: &buffer }
+        }
+        Datum::Text(text) => Packed::Text(text.as_bytes()),
+        Datum::Timestamp(micros) => Packed::Timestamp(*micros),
+        Datum::TextArray(texts) => {
+            append(texts, &mut buffer);
+            Packed::TextArray(&buffer)
+        }
+    };
+    append(&packed, out);
+}
+
+/// Adds the encoding of `value` to `out`.
+pub(crate) fn append(value: &impl Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("writing to memory cannot fail");
+}
+
+impl Packed<'_> {
+    fn unpack(self) -> Datum {
+        match self {
+            Packed::Null => Datum::Null,
+            Packed::Bool(value) => Datum::Bool(value),
+            Packed::Int(value) => Datum::Int(value),
+            Packed::Double(value) => Datum::Double(value),
+            Packed::Numeric { scale, digits } => {
+                Datum::Numeric(BigDecimal::new(BigInt::from_signed_bytes_le(digits), scale))
+            }
+            Packed::Text(bytes) => Datum::Text(str::from_utf8(bytes).unwrap_or_default().into()),
+            Packed::Timestamp(micros) => Datum::Timestamp(micros),
+            Packed::TextArray(bytes) => {
+                Datum::TextArray(postcard::from_bytes(bytes).unwrap_or_default())
+            }
+        }
+    }
+}
+
+impl fmt::Debug for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.values().fmt(f)
+    }
+}

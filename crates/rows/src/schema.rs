@@ -1,0 +1,90 @@
+//! A table's columns, and the checks that a row passes on its way in.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ColumnType, Datum, Result, Row, SqlState};
+
+const MAX_COLUMNS: usize = 1600;
+
+/// A row travels in one entry of the log, so it cannot be of any size.
+const MAX_ROW_BYTES: usize = 16 << 20;
+
+/// What `CREATE TABLE` said.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// The table's name.
+    pub name: String,
+    /// Its columns, in order.
+    pub columns: Vec<Column>,
+    /// The place of the primary key's column, which is `bigint`, `integer` or `text`.
+    pub key: usize,
+}
+
+/// One column.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// Its type.
+    pub kind: ColumnType,
+    /// Whether NULL is refused. It always is in the primary key.
+    pub not_null: bool,
+    /// The text of its `DEFAULT` expression, which means nothing here.
+    pub default: Option<String>,
+}
+
+impl Column {
+    /// A column that takes NULL, and has no default.
+    pub fn new(name: impl Into<String>, kind: ColumnType) -> Column {
+        Column { name: name.into(), kind, not_null: false, default: None }
+    }
+}
+
+impl Schema {
+    /// The place of the column with this name.
+    pub fn find(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name)
+    }
+
+    /// Checks a value for each column, rounds decimals, and packs them into a row.
+    pub fn row(&self, mut values: Vec<Datum>) -> Result<Row> {
+        if values.len() != self.columns.len() {
+            return Err(SqlState::INTERNAL_ERROR.because("a row needs one value for each column"));
+        }
+        for (column, value) in self.columns.iter().zip(&mut values) {
+            column.kind.fit(value)?;
+        }
+        for (place, (column, value)) in self.columns.iter().zip(&values).enumerate() {
+            if matches!(value, Datum::Null) && (column.not_null || place == self.key) {
+                return Err(SqlState::NOT_NULL_VIOLATION.because(format!(
+                    "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                    column.name, self.name
+                )));
+            }
+        }
+        let row = Row::pack(&values);
+        match row.size_bytes() {
+            ..=MAX_ROW_BYTES => Ok(row),
+            size => Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+                .because(format!("row is too big: size {size}, maximum size {MAX_ROW_BYTES}"))),
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        if self.columns.len() > MAX_COLUMNS {
+            return Err(SqlState::TOO_MANY_COLUMNS
+                .because(format!("tables can have at most {MAX_COLUMNS} columns")));
+        }
+        for (place, Column { name, .. }) in self.columns.iter().enumerate() {
+            if self.find(name) != Some(place) {
+                return Err(SqlState::DUPLICATE_COLUMN
+                    .because(format!("column \"{name}\" specified more than once")));
+            }
+        }
+        match self.columns.get(self.key).map(|column| column.kind) {
+            Some(ColumnType::BigInt | ColumnType::Integer | ColumnType::Text) => Ok(()),
+            _ => Err(SqlState::FEATURE_NOT_SUPPORTED
+                .because("a table needs a primary key of one bigint or text column")),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Snapshots, and the register of those that are open.
+//!
+//! Commits take effect one at a time, so a snapshot is a single position. Holding a [`Snapshot`]
+//! keeps it in the register, which is how cleanup can know what must stay, and how an operator can
+//! know who is holding it back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// A commit's number. The first is 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position(pub u64);
+
+/// Every commit up to a position. It stays open until its last clone is dropped.
+#[derive(Clone)]
+pub struct Snapshot(Arc<Registration>);
+
+/// What the register says of one snapshot.
+#[derive(Clone, Debug)]
+pub struct OpenSnapshot {
+    /// What it sees.
+    pub position: Position,
+    /// Who holds it, in words for an operator.
+    pub owner: Arc<str>,
+    /// When it was opened.
+    pub since: Instant,
+}
+
+struct Registration {
+    position: Position,
+    number: u64,
+    register: Arc<Register>,
+}
+
+/// The present position, and the snapshots that are open.
+#[derive(Default)]
+pub(crate) struct Register {
+    present: AtomicU64,
+    opened: AtomicU64,
+    open: Mutex<BTreeMap<u64, OpenSnapshot>>,
+}
+
+impl Snapshot {
+    /// The last commit that it sees.
+    pub fn position(&self) -> Position {
+        self.0.position
+    }
+}
+
+impl Register {
+    pub fn present(&self) -> Position {
+        Position(self.present.load(Ordering::Acquire))
+    }
+
+    pub fn publish(&self, position: Position) {
+        self.present.store(position.0, Ordering::Release);
+    }
+
+    /// Opens a snapshot at `position`, or else at the present.
+    pub fn open(self: &Arc<Self>, position: Option<Position>, owner: Arc<str>) -> Snapshot {
+        let number = self.opened.fetch_add(1, Ordering::Relaxed);
+        let since = Instant::now();
+        // The present is read under the lock, so that no listing misses a snapshot of its past.
+        let mut open = self.open.lock();
+        let position = position.unwrap_or_else(|| self.present());
+        open.insert(number, OpenSnapshot { position, owner, since });
+        Snapshot(Arc::new(Registration { position, number, register: self.clone() }))
+    }
+
+    pub fn list(&self) -> Vec<OpenSnapshot> {
+        self.open.lock().values().cloned().collect()
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.register.open.lock().remove(&self.number);
+    }
+}

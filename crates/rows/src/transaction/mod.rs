@@ -1,0 +1,217 @@
+//! Transactions: snapshots, commands and savepoints.
+//!
+//! Nothing that a transaction does is shared, apart from its locks. So to abort one is to drop it,
+//! and a savepoint is only a command number and a count of locks.
+
+mod tables;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+
+pub use self::writes::{Insertion, Locked, OnConflict};
+use crate::catalogue::Definition;
+use crate::locks::Locks;
+use crate::overlay::Overlay;
+use crate::record::{Recorder, Step};
+use crate::{
+    Change, Command, Database, Position, Record, Result, Snapshot, SqlState, Table, TableId, View,
+};
+
+/// An isolation level, as in PostgreSQL.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    /// Each statement has a snapshot of its own.
+    #[default]
+    ReadCommitted,
+    /// The first statement's snapshot serves for all.
+    RepeatableRead,
+}
+
+/// A point to roll back to, any number of times. To release one is to forget it.
+#[derive(Clone, Copy, Debug)]
+pub struct Savepoint {
+    first_command: Command,
+    locks: usize,
+}
+
+/// One transaction. Dropping it discards its writes and frees its locks.
+///
+/// Every future that it returns may be dropped while it waits.
+pub struct Transaction {
+    database: Database,
+    owner: Arc<str>,
+    isolation: Isolation,
+    snapshot: Option<Snapshot>,
+    has_begun: bool,
+    command: Command,
+    definitions: Vec<(Command, String, Definition)>,
+    writes: BTreeMap<TableId, (Table, Arc<RwLock<Overlay>>)>,
+    locks: Locks,
+}
+
+impl Savepoint {
+    /// The first command that a rollback to it undoes.
+    pub fn first_command(self) -> Command {
+        self.first_command
+    }
+}
+
+impl Transaction {
+    /// Begins at READ COMMITTED. `owner` says whose its snapshots are, in words for an operator.
+    pub fn begin(database: &Database, owner: impl Into<Arc<str>>) -> Transaction {
+        Transaction {
+            database: database.clone(),
+            owner: owner.into(),
+            isolation: Isolation::default(),
+            snapshot: None,
+            has_begun: false,
+            command: Command(0),
+            definitions: Vec::new(),
+            writes: BTreeMap::new(),
+            locks: database.new_locks(),
+        }
+    }
+
+    /// Its isolation level.
+    pub fn isolation(&self) -> Isolation {
+        self.isolation
+    }
+
+    /// `SET TRANSACTION ISOLATION LEVEL`.
+    pub fn set_isolation(&mut self, isolation: Isolation) -> Result<()> {
+        if self.has_begun && isolation != self.isolation {
+            return Err(SqlState::ACTIVE_SQL_TRANSACTION
+                .because("SET TRANSACTION ISOLATION LEVEL must be called before any query"));
+        }
+        self.isolation = isolation;
+        Ok(())
+    }
+
+    /// `SET TRANSACTION SNAPSHOT`.
+    pub fn import_snapshot(&mut self, snapshot: &Snapshot) -> Result<()> {
+        self.may_import_snapshot()?;
+        self.snapshot = Some(self.database.snapshot_at(snapshot.position(), self.owner.clone()));
+        self.has_begun = true;
+        Ok(())
+    }
+
+    /// Whether [`import_snapshot`](Self::import_snapshot) would succeed.
+    pub fn may_import_snapshot(&self) -> Result<()> {
+        if self.has_begun {
+            return Err(SqlState::ACTIVE_SQL_TRANSACTION
+                .because("SET TRANSACTION SNAPSHOT must be called before any query"));
+        }
+        if self.isolation == Isolation::ReadCommitted {
+            return Err(SqlState::FEATURE_NOT_SUPPORTED.because(
+                "a snapshot-importing transaction must have isolation level REPEATABLE READ",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Whether the next statement will take a new snapshot.
+    pub fn needs_snapshot(&self) -> bool {
+        self.isolation == Isolation::ReadCommitted || self.snapshot.is_none()
+    }
+
+    /// Starts a statement: takes a snapshot if the level calls for one, and a new command number.
+    pub fn begin_statement(&mut self) -> Result<()> {
+        if self.command.0 >= u32::MAX - 2 {
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+                .because("cannot have more than 2^32-3 commands in a transaction"));
+        }
+        self.command.0 += 1;
+        self.has_begun = true;
+        if self.needs_snapshot() {
+            self.take_snapshot();
+        }
+        Ok(())
+    }
+
+    /// Closes a READ COMMITTED statement's snapshot, so that an idle transaction pins nothing.
+    pub fn end_statement(&mut self) {
+        if self.isolation == Isolation::ReadCommitted {
+            self.snapshot = None;
+        }
+    }
+
+    /// The number of the statement that is running, or that ran last.
+    pub fn command(&self) -> Command {
+        self.command
+    }
+
+    /// The running statement's snapshot; between statements, that of the present.
+    pub fn snapshot(&self) -> Snapshot {
+        self.snapshot.clone().unwrap_or_else(|| self.database.snapshot(self.owner.clone()))
+    }
+
+    /// `table` as the running statement sees it.
+    pub fn view(&self, table: &Table) -> View {
+        let own = self.writes.get(&table.id()).map(|(_, own)| (own.clone(), self.command));
+        View::new(table.clone(), self.snapshot(), own)
+    }
+
+    /// A savepoint, between two statements.
+    pub fn savepoint(&self) -> Savepoint {
+        Savepoint { first_command: Command(self.command.0 + 1), locks: self.locks.count() }
+    }
+
+    /// Undoes the statements since `savepoint`, and frees the locks that they took.
+    pub fn roll_back_to(&mut self, savepoint: Savepoint) {
+        self.definitions.retain(|(command, ..)| *command < savepoint.first_command);
+        self.writes.retain(|_, (_, own)| {
+            let mut own = own.write();
+            own.roll_back(savepoint.first_command);
+            own.len() > 0
+        });
+        self.locks.release_from(savepoint.locks);
+    }
+
+    /// Whether there is anything to commit.
+    pub fn has_changes(&self) -> bool {
+        !self.definitions.is_empty() || !self.writes.is_empty()
+    }
+
+    /// The tables that it has changed rows of, even if it dropped them later.
+    pub fn written_tables(&self) -> impl Iterator<Item = &Table> {
+        self.writes.values().map(|(table, _)| table)
+    }
+
+    /// The length of its list of changes to a table. A rollback shortens the list.
+    pub fn change_count(&self, table: TableId) -> usize {
+        self.writes.get(&table).map_or(0, |(_, own)| own.read().len())
+    }
+
+    /// Up to `limit` of its changes to a table, starting with number `from`.
+    pub fn changes(&self, table: TableId, from: usize, limit: usize) -> Vec<Change> {
+        let own = self.writes.get(&table);
+        own.map(|(_, own)| own.read().changes(from).take(limit).collect()).unwrap_or_default()
+    }
+
+    /// What committing it would do. Keep the transaction until the record has been applied, or
+    /// surely never will be: its locks are what make the record valid.
+    pub fn record(&self) -> Record {
+        let mut recorder = Recorder::default();
+        for (_, name, definition) in &self.definitions {
+            recorder.push(&Step::Define(name, Box::new(definition.clone())));
+        }
+        for (id, (table, own)) in &self.writes {
+            if self.table(&table.schema().name).is_some_and(|current| current.id() == *id) {
+                recorder.push_writes(table.schema(), &own.read());
+            }
+        }
+        recorder.finish()
+    }
+
+    /// Commits with no log, for a database that lives in one process's memory.
+    pub fn commit(self) -> Result<Position> {
+        self.database.apply(&self.record())
+    }
+
+    fn take_snapshot(&mut self) {
+        self.snapshot = Some(self.database.snapshot(self.owner.clone()));
+    }
+}

@@ -1,0 +1,137 @@
+//! Finding, creating and dropping tables.
+//!
+//! Using a table takes a shared lock on its name, and creating or dropping it an exclusive one.
+//! Indexes block nobody: a secondary index is built when its commit is applied, from the versions
+//! that are there, and a search index catches up with open transactions by itself.
+
+use bytes::Bytes;
+
+use super::{Isolation, Transaction};
+use crate::catalogue::Definition;
+use crate::locks::{Mode, Name};
+use crate::{Error, Index, Position, Result, Schema, SqlState, Table};
+
+impl Transaction {
+    /// The table with this name, unlocked: enough to describe a statement, but not to run it.
+    pub fn table(&self, name: &str) -> Option<Table> {
+        let own = self.definitions.iter().filter(|(_, table, _)| table == name);
+        own.fold(self.database.table(name), |table, (.., definition)| {
+            definition.apply(table, Position(0))
+        })
+    }
+
+    /// Every table that it can see, by name.
+    pub fn tables(&self) -> Vec<Table> {
+        let committed = self.database.tables();
+        let mut names: Vec<_> = committed.iter().map(|table| &table.schema().name).collect();
+        names.extend(self.definitions.iter().map(|(_, name, _)| name));
+        names.sort();
+        names.dedup();
+        names.into_iter().filter_map(|name| self.table(name)).collect()
+    }
+
+    /// The table with this name, which nobody else can drop until the transaction ends.
+    pub async fn open(&mut self, name: &str) -> Result<Table> {
+        let table = self.lock_table(name, Mode::Shared).await?.ok_or_else(|| {
+            SqlState::UNDEFINED_TABLE.because(format!("relation \"{name}\" does not exist"))
+        })?;
+        // PostgreSQL takes a statement's snapshot after its table locks, so one that waited while
+        // a table was replaced finds the new table's rows.
+        let is_older = self.snapshot().position() < table.description.created;
+        if is_older && self.isolation == Isolation::ReadCommitted {
+            self.take_snapshot();
+        }
+        Ok(table)
+    }
+
+    /// `CREATE TABLE`. It fails with [`SqlState::DUPLICATE_TABLE`], having changed nothing, if the
+    /// name is taken.
+    pub async fn create_table(&mut self, mut schema: Schema) -> Result<()> {
+        schema.check()?;
+        schema.columns[schema.key].not_null = true;
+        let name = schema.name.clone();
+        self.claim_name(&name).await?;
+        self.define(&name, Definition::Create(self.database.new_table_id(), schema));
+        Ok(())
+    }
+
+    /// `DROP TABLE`. It waits for all who use the table, and fails with
+    /// [`SqlState::UNDEFINED_TABLE`], having changed nothing, if there is none.
+    pub async fn drop_table(&mut self, name: &str) -> Result<()> {
+        self.lock_table(name, Mode::Exclusive).await?.ok_or_else(|| {
+            SqlState::UNDEFINED_TABLE.because(format!("table \"{name}\" does not exist"))
+        })?;
+        self.define(name, Definition::Drop);
+        Ok(())
+    }
+
+    /// `CREATE INDEX`. It fails as [`create_table`](Self::create_table) does if the name is taken.
+    pub async fn create_index(&mut self, table: &Table, index: Index) -> Result<()> {
+        self.claim_name(&index.name).await?;
+        self.define(&table.schema().name, Definition::AddIndex(index));
+        Ok(())
+    }
+
+    /// Like [`open`](Self::open), and nobody else can change the table's attachment either.
+    pub async fn open_to_attach(&mut self, name: &str) -> Result<Table> {
+        let table = self.open(name).await?;
+        self.locks.acquire(Name::Attachment(table.id()), Mode::Exclusive).await?;
+        self.open(name).await
+    }
+
+    /// Replaces the attachment of a table from [`open_to_attach`](Self::open_to_attach).
+    pub fn attach(&mut self, table: &Table, descriptor: Option<Bytes>) {
+        self.define(&table.schema().name, Definition::Attach(descriptor));
+    }
+
+    /// Whether it has created, dropped or altered anything.
+    pub fn has_definitions(&self) -> bool {
+        !self.definitions.is_empty()
+    }
+
+    /// Whether a table or an index has this name.
+    pub fn name_is_taken(&self, name: &str) -> bool {
+        self.tables().iter().any(|table| {
+            table.schema().name == name || table.indexes().iter().any(|index| index.name == name)
+        })
+    }
+
+    async fn lock_table(&mut self, name: &str, mode: Mode) -> Result<Option<Table>> {
+        // A table that another transaction is still creating does not exist, so we do not wait.
+        if self.table(name).is_none() {
+            return Ok(None);
+        }
+        let held = self.locks.count();
+        self.locks.acquire(Name::Relation(name.into()), mode).await?;
+        let table = self.table(name);
+        if table.is_none() {
+            self.locks.release_from(held);
+        }
+        Ok(table)
+    }
+
+    async fn claim_name(&mut self, name: &str) -> Result<()> {
+        let held = self.locks.count();
+        if !self.name_is_taken(name) {
+            let database = self.database.clone();
+            let is_dropped = self.definitions.iter().any(|(_, table, _)| table == name);
+            let is_free = || is_dropped || database.table(name).is_none();
+            let lock = Name::Relation(name.into());
+            if self.locks.acquire_while(lock, Mode::Exclusive, is_free).await?
+                && !self.name_is_taken(name)
+            {
+                return Ok(());
+            }
+        }
+        self.locks.release_from(held);
+        Err(taken(name))
+    }
+
+    fn define(&mut self, name: &str, definition: Definition) {
+        self.definitions.push((self.command, name.into(), definition));
+    }
+}
+
+fn taken(name: &str) -> Error {
+    SqlState::DUPLICATE_TABLE.because(format!("relation \"{name}\" already exists"))
+}

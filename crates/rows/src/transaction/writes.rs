@@ -1,0 +1,232 @@
+//! Changing rows, by PostgreSQL's rules.
+//!
+//! Two locks do the work of PostgreSQL's `xmax`. A *row* lock is the right to end a committed
+//! version, and is all that `FOR UPDATE` takes. A *key* lock says that the key's fate is undecided,
+//! and is what a unique check waits for. Both are freed only after their commit is applied, so
+//! whoever gets one finds the outcome in the table.
+
+use std::sync::Arc;
+
+use parking_lot::{RwLock, RwLockWriteGuard};
+use snapdex_schema::Key;
+
+use super::{Isolation, Transaction};
+use crate::locks::{Mode, Name};
+use crate::overlay::Overlay;
+use crate::row::{Slot, Source};
+use crate::{Command, Error, Position, Result, Row, SqlState, Table, Version};
+
+/// What [`Transaction::lock`] found.
+#[derive(Debug)]
+pub enum Locked {
+    /// The version is still the row's newest, and is now locked.
+    Unchanged,
+    /// Others have updated the row, perhaps its key too. This is its newest version, which is now
+    /// locked: check the statement's condition again, and work from these values.
+    Newer(Version),
+    /// The row has been deleted. A later row with the same key is another row.
+    Gone,
+}
+
+/// What an insertion does if its key is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnConflict {
+    /// Fail with 23505.
+    Fail,
+    /// `DO NOTHING`.
+    Skip,
+    /// `DO UPDATE`: lock the row that is in the way.
+    Lock,
+}
+
+/// What [`Transaction::insert`] did.
+#[derive(Debug)]
+pub enum Insertion {
+    /// It inserted the row.
+    Done,
+    /// Nothing, because this version has the key. The statement's snapshot need not see it.
+    Conflict(Version),
+}
+
+impl Transaction {
+    /// Inserts a row, after waiting for any other transaction that is writing its key.
+    pub async fn insert(
+        &mut self,
+        table: &Table,
+        row: Row,
+        on_conflict: OnConflict,
+    ) -> Result<Insertion> {
+        let key = row.key(table.schema().key);
+        loop {
+            let Some(rival) = self.claim_key(table, &key).await? else {
+                let command = self.command;
+                self.overlay(table).make(command, key, row, None);
+                return Ok(Insertion::Done);
+            };
+            match on_conflict {
+                OnConflict::Fail => return Err(duplicate(table, &key)),
+                OnConflict::Skip => {}
+                OnConflict::Lock if self.lock_rival(table, &key, &rival).await? => {}
+                OnConflict::Lock => continue,
+            }
+            if self.isolation == Isolation::RepeatableRead
+                && matches!(rival.source, Source::Committed(_, at) if at > self.snapshot().position())
+            {
+                return Err(concurrent("update"));
+            }
+            return Ok(Insertion::Conflict(rival));
+        }
+    }
+
+    /// Locks a row, as `FOR UPDATE` does and as `UPDATE` and `DELETE` must. If others have changed
+    /// it since the snapshot, REPEATABLE READ fails with 40001.
+    pub async fn lock(&mut self, table: &Table, version: &Version) -> Result<Locked> {
+        let newest = match version.source {
+            Source::Own(_) => Some(version.clone()),
+            Source::Committed(slot, since) => self.lock_newest(table, slot, since).await?,
+        };
+        Ok(match newest.filter(|newest| !self.has_ended(table, newest)) {
+            Some(newest) if newest.source == version.source => Locked::Unchanged,
+            Some(newest) => Locked::Newer(newest),
+            None => Locked::Gone,
+        })
+    }
+
+    /// Replaces a version that has been locked. A new key is checked as an insertion's is.
+    pub async fn update(&mut self, table: &Table, locked: &Version, row: Row) -> Result<()> {
+        let old_key = self.end(table, locked).await?;
+        let key = row.key(table.schema().key);
+        if key != old_key && self.claim_key(table, &key).await?.is_some() {
+            return Err(duplicate(table, &key));
+        }
+        let command = self.command;
+        self.overlay(table).make(command, key, row, Some(locked.source));
+        Ok(())
+    }
+
+    /// Deletes a version that has been locked.
+    pub async fn delete(&mut self, table: &Table, locked: &Version) -> Result<()> {
+        self.end(table, locked).await.map(drop)
+    }
+
+    async fn end(&mut self, table: &Table, locked: &Version) -> Result<Key> {
+        let key = locked.row.key(table.schema().key);
+        self.locks.acquire(Name::Key(table.id(), key.clone()), Mode::Exclusive).await?;
+        let command = self.command;
+        self.overlay(table).end(command, locked);
+        Ok(key)
+    }
+
+    /// Takes the lock on `key` if no row has the key, and otherwise returns that row.
+    async fn claim_key(&mut self, table: &Table, key: &Key) -> Result<Option<Version>> {
+        let held = self.locks.count();
+        self.locks.acquire(Name::Key(table.id(), key.clone()), Mode::Exclusive).await?;
+        let rival = self.own_version(table, key, Command(u32::MAX)).or_else(|| {
+            let heap = table.heap.read();
+            let committed = heap.visible(heap.slot(key)?, self.database.position());
+            committed.filter(|version| !self.has_ended(table, version))
+        });
+        if rival.is_some() {
+            self.locks.release_from(held);
+        }
+        Ok(rival)
+    }
+
+    /// Locks the row in an upsert's way, unless it changes first and the upsert must start again.
+    async fn lock_rival(&mut self, table: &Table, key: &Key, rival: &Version) -> Result<bool> {
+        let Source::Committed(slot, since) = rival.source else {
+            let earlier = self.own_version(table, key, self.command);
+            if earlier.is_some_and(|earlier| earlier.source == rival.source) {
+                return Ok(true);
+            }
+            return Err(SqlState::CARDINALITY_VIOLATION
+                .because("ON CONFLICT DO UPDATE command cannot affect row a second time"));
+        };
+        let database = self.database.clone();
+        let is_newest = || {
+            let newest = table.heap.read().follow(slot, since, database.position());
+            newest.is_some_and(|newest| newest.source == rival.source)
+        };
+        let is_locked = self.lock_slot(table, slot, is_newest).await?;
+        if !is_locked && self.isolation == Isolation::RepeatableRead {
+            return Err(concurrent("update"));
+        }
+        Ok(is_locked)
+    }
+
+    /// Follows a committed row to its newest version, and locks that.
+    async fn lock_newest(
+        &mut self,
+        table: &Table,
+        first_slot: Slot,
+        since: Position,
+    ) -> Result<Option<Version>> {
+        let (database, isolation) = (self.database.clone(), self.isolation);
+        let newest = || {
+            let newest = table.heap.read().follow(first_slot, since, database.position());
+            let is_unchanged =
+                |newest: &Version| newest.source == Source::Committed(first_slot, since);
+            match (isolation, newest) {
+                (Isolation::RepeatableRead, None) => Err(concurrent("delete")),
+                (Isolation::RepeatableRead, Some(newest)) if !is_unchanged(&newest) => {
+                    Err(concurrent("update"))
+                }
+                (_, newest) => Ok(newest),
+            }
+        };
+        let slot_of = |version: Option<Version>| match version?.source {
+            Source::Committed(slot, _) => Some(slot),
+            Source::Own(_) => None,
+        };
+        while let Some(slot) = slot_of(newest()?) {
+            if self.lock_slot(table, slot, || newest().ok().and_then(slot_of) == Some(slot)).await?
+            {
+                return newest();
+            }
+        }
+        Ok(None)
+    }
+
+    /// Takes a row lock, provided that it is `wanted` all along, even once it is ours.
+    async fn lock_slot(
+        &mut self,
+        table: &Table,
+        slot: Slot,
+        wanted: impl Fn() -> bool + Sync,
+    ) -> Result<bool> {
+        let held = self.locks.count();
+        let name = Name::Row(table.id(), slot);
+        let is_locked = self.locks.acquire_while(name, Mode::Exclusive, &wanted).await? && wanted();
+        if !is_locked {
+            self.locks.release_from(held);
+        }
+        Ok(is_locked)
+    }
+
+    fn own_version(&self, table: &Table, key: &Key, reader: Command) -> Option<Version> {
+        self.writes.get(&table.id())?.1.read().get(key, reader)
+    }
+
+    fn has_ended(&self, table: &Table, version: &Version) -> bool {
+        let own = self.writes.get(&table.id());
+        own.is_some_and(|(_, own)| own.read().ended(version.source).is_some())
+    }
+
+    fn overlay(&mut self, table: &Table) -> RwLockWriteGuard<'_, Overlay> {
+        let fresh = || (table.clone(), Arc::new(RwLock::new(Overlay::new(table.schema().key))));
+        self.writes.entry(table.id()).or_insert_with(fresh).1.write()
+    }
+}
+
+fn duplicate(table: &Table, key: &Key) -> Error {
+    let schema = table.schema();
+    let (table, column) = (&schema.name, &schema.columns[schema.key].name);
+    SqlState::UNIQUE_VIOLATION
+        .because(format!("duplicate key value violates unique constraint \"{table}_pkey\""))
+        .with_detail(format!("Key ({column})=({key}) already exists."))
+}
+
+fn concurrent(change: &str) -> Error {
+    SqlState::SERIALIZATION_FAILURE
+        .because(format!("could not serialize access due to concurrent {change}"))
+}

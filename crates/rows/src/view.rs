@@ -1,0 +1,230 @@
+//! Reading a table as one statement sees it.
+//!
+//! A statement sees the committed versions that were current at its snapshot, less those that its
+//! transaction's earlier commands ended, plus those that they made. Under REPEATABLE READ that can
+//! be two rows with one key: one that others have since deleted, and one of its own.
+//!
+//! None of this can change while the statement runs, so [`Rows`] takes a table's lock for one
+//! short chunk at a time, and may be left and resumed at will.
+
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use snapdex_schema::Key;
+
+use crate::overlay::Overlay;
+use crate::row::Slot;
+use crate::secondary::Entry;
+use crate::{Command, Datum, Snapshot, Table, Version};
+
+/// The most slots or keys that are read under one hold of a lock.
+const CHUNK: usize = 128;
+
+/// The slots, or own changes, in each piece of a split scan.
+const SPLIT: usize = 1 << 14;
+
+/// One table at one snapshot, cheap to clone. It does not see the writes of its own statement.
+#[derive(Clone)]
+pub struct View {
+    table: Table,
+    snapshot: Snapshot,
+    own: Option<(Arc<RwLock<Overlay>>, Command)>,
+}
+
+/// Which rows to read.
+#[derive(Clone, Debug)]
+pub enum Selection {
+    /// All, in no promised order.
+    All,
+    /// Exactly those with keys in a range, in the order of keys.
+    Keys {
+        /// The lower end.
+        low: Bound<Key>,
+        /// The upper end.
+        high: Bound<Key>,
+        /// Whether to start from the upper end.
+        descending: bool,
+    },
+    /// *At least* those with a value in a range, each once: the caller must still filter them.
+    /// That is all rows if the column has no index, or is text and the two ends differ.
+    Values {
+        /// The place of the column.
+        column: usize,
+        /// The least value, if there is one, in the column's type.
+        low: Option<Datum>,
+        /// The greatest value, likewise.
+        high: Option<Datum>,
+    },
+}
+
+/// The rows of a [`Selection`]. It borrows nothing, so it can cross threads and awaits.
+pub struct Rows {
+    view: View,
+    /// What is left to read, last first.
+    passes: Vec<Pass>,
+    chunk: std::vec::IntoIter<Version>,
+}
+
+enum Pass {
+    Slots(Range<usize>),
+    Own(Range<usize>),
+    Keys { low: Bound<Key>, high: Bound<Key>, descending: bool },
+    Index { column: usize, from: Bound<Entry>, to: Entry },
+}
+
+impl View {
+    pub(crate) fn new(
+        table: Table,
+        snapshot: Snapshot,
+        own: Option<(Arc<RwLock<Overlay>>, Command)>,
+    ) -> View {
+        View { table, snapshot, own }
+    }
+
+    /// What is committed in `table` at `snapshot`.
+    pub fn committed(table: &Table, snapshot: &Snapshot) -> View {
+        View::new(table.clone(), snapshot.clone(), None)
+    }
+
+    /// The rows with this key: at most two.
+    pub fn get(&self, key: &Key) -> impl Iterator<Item = Version> + use<> {
+        let committed = {
+            let heap = self.table.heap.read();
+            heap.slot(key).and_then(|slot| heap.visible(slot, self.snapshot.position()))
+        };
+        let own = self.own.as_ref().and_then(|(own, command)| own.read().get(key, *command));
+        committed.filter(|version| !self.hides(version)).into_iter().chain(own)
+    }
+
+    /// The rows that `selection` picks.
+    pub fn rows(&self, selection: Selection) -> Rows {
+        let (slots, own) = self.extent();
+        let all = Pass::Slots(0..slots);
+        self.read(match selection {
+            Selection::All => vec![Pass::Own(0..own), all],
+            Selection::Keys { low, high, descending } => vec![Pass::Keys { low, high, descending }],
+            Selection::Values { column, low, high } => {
+                let indexed = self.index_pass(column, low.as_ref(), high.as_ref());
+                vec![Pass::Own(0..own), indexed.unwrap_or(all)]
+            }
+        })
+    }
+
+    /// All rows, in pieces of some thousands that can be read in parallel.
+    pub fn split(&self) -> Vec<Rows> {
+        let pieces = |len| (0..len).step_by(SPLIT).map(move |at| at..usize::min(at + SPLIT, len));
+        let (slots, own) = self.extent();
+        let passes = pieces(slots).map(Pass::Slots).chain(pieces(own).map(Pass::Own));
+        passes.map(|pass| self.read(vec![pass])).collect()
+    }
+
+    fn read(&self, passes: Vec<Pass>) -> Rows {
+        Rows { view: self.clone(), passes, chunk: Vec::new().into_iter() }
+    }
+
+    /// How many slots and own changes there are. Later ones hold nothing for this view.
+    fn extent(&self) -> (usize, usize) {
+        let slots = self.table.heap.read().slot_count() as usize;
+        (slots, self.own.as_ref().map_or(0, |(own, _)| own.read().len()))
+    }
+
+    fn index_pass(&self, column: usize, low: Option<&Datum>, high: Option<&Datum>) -> Option<Pass> {
+        self.table.heap.read().secondary(column)?;
+        let kind = self.table.schema().columns.get(column)?.kind;
+        let (from, to) = Entry::between(kind, low, high)?.into_inner();
+        Some(Pass::Index { column, from: Bound::Included(from), to })
+    }
+
+    fn hides(&self, committed: &Version) -> bool {
+        self.own.as_ref().is_some_and(|(own, command)| {
+            own.read().ended(committed.source).is_some_and(|ended| ended < *command)
+        })
+    }
+
+    /// The next chunk of `pass`, which may hold no row, or `None` at its end.
+    fn advance(&self, pass: &mut Pass) -> Option<Vec<Version>> {
+        let position = self.snapshot.position();
+        let mut chunk: Vec<Version> = match pass {
+            Pass::Keys { low, high, descending } => {
+                let keys = self.next_keys(low.as_ref(), high.as_ref(), *descending);
+                *(if *descending { high } else { low }) = Bound::Excluded(keys.last()?.clone());
+                return Some(keys.iter().flat_map(|key| self.get(key)).collect());
+            }
+            Pass::Own(changes) => {
+                let (own, command) = self.own.as_ref()?;
+                let own = own.read();
+                return Some(take(changes)?.filter_map(|at| own.visible(at, *command)).collect());
+            }
+            Pass::Slots(slots) => {
+                let heap = self.table.heap.read();
+                take(slots)?.filter_map(|slot| heap.visible(Slot(slot as u32), position)).collect()
+            }
+            Pass::Index { column, from, to } => {
+                let heap = self.table.heap.read();
+                let hints: Vec<_> =
+                    heap.secondary(*column)?.range(*from, *to).take(CHUNK).collect();
+                *from = Bound::Excluded(*hints.last()?);
+                let confirm = |hint: Entry| {
+                    let version = heap.visible(hint.1, position)?;
+                    (Entry::of(&version.row, *column, hint.1) == Some(hint)).then_some(version)
+                };
+                hints.into_iter().filter_map(confirm).collect()
+            }
+        };
+        chunk.retain(|version| !self.hides(version));
+        Some(chunk)
+    }
+
+    /// The first keys in a range that anyone, committed or own, has used.
+    fn next_keys(&self, low: Bound<&Key>, high: Bound<&Key>, descending: bool) -> Vec<Key> {
+        if crossed(low, high) {
+            return Vec::new();
+        }
+        let mut keys =
+            first(self.table.heap.read().keys(low, high).map(|(key, _)| key), descending);
+        if let Some((own, _)) = &self.own {
+            keys.extend(first(own.read().keys(low, high).cloned(), descending));
+            keys.sort_by(|a, b| if descending { b.cmp(a) } else { a.cmp(b) });
+            keys.dedup();
+            keys.truncate(CHUNK);
+        }
+        keys
+    }
+}
+
+impl Iterator for Rows {
+    type Item = Version;
+
+    fn next(&mut self) -> Option<Version> {
+        loop {
+            if let Some(version) = self.chunk.next() {
+                return Some(version);
+            }
+            match self.view.advance(self.passes.last_mut()?) {
+                Some(chunk) => self.chunk = chunk.into_iter(),
+                None => _ = self.passes.pop(),
+            }
+        }
+    }
+}
+
+/// Takes a chunk off the front of `range`.
+fn take(range: &mut Range<usize>) -> Option<Range<usize>> {
+    let chunk = range.start..range.end.min(range.start + CHUNK);
+    range.start = chunk.end;
+    (!chunk.is_empty()).then_some(chunk)
+}
+
+fn first(keys: impl DoubleEndedIterator<Item = Key>, descending: bool) -> Vec<Key> {
+    if descending { keys.rev().take(CHUNK).collect() } else { keys.take(CHUNK).collect() }
+}
+
+fn crossed(low: Bound<&Key>, high: Bound<&Key>) -> bool {
+    use Bound::{Excluded, Included};
+    match (low, high) {
+        (Included(low), Included(high)) => low > high,
+        (Included(low) | Excluded(low), Included(high) | Excluded(high)) => low >= high,
+        _ => false,
+    }
+}
