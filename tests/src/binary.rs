@@ -1,0 +1,32 @@
+//! The binary under test. Cargo builds another package's binary for no test, so it is asked to.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+
+/// The path of `snapdex`: `$SNAPDEX_BINARY`, or else this workspace's, brought up to date. It is a
+/// release build if the caller is one.
+pub fn binary() -> &'static Path {
+    static BINARY: LazyLock<PathBuf> = LazyLock::new(|| match std::env::var_os("SNAPDEX_BINARY") {
+        Some(path) => path.into(),
+        None => build().expect("cannot build snapdex"),
+    });
+    &BINARY
+}
+
+fn build() -> Result<PathBuf> {
+    let output = Command::new(env!("CARGO"))
+        .current_dir(env!("CARGO_MANIFEST_DIR"))
+        .args(["build", "--quiet", "--package=snapdex", "--message-format=json-render-diagnostics"])
+        .args((!cfg!(debug_assertions)).then_some("--release"))
+        .stderr(Stdio::inherit())
+        .output()?;
+    ensure!(output.status.success(), "cargo failed");
+    serde_json::Deserializer::from_slice(&output.stdout)
+        .into_iter::<Value>()
+        .find_map(|message| Some(message.ok()?["executable"].as_str()?.into()))
+        .context("cargo named no executable")
+}

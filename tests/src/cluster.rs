@@ -1,0 +1,310 @@
+//! A cluster of real processes, run by `snapdex dev` in a folder of its own.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::wait::POLL_INTERVAL;
+use crate::{Http, PATIENCE, Ports, ProcessGroup, Sql, binary, wait_for};
+
+const LOG_LINES_SHOWN: usize = 25;
+
+/// The shape of a cluster to start.
+#[derive(Clone, Debug)]
+pub struct Options {
+    nodes: usize,
+    stores: usize,
+    demo_rows: Option<u64>,
+    parent: PathBuf,
+    environment: Vec<(String, String)>,
+}
+
+/// One entry of `cluster.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Process {
+    /// `node-1`, `store-1` and so on.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// Its folder.
+    pub dir: PathBuf,
+    /// Where clients reach it: by HTTP if it is a node, and by SQL if it is a store.
+    #[serde(rename = "http", alias = "sql")]
+    pub address: String,
+    /// What starts it.
+    pub command: Vec<String>,
+}
+
+/// What a process does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// It is a search node.
+    Node,
+    /// It is a replica of the database.
+    Store,
+}
+
+/// A running cluster. Dropping it kills its processes and deletes its folder.
+pub struct Cluster {
+    options: Options,
+    processes: Vec<Process>,
+    running: Mutex<Running>,
+    dir: TempDir,
+    ports: Ports,
+}
+
+/// The processes that the harness itself started, by name: `dev`, and any that it restarted.
+pub(crate) struct Running {
+    pub(crate) group: ProcessGroup,
+    pub(crate) children: HashMap<String, Child>,
+}
+
+impl Options {
+    /// This many search nodes, in place of 3.
+    pub fn nodes(self, nodes: usize) -> Self {
+        Options { nodes, ..self }
+    }
+
+    /// This many replicas of the database, in place of 3.
+    pub fn stores(self, stores: usize) -> Self {
+        Options { stores, ..self }
+    }
+
+    /// With a Larkspur catalogue of this many rows, indexed.
+    pub fn demo(self, rows: u64) -> Self {
+        Options { demo_rows: Some(rows), ..self }
+    }
+
+    /// With its folder under `parent`, in place of the system's temporary folder.
+    pub fn under(self, parent: impl Into<PathBuf>) -> Self {
+        Options { parent: parent.into(), ..self }
+    }
+
+    /// With this variable set for every process.
+    pub fn env(mut self, name: &str, value: &str) -> Self {
+        self.environment.push((name.into(), value.into()));
+        self
+    }
+
+    /// Starts the cluster, and returns when it is green.
+    pub fn start(self) -> Result<Cluster> {
+        let mut dir = TempDir::with_prefix_in("snapdex-test-", &self.parent)?;
+        dir.disable_cleanup(std::env::var_os("SNAPDEX_KEEP").is_some());
+        let running = Mutex::new(Running { group: ProcessGroup::new()?, children: HashMap::new() });
+        let ports = Ports::reserve()?;
+        let mut cluster = Cluster { options: self, processes: Vec::new(), running, dir, ports };
+        cluster.processes = cluster.run_dev()?;
+        Ok(cluster)
+    }
+}
+
+impl Cluster {
+    /// Starts three nodes and three stores.
+    pub fn start() -> Result<Cluster> {
+        Cluster::options().start()
+    }
+
+    /// The way to start any other cluster.
+    pub fn options() -> Options {
+        let parent = std::env::temp_dir();
+        Options { nodes: 3, stores: 3, demo_rows: None, parent, environment: Vec::new() }
+    }
+
+    /// What `dev` was given as `--dir`.
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// Every process, whether it is running or not.
+    pub fn processes(&self) -> &[Process] {
+        &self.processes
+    }
+
+    /// The search nodes.
+    pub fn nodes(&self) -> Vec<&Process> {
+        self.processes.iter().filter(|process| process.role == Role::Node).collect()
+    }
+
+    /// The replicas of the database.
+    pub fn stores(&self) -> Vec<&Process> {
+        self.processes.iter().filter(|process| process.role == Role::Store).collect()
+    }
+
+    /// The process called `name`.
+    pub fn process(&self, name: &str) -> Result<&Process> {
+        let process = self.processes.iter().find(|process| process.name == name);
+        process.with_context(|| format!("no process is called {name}"))
+    }
+
+    /// A libpq connection string that names every store, and so finds the leader.
+    pub fn connection_string(&self) -> String {
+        connection_string(&self.stores())
+    }
+
+    /// A session on the leading store, once there is one.
+    pub fn sql(&self) -> Result<Sql> {
+        Ok(self.find_leader()?.1)
+    }
+
+    /// The name of the leading store, once there is one.
+    pub fn store_leader(&self) -> Result<String> {
+        Ok(self.find_leader()?.0.name.clone())
+    }
+
+    /// A client of a node. Numbers start at 0, for `node-1`, and wrap round.
+    pub fn http(&self, number: usize) -> Http {
+        let nodes = self.nodes();
+        Http::new(&nodes[number % nodes.len()].address)
+    }
+
+    /// Runs `snapdex ARGUMENTS --dir DIR` to its end.
+    pub fn command(&self, arguments: &[&str]) -> Result<Output> {
+        Ok(Command::new(binary()).args(arguments).arg("--dir").arg(self.dir()).output()?)
+    }
+
+    /// What `snapdex status --json` prints.
+    pub fn status(&self) -> Result<Value> {
+        let output = self.command(&["status", "--json"])?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(serde_json::from_slice(&output.stdout)?)
+    }
+
+    /// Fails unless `snapdex verify` finds the index equal to its table.
+    pub fn verify(&self, table: &str) -> Result<()> {
+        let Output { status, stdout, stderr } = self.command(&["verify", table])?;
+        ensure!(status.success(), "{}", String::from_utf8_lossy(&[stdout, stderr].concat()));
+        Ok(())
+    }
+
+    /// Waits until every node says that health is green.
+    pub fn wait_for_green(&self) -> Result<()> {
+        self.nodes().iter().try_for_each(|node| {
+            wait_for("green health", || {
+                let health = Http::new(&node.address).get("/_cluster/health")?.ok()?;
+                ensure!(health["status"] == "green", "{} says {health}", node.name);
+                Ok(())
+            })
+        })
+    }
+
+    /// The end of every log.
+    pub fn logs(&self) -> String {
+        let entries = fs::read_dir(self.dir().join("logs")).into_iter().flatten().flatten();
+        let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
+        paths.sort();
+        let tail = |path: &PathBuf| {
+            let log = fs::read_to_string(path).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let shown = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
+            format!("==> {} <==\n{shown}\n", path.display())
+        };
+        paths.iter().map(tail).collect()
+    }
+
+    /// Runs `dev`, and returns the processes in its `cluster.json`.
+    pub(crate) fn run_dev(&self) -> Result<Vec<Process>> {
+        let Options { nodes, stores, demo_rows, .. } = self.options;
+        let mut dev = Command::new(binary());
+        dev.arg("dev").arg("--dir").arg(self.dir()).arg(format!("--port={}", self.ports.first()));
+        dev.args([format!("--nodes={nodes}"), format!("--stores={stores}")]);
+        dev.args(demo_rows.map(|rows| format!("--demo={rows}")));
+        let stale = self.manifest();
+        self.spawn("dev", &mut dev)?;
+
+        #[derive(Deserialize)]
+        struct Manifest {
+            processes: Vec<Process>,
+        }
+        let deadline = Instant::now() + PATIENCE + Duration::from_millis(demo_rows.unwrap_or(0));
+        while Instant::now() < deadline && !self.has_exited("dev")? {
+            if let Some(text) = self.manifest().filter(|text| Some(text) != stale.as_ref()) {
+                return Ok(serde_json::from_str::<Manifest>(&text)?.processes);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        bail!("the cluster did not start\n{}", self.logs())
+    }
+
+    /// Starts a process that logs under `name`.
+    pub(crate) fn spawn(&self, name: &str, command: &mut Command) -> Result<()> {
+        let logs = self.dir().join("logs");
+        fs::create_dir_all(&logs)?;
+        let log =
+            File::options().create(true).append(true).open(logs.join(format!("{name}.log")))?;
+        command.envs(self.options.environment.clone()).stdout(log.try_clone()?).stderr(log);
+        let mut running = self.running();
+        let child = running.group.spawn(command)?;
+        running.children.insert(name.into(), child);
+        Ok(())
+    }
+
+    /// Whether the process that the harness last started under `name` has ended.
+    pub(crate) fn has_exited(&self, name: &str) -> Result<bool> {
+        let mut running = self.running();
+        let child = running.children.get_mut(name);
+        Ok(child.map(Child::try_wait).transpose()?.flatten().is_some())
+    }
+
+    pub(crate) fn running(&self) -> MutexGuard<'_, Running> {
+        self.running.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn manifest(&self) -> Option<String> {
+        fs::read_to_string(self.dir().join("cluster.json")).ok()
+    }
+
+    /// Asks all the stores at once, since a paused one accepts a connection and then says nothing.
+    fn find_leader(&self) -> Result<(&Process, Sql)> {
+        let stores = self.stores();
+        wait_for("a store to take a session", || {
+            let (sender, sessions) = std::sync::mpsc::channel();
+            for (at, &store) in stores.iter().enumerate() {
+                let (sender, connection) = (sender.clone(), connection_string(&[store]));
+                std::thread::spawn(move || sender.send((at, Sql::connect(&connection))).is_ok());
+            }
+            drop(sender);
+            let mut refusals = Vec::new();
+            while let Ok((at, session)) = sessions.recv_timeout(Duration::from_secs(1)) {
+                match session {
+                    Ok(session) => return Ok((stores[at], session)),
+                    Err(error) => refusals.push(format!("{}: {error:#}", stores[at].name)),
+                }
+            }
+            bail!("{}", refusals.join("; "))
+        })
+    }
+}
+
+impl Running {
+    pub(crate) fn kill(&mut self) {
+        self.group.kill();
+        self.children.drain().for_each(|(_, mut child)| _ = child.wait());
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.running().kill();
+        // A test's output is shown only if it fails, and one that returns an error does not panic.
+        if std::thread::panicking() || std::thread::current().name() != Some("main") {
+            eprintln!("{}", self.logs());
+        }
+        // A process that is still dying could add a file to the folder as it is being deleted.
+        self.processes.iter().for_each(|process| _ = process.wait_until_gone());
+    }
+}
+
+fn connection_string(stores: &[&Process]) -> String {
+    let (hosts, ports): (Vec<_>, Vec<_>) =
+        stores.iter().filter_map(|store| store.address.rsplit_once(':')).unzip();
+    format!("host={} port={} user=postgres dbname=postgres", hosts.join(","), ports.join(","))
+}

@@ -1,0 +1,82 @@
+//! An HTTP client for one search node.
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use ureq::Agent;
+
+use crate::PATIENCE;
+
+/// A client of one node, which keeps its connections open.
+#[derive(Clone, Debug)]
+pub struct Http {
+    agent: Agent,
+    address: String,
+}
+
+/// Whatever a node answered, errors included.
+#[derive(Clone, Debug)]
+pub struct Response {
+    /// The HTTP status.
+    pub status: u16,
+    /// The body.
+    pub text: String,
+}
+
+impl Http {
+    /// A client of the node at `address`, which is `host:port`.
+    pub fn new(address: &str) -> Self {
+        let config = Agent::config_builder()
+            .proxy(None)
+            .http_status_as_error(false)
+            .timeout_global(Some(PATIENCE));
+        Http { agent: config.build().into(), address: address.into() }
+    }
+
+    /// `GET path`.
+    pub fn get(&self, path: &str) -> Result<Response> {
+        self.request("GET", path, "")
+    }
+
+    /// `POST path`, with a JSON body.
+    pub fn post(&self, path: &str, body: &str) -> Result<Response> {
+        self.request("POST", path, body)
+    }
+
+    /// Any request. It fails only if no response comes.
+    pub fn request(&self, method: &str, path: &str, body: &str) -> Result<Response> {
+        let request = ureq::http::Request::builder()
+            .method(method)
+            .uri(format!("http://{}{path}", self.address))
+            .header("content-type", "application/json")
+            .body(body)?;
+        let context = || format!("{method} {}{path}", self.address);
+        let mut response = self.agent.run(request).with_context(context)?;
+        let text = response.body_mut().with_config().read_to_string().with_context(context)?;
+        Ok(Response { status: response.status().as_u16(), text })
+    }
+
+    /// The answer to a search that must succeed.
+    pub fn search(&self, index: &str, body: &str) -> Result<Value> {
+        self.post(&format!("/{index}/_search"), body)?.ok()
+    }
+
+    /// Pins a fresh snapshot for an hour, and returns its token.
+    pub fn pin(&self, index: &str) -> Result<String> {
+        let pinned =
+            self.post(&format!("/{index}/_search/point_in_time?keep_alive=1h"), "")?.ok()?;
+        Ok(pinned["pit_id"].as_str().context("the response has no pit_id")?.into())
+    }
+}
+
+impl Response {
+    /// The body, whatever the status.
+    pub fn json(&self) -> Result<Value> {
+        serde_json::from_str(&self.text).with_context(|| format!("not JSON: {}", self.text))
+    }
+
+    /// The body, if the status is 200.
+    pub fn ok(&self) -> Result<Value> {
+        ensure!(self.status == 200, "HTTP {}: {}", self.status, self.text);
+        self.json()
+    }
+}

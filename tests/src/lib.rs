@@ -1,0 +1,38 @@
+//! A harness for tests of whole clusters.
+//!
+//! It knows only what a user knows: it runs `snapdex dev`, reads `cluster.json`, and speaks SQL and
+//! HTTP. Faults are real signals, sent to real processes.
+//!
+//! ```no_run
+//! # fn main() -> anyhow::Result<()> {
+//! let cluster = snapdex_tests::Cluster::options().demo(1_000).start()?;
+//! cluster.kill(&cluster.store_leader()?)?;
+//! cluster.sql()?.run("DELETE FROM listings WHERE id = 1")?;
+//! assert_eq!(cluster.http(0).get("/listings/_count")?.ok()?["count"], 999);
+//! # Ok(()) }
+//! ```
+//!
+//! Everything blocks, so concurrent clients are threads; a [`Cluster`] can be shared among them,
+//! faults included. A test that panics prints the end of every log. Whatever happens to the test,
+//! even `kill -9`, no process outlives it.
+//!
+//! `SNAPDEX_BINARY` names a binary to test in place of this workspace's, and `SNAPDEX_KEEP=1` keeps
+//! each cluster's folder.
+
+mod binary;
+mod cluster;
+mod faults;
+mod group;
+mod http;
+mod ports;
+mod sql;
+mod wait;
+
+pub use binary::binary;
+pub use cluster::{Cluster, Options, Process, Role};
+pub use group::ProcessGroup;
+pub use http::{Http, Response};
+pub use nix::sys::signal::Signal;
+pub use ports::Ports;
+pub use sql::{Rows, Sql, expect_same_answer, sqlstate};
+pub use wait::{PATIENCE, wait_for};

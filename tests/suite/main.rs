@@ -1,0 +1,1 @@
+//! Tests of whole clusters: one module a subject, in one binary so that they run side by side.
