@@ -1,0 +1,105 @@
+//! What sessions need from the process around them.
+//!
+//! Sessions know SQL and rows, and nothing of replication or search. Three traits, each made by the
+//! one before, let the process add those:
+//!
+//! ```text
+//!   Host ── admit ──► Tenure ── escort ──► Escort
+//!   the process       one spell of         its state for
+//!                     serving sessions     one transaction
+//! ```
+//!
+//! Any future but that of [`Escort::commit`] may be dropped while it waits, because of a cancel
+//! request, a timeout or the client's death. A rollback, to a savepoint or entire, then follows.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use snapdex_rows::{Database, Error, Result, Savepoint, Snapshot, Transaction};
+use tokio::sync::mpsc;
+
+/// A process that serves SQL.
+#[async_trait]
+pub trait Host: Send + Sync + 'static {
+    /// Admits a session, or refuses it, usually with 57P03.
+    async fn admit(&self) -> Result<Arc<dyn Tenure>>;
+}
+
+/// A spell in which the host serves sessions, such as one term as leader.
+#[async_trait]
+pub trait Tenure: Send + Sync {
+    /// The tables.
+    fn database(&self) -> &Database;
+
+    /// Resolves when the spell is over. Its sessions then tell their clients this, and close.
+    async fn ended(&self) -> Error;
+
+    /// The state for a transaction that is beginning.
+    fn escort(&self) -> Box<dyn Escort>;
+}
+
+/// Goes with one transaction from beginning to end. If the transaction aborts, it is dropped,
+/// just before the [`Transaction`] is.
+#[async_trait]
+pub trait Escort: Send {
+    /// Returns once the database's present holds every commit that was acknowledged before the
+    /// call. A statement that needs a new snapshot takes it straight afterwards.
+    async fn confirm(&mut self, purpose: Purpose) -> Result<()>;
+
+    /// The transaction may have new changes. Called after each statement that writes, and about
+    /// every thousand rows within one, which waits meanwhile.
+    async fn advance(&mut self, transaction: &Transaction) -> Result<()>;
+
+    /// The transaction has just rolled back to `savepoint`. A statement that fails after a
+    /// savepoint does that at once, so this may come twice.
+    fn rolled_back(&mut self, transaction: &Transaction, savepoint: Savepoint);
+
+    /// The snapshot that a token names, for `SET TRANSACTION SNAPSHOT`.
+    async fn import(&mut self, token: &str) -> Result<Snapshot>;
+
+    /// Runs a `snapdex.*` function, after its statement has begun and before that reads or writes
+    /// any row. Returns the function's JSON or text, which is empty if it returns nothing.
+    async fn call(
+        &mut self,
+        transaction: &mut Transaction,
+        call: Call<'_>,
+        notices: &Notices,
+    ) -> Result<String>;
+
+    /// Commits, even if there are no changes. It is always awaited to its end, so it must bound its
+    /// own wait. An error means that nothing was committed, unless it is 08007.
+    async fn commit(self: Box<Self>, transaction: Transaction) -> Result<()>;
+}
+
+/// What a statement wants a snapshot for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Anything that shows the client what the snapshot holds before the transaction commits.
+    Read,
+    /// A write outside any transaction block, whose result the client hears only after
+    /// [`Escort::commit`] has succeeded. A host whose commits, even the empty ones, prove that it
+    /// was current need not confirm this.
+    LoneWrite,
+}
+
+/// A call of a `snapdex.*` function. One with a NULL argument is NULL, and is never made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names are those of the functions and their arguments")]
+pub enum Call<'a> {
+    CreateIndex { table: &'a str, body: &'a str },
+    DropIndex { table: &'a str },
+    Search { table: &'a str, body: &'a str },
+    Scan { table: &'a str, body: &'a str },
+    Snapshot,
+}
+
+/// Sends the client a `NOTICE`, even while its statement is still running.
+#[derive(Clone)]
+pub struct Notices(pub(crate) mpsc::Sender<String>);
+
+impl Notices {
+    /// Never waits: a notice is left out if the client is far behind.
+    pub fn send(&self, message: impl Into<String>) {
+        let _ = self.0.try_send(message.into());
+    }
+}
