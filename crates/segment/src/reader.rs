@@ -6,7 +6,7 @@
 
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value};
 
-use crate::column::{Keys, Keywords, Lengths, Numbers, value_of};
+use crate::column::{Keys, Keywords, Lengths, Numbers, Stored, value_of};
 use crate::ids::{Doc, Ordinal};
 use crate::segment::Segment;
 use crate::tail::{Guard, Tail};
@@ -20,6 +20,7 @@ pub struct Reader<'a> {
 
 enum Source<'a> {
     Tail(Guard<'a>),
+    Segment(&'a Segment),
 }
 
 impl<'a> Reader<'a> {
@@ -28,13 +29,14 @@ impl<'a> Reader<'a> {
     }
 
     pub(crate) fn of_segment(segment: &'a Segment) -> Self {
-        Self::of_tail(&segment.tail)
+        Reader { mapping: segment.mapping(), source: Source::Segment(segment) }
     }
 
     /// How many docs there are. A tail may have more than it had when a view of it was made.
     pub fn len(&self) -> u32 {
         match &self.source {
             Source::Tail(tail) => tail.keys.len(),
+            Source::Segment(segment) => segment.len(),
         }
     }
 
@@ -46,7 +48,7 @@ impl<'a> Reader<'a> {
     /// Whether docs are in the order of the mapping's `sort` (NULLs last, and by their numbers or
     /// bytes), and then of their keys. A segment's are, and a tail's are not.
     pub fn is_sorted(&self) -> bool {
-        false
+        matches!(self.source, Source::Segment(_))
     }
 
     /// The terms and postings of a text or keyword field.
@@ -54,6 +56,7 @@ impl<'a> Reader<'a> {
         match &self.source {
             _ if is_numeric(self.kind(field)) => Terms::none(),
             Source::Tail(tail) => tail.fields[field.index()].terms(),
+            Source::Segment(segment) => segment.terms(field),
         }
     }
 
@@ -62,6 +65,7 @@ impl<'a> Reader<'a> {
         match &self.source {
             _ if is_numeric(self.kind(field)) => Lengths::default(),
             Source::Tail(tail) => tail.fields[field.index()].lengths(),
+            Source::Segment(segment) => segment.lengths(field),
         }
     }
 
@@ -70,6 +74,7 @@ impl<'a> Reader<'a> {
         match &self.source {
             _ if !matches!(self.kind(field), FieldType::Keyword { .. }) => Keywords::none(),
             Source::Tail(tail) => tail.fields[field.index()].keywords(),
+            Source::Segment(segment) => segment.keywords(field),
         }
     }
 
@@ -78,6 +83,7 @@ impl<'a> Reader<'a> {
         match &self.source {
             _ if !is_numeric(self.kind(field)) => Numbers::default(),
             Source::Tail(tail) => tail.fields[field.index()].numbers(),
+            Source::Segment(segment) => segment.numbers(field),
         }
     }
 
@@ -85,6 +91,7 @@ impl<'a> Reader<'a> {
     pub fn keys(&self) -> Keys<'_> {
         match &self.source {
             Source::Tail(tail) => tail.keys.keys(),
+            Source::Segment(segment) => segment.keys(),
         }
     }
 
@@ -92,6 +99,7 @@ impl<'a> Reader<'a> {
     pub fn find(&self, key: &Key, each: impl FnMut(Doc)) {
         match &self.source {
             Source::Tail(tail) => tail.keys.find(key.into()).for_each(each),
+            Source::Segment(segment) => segment.find(key.into(), each),
         }
     }
 
@@ -106,9 +114,7 @@ impl<'a> Reader<'a> {
         let text = |ordinal| self.terms(field).text(ordinal).into_owned();
         let value = match self.kind(field) {
             FieldType::Text => (self.mapping.source && self.lengths(field).has(doc)).then(|| {
-                let mut text = Vec::new();
-                self.stored(field, doc, &mut text);
-                Value::Text(String::from_utf8(text).unwrap_or_default())
+                Value::Text(String::from_utf8(self.stored(field).get(doc)).unwrap_or_default())
             }),
             FieldType::Keyword { array: false } => {
                 self.keywords(field).first(doc).map(text).map(Value::Text)
@@ -123,10 +129,10 @@ impl<'a> Reader<'a> {
         value.unwrap_or(Value::Null)
     }
 
-    /// Appends a text field's UTF-8 to `text`.
-    pub(crate) fn stored(&self, field: FieldId, doc: Doc, text: &mut Vec<u8>) {
+    pub(crate) fn stored(&self, field: FieldId) -> Stored<'_> {
         match &self.source {
-            Source::Tail(tail) => tail.fields[field.index()].stored(doc, text),
+            Source::Tail(tail) => tail.fields[field.index()].stored(),
+            Source::Segment(segment) => segment.stored(field),
         }
     }
 

@@ -10,7 +10,11 @@
 //!
 //! so that counting five fields of a match misses the cache once and not five times.
 
-/// See the module's essay. Reading past the end gives `base`, and never panics.
+use std::ops::Range;
+
+use super::bits::Coding;
+
+/// A lane does not know its length. Reading past its end gives some integer, and never panics.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lane<'a> {
     bytes: &'a [u8],
@@ -22,10 +26,18 @@ pub(crate) struct Lane<'a> {
 }
 
 impl<'a> Lane<'a> {
-    /// Codes of `width_bits`, end to end. A width over 57 must be 64, or it could span nine bytes.
-    pub fn packed(bytes: &'a [u8], width_bits: u8) -> Self {
+    #[inline]
+    pub fn new(bytes: &'a [u8], coding: Coding) -> Self {
+        let Coding { width_bits, stride_bits, offset_bits, base, step } = coding;
         let mask = u64::MAX.unbounded_shr(64u32.saturating_sub(width_bits.into()));
-        Lane { bytes, stride_bits: width_bits.into(), offset_bits: 0, mask, base: 0, step: 1 }
+        let (stride_bits, offset_bits) = (stride_bits.into(), offset_bits.into());
+        Lane { bytes, stride_bits, offset_bits, mask, base, step }
+    }
+
+    /// Plain codes, end to end.
+    #[inline]
+    pub fn packed(bytes: &'a [u8], width_bits: u8) -> Self {
+        Lane::new(bytes, Coding::packed(width_bits))
     }
 
     /// The same value everywhere.
@@ -55,6 +67,17 @@ impl<'a> Lane<'a> {
 fn last_word(bytes: &[u8], at: usize) -> u64 {
     let rest = bytes.get(at..).unwrap_or_default();
     rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+/// The first index that is not before the point sought, as `slice::partition_point` finds it.
+#[inline]
+pub(crate) fn partition_point(range: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
+    let Range { mut start, mut end } = range;
+    while start < end {
+        let middle = start.midpoint(end);
+        (start, end) = if is_before(middle) { (middle + 1, end) } else { (start, middle) };
+    }
+    start
 }
 
 /// A lane in the tail, of `BYTES` a value. Unless that is 8, values are read back unsigned.

@@ -4,16 +4,20 @@
 //! whole bytes and a segment's are packed to the bit, but that is only a matter of their strides,
 //! so nothing that reads a column asks where it came from.
 
+mod bits;
 mod keys;
 mod keywords;
 mod lane;
 mod numbers;
+mod stored;
 mod strings;
 
+pub(crate) use bits::{BitWriter, Coding, width_of};
 pub use keys::{KeyRef, Keys};
 pub(crate) use keywords::Element;
 pub use keywords::{Keywords, Lengths};
-pub(crate) use lane::{GrowingLane, Lane};
+pub(crate) use lane::{GrowingLane, Lane, partition_point};
 pub(crate) use numbers::{GrowingBounds, number_of, split, value_of};
 pub use numbers::{Numbers, double_to_number, number_to_double};
+pub(crate) use stored::{Stored, Symbol};
 pub(crate) use strings::{GrowingStrings, Spans, Strings};

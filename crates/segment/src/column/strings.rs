@@ -44,6 +44,12 @@ impl<'a> Strings<'a> {
     pub fn get(&self, index: usize) -> &'a [u8] {
         self.bytes.get(self.spans.get(index)).unwrap_or_default()
     }
+
+    /// A string and whatever follows it, which lets a lane inside it load whole words.
+    #[inline]
+    pub fn onwards(&self, index: usize) -> &'a [u8] {
+        self.bytes.get(self.spans.get(index).start..).unwrap_or_default()
+    }
 }
 
 /// Byte strings in the tail.

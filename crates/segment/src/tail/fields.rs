@@ -9,7 +9,7 @@ use snapdex_schema::{FieldType, Key, KeyType, Value, analysis};
 
 use crate::column::{
     Element, GrowingBounds, GrowingLane, GrowingStrings, KeyRef, Keys, Keywords, Lane, Lengths,
-    Numbers, Spans, number_of, split,
+    Numbers, Spans, Stored, number_of, split,
 };
 use crate::ids::{Doc, Ordinal};
 use crate::terms::{GrowingTerms, Terms};
@@ -140,11 +140,9 @@ impl GrowingField {
         Lengths { present, lengths: if is_single { present } else { self.lengths.lane() } }
     }
 
-    /// Appends the doc's text to `text`, if it is stored.
-    pub fn stored(&self, doc: Doc, text: &mut Vec<u8>) {
-        if let Some(stored) = &self.stored {
-            text.extend_from_slice(stored.strings().get(doc.index()));
-        }
+    pub fn stored(&self) -> Stored<'_> {
+        let texts = self.stored.as_ref().map(GrowingStrings::strings).unwrap_or_default();
+        Stored { texts, symbols: &[] }
     }
 
     pub(super) fn size_bytes(&self) -> usize {

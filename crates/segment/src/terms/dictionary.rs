@@ -1,11 +1,17 @@
 //! The terms of one field, by text and by ordinal.
+//!
+//! A segment keeps them sorted and whole, so an ordinal's text is a slice of the file: facets and
+//! `_source` ask for that far more often than anything asks for an ordinal. To find a term, a binary
+//! search starts in a *guide* of the first eight bytes of every 16th, which is small enough to stay
+//! in the cache.
 
 use std::borrow::Cow;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 
 use super::growing::GrowingTerms;
+use super::packed::ListReader;
 use super::postings::Postings;
-use crate::column::Strings;
+use crate::column::{Lane, Strings, partition_point};
 use crate::ids::Ordinal;
 
 /// The terms of one text or keyword field of one part, visible or not.
@@ -13,16 +19,42 @@ use crate::ids::Ordinal;
 pub struct Terms<'a> {
     len: u32,
     texts: Strings<'a>,
-    index: Option<&'a GrowingTerms>,
+    index: Index<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Index<'a> {
+    Growing(&'a GrowingTerms),
+    Sealed { guide: Lane<'a>, lists: Strings<'a> },
 }
 
 impl<'a> Terms<'a> {
+    /// How many terms there are for each entry of the guide.
+    pub(crate) const GUIDE_STEP: usize = 16;
+
+    /// A term's entry in the guide. It orders as the term does, but for ties.
+    pub(crate) fn guide_entry(term: &[u8]) -> i64 {
+        let mut head = [0; 8];
+        let len = term.len().min(8);
+        head[..len].copy_from_slice(&term[..len]);
+        i64::from_be_bytes(head) ^ i64::MIN
+    }
+
     pub(crate) fn none() -> Self {
-        Terms { len: 0, texts: Strings::default(), index: None }
+        Self::sealed(0, Strings::default(), Lane::default(), Strings::default())
     }
 
     pub(crate) fn growing(terms: &'a GrowingTerms) -> Self {
-        Terms { len: terms.len(), texts: terms.texts(), index: Some(terms) }
+        Terms { len: terms.len(), texts: terms.texts(), index: Index::Growing(terms) }
+    }
+
+    pub(crate) fn sealed(
+        len: u32,
+        texts: Strings<'a>,
+        guide: Lane<'a>,
+        lists: Strings<'a>,
+    ) -> Self {
+        Terms { len, texts, index: Index::Sealed { guide, lists } }
     }
 
     /// How many there are. Ordinals run from 0 up to this.
@@ -37,7 +69,7 @@ impl<'a> Terms<'a> {
 
     /// Whether ordinals are in the byte order of their terms. A segment's are, and a tail's are not.
     pub fn is_sorted(&self) -> bool {
-        self.index.is_none()
+        matches!(self.index, Index::Sealed { .. })
     }
 
     /// A term's UTF-8.
@@ -48,38 +80,85 @@ impl<'a> Terms<'a> {
 
     /// A term's text.
     pub fn text(&self, ordinal: Ordinal) -> Cow<'a, str> {
-        String::from_utf8_lossy(self.bytes(ordinal))
+        let bytes = self.bytes(ordinal);
+        str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)
     }
 
     /// The ordinal of `term`, if the part has it.
     pub fn find(&self, term: &str) -> Option<Ordinal> {
-        self.index?.find(term.as_bytes())
+        let term = term.as_bytes();
+        if let Index::Growing(terms) = self.index {
+            return terms.find(term);
+        }
+        let found = Ordinal(self.rank(term, |other| other < term)?);
+        (found.0 < self.len && self.bytes(found) == term).then_some(found)
     }
 
     /// Visits the terms that start with `prefix`, by ascending ordinal.
     pub fn with_prefix(&self, prefix: &str, each: impl FnMut(Ordinal)) {
-        (0..self.len)
-            .map(Ordinal)
-            .filter(|&o| self.bytes(o).starts_with(prefix.as_bytes()))
-            .for_each(each);
+        // No UTF-8 has this byte, so it is above every continuation.
+        let end = [prefix.as_bytes(), &[0xff]].concat();
+        self.each_within((Bound::Included(prefix.as_bytes()), Bound::Excluded(&end)), each);
     }
 
     /// Visits the terms between two bounds, compared bytewise, by ascending ordinal.
     pub fn between(&self, from: Bound<&str>, to: Bound<&str>, each: impl FnMut(Ordinal)) {
-        let range = (from.map(str::as_bytes), to.map(str::as_bytes));
-        (0..self.len)
-            .map(Ordinal)
-            .filter(|&o| RangeBounds::<[u8]>::contains(&range, self.bytes(o)))
-            .for_each(each);
+        self.each_within((from.map(str::as_bytes), to.map(str::as_bytes)), each);
+    }
+
+    fn each_within(&self, bounds: (Bound<&[u8]>, Bound<&[u8]>), each: impl FnMut(Ordinal)) {
+        let within =
+            |&ordinal: &Ordinal| RangeBounds::<[u8]>::contains(&bounds, self.bytes(ordinal));
+        match self.sorted_range(bounds) {
+            Some(range) => range.map(Ordinal).for_each(each),
+            None => (0..self.len).map(Ordinal).filter(within).for_each(each),
+        }
+    }
+
+    fn sorted_range(&self, (from, to): (Bound<&[u8]>, Bound<&[u8]>)) -> Option<Range<u32>> {
+        let start = match from {
+            Bound::Included(from) => self.rank(from, |term| term < from)?,
+            Bound::Excluded(from) => self.rank(from, |term| term <= from)?,
+            Bound::Unbounded => 0,
+        };
+        let end = match to {
+            Bound::Included(to) => self.rank(to, |term| term <= to)?,
+            Bound::Excluded(to) => self.rank(to, |term| term < to)?,
+            Bound::Unbounded => self.len,
+        };
+        Some(start..end)
+    }
+
+    /// If the terms are sorted, how many come before a point at or just after `near`.
+    fn rank(&self, near: &[u8], is_before: impl Fn(&[u8]) -> bool) -> Option<u32> {
+        let Index::Sealed { guide, .. } = self.index else { return None };
+        let (len, entry) = (self.len as usize, Self::guide_entry(near));
+        let entries = len.div_ceil(Self::GUIDE_STEP);
+        let below = partition_point(0..entries, |at| guide.get(at) < entry);
+        let is_tied = below < entries && guide.get(below) == entry;
+        let tied = if is_tied { below..entries } else { below..below };
+        let above = partition_point(tied, |at| guide.get(at) == entry);
+        let terms = below.saturating_sub(1) * Self::GUIDE_STEP..len.min(above * Self::GUIDE_STEP);
+        Some(partition_point(terms, |at| is_before(self.texts.get(at))) as u32)
     }
 
     /// How many docs have the term, visible or not.
     pub fn doc_count(&self, ordinal: Ordinal) -> u32 {
-        self.postings(ordinal).len()
+        match self.index {
+            Index::Growing(terms) => terms.list(ordinal).map_or(0, |list| list.docs),
+            Index::Sealed { lists, .. } => self.list(lists, ordinal).len,
+        }
     }
 
     /// The docs that have the term.
     pub fn postings(&self, ordinal: Ordinal) -> Postings<'a> {
-        Postings::growing(self.index.and_then(|terms| terms.list(ordinal)))
+        match self.index {
+            Index::Growing(terms) => Postings::growing(terms.list(ordinal)),
+            Index::Sealed { lists, .. } => Postings::sealed(self.list(lists, ordinal)),
+        }
+    }
+
+    fn list(&self, lists: Strings<'a>, ordinal: Ordinal) -> ListReader<'a> {
+        ListReader::new(if ordinal.0 < self.len { lists.onwards(ordinal.index()) } else { &[] })
     }
 }

@@ -2,8 +2,10 @@
 
 mod dictionary;
 mod growing;
+mod packed;
 mod postings;
 
 pub use dictionary::Terms;
-pub(crate) use growing::GrowingTerms;
+pub(crate) use growing::{GrowingTerms, Occurrence};
+pub(crate) use packed::ListWriter;
 pub use postings::Postings;

@@ -1,28 +1,49 @@
 //! The docs that have a term, a block at a time.
+//!
+//! A block is a plain slice, so the loops that filter, score and count it are the caller's, and know
+//! nothing of how it was kept. Frequencies and positions cost nothing until they are asked for.
 
 use super::growing::{List, Occurrence};
+use super::packed::{BLOCK_DOCS, ListReader};
 use crate::ids::Doc;
-
-const BLOCK_DOCS: usize = 128;
 
 /// A cursor over one term's docs, visible or not, in ascending order. It only moves forwards, and
 /// starts before its first block.
 #[derive(Clone)]
 pub struct Postings<'a> {
     len: u32,
-    block: &'a [Occurrence],
-    rest: &'a [Occurrence],
-    docs: Vec<Doc>,
-    frequencies: Vec<u32>,
+    source: Source<'a>,
+    block_len: usize,
+    docs: [u32; BLOCK_DOCS],
+    frequencies: [u32; BLOCK_DOCS],
+    has_frequencies: bool,
+    /// A place in the block, and how many positions come before that doc's.
+    counted: (usize, usize),
+}
+
+#[derive(Clone)]
+enum Source<'a> {
+    Growing { block: &'a [Occurrence], rest: &'a [Occurrence] },
+    Sealed(ListReader<'a>),
 }
 
 impl<'a> Postings<'a> {
     /// The most docs that a block can have.
     pub const BLOCK_DOCS: usize = BLOCK_DOCS;
 
-    pub(crate) fn growing(list: Option<&'a List>) -> Self {
+    pub(super) fn growing(list: Option<&'a List>) -> Self {
         let (len, rest) = list.map_or((0, &[][..]), |list| (list.docs, &list.occurrences[..]));
-        Postings { len, block: &[], rest, docs: Vec::new(), frequencies: Vec::new() }
+        Self::new(len, Source::Growing { block: &[], rest })
+    }
+
+    pub(super) fn sealed(list: ListReader<'a>) -> Self {
+        Self::new(list.len, Source::Sealed(list))
+    }
+
+    fn new(len: u32, source: Source<'a>) -> Self {
+        let [docs, frequencies] = [[0; BLOCK_DOCS]; 2];
+        let (has_frequencies, counted) = (false, (0, 0));
+        Postings { len, source, block_len: 0, docs, frequencies, has_frequencies, counted }
     }
 
     /// How many docs there are in all.
@@ -37,48 +58,104 @@ impl<'a> Postings<'a> {
 
     /// Moves to the next block. After the last it returns false, and [`docs`](Self::docs) is empty.
     pub fn next_block(&mut self) -> bool {
-        self.docs.clear();
-        self.frequencies.clear();
-        for run in self.rest.chunk_by(|a, b| a.doc == b.doc).take(BLOCK_DOCS) {
-            self.docs.push(run[0].doc);
-            self.frequencies.push(run.len() as u32);
+        self.counted = (0, 0);
+        self.has_frequencies = matches!(self.source, Source::Growing { .. });
+        match &mut self.source {
+            Source::Sealed(list) => self.block_len = list.read_block(&mut self.docs),
+            Source::Growing { block, rest } => {
+                let (mut len, mut taken) = (0, 0);
+                for run in rest.chunk_by(|a, b| a.doc == b.doc).take(BLOCK_DOCS) {
+                    (self.docs[len], self.frequencies[len]) = (run[0].doc.0, run.len() as u32);
+                    (len, taken) = (len + 1, taken + run.len());
+                }
+                self.block_len = len;
+                (*block, *rest) = rest.split_at(taken);
+            }
         }
-        (self.block, self.rest) = self.rest.split_at(self.frequencies.iter().sum::<u32>() as usize);
-        !self.docs.is_empty()
+        self.block_len > 0
     }
 
     /// Moves to the first block, from the present one on, that has a doc at or after `target`, and
     /// returns that doc's place in [`docs`](Self::docs). Blocks in between are not decoded.
+    #[inline]
     pub fn seek(&mut self, target: Doc) -> Option<usize> {
-        while self.docs.last().is_none_or(|&last| last < target) {
-            self.next_block().then_some(())?;
+        while self.docs().last().is_none_or(|&last| last < target) {
+            match &mut self.source {
+                Source::Sealed(list) => list.skip_to(target),
+                Source::Growing { rest, .. } => {
+                    *rest = &rest[rest.partition_point(|occurrence| occurrence.doc < target)..];
+                }
+            }
+            if !self.next_block() {
+                return None;
+            }
         }
-        Some(self.docs.partition_point(|&doc| doc < target))
+        Some(self.docs().partition_point(|&doc| doc < target))
     }
 
     /// The docs of the present block.
     #[inline]
     pub fn docs(&self) -> &[Doc] {
-        &self.docs
+        bytemuck::cast_slice(&self.docs[..self.block_len])
     }
 
-    /// How often the term occurs in each of [`docs`](Self::docs): for a keyword, always once. They
-    /// are decoded when first asked for.
+    /// How often the term occurs in each of [`docs`](Self::docs): for a keyword, always once.
     #[inline]
     pub fn frequencies(&mut self) -> &[u32] {
-        &self.frequencies
+        if !self.has_frequencies {
+            self.decode_frequencies();
+        }
+        &self.frequencies[..self.block_len]
     }
 
     /// [`docs`](Self::docs) and [`frequencies`](Self::frequencies) together.
     #[inline]
     pub fn docs_and_frequencies(&mut self) -> (&[Doc], &[u32]) {
-        (&self.docs, &self.frequencies)
+        self.frequencies();
+        (self.docs(), &self.frequencies[..self.block_len])
+    }
+
+    fn decode_frequencies(&mut self) {
+        let Source::Sealed(ListReader { frequencies: lane, .. }) = self.source else { return };
+        let frequencies = &mut self.frequencies[..self.block_len];
+        match lane.as_constant() {
+            Some(frequency) => frequencies.fill(frequency as u32),
+            None => frequencies.iter_mut().zip(0..).for_each(|(to, at)| *to = lane.get(at) as u32),
+        }
+        self.has_frequencies = true;
     }
 
     /// Replaces `positions` with the term's, ascending, in the doc at `place` in this block.
     pub fn positions(&mut self, place: usize, positions: &mut Vec<u32>) {
+        let (from, before) = if self.counted.0 <= place { self.counted } else { (0, 0) };
+        let frequencies = self.frequencies();
+        let start = before + frequencies[from..place].iter().map(|&n| n as usize).sum::<usize>();
+        let span = start..start + frequencies[place] as usize;
+        self.counted = (place, start);
         positions.clear();
-        positions
-            .extend(self.block.iter().filter(|o| o.doc == self.docs[place]).map(|o| o.position));
+        match &self.source {
+            Source::Sealed(list) => positions.extend(span.map(|at| list.positions.get(at) as u32)),
+            Source::Growing { block, .. } => {
+                positions.extend(block[span].iter().map(|occurrence| occurrence.position));
+            }
+        }
+    }
+
+    /// Visits all that is left of the list, in order.
+    pub(crate) fn for_each(mut self, mut each: impl FnMut(Occurrence)) {
+        if let Source::Growing { rest, .. } = self.source {
+            return rest.iter().copied().for_each(each);
+        }
+        while self.next_block() {
+            self.decode_frequencies();
+            let Source::Sealed(ListReader { positions, .. }) = self.source else { return };
+            let mut at = 0;
+            for (&doc, &frequency) in self.docs().iter().zip(&self.frequencies) {
+                for _ in 0..frequency {
+                    each(Occurrence { doc, position: positions.get(at) as u32 });
+                    at += 1;
+                }
+            }
+        }
     }
 }

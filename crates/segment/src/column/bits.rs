@@ -1,0 +1,98 @@
+//! Choosing how few bits a lane needs, and writing them.
+
+use serde::{Deserialize, Serialize};
+
+/// How a [`Lane`](super::Lane)'s integers are coded, and where in each record they lie.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Coding {
+    /// Over 57 this must be 64, at the start of a byte, or a code could span nine bytes.
+    pub width_bits: u8,
+    pub stride_bits: u16,
+    pub offset_bits: u16,
+    pub base: i64,
+    pub step: i64,
+}
+
+impl Coding {
+    /// Plain codes, end to end.
+    pub const fn packed(width_bits: u8) -> Self {
+        Coding { width_bits, stride_bits: width_bits as u16, offset_bits: 0, base: 0, step: 1 }
+    }
+
+    /// The narrowest coding for `values`. The step is what makes dates in whole seconds, and prices
+    /// in whole pounds, pay nothing for their unit.
+    pub fn fitting(mut values: impl Iterator<Item = i64>) -> Self {
+        let first = values.next().unwrap_or(0);
+        let (mut least, mut most, mut step) = (first, first, 0);
+        for value in values {
+            (least, most) = (least.min(value), most.max(value));
+            if step != 1 && value != first {
+                step = greatest_common_divisor(value.abs_diff(first), step);
+            }
+        }
+        let step = step.max(1);
+        let width_bits = width_of(most.abs_diff(least) / step);
+        let packed = Coding::packed(if width_bits > 57 { 64 } else { width_bits });
+        Coding { base: least, step: step as i64, ..packed }
+    }
+
+    #[inline]
+    pub fn code(&self, value: i64) -> u64 {
+        let distance = value.abs_diff(self.base);
+        if self.step == 1 { distance } else { distance / self.step as u64 }
+    }
+}
+
+fn greatest_common_divisor(mut a: u64, mut b: u64) -> u64 {
+    while b != 0 {
+        (a, b) = (b, a % b);
+    }
+    a
+}
+
+/// How many bits `code` needs.
+pub(crate) fn width_of(code: u64) -> u8 {
+    (u64::BITS - code.leading_zeros()) as u8
+}
+
+/// Packs codes, lowest bit first.
+#[derive(Default)]
+pub(crate) struct BitWriter {
+    bytes: Vec<u8>,
+    waiting: u128,
+    waiting_bits: u8,
+}
+
+impl BitWriter {
+    #[inline]
+    pub fn push(&mut self, code: u64, width_bits: u8) {
+        debug_assert!(width_of(code) <= width_bits);
+        self.waiting |= u128::from(code) << self.waiting_bits;
+        self.waiting_bits += width_bits;
+        if self.waiting_bits >= 64 {
+            self.bytes.extend_from_slice(&(self.waiting as u64).to_le_bytes());
+            self.waiting >>= 64;
+            self.waiting_bits -= 64;
+        }
+    }
+
+    /// Appends `bytes`, starting at a whole byte.
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.finish();
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Fills the last byte, and returns all of them. More may follow.
+    pub fn finish(&mut self) -> &[u8] {
+        let len = self.bytes.len() + usize::from(self.waiting_bits.div_ceil(8));
+        self.bytes.extend_from_slice(&(self.waiting as u64).to_le_bytes());
+        self.bytes.truncate(len);
+        (self.waiting, self.waiting_bits) = (0, 0);
+        &self.bytes
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        (self.waiting, self.waiting_bits) = (0, 0);
+    }
+}

@@ -1,0 +1,56 @@
+//! Text as it was written, for `_source`.
+//!
+//! A large segment compresses it with FSST, which replaces common runs of up to eight bytes with
+//! one-byte codes. Unlike with a block compressor, each text decodes by itself, so fetching a hit
+//! costs no more than the hit's own bytes.
+
+use fsst::{Compressor, ESCAPE_CODE};
+use serde::{Deserialize, Serialize};
+
+use super::strings::Strings;
+use crate::ids::Doc;
+
+/// What one code stands for.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Symbol {
+    bytes: [u8; 8],
+    len: u8,
+}
+
+impl Symbol {
+    pub fn table_of(compressor: &Compressor) -> Vec<Symbol> {
+        let symbols = compressor.symbol_table().iter().zip(compressor.symbol_lengths());
+        symbols.map(|(symbol, &len)| Symbol { bytes: symbol.to_u64().to_le_bytes(), len }).collect()
+    }
+}
+
+/// One text field of one part.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Stored<'a> {
+    pub texts: Strings<'a>,
+    /// None if the texts are plain.
+    pub symbols: &'a [Symbol],
+}
+
+impl Stored<'_> {
+    /// The doc's UTF-8. The library's own decoder would trust its input, which comes from a disk.
+    pub fn get(&self, doc: Doc) -> Vec<u8> {
+        let codes = self.texts.get(doc.index());
+        if self.symbols.is_empty() {
+            return codes.to_vec();
+        }
+        let mut text = Vec::with_capacity(4 * codes.len() + 8);
+        let mut codes = codes.iter();
+        while let Some(&code) = codes.next() {
+            if code == ESCAPE_CODE {
+                text.extend(codes.next());
+            } else if let Some(symbol) = self.symbols.get(usize::from(code)) {
+                // Copying all eight bytes and taking some back is quicker than a copy of any length.
+                let end = text.len() + usize::from(symbol.len);
+                text.extend_from_slice(&symbol.bytes);
+                text.truncate(end);
+            }
+        }
+        text
+    }
+}

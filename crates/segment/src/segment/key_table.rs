@@ -1,0 +1,65 @@
+//! From a key to its docs.
+//!
+//! Every update asks every part for its key, and all but one or two do not have it. So docs are
+//! grouped into buckets by a hash of their key, and a bucket's head is one word that holds both
+//! where its docs start and a tiny Bloom filter of their keys. Most misses end at that word.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::column::{KeyRef, Lane};
+use crate::ids::Doc;
+
+const DOCS_PER_BUCKET: usize = 4;
+
+pub(super) struct KeyTable<'a> {
+    pub buckets: u32,
+    /// The filter in the high half, and the start in `docs` in the low. A last head marks the end.
+    pub heads: Lane<'a>,
+    pub docs: Lane<'a>,
+}
+
+impl KeyTable<'_> {
+    pub fn find(&self, key: KeyRef<'_>, has_key: impl Fn(Doc) -> bool, each: impl FnMut(Doc)) {
+        let (bucket, filter) = locate(key, self.buckets);
+        let head = self.heads.get(bucket) as u64;
+        if head & filter == filter {
+            let places = head as u32..self.heads.get(bucket + 1) as u32;
+            let docs = places.map(|place| Doc(self.docs.get(place as usize) as u32));
+            docs.filter(|&doc| has_key(doc)).for_each(each);
+        }
+    }
+}
+
+/// The heads and docs of the table for `len` docs with these keys.
+pub(crate) fn build<'a>(len: usize, key: impl Fn(usize) -> KeyRef<'a>) -> (Vec<u64>, Vec<Doc>) {
+    let buckets = len.div_ceil(DOCS_PER_BUCKET).max(1);
+    let locate = |doc| locate(key(doc), buckets as u32);
+    let mut heads = vec![0u64; buckets + 1];
+    for (bucket, filter) in (0..len).map(locate) {
+        heads[bucket] = (heads[bucket] + 1) | filter;
+    }
+    // Counts become ends here, and filling each bucket backwards leaves its head at its start.
+    let mut end = 0;
+    for head in &mut heads {
+        *head += end;
+        end = u64::from(*head as u32);
+    }
+    let mut docs = vec![Doc(0); len];
+    for doc in (0..len).rev() {
+        let head = &mut heads[locate(doc).0];
+        *head -= 1;
+        docs[*head as u32 as usize] = Doc(doc as u32);
+    }
+    (heads, docs)
+}
+
+/// A key's bucket, and its three bits of that bucket's filter.
+#[inline]
+fn locate(key: KeyRef<'_>, buckets: u32) -> (usize, u64) {
+    let hash = match key {
+        KeyRef::Int(key) => xxh3_64(&key.to_le_bytes()),
+        KeyRef::Text(key) => xxh3_64(key),
+    };
+    let bit = |shift: u32| 1 << (32 + (hash >> shift) % 32);
+    ((((hash >> 32) * u64::from(buckets)) >> 32) as usize, bit(0) | bit(5) | bit(10))
+}

@@ -1,0 +1,84 @@
+//! The footer of a segment file: where everything else in it lies.
+//!
+//! Any change to these types, or to what they point at, needs a new [`FORMAT`].
+
+use serde::{Deserialize, Serialize};
+use snapdex_schema::Mapping;
+
+use crate::column::{Coding, Symbol};
+
+pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
+pub(crate) const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub mapping: Mapping,
+    pub docs: u32,
+    pub lanes: Vec<LaneLayout>,
+    pub keys: KeysLayout,
+    pub key_table: KeyTableLayout,
+    pub fields: Vec<FieldLayout>,
+}
+
+/// A place in [`Layout::lanes`]. A lane is named before it is known which others it will lie among.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct LaneId(pub u32);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct LaneLayout {
+    pub start: usize,
+    pub coding: Coding,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SpansLayout {
+    pub bases: LaneId,
+    pub ends: LaneId,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct StringsLayout {
+    pub start: usize,
+    pub spans: SpansLayout,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum KeysLayout {
+    Int(LaneId),
+    Text(StringsLayout),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeyTableLayout {
+    pub buckets: u32,
+    pub heads: LaneId,
+    pub docs: LaneId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum FieldLayout {
+    Numbers { present: LaneId, low: LaneId, high: LaneId, bounds: LaneId, extremes: (i64, i64) },
+    Text { terms: TermsLayout, stored: Option<StoredLayout> },
+    Keyword { terms: TermsLayout, codes: LaneId, spans: Option<SpansLayout> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TermsLayout {
+    pub dictionary: DictionaryLayout,
+    pub present: LaneId,
+    pub lengths: LaneId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DictionaryLayout {
+    pub len: u32,
+    pub texts: StringsLayout,
+    pub guide: LaneId,
+    pub lists: StringsLayout,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredLayout {
+    pub texts: StringsLayout,
+    pub symbols: Vec<Symbol>,
+}

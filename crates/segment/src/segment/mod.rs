@@ -1,0 +1,173 @@
+//! A sealed part: one file, mapped into memory and read in place.
+//!
+//! ```text
+//!   │ magic │ format │ postings, terms, text, lanes … │ layout │ its start │ CRC-32 │
+//! ```
+//!
+//! Only the [`Layout`] is decoded onto the heap, and it grows with the fields and not with the docs.
+//! Nothing is compressed in blocks larger than 128 postings, so any value or row is a few loads
+//! away. There is no store of documents: `_source` is put together from the columns, and only text,
+//! which its words cannot give back, is kept a second time.
+//!
+//! The checksum covers the whole file and is verified on opening, so reads after that need not
+//! return errors.
+
+pub(crate) mod key_table;
+pub(crate) mod layout;
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+
+use memmap2::Mmap;
+use snapdex_schema::{FieldId, Mapping};
+
+use self::key_table::KeyTable;
+use self::layout::{
+    FORMAT, FieldLayout, KeysLayout, LaneId, Layout, MAGIC, SpansLayout, StringsLayout, TermsLayout,
+};
+use crate::column::{KeyRef, Keys, Keywords, Lane, Lengths, Numbers, Spans, Stored, Strings};
+use crate::error::SegmentError;
+use crate::ids::Doc;
+use crate::terms::Terms;
+
+/// One immutable, memory-mapped, checksummed file. It can still be read once its name is removed.
+pub struct Segment {
+    bytes: Mmap,
+    layout: Layout,
+    mapping: Arc<Mapping>,
+}
+
+impl Segment {
+    /// Opens the file, and verifies that it is whole and was written for `mapping`.
+    pub fn open(path: &Path, mapping: Arc<Mapping>) -> Result<Segment, SegmentError> {
+        let file = File::open(path).map_err(SegmentError::io(path))?;
+        // SAFETY: nothing writes to a segment's file once it is complete. `write` replaces a file
+        // by unlinking it, which leaves this one's contents alone.
+        let bytes = unsafe { Mmap::map(&file) }.map_err(SegmentError::io(path))?;
+        let layout = read_layout(path, &bytes)?;
+        if layout.mapping != *mapping || layout.fields.len() != mapping.fields.len() {
+            return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));
+        }
+        Ok(Segment { bytes, layout, mapping })
+    }
+
+    /// The file's size.
+    pub fn size_bytes(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    /// How many versions it holds.
+    pub fn len(&self) -> u32 {
+        self.layout.docs
+    }
+
+    /// Whether it holds none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub(crate) fn mapping(&self) -> &Arc<Mapping> {
+        &self.mapping
+    }
+
+    pub(crate) fn keys(&self) -> Keys<'_> {
+        match self.layout.keys {
+            KeysLayout::Int(lane) => Keys::ints(self.lane(lane)),
+            KeysLayout::Text(texts) => Keys::texts(self.strings(texts)),
+        }
+    }
+
+    pub(crate) fn find(&self, key: KeyRef<'_>, each: impl FnMut(Doc)) {
+        let layout = &self.layout.key_table;
+        let (heads, docs) = (self.lane(layout.heads), self.lane(layout.docs));
+        let table = KeyTable { buckets: layout.buckets, heads, docs };
+        table.find(key, |doc| self.keys().get(doc) == key, each);
+    }
+
+    pub(crate) fn numbers(&self, field: FieldId) -> Numbers<'_> {
+        let FieldLayout::Numbers { present, low, high, bounds, extremes } = *self.field(field)
+        else {
+            return Numbers::default();
+        };
+        let [present, low, high, bounds] = [present, low, high, bounds].map(|id| self.lane(id));
+        Numbers { present, low, high, bounds, extremes }
+    }
+
+    pub(crate) fn keywords(&self, field: FieldId) -> Keywords<'_> {
+        let FieldLayout::Keyword { codes, spans, .. } = *self.field(field) else {
+            return Keywords::none();
+        };
+        Keywords { spans: spans.map(|spans| self.spans(spans)), codes: self.lane(codes) }
+    }
+
+    pub(crate) fn terms(&self, field: FieldId) -> Terms<'_> {
+        self.terms_layout(field).map_or(Terms::none(), |TermsLayout { dictionary, .. }| {
+            let (texts, lists) = (self.strings(dictionary.texts), self.strings(dictionary.lists));
+            Terms::sealed(dictionary.len, texts, self.lane(dictionary.guide), lists)
+        })
+    }
+
+    pub(crate) fn lengths(&self, field: FieldId) -> Lengths<'_> {
+        self.terms_layout(field).map_or(Lengths::default(), |terms| Lengths {
+            present: self.lane(terms.present),
+            lengths: self.lane(terms.lengths),
+        })
+    }
+
+    pub(crate) fn stored(&self, field: FieldId) -> Stored<'_> {
+        let FieldLayout::Text { stored: Some(stored), .. } = self.field(field) else {
+            return Stored::default();
+        };
+        Stored { texts: self.strings(stored.texts), symbols: &stored.symbols }
+    }
+
+    fn field(&self, field: FieldId) -> &FieldLayout {
+        &self.layout.fields[field.index()]
+    }
+
+    fn terms_layout(&self, field: FieldId) -> Option<&TermsLayout> {
+        match self.field(field) {
+            FieldLayout::Text { terms, .. } | FieldLayout::Keyword { terms, .. } => Some(terms),
+            FieldLayout::Numbers { .. } => None,
+        }
+    }
+
+    #[inline]
+    fn lane(&self, id: LaneId) -> Lane<'_> {
+        let layout = self.layout.lanes.get(id.0 as usize).copied().unwrap_or_default();
+        Lane::new(self.bytes_from(layout.start), layout.coding)
+    }
+
+    fn spans(&self, layout: SpansLayout) -> Spans<'_> {
+        Spans { bases: self.lane(layout.bases), ends: self.lane(layout.ends) }
+    }
+
+    fn strings(&self, layout: StringsLayout) -> Strings<'_> {
+        Strings { spans: self.spans(layout.spans), bytes: self.bytes_from(layout.start) }
+    }
+
+    /// Sections have no ends, so that a lane can always load a whole word.
+    #[inline]
+    fn bytes_from(&self, start: usize) -> &[u8] {
+        self.bytes.get(start..).unwrap_or_default()
+    }
+}
+
+fn read_layout(path: &Path, bytes: &[u8]) -> Result<Layout, SegmentError> {
+    let damaged = |reason| SegmentError::damaged(path, reason);
+    let format = bytes.strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk);
+    let found = u32::from_le_bytes(*format.ok_or_else(|| damaged("does not begin as one does"))?);
+    if found != FORMAT {
+        return Err(SegmentError::Format { path: path.to_owned(), found, supported: FORMAT });
+    }
+    let (summed, _) = bytes
+        .split_last_chunk()
+        .filter(|(summed, sum)| crc32fast::hash(summed) == u32::from_le_bytes(**sum))
+        .ok_or_else(|| damaged("fails its checksum"))?;
+    summed
+        .split_last_chunk()
+        .and_then(|(body, start)| body.get(usize::try_from(u64::from_le_bytes(*start)).ok()?..))
+        .and_then(|layout| postcard::from_bytes(layout).ok())
+        .ok_or_else(|| damaged("has a layout that cannot be read"))
+}

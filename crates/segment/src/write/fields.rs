@@ -1,0 +1,210 @@
+//! Copying each field from the inputs into the new file.
+
+use std::io;
+
+use fsst::Compressor;
+use snapdex_schema::{FieldId, FieldType, KeyType, Mapping};
+
+use super::order::{DocMap, Origin};
+use super::sink::Sink;
+use super::union::Union;
+use crate::column::{Element, GrowingBounds, KeyRef, Symbol, split};
+use crate::ids::{Doc, Ordinal};
+use crate::reader::Reader;
+use crate::segment::key_table;
+use crate::segment::layout::{
+    DictionaryLayout, FieldLayout, KeyTableLayout, KeysLayout, LaneId, SpansLayout, StoredLayout,
+    TermsLayout,
+};
+use crate::terms::{ListWriter, Occurrence, Terms};
+
+/// The compressor learns from the beginnings of this many texts.
+const SAMPLE_DOCS: usize = 2048;
+const SAMPLE_TEXT_BYTES: usize = 1024;
+
+/// With less of a sample than this, learning would take longer than the rest of the seal.
+const LEAST_SAMPLE_BYTES: usize = 32 << 10;
+
+/// For each input, the new ordinal of each old one.
+type OrdinalMap = Vec<Vec<Ordinal>>;
+
+/// The inputs, and what becomes of their docs.
+#[derive(Clone, Copy)]
+pub(super) struct Plan<'a> {
+    pub mapping: &'a Mapping,
+    pub inputs: &'a [Reader<'a>],
+    pub order: &'a [Origin],
+    pub map: &'a DocMap,
+}
+
+impl<'a> Plan<'a> {
+    /// Opens a column in every input, and gives a function that reads it by new doc.
+    fn by_doc<C: Clone + 'a, T>(
+        self,
+        open: impl Fn(&'a Reader<'a>) -> C,
+        read: impl Fn(&C, Doc) -> T + Clone + 'a,
+    ) -> impl Fn(usize) -> T + Clone + 'a {
+        let columns: Vec<C> = self.inputs.iter().map(open).collect();
+        let order = self.order;
+        move |at| read(&columns[order[at].input()], order[at].doc)
+    }
+
+    pub fn keys(self, sink: &mut Sink<'a>) -> io::Result<KeysLayout> {
+        let key = self.by_doc(Reader::keys, |keys, doc| keys.get(doc));
+        if self.mapping.key_type == KeyType::Int {
+            let int = move |at| if let KeyRef::Int(key) = key(at) { Some(key) } else { None };
+            return Ok(KeysLayout::Int(sink.column(int)));
+        }
+        let mut texts = sink.strings();
+        for key in (0..self.order.len()).map(key) {
+            texts.push(&[if let KeyRef::Text(key) = key { key } else { b"" }])?;
+        }
+        texts.finish().map(KeysLayout::Text)
+    }
+
+    pub fn key_table(self, sink: &mut Sink<'a>) -> io::Result<KeyTableLayout> {
+        let key = self.by_doc(Reader::keys, |keys, doc| keys.get(doc));
+        let (heads, docs) = key_table::build(self.order.len(), key);
+        Ok(KeyTableLayout {
+            buckets: heads.len() as u32 - 1,
+            heads: sink.lane(heads.len(), |at| heads[at] as i64)?,
+            docs: sink.lane(docs.len(), |at| docs[at].0.into())?,
+        })
+    }
+
+    pub fn field(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<FieldLayout> {
+        Ok(match self.mapping.field(field).kind {
+            FieldType::Text => FieldLayout::Text {
+                terms: self.terms(sink, field)?.0,
+                stored: self.mapping.source.then(|| self.stored(sink, field)).transpose()?,
+            },
+            FieldType::Keyword { array: false } => {
+                let (terms, ordinals) = self.terms(sink, field)?;
+                FieldLayout::Keyword {
+                    terms,
+                    codes: self.keyword(sink, field, ordinals),
+                    spans: None,
+                }
+            }
+            FieldType::Keyword { array: true } => {
+                let (terms, ordinals) = self.terms(sink, field)?;
+                let (codes, spans) = self.arrays(sink, field, &ordinals)?;
+                FieldLayout::Keyword { terms, codes, spans: Some(spans) }
+            }
+            _ => self.numbers(sink, field)?,
+        })
+    }
+
+    fn numbers(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<FieldLayout> {
+        let number = self.by_doc(|part| part.numbers(field), |numbers, doc| numbers.get(doc));
+        let mut bounds = GrowingBounds::new();
+        (0..self.order.len()).for_each(|at| bounds.push(number(at)));
+        let [present, low, high] = [number.clone(), number.clone(), number];
+        Ok(FieldLayout::Numbers {
+            present: sink.column(move |at| Some(present(at).is_some().into())),
+            low: sink.column(move |at| Some(split(low(at)?).0)),
+            high: sink.column(move |at| Some(split(high(at)?).1)),
+            bounds: sink.lane(bounds.blocks.len(), |at| bounds.blocks.lane().get(at))?,
+            extremes: bounds.extremes,
+        })
+    }
+
+    fn terms(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<(TermsLayout, OrdinalMap)> {
+        let (dictionary, ordinals) = self.dictionary(sink, field)?;
+        let open = |part: &'a Reader| part.lengths(field);
+        let present = sink.column(self.by_doc(open, |lengths, doc| Some(lengths.has(doc).into())));
+        let lengths = match self.mapping.field(field).kind {
+            FieldType::Keyword { array: false } => present,
+            _ => sink.column(self.by_doc(open, |lengths, doc| Some(lengths.get(doc).into()))),
+        };
+        Ok((TermsLayout { dictionary, present, lengths }, ordinals))
+    }
+
+    /// Merges the postings a term at a time. A term that no kept doc has is dropped.
+    fn dictionary(
+        self,
+        sink: &mut Sink<'a>,
+        field: FieldId,
+    ) -> io::Result<(DictionaryLayout, OrdinalMap)> {
+        let mut union = Union::new(self.inputs, field);
+        let mut ordinals: OrdinalMap =
+            union.terms.iter().map(|terms| vec![Ordinal::NULL; terms.len() as usize]).collect();
+        let (mut holders, mut occurrences, mut kept) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut lists, mut writer) = (sink.strings(), ListWriter::default());
+        while let Some(term) = union.next(&mut holders) {
+            occurrences.clear();
+            for holder in &holders {
+                ordinals[holder.input][holder.ordinal.index()] = Ordinal(kept.len() as u32);
+                union.terms[holder.input].postings(holder.ordinal).for_each(|old| {
+                    let doc = self.map.get(holder.input, old.doc);
+                    occurrences.extend(doc.map(|doc| Occurrence { doc, ..old }));
+                });
+            }
+            if !occurrences.is_empty() {
+                occurrences.sort_by_key(|occurrence| occurrence.doc);
+                lists.push(&writer.encode(&occurrences))?;
+                kept.push(term);
+            }
+        }
+        let lists = lists.finish()?;
+        let mut texts = sink.strings();
+        kept.iter().try_for_each(|term| texts.push(&[term]))?;
+        let texts = texts.finish()?;
+        let entry = |at| Terms::guide_entry(kept[at * Terms::GUIDE_STEP]);
+        let guide = sink.lane(kept.len().div_ceil(Terms::GUIDE_STEP), entry)?;
+        Ok((DictionaryLayout { len: kept.len() as u32, texts, guide, lists }, ordinals))
+    }
+
+    fn keyword(self, sink: &mut Sink<'a>, field: FieldId, ordinals: OrdinalMap) -> LaneId {
+        let old = self.by_doc(|part| part.keywords(field), |keywords, doc| keywords.first(doc));
+        sink.column(move |at| {
+            let new = old(at).map(|old| ordinals[self.order[at].input()][old.index()]);
+            // NULL is −1, which is next to the real ordinals and reads back as `Ordinal::NULL`.
+            Some(new.map_or(-1, |new| new.0.into()))
+        })
+    }
+
+    fn arrays(
+        self,
+        sink: &mut Sink<'a>,
+        field: FieldId,
+        ordinals: &OrdinalMap,
+    ) -> io::Result<(LaneId, SpansLayout)> {
+        let columns: Vec<_> = self.inputs.iter().map(|part| part.keywords(field)).collect();
+        let (mut codes, mut ends) = (Vec::new(), Vec::with_capacity(self.order.len()));
+        for origin in self.order {
+            codes.extend(columns[origin.input()].elements(origin.doc).map(|old| {
+                let ordinal = ordinals[origin.input()].get(old.ordinal.index());
+                Element { ordinal: ordinal.copied().unwrap_or(Ordinal::NULL), ..old }.code() as u32
+            }));
+            ends.push(codes.len());
+        }
+        Ok((sink.lane(codes.len(), |at| codes[at].into())?, sink.spans(&ends)?))
+    }
+
+    fn stored(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<StoredLayout> {
+        let text = self.by_doc(|part| part.stored(field), |stored, doc| stored.get(doc));
+        let compressor = learn(self.order.len(), &text);
+        let mut texts = sink.strings();
+        for text in (0..self.order.len()).map(text) {
+            let codes = compressor.as_ref().map(|compressor| compressor.compress(&text));
+            texts.push(&[&codes.unwrap_or(text)])?;
+        }
+        let symbols = compressor.as_ref().map(Symbol::table_of).unwrap_or_default();
+        Ok(StoredLayout { texts: texts.finish()?, symbols })
+    }
+}
+
+/// A compressor for the texts, if there are enough of them and it makes them smaller.
+fn learn(docs: usize, text: impl Fn(usize) -> Vec<u8>) -> Option<Compressor> {
+    let beginning = |text: Vec<u8>| text[..text.len().min(SAMPLE_TEXT_BYTES)].to_vec();
+    let texts = (0..docs).step_by(docs.div_ceil(SAMPLE_DOCS).max(1)).map(text).map(beginning);
+    let sample: Vec<_> = texts.filter(|text| !text.is_empty()).collect();
+    let plain_bytes: usize = sample.iter().map(Vec::len).sum();
+    if plain_bytes < LEAST_SAMPLE_BYTES {
+        return None;
+    }
+    let compressor = Compressor::train(&sample.iter().map(Vec::as_slice).collect());
+    let compressed_bytes: usize = sample.iter().map(|text| compressor.compress(text).len()).sum();
+    (compressed_bytes < plain_bytes).then_some(compressor)
+}

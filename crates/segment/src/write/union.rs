@@ -1,0 +1,77 @@
+//! The terms of one field of several parts, in byte order and once each.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use snapdex_schema::FieldId;
+
+use crate::ids::Ordinal;
+use crate::reader::Reader;
+use crate::terms::Terms;
+
+/// A term as one input has it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Holder {
+    pub input: usize,
+    pub ordinal: Ordinal,
+}
+
+pub(super) struct Union<'a> {
+    pub terms: Vec<Terms<'a>>,
+    /// For each input, the ordinals yet to come.
+    queues: Vec<Box<dyn Iterator<Item = Ordinal>>>,
+    /// The next term of each input.
+    heads: BinaryHeap<Reverse<(&'a [u8], Holder)>>,
+}
+
+impl<'a> Union<'a> {
+    pub fn new(inputs: &'a [Reader<'a>], field: FieldId) -> Self {
+        let terms: Vec<_> = inputs.iter().map(|part| part.terms(field)).collect();
+        let queues = terms.iter().map(in_byte_order).collect();
+        let mut union = Union { terms, queues, heads: BinaryHeap::new() };
+        (0..inputs.len()).for_each(|input| union.advance(input));
+        union
+    }
+
+    /// The next term. `holders` is replaced with the inputs that have it, in order.
+    pub fn next(&mut self, holders: &mut Vec<Holder>) -> Option<&'a [u8]> {
+        let Reverse((term, _)) = *self.heads.peek()?;
+        holders.clear();
+        while let Some(&Reverse((_, holder))) = self.heads.peek().filter(|head| head.0.0 == term) {
+            self.heads.pop();
+            holders.push(holder);
+            self.advance(holder.input);
+        }
+        Some(term)
+    }
+
+    /// For each input, where each of its ordinals comes in the union.
+    pub fn ranks(mut self) -> Vec<Vec<u32>> {
+        let mut ranks: Vec<_> = self.terms.iter().map(|all| vec![0; all.len() as usize]).collect();
+        let (mut holders, mut rank) = (Vec::new(), 0);
+        while self.next(&mut holders).is_some() {
+            holders.iter().for_each(|holder| ranks[holder.input][holder.ordinal.index()] = rank);
+            rank += 1;
+        }
+        ranks
+    }
+
+    fn advance(&mut self, input: usize) {
+        if let Some(ordinal) = self.queues[input].next() {
+            self.heads.push(Reverse((self.terms[input].bytes(ordinal), Holder { input, ordinal })));
+        }
+    }
+}
+
+fn in_byte_order(terms: &Terms<'_>) -> Box<dyn Iterator<Item = Ordinal>> {
+    let ordinals = (0..terms.len()).map(Ordinal);
+    if terms.is_sorted() {
+        return Box::new(ordinals);
+    }
+    let mut sorted: Vec<_> =
+        ordinals.map(|ordinal| (Terms::guide_entry(terms.bytes(ordinal)), ordinal)).collect();
+    sorted.sort_unstable_by(|a, b| {
+        a.0.cmp(&b.0).then_with(|| terms.bytes(a.1).cmp(terms.bytes(b.1)))
+    });
+    Box::new(sorted.into_iter().map(|(_, ordinal)| ordinal))
+}

@@ -1,0 +1,94 @@
+//! The same rows, followed from tails through seals and merges.
+
+use std::sync::Arc;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use snapdex_schema::{FieldId, IndexSort, Mapping, Row};
+use snapdex_segment::{Doc, Part, double_to_number, number_to_double, write};
+
+use crate::model::{check, compare};
+use crate::rows::{many_rows, mapping, plain_mapping, rows, tail_of};
+
+/// A part, and the rows that it should hold.
+type Modelled = (Part, Vec<Row>);
+
+fn tail(mapping: &Arc<Mapping>, rows: Vec<Row>) -> Modelled {
+    let part = tail_of(mapping, &rows);
+    check(&part, &rows);
+    (part, rows)
+}
+
+fn merge(inputs: &[Modelled], keep: impl Fn(usize, Doc) -> bool) -> Modelled {
+    let (mapping, dir) = (inputs[0].0.mapping(), tempfile::tempdir().unwrap());
+    let parts: Vec<_> = inputs.iter().map(|(part, _)| part.clone()).collect();
+    let (segment, map) = write(&dir.path().join("segment"), mapping, &parts, &keep).unwrap();
+
+    let mut kept = Vec::new();
+    for (input, (_, rows)) in inputs.iter().enumerate() {
+        for (doc, row) in (0..).map(Doc).zip(rows) {
+            assert_eq!(map.get(input, doc).is_some(), keep(input, doc));
+            kept.extend(map.get(input, doc).map(|new| (new, row.clone())));
+        }
+    }
+    kept.sort_by(|(_, a), (_, b)| compare(mapping, a, b));
+    assert!(kept.iter().zip(0..).all(|((new, _), place)| new.0 == place));
+
+    let part = Part::Segment(Arc::new(segment));
+    let rows: Vec<_> = kept.into_iter().map(|(_, row)| row).collect();
+    check(&part, &rows);
+    (part, rows)
+}
+
+fn batches() -> impl Strategy<Value = (Arc<Mapping>, Vec<Vec<Row>>)> {
+    mapping().prop_flat_map(|mapping| (Just(mapping.clone()), vec(rows(mapping.key_type, 400), 3)))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn tails_seals_and_merges_agree_with_their_rows(
+        (mapping, batches) in batches(),
+        kept in prop_oneof![Just(vec![true]), vec(any::<bool>(), 1..20)],
+    ) {
+        let keep = |input: usize, doc: Doc| kept[(input + doc.index()) % kept.len()];
+        let tails: Vec<_> = batches.into_iter().map(|rows| tail(&mapping, rows)).collect();
+        let sealed = [merge(&tails[..1], |_, _| true), merge(&tails[1..2], keep)];
+        merge(&[sealed[0].clone(), tails[2].clone(), sealed[1].clone()], keep);
+    }
+}
+
+proptest! {
+    #[test]
+    fn doubles_keep_their_order_and_their_bits(a in prop::num::f64::ANY, b in prop::num::f64::ANY) {
+        let back = number_to_double(double_to_number(a));
+        prop_assert!(back.to_bits() == a.to_bits() || a.is_nan() && back.is_nan());
+        if a < b || b.is_nan() && !a.is_nan() {
+            prop_assert!(double_to_number(a) < double_to_number(b));
+        }
+    }
+}
+
+#[test]
+fn large_parts_agree_with_their_rows() {
+    let sort = vec![IndexSort { field: FieldId(2), descending: true }];
+    let mapping = Arc::new(Mapping { sort, ..plain_mapping() });
+    let seal = |ids| merge(&[tail(&mapping, many_rows(ids))], |_, _| true);
+    merge(&[seal(0..6000), seal(6000..9000)], |_, doc| doc.0 % 10 != 0);
+}
+
+#[test]
+fn lists_that_end_with_a_block_agree_with_their_rows() {
+    let mapping = Arc::new(plain_mapping());
+    for len in [127, 128, 129, 256, 257, 1024] {
+        merge(&[tail(&mapping, many_rows(0..len))], |_, _| true);
+    }
+}
+
+#[test]
+fn a_mapping_needs_no_fields() {
+    let mapping = Arc::new(Mapping { fields: Vec::new(), ..plain_mapping() });
+    let rows = many_rows(0..9).into_iter().map(|row| Row { values: Vec::new(), ..row });
+    merge(&[tail(&mapping, rows.collect())], |_, _| true);
+}

@@ -1,0 +1,73 @@
+//! A file that is not exactly what was written is refused.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use snapdex_schema::Mapping;
+use snapdex_segment::{Part, Segment, SegmentError, write};
+
+use crate::model::check;
+use crate::rows::{many_rows, plain_mapping, tail_of};
+
+fn seal(path: &Path, docs: i64) -> Result<Segment, SegmentError> {
+    let mapping = Arc::new(plain_mapping());
+    let tail = tail_of(&mapping, &many_rows(0..docs));
+    write(path, &mapping, &[tail], |_, _| true).map(|(segment, _)| segment)
+}
+
+fn sound_bytes() -> Vec<u8> {
+    let dir = tempfile::tempdir().unwrap();
+    seal(&dir.path().join("segment"), 10).unwrap();
+    fs::read(dir.path().join("segment")).unwrap()
+}
+
+fn open(bytes: &[u8], mapping: Mapping) -> Result<Segment, SegmentError> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, bytes).unwrap();
+    Segment::open(file.path(), Arc::new(mapping))
+}
+
+#[test]
+fn any_changed_byte_and_any_truncation_is_refused() {
+    let sound = sound_bytes();
+    assert_eq!(open(&sound, plain_mapping()).unwrap().len(), 10);
+    for at in 0..sound.len() {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1 << (at % 8);
+        assert!(open(&damaged, plain_mapping()).is_err(), "byte {at} changed");
+        assert!(open(&sound[..at], plain_mapping()).is_err(), "cut to {at} bytes");
+    }
+    assert!(open(&[&sound[..], &[0]].concat(), plain_mapping()).is_err());
+}
+
+#[test]
+fn a_foreign_file_is_told_from_a_damaged_one() {
+    let mut bytes = sound_bytes();
+    let refusal = |bytes: &[u8], mapping| open(bytes, mapping).err().unwrap().to_string();
+    let other = Mapping { source: false, ..plain_mapping() };
+    assert!(refusal(&bytes, other).contains("another mapping"));
+    assert!(refusal(b"some other program's file", plain_mapping()).contains("does not begin"));
+    bytes[8] = 200;
+    assert!(refusal(&bytes, plain_mapping()).contains("has format 200"));
+}
+
+#[test]
+fn a_missing_folder_is_an_error() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("missing/segment");
+    assert!(matches!(seal(&path, 1), Err(SegmentError::Io { .. })));
+    let opened = Segment::open(&path, Arc::new(plain_mapping()));
+    assert!(matches!(opened, Err(SegmentError::Io { .. })));
+}
+
+#[test]
+fn an_open_segment_outlives_the_replacement_of_its_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("segment");
+    let old = seal(&path, 500).unwrap();
+    assert_eq!(seal(&path, 0).unwrap().len(), 0);
+    let mut rows = many_rows(0..500);
+    rows.sort_by_key(|row| row.key.clone());
+    check(&Part::Segment(Arc::new(old)), &rows);
+}

@@ -1,0 +1,7 @@
+//! Tails, sealed segments and merged ones must all say what a plain list of rows says.
+
+mod agreement;
+mod files;
+mod model;
+mod rows;
+mod views;

@@ -1,0 +1,221 @@
+//! What a part must answer, worked out from its rows in the most obvious way.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeBounds};
+
+use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value, analysis};
+use snapdex_segment::{Doc, Numbers, Ordinal, Part, Postings, Reader, Terms, double_to_number};
+
+use crate::rows::edges;
+
+type List = BTreeMap<Doc, Vec<u32>>;
+
+pub fn check(part: &Part, rows: &[Row]) {
+    let (mapping, reader) = (part.mapping(), part.reader());
+    assert_eq!((part.len() as usize, reader.len() as usize), (rows.len(), rows.len()));
+    check_rows(part, rows);
+    for (field, _) in mapping.iter() {
+        let values: Vec<_> = rows.iter().map(|row| &row.values[field.index()]).collect();
+        match mapping.field(field).kind {
+            kind @ FieldType::Text => check_terms(&reader, field, kind, &values),
+            kind @ FieldType::Keyword { .. } => {
+                check_terms(&reader, field, kind, &values);
+                check_keywords(&reader, field, kind, &values);
+            }
+            _ => check_numbers(reader.numbers(field), &values),
+        }
+    }
+}
+
+/// The order of docs in a segment.
+pub fn compare(mapping: &Mapping, a: &Row, b: &Row) -> Ordering {
+    let by_fields = mapping.sort.iter().map(|sort| {
+        let order = match (&a.values[sort.field.index()], &b.values[sort.field.index()]) {
+            (Value::Null, Value::Null) => return Ordering::Equal,
+            (Value::Null, _) => return Ordering::Greater,
+            (_, Value::Null) => return Ordering::Less,
+            (Value::Text(a), Value::Text(b)) => a.cmp(b),
+            (&Value::Double(a), &Value::Double(b)) if a.is_nan() || b.is_nan() => {
+                a.is_nan().cmp(&b.is_nan())
+            }
+            (Value::Double(a), Value::Double(b)) => a.total_cmp(b),
+            (a, b) => number(a).cmp(&number(b)),
+        };
+        if sort.descending { order.reverse() } else { order }
+    });
+    by_fields.fold(Ordering::Equal, Ordering::then).then(a.key.cmp(&b.key))
+}
+
+/// A text's words, or a keyword's distinct values.
+pub fn terms_of(kind: FieldType, value: &Value) -> Vec<String> {
+    let mut terms = Vec::new();
+    match value {
+        Value::Text(text) if kind == FieldType::Text => {
+            analysis::words(text, |word| terms.push(word.to_owned()));
+        }
+        Value::Text(text) => terms.push(text.clone()),
+        Value::Texts(texts) => terms.extend(BTreeSet::from_iter(texts.iter().flatten().cloned())),
+        _ => {}
+    }
+    terms
+}
+
+fn number(value: &Value) -> Option<i128> {
+    match *value {
+        Value::Bool(flag) => Some(flag.into()),
+        Value::Int(number) | Value::Date(number) => Some(number.into()),
+        Value::Double(double) => Some(double_to_number(double).into()),
+        Value::Decimal(number) => Some(number),
+        _ => None,
+    }
+}
+
+fn docs(len: usize) -> Vec<Doc> {
+    (0..len as u32).map(Doc).collect()
+}
+
+fn check_rows(part: &Part, rows: &[Row]) {
+    let mut by_key =
+        BTreeMap::from([Key::Int(61), Key::Text("absent".into())].map(|k| (k, vec![])));
+    for (doc, row) in docs(rows.len()).into_iter().zip(rows) {
+        let mut expected = row.clone();
+        for (value, field) in expected.values.iter_mut().zip(&part.mapping().fields) {
+            if field.kind == FieldType::Text && !part.mapping().source {
+                *value = Value::Null;
+            }
+        }
+        // As text, NaN equals itself and −0 differs from 0.
+        assert_eq!(format!("{:?}", part.row(doc)), format!("{expected:?}"));
+        assert_eq!(part.key(doc), row.key);
+        by_key.entry(row.key.clone()).or_default().push(doc);
+    }
+    for (key, expected) in by_key {
+        let mut found = Vec::new();
+        part.find(&key, |doc| found.push(doc));
+        found.sort();
+        assert_eq!(found, expected, "docs of {key}");
+    }
+}
+
+fn check_numbers(numbers: Numbers<'_>, values: &[&Value]) {
+    let (docs, mut gathered) = (docs(values.len()), Vec::new());
+    let expected: Vec<_> = values.iter().map(|value| number(value)).collect();
+    numbers.gather(&docs, &mut gathered);
+    for (&doc, &expected) in docs.iter().zip(&expected) {
+        assert_eq!((numbers.get(doc), numbers.has(doc)), (expected, expected.is_some()));
+        let Some(expected) = expected else {
+            assert!(!numbers.is_full());
+            continue;
+        };
+        assert!(!numbers.is_narrow() || i128::from(gathered[doc.index()]) == expected);
+        assert!(numbers.bounds().contains(&expected));
+        assert!(numbers.block_bounds(doc.0 / Numbers::BLOCK_DOCS).contains(&expected));
+    }
+    let is_narrow = expected.iter().flatten().all(|&number| i64::try_from(number).is_ok());
+    assert_eq!(numbers.is_narrow(), is_narrow);
+    for (block, expected) in (0..).zip(expected.chunks(Numbers::BLOCK_DOCS as usize)) {
+        match (expected.iter().flatten().min(), expected.iter().flatten().max()) {
+            (Some(&least), Some(&most)) => {
+                assert!(!is_narrow || numbers.block_bounds(block) == (least..=most));
+            }
+            _ => assert!(numbers.block_bounds(block).is_empty()),
+        }
+    }
+    let ends: Vec<_> = expected.iter().flatten().copied().take(3).chain(edges()).collect();
+    for range in ends.iter().flat_map(|&from| ends.iter().map(move |&to| from..=to)) {
+        let (mut fast, mut plain) = (docs.clone(), docs.clone());
+        numbers.retain(&mut fast, &range);
+        plain.retain(|doc| expected[doc.index()].is_some_and(|number| range.contains(&number)));
+        assert_eq!(fast, plain, "docs in {range:?}");
+    }
+}
+
+fn check_keywords(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&Value]) {
+    let (keywords, terms) = (reader.keywords(field), reader.terms(field));
+    let (docs, mut gathered) = (docs(values.len()), Vec::new());
+    keywords.gather(&docs, &mut gathered);
+    for (&doc, value) in docs.iter().zip(values) {
+        let mut found = Vec::new();
+        keywords.each(doc, |ordinal| found.push(ordinal));
+        assert_eq!(keywords.first(doc), found.first().copied());
+        assert_eq!(gathered[doc.index()], keywords.first(doc).unwrap_or(Ordinal::NULL));
+        let mut found: Vec<_> = found.into_iter().map(|ordinal| terms.text(ordinal)).collect();
+        found.sort();
+        assert_eq!(found, terms_of(kind, value));
+    }
+}
+
+fn check_terms(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&Value]) {
+    let (terms, lengths) = (reader.terms(field), reader.lengths(field));
+    let mut lists = BTreeMap::<String, List>::new();
+    for (doc, value) in docs(values.len()).into_iter().zip(values) {
+        let words = terms_of(kind, value);
+        assert_eq!(lengths.get(doc) as usize, words.len());
+        assert_eq!(lengths.has(doc), **value != Value::Null);
+        for (word, position) in words.into_iter().zip(0..) {
+            let position = if kind == FieldType::Text { position } else { 0 };
+            lists.entry(word).or_default().entry(doc).or_default().push(position);
+        }
+    }
+    assert_eq!(terms.len() as usize, lists.len());
+    for ((term, list), rank) in lists.iter().zip(0..) {
+        let ordinal = terms.find(term).expect("a term of some row");
+        assert_eq!(terms.text(ordinal), *term);
+        assert!(!terms.is_sorted() || ordinal == Ordinal(rank));
+        assert_eq!(terms.doc_count(ordinal) as usize, list.len());
+        assert_eq!(terms.find(&format!("{term}~")), None);
+        check_blocks(terms.postings(ordinal), list);
+        for stride in [1, 7, 300, 2500] {
+            check_seeks(terms.postings(ordinal), list, stride);
+        }
+    }
+    check_enumeration(terms, &lists.keys().map(String::as_str).collect::<Vec<_>>());
+}
+
+fn check_blocks(mut postings: Postings<'_>, list: &List) {
+    let mut found = Vec::new();
+    while postings.next_block() {
+        let (docs, frequencies) = postings.docs_and_frequencies();
+        found.extend(docs.iter().zip(frequencies).map(|(&doc, &n)| (doc, n as usize)));
+        for place in (0..docs.len()).rev() {
+            let mut positions = Vec::new();
+            postings.positions(place, &mut positions);
+            assert_eq!(positions, list[&postings.docs()[place]]);
+        }
+    }
+    assert!(postings.docs().is_empty() && !postings.next_block());
+    assert_eq!(found, Vec::from_iter(list.iter().map(|(&doc, positions)| (doc, positions.len()))));
+}
+
+fn check_seeks(mut postings: Postings<'_>, list: &List, stride: u32) {
+    let (mut target, mut positions) = (Doc(stride - 1), Vec::new());
+    while let Some((&doc, expected)) = list.range(target..).next() {
+        let place = postings.seek(target).expect("a doc at or after the target");
+        postings.positions(place, &mut positions);
+        assert_eq!((postings.docs()[place], &positions), (doc, expected));
+        target = Doc(doc.0 + stride);
+    }
+    assert_eq!((postings.seek(target), postings.seek(target)), (None, None));
+}
+
+fn check_enumeration(terms: Terms<'_>, all: &[&str]) {
+    let agrees = |mut found: Vec<_>, wanted: &dyn Fn(&str) -> bool| {
+        found.sort();
+        assert_eq!(found, Vec::from_iter(all.iter().copied().filter(|term| wanted(term))));
+    };
+    let probes = ["", "a", "a\0", "same first bytes", "w1", "\u{10ffff}"];
+    let probes: Vec<_> = probes.into_iter().chain(all.get(all.len() / 2).copied()).collect();
+    for prefix in &probes {
+        let mut found = Vec::new();
+        terms.with_prefix(prefix, |ordinal| found.push(terms.text(ordinal)));
+        agrees(found, &|term| term.starts_with(prefix));
+    }
+    let bounds = probes.iter().flat_map(|&end| [Bound::Included(end), Bound::Excluded(end)]);
+    let bounds: Vec<_> = bounds.chain([Bound::Unbounded]).collect();
+    for range in bounds.iter().flat_map(|&from| bounds.iter().map(move |&to| (from, to))) {
+        let mut found = Vec::new();
+        terms.between(range.0, range.1, |ordinal| found.push(terms.text(ordinal)));
+        agrees(found, &|term| RangeBounds::<str>::contains(&range, term));
+    }
+}
