@@ -96,6 +96,17 @@ impl Snapshot {
             && !self.running.as_ref().is_some_and(|running| running.contains(writer))
     }
 
+    /// Whether this snapshot is sure to include every commit that `earlier` does.
+    pub fn covers(&self, earlier: &Snapshot) -> bool {
+        let no_more_running = match (&self.running, &earlier.running) {
+            (Some(now), Some(then)) => {
+                now.from >= then.from && now.writers.iter().all(|&writer| then.contains(writer))
+            }
+            _ => false,
+        };
+        self.settled() >= earlier.position || (self.position >= earlier.position && no_more_running)
+    }
+
     /// The position up to which every commit is included.
     pub fn settled(&self) -> Position {
         self.running.as_ref().map_or(self.position, |running| running.since.min(self.position))
