@@ -1,0 +1,94 @@
+//! A checkpoint: the whole of a replica at one instant, on disk.
+//!
+//! It holds one index in the Raft log and one position in the feed, and everything that came before
+//! either: unresolved writers and queued outcomes too. A restart replays the log and the feed from
+//! there, and neither need be kept from any earlier. A peer that is sent the files can do the same.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Position, ShardId};
+use snapdex_schema::Mapping;
+
+use crate::error::{IndexError, Result};
+use crate::folder::{FileId, Folder, Name};
+use crate::outcomes::Outcomes;
+use crate::saved::SavedLedger;
+use crate::state::{Progress, State};
+
+/// What a replica has made durable.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// The replica needs no entry of the log up to here again.
+    pub log_index: u64,
+    /// Nor any record of the feed up to here.
+    pub position: Position,
+    /// The files, which never change. A peer needs them all, in one folder and under these names.
+    pub files: Vec<PathBuf>,
+}
+
+/// The file that names all the others.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    /// Higher than the id of any part in it.
+    pub id: FileId,
+    pub shard: ShardId,
+    pub log_index: u64,
+    pub progress: Progress,
+    pub outcomes: Outcomes,
+    /// Oldest first.
+    pub ledgers: Vec<SavedLedger>,
+}
+
+impl Manifest {
+    /// The manifest of a replica that has nothing yet.
+    pub fn empty(shard: ShardId, start: Position) -> Self {
+        Manifest {
+            id: FileId(0),
+            shard,
+            log_index: 0,
+            progress: Progress::default(),
+            outcomes: Outcomes::new(start),
+            ledgers: Vec::new(),
+        }
+    }
+
+    /// Reads the manifest in force. There is no falling back on an older one if it is damaged: the
+    /// log may have been cut on the strength of this one.
+    pub fn read(folder: &Folder, shard: ShardId) -> Result<Self> {
+        let id = folder.newest_manifest()?;
+        let name = Name::Manifest(id);
+        let manifest: Manifest = folder.read(&name)?;
+        if (manifest.id, manifest.shard) != (id, shard) {
+            let reason = format!("it is manifest {} of shard {}", manifest.id.0, manifest.shard);
+            return Err(IndexError::damaged(&folder.path(&name), reason));
+        }
+        Ok(manifest)
+    }
+
+    /// Reads and checks every file that it names. The state has no tail yet.
+    pub fn load(&self, folder: &Folder, mapping: &Arc<Mapping>) -> Result<State> {
+        let ledgers = self.ledgers.iter().map(|saved| saved.load(folder, mapping).map(Arc::new));
+        Ok(State {
+            shard: self.shard,
+            progress: self.progress.clone(),
+            position: self.outcomes.applied(),
+            ledgers: ledgers.collect::<Result<_>>()?,
+        })
+    }
+
+    /// Its entry for the part `id`.
+    pub fn ledger(&self, id: FileId) -> Option<&SavedLedger> {
+        self.ledgers.iter().find(|saved| saved.id == id)
+    }
+
+    pub fn checkpoint(&self, folder: &Folder) -> Checkpoint {
+        let names = self.ledgers.iter().flat_map(SavedLedger::names);
+        Checkpoint {
+            log_index: self.log_index,
+            position: self.outcomes.received(),
+            files: names.chain([Name::Manifest(self.id)]).map(|name| folder.path(&name)).collect(),
+        }
+    }
+}

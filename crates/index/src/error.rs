@@ -1,0 +1,94 @@
+//! The ways in which a replica says no.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use snapdex_mvcc::Position;
+use snapdex_segment::SegmentError;
+
+/// Why a replica will not answer at a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unproven {
+    /// It may yet: ask a later state.
+    #[error("the replica has not caught up with the snapshot")]
+    Behind,
+    /// No replica ever will: the caller's transaction has ended, or the snapshot is older than the
+    /// index.
+    #[error("the snapshot's transaction has ended, or the snapshot is older than the index")]
+    Closed,
+    /// The database sent something impossible, so any answer might be wrong.
+    #[error("the index no longer matches its table ({0}); drop it and create it again")]
+    Failed(Arc<str>),
+}
+
+/// A batch of the feed was not taken. Send the feed again from where the replica has got to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the replica needs the feed from after position {received}")]
+pub struct Gap {
+    /// How far the replica has the feed.
+    pub received: Position,
+}
+
+/// Why a replica's files could not be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum IndexError {
+    /// A file is missing, or is not what was written. A peer's checkpoint can take its place.
+    #[error("{} is damaged ({reason}); the replica must be copied from a peer", path.display())]
+    Damaged {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A file is intact, but in a format that this build does not know.
+    #[error("{} is in format {found}; use the release of Snapdex that wrote it", path.display())]
+    Format {
+        /// The file.
+        path: PathBuf,
+        /// The format's version.
+        found: u32,
+    },
+    /// The operating system refused.
+    #[error("cannot use {}: {source}", path.display())]
+    Io {
+        /// The file or folder.
+        path: PathBuf,
+        /// What it said.
+        source: io::Error,
+    },
+}
+
+pub(crate) type Result<T, E = IndexError> = std::result::Result<T, E>;
+
+impl IndexError {
+    pub(crate) fn damaged(path: &Path, reason: impl ToString) -> Self {
+        IndexError::Damaged { path: path.to_owned(), reason: reason.to_string() }
+    }
+
+    pub(crate) fn io(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |source| IndexError::Io { path: path.to_owned(), source }
+    }
+
+    /// For a file that a checkpoint names, and that must therefore exist.
+    pub(crate) fn or_missing(self) -> Self {
+        match self {
+            IndexError::Io { path, source } if source.kind() == io::ErrorKind::NotFound => {
+                IndexError::damaged(&path, "it is missing")
+            }
+            other => other,
+        }
+    }
+}
+
+impl From<SegmentError> for IndexError {
+    fn from(error: SegmentError) -> Self {
+        match error {
+            SegmentError::Io { path, source } => IndexError::Io { path, source },
+            SegmentError::Damaged { path, reason } => {
+                IndexError::damaged(&path, format!("it {reason}"))
+            }
+            SegmentError::Format { path, found, .. } => IndexError::Format { path, found },
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! A replica's files, and the rules that make them safe under a crash.
+//!
+//! ```text
+//!   dir/3/                      the folder in use: the one with the highest number
+//!         41.segment            a part's rows
+//!         41.origin             its ledger before any history
+//!         41.52.history         a stretch of its history, written by checkpoint 52
+//!         57.manifest           the checkpoint: the manifest with the highest number
+//!   dir/staging/                a folder that is being put together
+//! ```
+//!
+//! No file changes once it has its name, so a peer can be sent a checkpoint while the next is being
+//! written. Something new takes effect by one rename, after all that it needs is on disk: a manifest
+//! for a checkpoint, and a whole folder for a new or an installed replica. What a crash leaves
+//! behind is named by nothing, and is swept away.
+
+use std::ffi::OsString;
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{IndexError, Result};
+
+/// The version of the layout of every file but segments, which have their own.
+const FORMAT: u32 = 1;
+
+const STAGING: &str = "staging";
+
+/// The number of a part or of a manifest. Later ones have higher numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileId(pub u64);
+
+/// The name of a file within a folder.
+pub enum Name {
+    Segment(FileId),
+    Origin(FileId),
+    History {
+        part: FileId,
+        manifest: FileId,
+    },
+    Manifest(FileId),
+    /// A manifest that is not yet in force.
+    Draft(FileId),
+}
+
+/// A folder with one replica's files.
+pub struct Folder(PathBuf);
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Name::Segment(FileId(id)) => write!(f, "{id}.segment"),
+            Name::Origin(FileId(id)) => write!(f, "{id}.origin"),
+            Name::History { part, manifest } => write!(f, "{}.{}.history", part.0, manifest.0),
+            Name::Manifest(FileId(id)) => write!(f, "{id}.manifest"),
+            Name::Draft(FileId(id)) => write!(f, "{id}.draft"),
+        }
+    }
+}
+
+impl Folder {
+    /// The folder in use in `dir`, if there is one. Any others are deleted.
+    pub fn current(dir: &Path) -> Result<Option<Folder>> {
+        create_durably(dir)?;
+        let Some(newest) = newest_folder(dir)? else { return Ok(None) };
+        // The rename that made it may have been the last thing before a crash.
+        sync(dir)?;
+        remove_folders_before(dir, newest)?;
+        remove_folder(&dir.join(STAGING))?;
+        Ok(Some(Folder(dir.join(newest.to_string()))))
+    }
+
+    /// An empty folder in `dir`, which counts for nothing until it is promoted.
+    pub fn stage(dir: &Path) -> Result<Folder> {
+        create_durably(dir)?;
+        let path = dir.join(STAGING);
+        remove_folder(&path)?;
+        fs::create_dir(&path).map_err(IndexError::io(&path))?;
+        Ok(Folder(path))
+    }
+
+    /// Makes a staged folder the one in use in `dir`.
+    pub fn promote(self, dir: &Path) -> Result<Folder> {
+        self.sync()?;
+        let number = newest_folder(dir)?.map_or(1, |newest| newest.saturating_add(1));
+        let path = dir.join(number.to_string());
+        fs::rename(&self.0, &path).map_err(IndexError::io(&path))?;
+        sync(dir)?;
+        // A job of the replaced replica may still be writing there. The next start tries again.
+        let _ = remove_folders_before(dir, number);
+        Ok(Folder(path))
+    }
+
+    /// Takes in every file in `source`, by a hard link where it can.
+    pub fn import(&self, source: &Path) -> Result<()> {
+        for name in list(source)? {
+            let (from, to) = (source.join(&name), self.0.join(&name));
+            fs::hard_link(&from, &to)
+                .or_else(|_| fs::copy(&from, &to).map(drop))
+                .map_err(IndexError::io(&from))?;
+            sync(&to)?;
+        }
+        Ok(())
+    }
+
+    pub fn path(&self, name: &Name) -> PathBuf {
+        self.0.join(name.to_string())
+    }
+
+    /// The manifest in force.
+    pub fn newest_manifest(&self) -> Result<FileId> {
+        let id = |name: &OsString| name.to_str()?.strip_suffix(".manifest")?.parse().ok();
+        let newest = list(&self.0)?.iter().filter_map(id).max();
+        newest.map(FileId).ok_or_else(|| IndexError::damaged(&self.0, "it has no manifest"))
+    }
+
+    /// Writes a file: the format, the value, and a checksum of both. Its contents are durable on
+    /// return, and its name after the next [`sync`](Self::sync).
+    pub fn write(&self, name: &Name, value: &impl Serialize) -> Result<()> {
+        let path = self.path(name);
+        let write = || {
+            let header = FORMAT.to_le_bytes().to_vec();
+            let mut bytes = postcard::to_extend(value, header).map_err(io::Error::other)?;
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+            let mut file = File::create_new(&path)?;
+            file.write_all(&bytes)?;
+            file.sync_all()
+        };
+        write().map_err(IndexError::io(&path))
+    }
+
+    /// Reads what [`write`](Self::write) wrote.
+    pub fn read<T: DeserializeOwned>(&self, name: &Name) -> Result<T> {
+        let path = self.path(name);
+        let bytes = fs::read(&path).map_err(|error| IndexError::io(&path)(error).or_missing())?;
+        let (format, value) = bytes
+            .split_last_chunk()
+            .filter(|(body, checksum)| crc32fast::hash(body) == u32::from_le_bytes(**checksum))
+            .and_then(|(body, _)| body.split_first_chunk())
+            .ok_or_else(|| IndexError::damaged(&path, "its checksum is wrong"))?;
+        match u32::from_le_bytes(*format) {
+            FORMAT => {
+                postcard::from_bytes(value).map_err(|error| IndexError::damaged(&path, error))
+            }
+            found => Err(IndexError::Format { path, found }),
+        }
+    }
+
+    /// Writes a manifest and puts it in force. The files that it names must have been written.
+    pub fn publish(&self, id: FileId, manifest: &impl Serialize) -> Result<()> {
+        self.write(&Name::Draft(id), manifest)?;
+        self.sync()?;
+        let path = self.path(&Name::Manifest(id));
+        fs::rename(self.path(&Name::Draft(id)), &path).map_err(IndexError::io(&path))?;
+        self.sync()
+    }
+
+    /// Deletes every file except those `named`, and those whose id is `spared`. A file that cannot
+    /// be deleted does no harm, and is tried again by the next sweep.
+    pub fn sweep(&self, named: &[PathBuf], spared: impl Fn(FileId) -> bool) {
+        let id = |name: &OsString| name.to_str()?.split('.').next()?.parse().ok().map(FileId);
+        for name in list(&self.0).unwrap_or_default() {
+            let path = self.0.join(&name);
+            if !named.contains(&path) && !id(&name).is_some_and(&spared) {
+                let _ = fs::remove_file(path);
+            }
+        }
+    }
+
+    /// Makes the names of the folder's files durable.
+    pub fn sync(&self) -> Result<()> {
+        sync(&self.0)
+    }
+}
+
+fn list(dir: &Path) -> Result<Vec<OsString>> {
+    fs::read_dir(dir)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect())
+        .map_err(IndexError::io(dir))
+}
+
+fn folders(dir: &Path) -> Result<impl Iterator<Item = u64>> {
+    Ok(list(dir)?.into_iter().filter_map(|name| name.to_str()?.parse().ok()))
+}
+
+fn newest_folder(dir: &Path) -> Result<Option<u64>> {
+    Ok(folders(dir)?.max())
+}
+
+fn remove_folders_before(dir: &Path, newest: u64) -> Result<()> {
+    let mut older = folders(dir)?.filter(|&number| number < newest);
+    older.try_for_each(|number| remove_folder(&dir.join(number.to_string())))
+}
+
+fn remove_folder(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(IndexError::io(path)),
+    }
+}
+
+/// Creates `dir` and any missing parents, so that a power cut cannot take them away again.
+fn create_durably(dir: &Path) -> Result<()> {
+    if dir.is_dir() {
+        return Ok(());
+    }
+    let parent = dir.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+    create_durably(parent)?;
+    fs::create_dir_all(dir).map_err(IndexError::io(dir))?;
+    sync(parent)
+}
+
+fn sync(path: &Path) -> Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).map_err(IndexError::io(path))
+}

@@ -1,0 +1,163 @@
+//! What each change and each outcome does to a replica's state.
+//!
+//! The stream only ever adds invisible things: versions and side records, filed under their writer.
+//! Visibility changes in one place, [`State::commit`], when the feed says so. A writer that the feed
+//! never mentions therefore never becomes visible, whatever became of its abort.
+//!
+//! A build is the exception. Its rows are visible from the beginning of time, and changes made
+//! during its scan arrive among them, in any order. So no outcome is applied until the base is
+//! complete; then each commit is either in the base already, or applies on top of it.
+
+use std::sync::Arc;
+
+use snapdex_mvcc::{Change, Incarnation, Position, RolledBack, Snapshot, Stamp, Writer};
+use snapdex_schema::{Key, Mapping, Row};
+use snapdex_segment::{Doc, Part};
+
+use crate::history::Effect;
+use crate::ledger::Ledger;
+use crate::outcomes::{Outcome, Outcomes};
+use crate::replay::{Replay, find, replay};
+use crate::state::{Phase, State};
+use crate::unresolved::{Address, Pending};
+
+/// What was impossible about a change or an outcome.
+type Fault = String;
+
+impl State {
+    /// Takes in the next change of the stream.
+    pub(crate) fn change(&mut self, change: Change, mapping: &Mapping) {
+        let result = match change {
+            _ if self.failure().is_some() => Ok(()),
+            // The feed overtook the stream, and has said that this writer will never commit.
+            Change::Version(stamp, _) | Change::SideRecord(stamp, _)
+                if stamp.writer.incarnation < self.progress.incarnation =>
+            {
+                Ok(())
+            }
+            Change::Version(stamp, row) => self.add_version(stamp, &row, mapping),
+            Change::SideRecord(stamp, key) => {
+                self.add_side_record(stamp, key);
+                Ok(())
+            }
+            Change::Abort(writer) => {
+                self.forget(writer);
+                Ok(())
+            }
+            Change::Base(row) => self.add_base_row(&row, mapping),
+            Change::BaseComplete(base) => self.complete_base(base),
+        };
+        self.fail_on(result);
+    }
+
+    /// Applies every outcome that no longer has to wait.
+    pub(crate) fn resolve(&mut self, outcomes: &mut Outcomes) {
+        while !matches!(self.progress.phase, Phase::Building)
+            && let Some((position, outcome)) = outcomes.pop_ready(&self.progress.streams)
+        {
+            match outcome {
+                Outcome::Commit { writer, rolled_back, .. } => {
+                    let result = self.commit(position, writer, &rolled_back);
+                    self.fail_on(result);
+                    self.forget(writer);
+                }
+                Outcome::Incarnation(incarnation) => self.begin_incarnation(incarnation),
+            }
+        }
+        self.position = outcomes.applied();
+    }
+
+    fn add_version(&mut self, stamp: Stamp, row: &Row, mapping: &Mapping) -> Result<(), Fault> {
+        let doc = self.push(row, mapping)?;
+        self.tail().unresolved.push(stamp, Pending::Version(doc));
+        Ok(())
+    }
+
+    fn add_side_record(&mut self, stamp: Stamp, key: Key) {
+        let live = find(self.ledgers.len(), |place| &self.ledgers[place].newest, &key);
+        let guess = live.map(|(place, doc)| Address { part: self.ledgers[place].id, doc });
+        self.tail().unresolved.push(stamp, Pending::SideRecord { key, guess });
+    }
+
+    fn add_base_row(&mut self, row: &Row, mapping: &Mapping) -> Result<(), Fault> {
+        self.expect_base()?;
+        let doc = self.push(row, mapping)?;
+        self.tail().newest.show(doc);
+        Ok(())
+    }
+
+    fn complete_base(&mut self, base: Snapshot) -> Result<(), Fault> {
+        self.expect_base()?;
+        self.progress.phase = Phase::Ready { base: Arc::new(base) };
+        Ok(())
+    }
+
+    fn expect_base(&self) -> Result<(), Fault> {
+        match self.progress.phase {
+            Phase::Building => Ok(()),
+            _ => Err("its build went on after it was complete".into()),
+        }
+    }
+
+    fn commit(
+        &mut self,
+        position: Position,
+        writer: Writer,
+        rolled_back: &RolledBack,
+    ) -> Result<(), Fault> {
+        match &self.progress.phase {
+            Phase::Ready { base } if !base.includes(writer, position) => {}
+            _ => return Ok(()),
+        }
+        if !self.is_unresolved(writer) {
+            return Err(format!("writer {writer} committed, but its changes are missing"));
+        }
+        let newest = |place: usize| &self.ledgers[place].newest;
+        let Replay { deltas, unmatched } =
+            replay(&self.ledgers, newest, writer, |command| !rolled_back.contains(command));
+        if let Some(key) = unmatched {
+            return Err(format!("writer {writer} ended row {key}, which has no live version"));
+        }
+        for (ledger, delta) in self.ledgers.iter_mut().zip(deltas) {
+            if !delta.is_empty() {
+                Arc::make_mut(ledger).record(Effect { position, writer, delta });
+            }
+        }
+        Ok(())
+    }
+
+    fn forget(&mut self, writer: Writer) {
+        for ledger in self.ledgers.iter_mut().filter(|ledger| ledger.unresolved.contains(writer)) {
+            Arc::make_mut(ledger).unresolved.forget(writer);
+        }
+    }
+
+    fn begin_incarnation(&mut self, incarnation: Incarnation) {
+        self.progress.incarnation = self.progress.incarnation.max(incarnation);
+        self.progress.streams.forget_before(incarnation);
+        for ledger in &mut self.ledgers {
+            Arc::make_mut(ledger).unresolved.retain(|writer| writer.incarnation >= incarnation);
+        }
+    }
+
+    fn fail_on(&mut self, result: Result<(), Fault>) {
+        if let Err(reason) = result {
+            self.progress.phase = Phase::Failed { reason: reason.into() };
+        }
+    }
+
+    fn push(&mut self, row: &Row, mapping: &Mapping) -> Result<Doc, Fault> {
+        if !mapping.fits(row) {
+            return Err(format!("row {} does not fit the mapping", row.key));
+        }
+        let ledger = self.tail();
+        let Part::Tail(tail) = ledger.part() else { unreachable!("the last part is the tail") };
+        let doc = tail.push(row);
+        ledger.docs += 1;
+        Ok(doc)
+    }
+
+    fn tail(&mut self) -> &mut Ledger {
+        Arc::make_mut(self.ledgers.last_mut().expect("there is always a tail"))
+    }
+}

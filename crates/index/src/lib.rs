@@ -1,0 +1,52 @@
+//! One replica of one shard: what each snapshot sees, and how that survives a crash.
+//!
+//! [`snapdex_mvcc::Snapshot::sees`] says whether one version is visible. Asking it for every match
+//! would cost more than the search, so a replica works the answer out once, when a writer commits,
+//! and keeps it as a bitmap:
+//!
+//! ```text
+//!   stream ──► tail ──────────────────► segment ──► larger segment       the rows
+//!     │                  seal                   merge
+//!     └──────► unresolved changes ──┐
+//!                                   ├─ commit ─► newest view + history   what is known of them
+//!   feed ────► queued outcomes ─────┘
+//!
+//!   a snapshot's views = newest views − commits that it leaves out + the caller's own changes
+//! ```
+//!
+//! | to learn | read |
+//! |---|---|
+//! | how changes and commits arrive, once each and in order | `streams`, `outcomes`, `intake` |
+//! | what is known of a part's versions | `ledger`, `history`, `unresolved` |
+//! | what a writer's changes add up to | `replay` |
+//! | when a replica may answer, and with what | `state` |
+//! | how parts are sealed and merged while all that goes on | `replica`, `job`, `rewrite`, `policy` |
+//! | what is on disk | `checkpoint`, `saved`, `folder` |
+//!
+//! There are no threads or clocks here. The node calls a [`Replica`], publishes its [`State`] to
+//! searches, and runs its [`Job`]s wherever it likes, so a seeded test can drive the real thing.
+
+mod checkpoint;
+mod doc_set;
+mod error;
+mod folder;
+mod history;
+mod intake;
+mod job;
+mod ledger;
+mod outcomes;
+mod policy;
+mod replay;
+mod replica;
+mod rewrite;
+mod saved;
+mod state;
+mod streams;
+mod unresolved;
+
+pub use checkpoint::Checkpoint;
+pub use error::{Gap, IndexError, Unproven};
+pub use job::{Done, Job};
+pub use policy::Limits;
+pub use replica::Replica;
+pub use state::{State, Stats};

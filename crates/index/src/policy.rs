@@ -1,0 +1,109 @@
+//! When to seal, and what to merge.
+//!
+//! Every part costs each search a little, and every merge costs a rewrite of its versions. A merge
+//! is good value when its inputs are of like size, because each version then lands in a much larger
+//! segment and will not move again for long. So the policy looks for the run of neighbours with the
+//! least *skew*, which is the largest one's share of the whole. It merges an even run whenever there
+//! is one, and an uneven one only when there are too many segments.
+
+use std::ops::Range;
+
+/// The sizes at which a replica acts. They change speed and memory, never an answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// A tail of this size is due to be sealed.
+    pub tail_bytes: usize,
+    /// With this much in tails, sealed too slowly or not at all, the replica is backlogged.
+    pub unsealed_bytes: usize,
+    /// No merge makes a segment with more versions than this.
+    pub segment_docs: u32,
+    /// A part's latest history stays in the manifest until it names more docs than this.
+    pub manifest_docs: usize,
+    /// With this many outcomes waiting for the stream, the replica takes no more of the feed.
+    pub queued_outcomes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Limits {
+            tail_bytes: 32 << 20,
+            unsealed_bytes: 96 << 20,
+            segment_docs: 10_000_000,
+            manifest_docs: 4096,
+            queued_outcomes: 1 << 20,
+        }
+    }
+}
+
+/// About four segments of one size.
+const EVEN_SKEW: f64 = 0.3;
+
+/// The most segments to put up with, apart from those that are too large to merge with their like.
+const SEGMENTS: usize = 8;
+
+/// The most inputs to one merge.
+const INPUTS: usize = 16;
+
+/// The run to merge next, given the number of docs in each segment, oldest first.
+pub fn choose_merge(sizes: &[u32], segment_docs: u32) -> Option<Range<usize>> {
+    let total = |run: &Range<usize>| sizes[run.clone()].iter().map(|&n| u64::from(n)).sum::<u64>();
+    // A segment with only side records has no docs, and counts as having one.
+    let skew = |run: &Range<usize>| {
+        let largest = sizes[run.clone()].iter().copied().max().unwrap_or(0);
+        (f64::from(largest) + 1.0) / (total(run) as f64 + run.len() as f64)
+    };
+    let best = (0..sizes.len())
+        .flat_map(|start| (start + 2..=sizes.len().min(start + INPUTS)).map(move |end| start..end))
+        .filter(|run| total(run) <= u64::from(segment_docs))
+        .min_by(|a, b| skew(a).total_cmp(&skew(b)))?;
+    let crowded = sizes.iter().filter(|&&docs| docs <= segment_docs / 2).count() > SEGMENTS;
+    (crowded || skew(&best) <= EVEN_SKEW).then_some(best)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAP: u32 = 10_000_000;
+
+    /// Seals segments of these sizes, merging after each. Returns the most segments that there were
+    /// at rest, and how often the average version was rewritten.
+    fn simulate(seals: impl Iterator<Item = u32>) -> (usize, f64) {
+        let (mut sizes, mut most, mut sealed, mut rewritten) = (Vec::new(), 0, 0.0, 0.0);
+        for docs in seals {
+            sizes.push(docs);
+            sealed += f64::from(docs);
+            while let Some(run) = choose_merge(&sizes, CAP) {
+                let merged: u32 = sizes[run.clone()].iter().sum();
+                assert!(merged <= CAP);
+                rewritten += f64::from(merged);
+                sizes.splice(run, [merged]);
+            }
+            most = most.max(sizes.len());
+        }
+        (most, rewritten / sealed)
+    }
+
+    #[test]
+    fn a_day_of_small_checkpoints_leaves_few_segments() {
+        let (most, rewrites) = simulate((0..8640).map(|n| 200 + n * 7919 % 2000));
+        assert!(most <= 9 && rewrites < 8.0, "{most} segments, {rewrites} rewrites");
+    }
+
+    #[test]
+    fn a_large_build_is_rewritten_only_a_few_times() {
+        let (most, rewrites) = simulate(std::iter::repeat_n(100_000, 330));
+        assert!(most <= 13 && rewrites < 3.5, "{most} segments, {rewrites} rewrites");
+    }
+
+    #[test]
+    fn a_large_segment_is_not_rewritten_for_the_sake_of_small_ones() {
+        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP), None);
+        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP), Some(1..5));
+    }
+
+    #[test]
+    fn segments_without_docs_are_merged_too() {
+        assert_eq!(choose_merge(&[0, 0, 0, 0], CAP), Some(0..4));
+    }
+}

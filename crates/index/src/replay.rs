@@ -1,0 +1,104 @@
+//! What a writer's changes add up to.
+//!
+//! A commit and a writer's view of itself ask the same question: starting from these views, and
+//! counting these commands, which versions begin and which end? They differ only in the views (the
+//! newest, or the snapshot's) and the commands (all that were not rolled back, or only the earlier).
+//!
+//! A side record ends the writer's own latest version of its key if there is one, and otherwise the
+//! committed one. Reading the changes backwards makes that simple, because each side record is then
+//! met just before the version that it ends:
+//!
+//! ```text
+//!   stream order    end 7    version 7a    end 7    version 7b
+//!   backwards       4. left over, so it    2. and 3. cancel       1. begins
+//!                   ends the committed 7
+//! ```
+//!
+//! It also means that a writer which only inserts never has a key looked up.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use snapdex_mvcc::{Command, Writer};
+use snapdex_schema::Key;
+use snapdex_segment::{Doc, View};
+
+use crate::history::Delta;
+use crate::ledger::Ledger;
+use crate::unresolved::{Address, Pending};
+
+/// The sum of a writer's changes.
+pub struct Replay {
+    /// What it does to each part.
+    pub deltas: Vec<Delta>,
+    /// A key that it ends, although none of the views shows a version of it.
+    pub unmatched: Option<Key>,
+}
+
+/// Adds up those changes of `writer` whose command `counts`. Where they end a committed version,
+/// it is the one that `view_of` a part's place shows.
+pub fn replay<'a>(
+    ledgers: &[Arc<Ledger>],
+    view_of: impl Fn(usize) -> &'a View,
+    writer: Writer,
+    counts: impl Fn(Command) -> bool,
+) -> Replay {
+    let mut deltas: Vec<Delta> = ledgers.iter().map(|_| Delta::default()).collect();
+    let mut ending = HashMap::default();
+    for (ledger, delta) in ledgers.iter().zip(&mut deltas).rev() {
+        let changes = ledger.unresolved.of(writer).rev();
+        for (_, change) in changes.filter(|(command, _)| counts(*command)) {
+            match *change {
+                Pending::SideRecord { ref key, guess } => {
+                    ending.insert(key, guess);
+                }
+                Pending::Version(doc) => {
+                    if ending.is_empty() || ending.remove(&ledger.part().key(doc)).is_none() {
+                        delta.began.push(doc);
+                    }
+                }
+            }
+        }
+    }
+
+    let mut unmatched = None;
+    for (key, guess) in ending {
+        let guessed = guess.and_then(|guess| confirm(ledgers, &view_of, guess));
+        match guessed.or_else(|| find(ledgers.len(), &view_of, key)) {
+            Some((place, doc)) => deltas[place].ended.push(doc),
+            None => unmatched = Some(key.clone()),
+        }
+    }
+    Replay { deltas, unmatched }
+}
+
+/// The place of the part, and the doc, of the version of `key` that the views show. Committed views
+/// show at most one: a row lock keeps a key's next writer waiting until its last is visible.
+pub fn find<'a>(
+    parts: usize,
+    view_of: impl Fn(usize) -> &'a View,
+    key: &Key,
+) -> Option<(usize, Doc)> {
+    // Newest first, because a row that changes has often changed lately.
+    (0..parts).rev().find_map(|place| {
+        let view = view_of(place);
+        let mut found = None;
+        view.part().find(key, |doc| {
+            if view.contains(doc) {
+                found = Some((place, doc));
+            }
+        });
+        found
+    })
+}
+
+/// A guess is a version of the right key, so if it is visible then it is the one that [`find`]
+/// would find.
+fn confirm<'a>(
+    ledgers: &[Arc<Ledger>],
+    view_of: impl Fn(usize) -> &'a View,
+    guess: Address,
+) -> Option<(usize, Doc)> {
+    let place = ledgers.iter().position(|ledger| ledger.id == guess.part)?;
+    view_of(place).contains(guess.doc).then_some((place, guess.doc))
+}

@@ -1,0 +1,165 @@
+//! A replica at one instant: whether it may answer at a snapshot, and with which versions.
+//!
+//! Any replica may answer, leader or not, once it can prove that nothing the snapshot includes is
+//! still on its way. The proof uses no clock, and has three steps:
+//!
+//! 1. The base is complete, and the snapshot includes all of it.
+//! 2. Every record of the feed up to the snapshot's position has been applied. A commit is applied
+//!    only after the stream has reached its mark, so this covers the committed changes too.
+//! 3. The stream has reached the caller's own mark, and the caller's changes are still unresolved.
+//!
+//! A state is immutable, so what was proved of it stays true for as long as a search holds it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Incarnation, Own, Position, Serial, ShardId, Snapshot, Writer};
+use snapdex_segment::{Part, View};
+
+use crate::error::Unproven;
+use crate::ledger::Ledger;
+use crate::replay::replay;
+use crate::streams::Streams;
+
+/// All that a search needs of a replica. A clone costs a reference count for each part.
+#[derive(Clone)]
+pub struct State {
+    pub(crate) shard: ShardId,
+    pub(crate) progress: Progress,
+    /// Every record of the feed up to here has been applied.
+    pub(crate) position: Position,
+    /// Oldest first: segments, any tails that are being sealed, and the tail.
+    pub(crate) ledgers: Vec<Arc<Ledger>>,
+}
+
+/// What the stream and the feed have said of the shard as a whole.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub phase: Phase,
+    pub streams: Streams,
+    /// The last incarnation that the feed announced. Unresolved writers of earlier ones are gone.
+    pub incarnation: Incarnation,
+}
+
+/// The stages of a replica's life, in order.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    /// Base rows are arriving. Outcomes wait, since they may end rows that have yet to come.
+    #[default]
+    Building,
+    /// The base is complete, as this snapshot saw it.
+    Ready { base: Arc<Snapshot> },
+    /// The database sent something impossible. Refusing to answer is all that is still safe.
+    Failed { reason: Arc<str> },
+}
+
+/// A replica's figures, for operators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    /// How far the feed has been applied.
+    pub position: Position,
+    /// Whether the base is complete, and the replica has not failed.
+    pub ready: bool,
+    /// Versions that are visible at `position`.
+    pub live_versions: u64,
+    /// Versions that have ended or will never begin, and still take space.
+    pub dead_versions: u64,
+    /// Versions of unresolved writers.
+    pub unresolved_versions: u64,
+    /// Side records of unresolved writers. A commit turns its side records into history.
+    pub side_records: u64,
+    /// Writers that have changes here, and no outcome yet.
+    pub unresolved_writers: u64,
+    /// Sealed parts.
+    pub segments: u64,
+    /// The size of their files.
+    pub disk_bytes: u64,
+}
+
+impl State {
+    /// Whether this state holds everything that `snapshot` includes.
+    pub fn proves(&self, snapshot: &Snapshot) -> Result<(), Unproven> {
+        match &self.progress.phase {
+            Phase::Building => return Err(Unproven::Behind),
+            Phase::Failed { reason } => return Err(Unproven::Failed(reason.clone())),
+            Phase::Ready { base } if !snapshot.covers(base) => return Err(Unproven::Closed),
+            Phase::Ready { .. } => {}
+        }
+        if let Some((own, mark)) = self.own(snapshot) {
+            self.proves_own(own.writer, mark)?;
+        }
+        if self.position < snapshot.position {
+            return Err(Unproven::Behind);
+        }
+        Ok(())
+    }
+
+    /// Exactly the versions that `snapshot` sees, if that can be proved. Parts in which it sees
+    /// none are left out.
+    pub fn views(&self, snapshot: &Snapshot) -> Result<Vec<View>, Unproven> {
+        self.proves(snapshot)?;
+        let mut views: Vec<View> =
+            self.ledgers.iter().map(|ledger| ledger.view_at(snapshot)).collect();
+        if let Some((own, _)) = self.own(snapshot) {
+            // A side record that matches nothing ends a version that is newer than the snapshot.
+            let counts = |command| own.includes(command);
+            let deltas = replay(&self.ledgers, |place| &views[place], own.writer, counts).deltas;
+            deltas.iter().zip(&mut views).for_each(|(delta, view)| delta.apply(view));
+        }
+        views.retain(|view| view.count() > 0);
+        Ok(views)
+    }
+
+    /// Why the replica has stopped answering, if it has.
+    pub fn failure(&self) -> Option<&str> {
+        match &self.progress.phase {
+            Phase::Failed { reason } => Some(reason),
+            Phase::Building | Phase::Ready { .. } => None,
+        }
+    }
+
+    /// The replica's figures. This takes time in proportion to its unresolved writers.
+    pub fn stats(&self) -> Stats {
+        let ready = matches!(self.progress.phase, Phase::Ready { .. });
+        let mut stats = Stats { position: self.position, ready, ..Stats::default() };
+        let mut writers = BTreeSet::new();
+        for ledger in &self.ledgers {
+            let (live, unresolved) = (ledger.newest.count(), ledger.unresolved.versions());
+            stats.live_versions += live;
+            stats.unresolved_versions += unresolved;
+            stats.dead_versions += u64::from(ledger.docs).saturating_sub(live + unresolved);
+            stats.side_records += ledger.unresolved.side_records();
+            writers.extend(ledger.unresolved.writers());
+            if let Part::Segment(segment) = ledger.part() {
+                stats.segments += 1;
+                stats.disk_bytes += segment.size_bytes();
+            }
+        }
+        Stats { unresolved_writers: writers.len() as u64, ..stats }
+    }
+
+    pub(crate) fn is_unresolved(&self, writer: Writer) -> bool {
+        self.ledgers.iter().any(|ledger| ledger.unresolved.contains(writer))
+    }
+
+    /// The caller and its mark, if it has changed this shard.
+    fn own<'a>(&self, snapshot: &'a Snapshot) -> Option<(&'a Own, Serial)> {
+        let own = snapshot.own.as_ref()?;
+        Some((own, own.marks.get(self.shard)?))
+    }
+
+    fn proves_own(&self, writer: Writer, mark: Serial) -> Result<(), Unproven> {
+        let Progress { streams, incarnation, .. } = &self.progress;
+        if writer.incarnation < streams.newest().0.max(*incarnation) {
+            Err(Unproven::Closed)
+        } else if !streams.reached(writer.incarnation, mark) {
+            Err(Unproven::Behind)
+        } else if !self.is_unresolved(writer) {
+            // Its changes came and have gone, and with them the numbers of their commands.
+            Err(Unproven::Closed)
+        } else {
+            Ok(())
+        }
+    }
+}

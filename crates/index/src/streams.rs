@@ -1,0 +1,59 @@
+//! How far a shard has got in each incarnation's stream.
+//!
+//! A link resends whatever it is unsure of, and Raft may log a batch twice, or log one whose
+//! predecessor was lost with a leader. So the log is not the stream: the stream is what is left
+//! after this filter, which passes each change once, in order, without gaps.
+//!
+//! The filter depends on the log alone, never on the feed. Every replica therefore passes the same
+//! changes, and "the stream has reached this mark" means the same on all of them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Batch, Change, Incarnation, Serial};
+
+/// The last change applied from each incarnation whose commits may still be on their way.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Streams(BTreeMap<Incarnation, Serial>);
+
+impl Streams {
+    /// Advances past `batch`, and returns those of its changes that are new.
+    pub fn admit(&mut self, batch: Batch) -> impl Iterator<Item = Change> + use<> {
+        let repeats = self.advance(&batch).unwrap_or(batch.changes.len());
+        batch.changes.into_iter().skip(repeats)
+    }
+
+    /// How many of the batch's changes were applied before, or `None` if it is to be ignored.
+    fn advance(&mut self, batch: &Batch) -> Option<usize> {
+        let (newest, _) = self.newest();
+        if batch.incarnation < newest {
+            return None;
+        }
+        let last = self.last(batch.incarnation);
+        let follows = batch.first.0.checked_sub(1)?;
+        let repeats = last.0.checked_sub(follows)?;
+        let end = Serial(follows + batch.changes.len() as u64);
+        self.0.insert(batch.incarnation, last.max(end));
+        usize::try_from(repeats).ok()
+    }
+
+    /// The newest incarnation seen, and its last change.
+    pub fn newest(&self) -> (Incarnation, Serial) {
+        self.0.last_key_value().map(|(&newest, &last)| (newest, last)).unwrap_or_default()
+    }
+
+    /// Whether every change up to `mark` has been applied.
+    pub fn reached(&self, incarnation: Incarnation, mark: Serial) -> bool {
+        self.last(incarnation) >= mark
+    }
+
+    /// Forgets the streams before `current`, which no commit will name again. The newest stays
+    /// even so, because the filter must not depend on when the feed arrives.
+    pub fn forget_before(&mut self, current: Incarnation) {
+        self.0 = self.0.split_off(&current.min(self.newest().0));
+    }
+
+    fn last(&self, incarnation: Incarnation) -> Serial {
+        self.0.get(&incarnation).copied().unwrap_or_default()
+    }
+}

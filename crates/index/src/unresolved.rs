@@ -1,0 +1,109 @@
+//! The changes of writers whose outcome is not known yet.
+//!
+//! A version's row goes into the tail at once, where no view shows it. All that waits here is a few
+//! words for each change, so a transaction of millions of rows is sealed and merged like any other
+//! data while it runs. Forgetting a writer is all that an abort takes: nothing names its versions
+//! any more, and the next seal or merge leaves them behind.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Command, Stamp, Writer};
+use snapdex_schema::Key;
+use snapdex_segment::Doc;
+
+use crate::folder::FileId;
+
+/// The unresolved changes that one part holds, by writer. Clones share their contents.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Unresolved(OrdMap<Writer, Arc<Changes>>);
+
+/// One writer's changes, in the order of the stream.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Changes {
+    list: Vector<(Command, Pending)>,
+    versions: u64,
+}
+
+/// A change that waits for its writer's outcome.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Pending {
+    /// A version, in the part that holds this change.
+    Version(Doc),
+    /// A side record.
+    SideRecord {
+        key: Key,
+        /// The live version of the key when the side record arrived. It is usually the one meant,
+        /// which saves a search of every part each time that the writer reads its own changes.
+        #[serde(skip)]
+        guess: Option<Address>,
+    },
+}
+
+/// Where a version is, until its part is next sealed or merged.
+#[derive(Clone, Copy)]
+pub struct Address {
+    pub part: FileId,
+    pub doc: Doc,
+}
+
+impl Unresolved {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn contains(&self, writer: Writer) -> bool {
+        self.0.contains_key(&writer)
+    }
+
+    pub fn writers(&self) -> impl Iterator<Item = Writer> {
+        self.0.keys().copied()
+    }
+
+    /// The changes of `writer`, oldest first.
+    pub fn of(&self, writer: Writer) -> impl DoubleEndedIterator<Item = &(Command, Pending)> {
+        self.0.get(&writer).into_iter().flat_map(|changes| &changes.list)
+    }
+
+    /// Every change, each writer's oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = (Stamp, &Pending)> {
+        self.0.iter().flat_map(|(&writer, changes)| {
+            let list = changes.list.iter();
+            list.map(move |&(command, ref change)| (Stamp { writer, command }, change))
+        })
+    }
+
+    /// Every version.
+    pub fn docs(&self) -> impl Iterator<Item = Doc> {
+        self.iter().filter_map(|(_, change)| match change {
+            Pending::Version(doc) => Some(*doc),
+            Pending::SideRecord { .. } => None,
+        })
+    }
+
+    pub fn versions(&self) -> u64 {
+        self.0.values().map(|changes| changes.versions).sum()
+    }
+
+    pub fn side_records(&self) -> u64 {
+        let changes: u64 = self.0.values().map(|changes| changes.list.len() as u64).sum();
+        changes.saturating_sub(self.versions())
+    }
+
+    pub fn push(&mut self, stamp: Stamp, change: Pending) {
+        let changes = Arc::make_mut(self.0.entry(stamp.writer).or_default());
+        changes.versions += u64::from(matches!(change, Pending::Version(_)));
+        changes.list.push_back((stamp.command, change));
+    }
+
+    pub fn forget(&mut self, writer: Writer) {
+        self.0.remove(&writer);
+    }
+
+    /// Forgets every writer that `keep` rejects.
+    pub fn retain(&mut self, keep: impl Fn(Writer) -> bool) {
+        let gone: Vec<Writer> = self.writers().filter(|&writer| !keep(writer)).collect();
+        gone.into_iter().for_each(|writer| self.forget(writer));
+    }
+}
