@@ -144,3 +144,6 @@ impl RolledBack {
         self.0.get(at).is_some_and(|range| range.start <= command)
     }
 }
+
+#[cfg(test)]
+mod tests;
