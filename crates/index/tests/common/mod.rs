@@ -1,0 +1,56 @@
+//! The one shard, with one keyword a row, that all the tests use.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use snapdex_index::{IndexError, Limits, Replica, State, Unproven};
+use snapdex_mvcc::{Generation, Marks, Position, Serial, ShardId, Snapshot};
+use snapdex_schema::{Field, FieldType, Key, KeyType, Mapping, Row, Value};
+
+pub const SHARD: ShardId = ShardId { generation: Generation(1), number: 0 };
+
+pub fn mapping() -> Arc<Mapping> {
+    Arc::new(Mapping {
+        key_column: "id".into(),
+        key_type: KeyType::Int,
+        fields: vec![Field { name: "label".into(), kind: FieldType::Keyword { array: false } }],
+        source: true,
+        sort: Vec::new(),
+    })
+}
+
+pub fn row(key: i64, label: &str) -> Row {
+    Row { key: Key::Int(key), values: vec![Value::Text(label.into())] }
+}
+
+/// The marks of a writer that has changed this shard up to `mark`, if at all, and another shard.
+pub fn marks(mark: Option<Serial>) -> Marks {
+    let mut marks = Marks::default();
+    marks.advance(ShardId { number: 1, ..SHARD }, Serial(u64::MAX));
+    mark.into_iter().for_each(|mark| marks.advance(SHARD, mark));
+    marks
+}
+
+/// Limits so low that a few rows reach them.
+pub fn limits() -> Limits {
+    Limits { manifest_docs: 3, queued_outcomes: 16, ..Limits::default() }
+}
+
+pub fn open(dir: &Path, start: Position) -> Result<Replica, IndexError> {
+    Ok(Replica::open(dir, SHARD, mapping(), start)?.with_limits(limits()))
+}
+
+/// The key and label of each version that `snapshot` sees, in order.
+pub fn read(state: &State, snapshot: &Snapshot) -> Result<Vec<(i64, String)>, Unproven> {
+    let mut rows = Vec::new();
+    for view in state.views(snapshot)? {
+        for Row { key, values } in view.docs().map(|doc| view.part().row(doc)) {
+            let (Key::Int(key), [Value::Text(label)]) = (key, &values[..]) else {
+                panic!("no test wrote {values:?}");
+            };
+            rows.push((key, label.clone()));
+        }
+    }
+    rows.sort();
+    Ok(rows)
+}

@@ -1,0 +1,329 @@
+//! A toy database with one table, which knows the right answer at every snapshot.
+//!
+//! It keeps every version for ever, and a side record goes straight onto the version that it ends.
+//! So its answers come from [`Snapshot::sees`] alone, and owe nothing to keys, order or bitmaps.
+//!
+//! Like PostgreSQL, it logs a commit first and makes it visible later, and reuses ids after a crash.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use snapdex_mvcc::{
+    Change, Command, Commit, Event, FeedRecord, Incarnation, Outcome, Own, Position, RolledBack,
+    Running, Serial, Snapshot, Stamp, Writer,
+};
+use snapdex_schema::Key;
+
+use crate::common::{marks, row};
+use crate::log::Log;
+
+pub struct Database {
+    pub log: Log,
+    pub feed: Vec<Arc<FeedRecord>>,
+    pub position: Position,
+    pub build: Build,
+    keys: i64,
+    /// A version's label is its place here.
+    versions: Vec<Version>,
+    commits: HashMap<Writer, (Position, RolledBack)>,
+    open: Vec<Transaction>,
+    next_writer: Writer,
+    /// The first writer to begin after the build took its snapshot.
+    first_after_base: Option<Writer>,
+}
+
+pub enum Build {
+    NotBegun,
+    /// Changes are captured, but some open transactions began before that.
+    Capturing,
+    Scanning {
+        base: Snapshot,
+        left: Vec<usize>,
+    },
+    Complete {
+        last: Serial,
+    },
+}
+
+struct Version {
+    key: i64,
+    created: Stamp,
+    side_records: Vec<Stamp>,
+}
+
+struct Transaction {
+    writer: Writer,
+    /// Its one snapshot, under REPEATABLE READ.
+    repeatable: Option<Snapshot>,
+    captured: bool,
+    command: Command,
+    savepoints: Vec<Command>,
+    rolled_back: RolledBack,
+    locks: Vec<(i64, Command)>,
+    mark: Option<Serial>,
+}
+
+impl Database {
+    pub fn new(keys: i64) -> Self {
+        Database {
+            log: Log::new(),
+            feed: Vec::new(),
+            position: Position(0),
+            build: Build::NotBegun,
+            keys,
+            versions: Vec::new(),
+            commits: HashMap::new(),
+            open: Vec::new(),
+            next_writer: Writer { incarnation: Incarnation(1), id: 1 },
+            first_after_base: None,
+        }
+    }
+
+    /// The right answer.
+    pub fn read(&self, snapshot: &Snapshot) -> Vec<(i64, String)> {
+        let row = |id: usize| (self.versions[id].key, id.to_string());
+        let mut rows: Vec<_> = self.visible(snapshot).map(row).collect();
+        rows.sort();
+        rows
+    }
+
+    /// Whether the whole base is in the shard's log.
+    pub fn is_built(&self) -> bool {
+        matches!(self.build, Build::Complete { last } if self.log.holds(Incarnation(1), last))
+    }
+
+    /// Whether `writer` has yet to commit or abort.
+    pub fn is_running(&self, writer: Writer) -> bool {
+        self.open.iter().any(|open| open.writer == writer) && !self.commits.contains_key(&writer)
+    }
+
+    /// Whether `snapshot` leaves out a commit, and includes a later one.
+    pub fn skips_a_commit(&self, snapshot: &Snapshot) -> bool {
+        let positions = |included| {
+            let commits = self.commits.iter().map(|(&writer, &(position, _))| (writer, position));
+            commits.filter(move |&(w, p)| snapshot.includes(w, p) == included).map(|(_, p)| p)
+        };
+        positions(false).min().is_some_and(|left_out| Some(left_out) < positions(true).max())
+    }
+
+    /// The snapshot of a statement, inside a transaction or not, and whether it was taken after
+    /// the build's.
+    pub fn statement(&self, rng: &mut StdRng) -> (Snapshot, bool) {
+        let scanned = matches!(self.build, Build::Scanning { .. } | Build::Complete { .. });
+        match self.open.get(rng.random_range(0..=self.open.len())) {
+            Some(open) if open.captured && self.is_running(open.writer) => {
+                let snapshot = open.repeatable.clone().unwrap_or_else(|| self.fresh());
+                let scanned =
+                    scanned && (open.repeatable.is_none() || self.follows_base(open.writer));
+                (open.within(snapshot), scanned)
+            }
+            _ => (self.fresh(), scanned),
+        }
+    }
+
+    /// Does one thing at random.
+    pub fn step(&mut self, rng: &mut StdRng) {
+        match rng.random_range(0..200) {
+            0 => self.restart(),
+            1..30 if self.open.len() < 6 => self.begin(rng),
+            30..45 => (0..rng.random_range(1..6)).for_each(|_| self.scan()),
+            45..85 => self.log.send_at_random(rng),
+            _ if !self.open.is_empty() => self.advance(rng.random_range(0..self.open.len()), rng),
+            _ => {}
+        }
+    }
+
+    /// Ends every transaction and the build, and sends all that is left.
+    pub fn wind_down(&mut self) {
+        while let Some(open) = self.open.last() {
+            match self.is_running(open.writer) {
+                true => self.abort(self.open.len() - 1),
+                false => drop(self.open.pop()),
+            }
+        }
+        while !matches!(self.build, Build::Complete { .. }) {
+            self.scan();
+        }
+        self.log.send_all();
+    }
+
+    fn visible(&self, snapshot: &Snapshot) -> impl Iterator<Item = usize> {
+        (0..self.versions.len()).filter(|&id| self.sees(snapshot, id))
+    }
+
+    fn sees(&self, snapshot: &Snapshot, id: usize) -> bool {
+        let Version { created, side_records, .. } = &self.versions[id];
+        snapshot.sees(*created, side_records.iter().copied(), |writer| {
+            match self.commits.get(&writer) {
+                Some((position, rolled_back)) => Outcome::Committed(*position, rolled_back),
+                None => Outcome::Uncommitted,
+            }
+        })
+    }
+
+    fn follows_base(&self, writer: Writer) -> bool {
+        self.first_after_base.is_some_and(|first| writer >= first)
+    }
+
+    fn fresh(&self) -> Snapshot {
+        let logged = self.open.iter().filter_map(|open| self.commits.get(&open.writer));
+        let running = logged.map(|(position, _)| Position(position.0 - 1)).min().map(|since| {
+            // As in PostgreSQL, the writers after the last to finish are not listed one by one.
+            let mut writers: Vec<Writer> = self.open.iter().map(|open| open.writer).collect();
+            let mut from = self.next_writer;
+            while let Some(last) = writers.pop_if(|last| last.id + 1 == from.id) {
+                from = last;
+            }
+            Running { since, from, writers }
+        });
+        Snapshot { position: self.position, running, own: None }
+    }
+
+    fn begin(&mut self, rng: &mut StdRng) {
+        self.open.push(Transaction {
+            writer: self.next_writer,
+            repeatable: rng.random_bool(0.4).then(|| self.fresh()),
+            captured: !matches!(self.build, Build::NotBegun),
+            command: Command(0),
+            savepoints: Vec::new(),
+            rolled_back: RolledBack::default(),
+            locks: Vec::new(),
+            mark: None,
+        });
+        self.next_writer.id += 1;
+    }
+
+    fn advance(&mut self, at: usize, rng: &mut StdRng) {
+        if !self.is_running(self.open[at].writer) {
+            // The commit becomes visible, and its locks are released.
+            if rng.random_bool(0.5) {
+                self.open.remove(at);
+            }
+            return;
+        }
+        let open = &mut self.open[at];
+        match rng.random_range(0..20) {
+            0 => self.abort(at),
+            1..3 => open.savepoints.push(open.command),
+            3..5 => open.roll_back(rng),
+            5..11 => self.commit(at, rng),
+            _ => {
+                let first = rng.random_range(0..self.keys);
+                (first..self.keys)
+                    .take(rng.random_range(1..4))
+                    .for_each(|key| self.write(at, key, rng));
+                self.open[at].command.0 += 1;
+            }
+        }
+    }
+
+    /// Inserts, updates or deletes `key`, unless that would wait for a lock or fail to serialise.
+    fn write(&mut self, at: usize, key: i64, rng: &mut StdRng) {
+        let open = &self.open[at];
+        let locks = |other: &Transaction| other.locks.iter().any(|&(locked, _)| locked == key);
+        if self.open.iter().any(|other| other.writer != open.writer && locks(other)) {
+            return;
+        }
+        let now = open.within(self.fresh());
+        let current = self.visible(&now).find(|&id| self.versions[id].key == key);
+        if let (Some(id), Some(snapshot)) = (current, &open.repeatable)
+            && !self.sees(&open.within(snapshot.clone()), id)
+        {
+            return;
+        }
+
+        let stamp = Stamp { writer: open.writer, command: open.command };
+        self.open[at].locks.push((key, stamp.command));
+        if let Some(id) = current {
+            self.versions[id].side_records.push(stamp);
+            self.capture(at, Change::SideRecord(stamp, Key::Int(key)));
+        }
+        if current.is_none() || rng.random_bool(0.65) {
+            self.capture(at, Change::Version(stamp, row(key, &self.versions.len().to_string())));
+            self.versions.push(Version { key, created: stamp, side_records: Vec::new() });
+        }
+    }
+
+    fn capture(&mut self, at: usize, change: Change) {
+        if self.open[at].captured {
+            self.open[at].mark = Some(self.log.push(change));
+        }
+    }
+
+    fn commit(&mut self, at: usize, rng: &mut StdRng) {
+        let Transaction { writer, mark, ref rolled_back, .. } = self.open[at];
+        let rolled_back = rolled_back.clone();
+        if mark.is_some_and(|mark| !self.log.holds(writer.incarnation, mark)) {
+            self.log.send_all();
+        }
+        self.position.0 += rng.random_range(0..2);
+        self.record(Event::Commit(Commit {
+            writer,
+            rolled_back: rolled_back.clone(),
+            marks: marks(mark),
+        }));
+        self.commits.insert(writer, (self.position, rolled_back));
+    }
+
+    fn abort(&mut self, at: usize) {
+        let open = self.open.remove(at);
+        if open.mark.is_some() {
+            self.log.push(Change::Abort(open.writer));
+        }
+    }
+
+    fn restart(&mut self) {
+        // A real database would begin an interrupted build again, as a new generation.
+        if self.is_built() {
+            self.open.clear();
+            let incarnation = self.log.restart();
+            self.next_writer = Writer { incarnation, id: 1 };
+            self.record(Event::Incarnation(incarnation));
+        }
+    }
+
+    fn scan(&mut self) {
+        match &mut self.build {
+            Build::Capturing if self.open.iter().all(|open| open.captured) => {
+                let base = self.fresh();
+                self.build = Build::Scanning { left: self.visible(&base).collect(), base };
+                self.first_after_base = Some(self.next_writer);
+            }
+            Build::Scanning { base, left } => match left.pop() {
+                Some(id) => {
+                    self.log.push(Change::Base(row(self.versions[id].key, &id.to_string())));
+                }
+                None => {
+                    let last = self.log.push(Change::BaseComplete(base.clone()));
+                    self.build = Build::Complete { last };
+                }
+            },
+            _ => {}
+        }
+    }
+
+    fn record(&mut self, event: Event) {
+        self.position.0 += 1;
+        self.feed.push(Arc::new(FeedRecord { position: self.position, event }));
+    }
+}
+
+impl Transaction {
+    /// `snapshot`, as this transaction's next command would use it.
+    fn within(&self, snapshot: Snapshot) -> Snapshot {
+        let Transaction { writer, command, mark, .. } = *self;
+        let own =
+            Own { writer, command, rolled_back: self.rolled_back.clone(), marks: marks(mark) };
+        Snapshot { own: Some(own), ..snapshot }
+    }
+
+    fn roll_back(&mut self, rng: &mut StdRng) {
+        self.savepoints.truncate(rng.random_range(1..=3));
+        if let Some(&savepoint) = self.savepoints.last() {
+            self.rolled_back.add(savepoint..self.command);
+            self.locks.retain(|&(_, command)| command < savepoint);
+        }
+    }
+}

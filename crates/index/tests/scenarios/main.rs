@@ -1,0 +1,75 @@
+//! Readable scenarios, one behaviour to a file in `scripts/`.
+//!
+//! A script plays the database, and one real replica listens. Writers are named `t1`, `t2` and so
+//! on, each write is one command, and rows are written `key=label`. Commits take the positions 1, 2,
+//! 3. Changes and commits reach the replica at once, unless the stream or the feed is held.
+//!
+//! `UPDATE_GOLDENFILES=1` rewrites the expected output.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod stage;
+
+use std::fs;
+
+/// What a script can say.
+#[derive(goldenscript::Command)]
+enum Step {
+    /// Sends base rows, and completes the base at position 0.
+    Build(#[arg(optional)] Vec<(i64, String)>),
+    /// Sends base rows.
+    Base(Vec<(i64, String)>),
+    /// Completes the base, as a named snapshot saw it.
+    Complete(String),
+
+    Insert(Vec<(i64, String)>),
+    Update(Vec<(i64, String)>),
+    Delete(Vec<i64>),
+    /// Inserts a row that does not fit the mapping.
+    Misfit(i64),
+    Savepoint,
+    /// Rolls back to the last savepoint, which is then gone.
+    Rollback,
+    Commit,
+    Abort,
+    /// Crashes the database, and starts its next incarnation.
+    Restart,
+
+    /// Names a snapshot of all commits so far, but for those of the writers that it holds as running.
+    Snapshot {
+        name: String,
+        /// Listed one by one, as in PostgreSQL's `xip`.
+        #[arg(key)]
+        running: Option<String>,
+        /// This writer and all later ones, as in PostgreSQL's `xmax`.
+        #[arg(key)]
+        from: Option<String>,
+    },
+    /// Prints the rows at a named snapshot, or at a fresh one. A writer adds its own changes.
+    Read(Option<String>),
+
+    /// Stops `stream` or `feed` from reaching the replica.
+    Hold(String),
+    /// Delivers what was held, and all that follows.
+    Release(String),
+    /// Logs one batch, with the changes from one serial to another.
+    Send(usize, usize, #[arg(key = "incarnation")] Option<u32>),
+    /// Hands over the records from one position to another.
+    Feed(u64, u64),
+
+    Checkpoint,
+    /// Starts a `checkpoint` or a `merge`, and runs its job.
+    Start(String),
+    /// Hands the replica the result of the oldest job.
+    Finish,
+    /// Opens the replica again. What it has lost is delivered again, unless that is held.
+    Crash,
+    Stats,
+}
+
+#[test]
+fn scripts() {
+    for entry in fs::read_dir("tests/scenarios/scripts").unwrap() {
+        goldenscript::run(&mut stage::Stage::new(), entry.unwrap().path()).unwrap();
+    }
+}

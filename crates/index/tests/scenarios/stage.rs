@@ -1,0 +1,265 @@
+//! Acts a script out. It takes no locks and checks nothing, so a script can also misbehave.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::error::Error;
+use std::sync::Arc;
+
+use goldenscript::{Context, Runner};
+use snapdex_index::{Done, Replica, Unproven};
+use snapdex_mvcc::{
+    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Incarnation, Own, Position,
+    RolledBack, Running, Serial, Snapshot, Stamp, Writer,
+};
+use snapdex_schema::{Key, Row};
+use tempfile::TempDir;
+
+use crate::Step;
+use crate::common::{marks, open, read, row};
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+pub(crate) struct Stage {
+    dir: TempDir,
+    replica: Replica,
+    jobs: VecDeque<Done>,
+    /// Each incarnation's changes, and how many of them have been sent as a matter of course.
+    streams: Vec<(Vec<Change>, usize)>,
+    log: Vec<Batch>,
+    feed: Vec<Arc<FeedRecord>>,
+    held: HashSet<String>,
+    transactions: HashMap<Writer, Transaction>,
+    snapshots: HashMap<String, Snapshot>,
+}
+
+#[derive(Default)]
+struct Transaction {
+    command: Command,
+    savepoints: Vec<Command>,
+    rolled_back: RolledBack,
+    mark: Option<Serial>,
+}
+
+impl Runner for Stage {
+    type Command = Step;
+
+    fn run(&mut self, step: &Step, context: &Context) -> Result<String> {
+        let writer = context.prefix.as_deref().map(|name| self.writer(name)).transpose()?;
+        let output = self.act(step, writer)?;
+        self.deliver();
+        Ok(output)
+    }
+}
+
+impl Stage {
+    pub fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        Stage {
+            replica: open(dir.path(), Position(0)).unwrap(),
+            dir,
+            jobs: VecDeque::new(),
+            streams: vec![Default::default()],
+            log: Vec::new(),
+            feed: Vec::new(),
+            held: HashSet::new(),
+            transactions: HashMap::new(),
+            snapshots: HashMap::new(),
+        }
+    }
+
+    fn act(&mut self, step: &Step, writer: Option<Writer>) -> Result<String> {
+        match step {
+            Step::Read(name) => return self.read(name.as_deref(), writer),
+            Step::Stats => return Ok(self.stats()),
+            Step::Feed(first, last) => return Ok(self.hand_over(first - 1, *last)),
+            Step::Snapshot { name, running, from } => {
+                let running = self.running(running.as_deref(), from.as_deref())?;
+                let own = writer.map(|writer| self.own(writer));
+                let snapshot = Snapshot { position: self.position(), running, own };
+                self.snapshots.insert(name.clone(), snapshot);
+            }
+            Step::Build(rows) => {
+                self.act(&Step::Base(rows.clone()), None)?;
+                self.push([Change::BaseComplete(Snapshot::at(Position(0)))]);
+            }
+            Step::Base(rows) => {
+                self.push(rows.iter().map(|(key, label)| Change::Base(row(*key, label))));
+            }
+            Step::Complete(name) => {
+                self.push([Change::BaseComplete(self.snapshots[name].clone())]);
+            }
+            Step::Restart => {
+                self.streams.push(Default::default());
+                self.record(Event::Incarnation(self.incarnation()));
+            }
+            Step::Hold(what) => _ = self.held.insert(what.clone()),
+            Step::Release(what) => _ = self.held.remove(what),
+            Step::Send(first, last, incarnation) => {
+                self.send(incarnation.map_or(self.incarnation(), Incarnation), first - 1, *last);
+                let (incarnation, serial) = self.replica.stream();
+                return Ok(format!(
+                    "the stream is at change {serial} of incarnation {incarnation}"
+                ));
+            }
+            Step::Checkpoint => {
+                let job = self.replica.start_checkpoint().ok_or("nothing has changed")?;
+                self.replica.finish(job.run())?;
+            }
+            Step::Start(kind) => {
+                let job = match kind.as_str() {
+                    "merge" => self.replica.start_merge(),
+                    _ => self.replica.start_checkpoint(),
+                };
+                self.jobs.push_back(job.ok_or("there is nothing to do")?.run());
+            }
+            Step::Finish => self.replica.finish(self.jobs.pop_front().ok_or("there is no job")?)?,
+            Step::Crash => self.replica = open(self.dir.path(), Position(0))?,
+            _ => self.transact(step, writer.ok_or("say which writer does this")?)?,
+        }
+        Ok(String::new())
+    }
+
+    fn transact(&mut self, step: &Step, writer: Writer) -> Result<()> {
+        let transaction = self.transactions.entry(writer).or_default();
+        let stamp = Stamp { writer, command: transaction.command };
+        let version = |(key, label): &(i64, String)| Change::Version(stamp, row(*key, label));
+        let side_record = |key: &i64| Change::SideRecord(stamp, Key::Int(*key));
+        match step {
+            Step::Insert(rows) => self.write(writer, rows.iter().map(version)),
+            Step::Delete(keys) => self.write(writer, keys.iter().map(side_record)),
+            Step::Update(rows) => {
+                self.write(writer, rows.iter().flat_map(|row| [side_record(&row.0), version(row)]));
+            }
+            Step::Misfit(key) => {
+                let row = Row { key: Key::Int(*key), values: Vec::new() };
+                self.write(writer, [Change::Version(stamp, row)]);
+            }
+            Step::Savepoint => transaction.savepoints.push(stamp.command),
+            Step::Rollback => {
+                let savepoint = transaction.savepoints.pop().ok_or("there is no savepoint")?;
+                transaction.rolled_back.add(savepoint..stamp.command);
+            }
+            Step::Commit => {
+                let Own { rolled_back, marks, .. } = self.own(writer);
+                self.record(Event::Commit(Commit { writer, rolled_back, marks }));
+            }
+            Step::Abort => _ = self.push([Change::Abort(writer)]),
+            _ => unreachable!("it needs no writer"),
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, writer: Writer, changes: impl IntoIterator<Item = Change>) {
+        let mark = self.push(changes);
+        let transaction = self.transactions.entry(writer).or_default();
+        transaction.mark = Some(mark);
+        transaction.command.0 += 1;
+    }
+
+    fn read(&mut self, name: Option<&str>, writer: Option<Writer>) -> Result<String> {
+        let mut snapshot = match name {
+            Some(name) => self.snapshots.get(name).ok_or("there is no such snapshot")?.clone(),
+            None => Snapshot::at(self.position()),
+        };
+        snapshot.own = writer.map(|writer| self.own(writer)).or(snapshot.own);
+        let answer = match read(&self.replica.state(), &snapshot) {
+            Ok(rows) if rows.is_empty() => "no rows".into(),
+            Ok(rows) => rows
+                .iter()
+                .map(|(key, label)| format!("{key}={label}"))
+                .collect::<Vec<_>>()
+                .join(" "),
+            Err(Unproven::Behind) => "behind".into(),
+            Err(Unproven::Closed) => "closed".into(),
+            Err(error) => error.to_string(),
+        };
+        Ok(format!("{} → {answer}", name.unwrap_or("now")))
+    }
+
+    fn stats(&self) -> String {
+        let stats = self.replica.state().stats();
+        format!(
+            "segments={} live={} dead={} unresolved={} side_records={} writers={}",
+            stats.segments,
+            stats.live_versions,
+            stats.dead_versions,
+            stats.unresolved_versions,
+            stats.side_records,
+            stats.unresolved_writers,
+        )
+    }
+
+    fn writer(&self, name: &str) -> Result<Writer> {
+        let id = name.strip_prefix('t').ok_or("a writer's name is t and a number")?.parse()?;
+        Ok(Writer { incarnation: self.incarnation(), id })
+    }
+
+    fn own(&mut self, writer: Writer) -> Own {
+        let Transaction { command, rolled_back, mark, .. } =
+            self.transactions.entry(writer).or_default();
+        Own { writer, command: *command, rolled_back: rolled_back.clone(), marks: marks(*mark) }
+    }
+
+    fn running(&self, listed: Option<&str>, from: Option<&str>) -> Result<Option<Running>> {
+        if listed.is_none() && from.is_none() {
+            return Ok(None);
+        }
+        let writers = listed.into_iter().flat_map(|names| names.split(' '));
+        let writers = writers.map(|name| self.writer(name)).collect::<Result<_>>()?;
+        Ok(Some(Running {
+            since: Position(0),
+            from: self.writer(from.unwrap_or("t100"))?,
+            writers,
+        }))
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        Incarnation(self.streams.len() as u32)
+    }
+
+    fn position(&self) -> Position {
+        Position(self.feed.len() as u64)
+    }
+
+    fn push(&mut self, changes: impl IntoIterator<Item = Change>) -> Serial {
+        let (stream, _) = self.streams.last_mut().unwrap();
+        stream.extend(changes);
+        Serial(stream.len() as u64)
+    }
+
+    fn record(&mut self, event: Event) {
+        self.feed.push(Arc::new(FeedRecord { position: Position(self.position().0 + 1), event }));
+    }
+
+    fn deliver(&mut self) {
+        if !self.held.contains("stream") {
+            for (index, batch) in (1..).zip(&self.log) {
+                self.replica.apply(index, Some(batch.clone()));
+            }
+            for number in 0..self.streams.len() {
+                let (changes, sent) = &mut self.streams[number];
+                let (after, through) = (std::mem::replace(sent, changes.len()), changes.len());
+                if after < through {
+                    self.send(Incarnation(number as u32 + 1), after, through);
+                }
+            }
+        }
+        if !self.held.contains("feed") {
+            self.hand_over(self.replica.received().0, self.position().0);
+        }
+    }
+
+    fn send(&mut self, incarnation: Incarnation, after: usize, through: usize) {
+        let changes = self.streams[incarnation.0 as usize - 1].0[after..through].to_vec();
+        self.log.push(Batch { incarnation, first: Serial(after as u64 + 1), changes });
+        self.replica.apply(self.log.len() as u64, self.log.last().cloned());
+    }
+
+    fn hand_over(&mut self, after: u64, through: u64) -> String {
+        let records = self.feed[after as usize..through as usize].to_vec();
+        let batch = FeedBatch { after: Position(after), through: Position(through), records };
+        match self.replica.feed(&batch) {
+            Ok(()) => format!("the feed is at position {}", self.replica.received()),
+            Err(gap) => gap.to_string(),
+        }
+    }
+}
