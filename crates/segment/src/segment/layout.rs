@@ -57,9 +57,23 @@ pub(crate) struct KeyTableLayout {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum FieldLayout {
-    Numbers { present: LaneId, low: LaneId, high: LaneId, bounds: LaneId, extremes: (i64, i64) },
-    Text { terms: TermsLayout, stored: Option<StoredLayout> },
-    Keyword { terms: TermsLayout, codes: LaneId, spans: Option<SpansLayout> },
+    Numbers {
+        present: LaneId,
+        low: LaneId,
+        high: LaneId,
+        bounds: LaneId,
+        extremes: (i64, i64),
+        by_value: Option<(LaneId, u32)>,
+    },
+    Text {
+        terms: TermsLayout,
+        stored: Option<StoredLayout>,
+    },
+    Keyword {
+        terms: TermsLayout,
+        codes: LaneId,
+        spans: Option<SpansLayout>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

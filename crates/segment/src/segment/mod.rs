@@ -86,12 +86,14 @@ impl Segment {
     }
 
     pub(crate) fn numbers(&self, field: FieldId) -> Numbers<'_> {
-        let FieldLayout::Numbers { present, low, high, bounds, extremes } = *self.field(field)
+        let FieldLayout::Numbers { present, low, high, bounds, extremes, by_value } =
+            *self.field(field)
         else {
             return Numbers::default();
         };
         let [present, low, high, bounds] = [present, low, high, bounds].map(|id| self.lane(id));
-        Numbers { present, low, high, bounds, extremes }
+        let by_value = by_value.map(|(docs, len)| (self.lane(docs), len));
+        Numbers { present, low, high, bounds, extremes, by_value }
     }
 
     pub(crate) fn keywords(&self, field: FieldId) -> Keywords<'_> {

@@ -25,6 +25,9 @@ const SAMPLE_TEXT_BYTES: usize = 1024;
 /// With less of a sample than this, learning would take longer than the rest of the seal.
 const LEAST_SAMPLE_BYTES: usize = 32 << 10;
 
+/// Integers that span less than this are each so common that a scan finds them about as soon.
+const LEAST_LOOKUP_SPREAD: i64 = 64;
+
 /// For each input, the new ordinal of each old one.
 type OrdinalMap = Vec<Vec<Ordinal>>;
 
@@ -99,6 +102,11 @@ impl<'a> Plan<'a> {
         let number = self.by_doc(|part| part.numbers(field), |numbers, doc| numbers.get(doc));
         let mut bounds = GrowingBounds::new();
         (0..self.order.len()).for_each(|at| bounds.push(number(at)));
+        let is_integer =
+            matches!(self.mapping.field(field).kind, FieldType::Long | FieldType::Integer);
+        let is_varied = bounds.extremes.0.saturating_add(LEAST_LOOKUP_SPREAD) <= bounds.extremes.1;
+        let by_value =
+            (is_integer && is_varied).then(|| self.by_value(sink, &number)).transpose()?;
         let [present, low, high] = [number.clone(), number.clone(), number];
         Ok(FieldLayout::Numbers {
             present: sink.column(move |at| Some(present(at).is_some().into())),
@@ -106,7 +114,19 @@ impl<'a> Plan<'a> {
             high: sink.column(move |at| Some(split(high(at)?).1)),
             bounds: sink.lane(bounds.blocks.len(), |at| bounds.blocks.lane().get(at))?,
             extremes: bounds.extremes,
+            by_value,
         })
+    }
+
+    fn by_value(
+        self,
+        sink: &mut Sink<'a>,
+        number: impl Fn(usize) -> Option<i128>,
+    ) -> io::Result<(LaneId, u32)> {
+        let mut docs = Vec::with_capacity(self.order.len());
+        docs.extend((0..self.order.len()).filter_map(|at| Some((number(at)? as i64, at as u32))));
+        docs.sort_unstable();
+        Ok((sink.lane(docs.len(), |at| docs[at].1.into())?, docs.len() as u32))
     }
 
     fn terms(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<(TermsLayout, OrdinalMap)> {

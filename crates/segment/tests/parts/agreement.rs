@@ -75,7 +75,8 @@ fn large_parts_agree_with_their_rows() {
     let sort = vec![IndexSort { field: FieldId(2), descending: true }];
     let mapping = Arc::new(Mapping { sort, ..plain_mapping() });
     let seal = |ids| merge(&[tail(&mapping, many_rows(ids))], |_, _| true);
-    merge(&[seal(0..6000), seal(6000..9000)], |_, doc| doc.0 % 10 != 0);
+    let (merged, _) = merge(&[seal(0..6000), seal(6000..9000)], |_, doc| doc.0 % 10 != 0);
+    assert_eq!(merged.reader().numbers(FieldId(3)).lookup(&(0..=9000)).unwrap().len(), 8100);
 }
 
 #[test]

@@ -128,6 +128,10 @@ fn check_numbers(numbers: Numbers<'_>, values: &[&Value]) {
         numbers.retain(&mut fast, &range);
         plain.retain(|doc| expected[doc.index()].is_some_and(|number| range.contains(&number)));
         assert_eq!(fast, plain, "docs in {range:?}");
+        if let Some(found) = numbers.lookup(&range) {
+            plain.sort_by_key(|doc| expected[doc.index()]);
+            assert_eq!(Vec::from_iter(found), plain, "docs looked up in {range:?}");
+        }
     }
 }
 
