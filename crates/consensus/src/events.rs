@@ -1,0 +1,122 @@
+//! What a group tells its caller, and the short queue that carries it.
+//!
+//! The log is the real queue. Only a few batches are read from it ahead of the caller, so one that
+//! is slow costs no memory, and holds up neither its group's replication nor any other group.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use tokio::sync::mpsc;
+
+use crate::transfer::{Export, Fetched};
+use crate::types::Entry;
+
+const QUEUED_BATCHES: usize = 4;
+const QUEUED_EVENTS: usize = 16;
+
+/// Something that the owner of a group's state must act on.
+pub enum Event {
+    /// The next entries, in order and without gaps.
+    Committed(Vec<Entry>),
+    /// A peer wants our checkpoint.
+    Export(Export),
+    /// The log cannot bring us up to date, so here is a peer's checkpoint.
+    Import(Import),
+}
+
+/// A peer's checkpoint, to be installed. Dropping it instead means that it is fetched again later.
+pub struct Import {
+    /// Holds its files, already synced. They may be moved; what is left is deleted.
+    pub dir: PathBuf,
+    /// The last entry that it includes.
+    pub index: u64,
+    _files: Fetched,
+    outcome: Outcome,
+}
+
+/// Reports how an import ended, exactly once.
+struct Outcome(Option<Box<dyn FnOnce(Option<u64>) + Send + Sync>>);
+
+impl Import {
+    pub(crate) fn new(
+        files: Fetched,
+        report: impl FnOnce(Option<u64>) + Send + Sync + 'static,
+    ) -> Self {
+        let outcome = Outcome(Some(Box::new(report)));
+        Import { dir: files.dir.clone(), index: files.index, _files: files, outcome }
+    }
+
+    /// Says that the checkpoint is durably installed, or that the state was already past it.
+    /// Entries go on from whichever is later.
+    pub fn done(mut self) {
+        self.outcome.report(Some(self.index));
+    }
+}
+
+impl Outcome {
+    fn report(&mut self, index: Option<u64>) {
+        if let Some(report) = self.0.take() {
+            report(index);
+        }
+    }
+}
+
+impl Drop for Outcome {
+    fn drop(&mut self) {
+        self.report(None);
+    }
+}
+
+/// The driver's end of the queue. An *epoch* ends when the caller asks for entries from another
+/// place, and the entries of earlier epochs are thrown away.
+pub struct Outlet {
+    queue: mpsc::Sender<(u64, Event)>,
+    wants_room: Arc<AtomicBool>,
+    pub epoch: u64,
+}
+
+/// The caller's end.
+pub struct Inlet {
+    queue: mpsc::Receiver<(u64, Event)>,
+    wants_room: Arc<AtomicBool>,
+    pub epoch: u64,
+}
+
+pub fn queue() -> (Outlet, Inlet) {
+    let (sender, receiver) = mpsc::channel(QUEUED_EVENTS);
+    let wants_room = Arc::new(AtomicBool::new(false));
+    let outlet = Outlet { queue: sender, wants_room: wants_room.clone(), epoch: 0 };
+    (outlet, Inlet { queue: receiver, wants_room, epoch: 0 })
+}
+
+impl Outlet {
+    /// Whether a batch may be pushed. If not, the caller will say when it has taken one.
+    pub fn has_room_for_entries(&self) -> bool {
+        let has_room = || QUEUED_EVENTS - self.queue.capacity() < QUEUED_BATCHES;
+        if !has_room() {
+            self.wants_room.swap(true, SeqCst);
+        }
+        has_room() && !self.queue.is_closed()
+    }
+
+    /// Queues `event`, or drops it if the caller is far behind: exports and imports are retried.
+    pub fn push(&self, event: Event) {
+        let _ = self.queue.try_send((self.epoch, event));
+    }
+}
+
+impl Inlet {
+    /// The next event. Calls `made_room` if the driver is waiting to push more.
+    pub async fn next(&mut self, made_room: impl Fn()) -> Option<Event> {
+        loop {
+            let (epoch, event) = self.queue.recv().await?;
+            if self.wants_room.swap(false, SeqCst) {
+                made_room();
+            }
+            if epoch == self.epoch || !matches!(event, Event::Committed(_)) {
+                return Some(event);
+            }
+        }
+    }
+}

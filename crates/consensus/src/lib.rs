@@ -1,0 +1,37 @@
+//! Many Raft groups in one process, sharing one log, one fsync and one connection a peer.
+//!
+//! ```text
+//!   Group ── propose, confirm ──►┌────────────────┐── one bundle a peer a turn ──► network
+//!                                │ driver thread  │
+//!   Events ◄── committed entries │ a Member a     │── writes ──►┌───────────────┐
+//!              export, import    │ group          │◄── synced ──│ writer thread │── one fsync
+//!                                └────────────────┘             └───────────────┘   for all
+//! ```
+//!
+//! Raft itself is the `raft` crate, and the shared log is `raft-engine`. A `Member` wraps the
+//! former, still without I/O or clocks, so that a seeded simulation runs the real code. It adds
+//! what Raft leaves out: the rule by which a restarted member, whose disk may have been emptied or
+//! rolled back, may take part again (`member/rejoin.rs` has the argument).
+//!
+//! The caller owns the replicated state and its checkpoints. It says how far they reach, so that
+//! the log can be cut, and a member that the log can no longer help pulls a peer's checkpoint.
+//!
+//! Left out so far: changes of membership.
+
+mod consensus;
+mod disk;
+mod driver;
+mod events;
+mod group;
+mod member;
+mod transfer;
+mod types;
+
+pub use consensus::Consensus;
+pub use events::{Event, Import};
+pub use group::{Events, Group};
+pub use transfer::{Export, Fetched};
+pub use types::{
+    Confirmed, Entry, Error, GroupId, MemberProgress, NotLeader, Options, Origin, Progress,
+    ProposeError, Status,
+};

@@ -1,0 +1,147 @@
+//! Where the caller's state stands against the log: what to hand it next, what may be cut, and when
+//! only a peer's checkpoint can help.
+//!
+//! The caller's state may be ahead of the log, and that is what makes a transfer safe under a
+//! crash. A follower that is offered a snapshot first has the caller install a peer's checkpoint,
+//! durably. It accepts the snapshot, and so drops its log, only when the leader offers it again and
+//! the caller is past it. A crash in between leaves a member whose first entries are skipped.
+
+use rand::seq::IndexedRandom;
+use snapdex_protocol::MemberId;
+
+use super::wire::Point;
+use super::{BATCH_BYTES, Member};
+use crate::types::Entry;
+
+/// A leader keeps this much log for a live follower, which may be in the middle of a transfer.
+const LIVE_FOLLOWER_BYTES: u64 = 1 << 30;
+/// And this many times the usual slack for a silent one, which is probably restarting.
+const SILENT_FOLLOWER_SLACKS: u64 = 8;
+const RETRY_TICKS: u32 = 10;
+
+/// A request for a peer's checkpoint. [`Member::imported`] must follow.
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    pub from: MemberId,
+    /// A checkpoint before this index is of no use.
+    pub at_least: u64,
+}
+
+pub struct Applied {
+    /// The caller has, or has been handed, everything up to here.
+    delivered: u64,
+    checkpointed: u64,
+    import: Importing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Importing {
+    /// One may start when these ticks have passed.
+    Resting(u32),
+    Running,
+}
+
+impl Applied {
+    pub fn new(index: u64) -> Self {
+        Applied { delivered: index, checkpointed: index, import: Importing::Resting(0) }
+    }
+
+    pub fn delivered(&self) -> u64 {
+        self.delivered
+    }
+}
+
+impl Member {
+    /// Whether [`Member::take_committed`] has anything to give.
+    pub fn has_committed(&self) -> bool {
+        (self.raft.raft_log.first_index() - 1..self.deliverable()).contains(&self.applied.delivered)
+    }
+
+    /// The next entries for the caller. Call it only just after a flush.
+    pub fn take_committed(&mut self) -> Vec<Entry> {
+        if !self.has_committed() {
+            return Vec::new();
+        }
+        let (low, high) = (self.applied.delivered + 1, self.deliverable() + 1);
+        let entries = self.raft.store().read(low, high, BATCH_BYTES);
+        self.applied.delivered += entries.len() as u64;
+        entries.into_iter().map(|e| Entry { index: e.index, term: e.term, data: e.data }).collect()
+    }
+
+    /// Notes that the caller's state is durable up to `index`.
+    pub fn checkpointed(&mut self, index: u64) {
+        self.applied.checkpointed = self.applied.checkpointed.max(index);
+    }
+
+    /// Notes that the caller has replaced its state with a checkpoint at `index`, earlier or later.
+    pub fn restart_after(&mut self, index: u64) {
+        (self.applied.delivered, self.applied.checkpointed) = (index, index);
+    }
+
+    /// Ends an import: the caller's state has reached `index`, or the attempt failed.
+    pub fn imported(&mut self, index: Option<u64>) {
+        self.applied.import = Importing::Resting(if index.is_some() { 0 } else { RETRY_TICKS });
+        if let Some(index) = index.filter(|&index| index > self.applied.delivered) {
+            self.restart_after(index);
+        }
+    }
+
+    /// Whether the log may go on from `base`. If not, asks for `leader`'s checkpoint.
+    pub(super) fn can_skip_to(&mut self, leader: MemberId, base: Point) -> bool {
+        let log = &self.raft.raft_log;
+        let can = base.index <= self.applied.delivered.max(log.committed)
+            || log.match_term(base.index, base.term);
+        if !can {
+            self.import(Need { from: leader, at_least: base.index });
+        }
+        can
+    }
+
+    pub(super) fn tick_applied(&mut self) {
+        if let Importing::Resting(ticks) = &mut self.applied.import {
+            *ticks = ticks.saturating_sub(1);
+        }
+        let base = self.raft.store().base().index;
+        if self.applied.delivered >= base {
+            self.cut_log();
+        } else if let Some(session) = self.sessions.choose(&mut self.random) {
+            // The caller has lost state for which our own log was already cut.
+            self.import(Need { from: session.peer, at_least: base });
+        }
+    }
+
+    pub(super) fn trim_cache(&mut self) {
+        let followers = self.sessions.iter().filter_map(|session| self.progress_of(session.peer));
+        let unwanted =
+            followers.filter(|f| f.live).map(|f| f.matched).fold(self.applied.delivered, u64::min);
+        let synced = self.raft.raft_log.persisted;
+        self.raft.mut_store().evict(synced, unwanted);
+    }
+
+    fn cut_log(&mut self) {
+        let (log, slack) = (self.raft.store(), self.options.slack_bytes);
+        let limit = self.deliverable().min(self.applied.checkpointed).min(self.applied.delivered);
+        let followers = self.sessions.iter().filter_map(|session| self.progress_of(session.peer));
+        let cuts = followers.map(|follower| {
+            let kept = if follower.live {
+                LIVE_FOLLOWER_BYTES
+            } else {
+                slack.saturating_mul(SILENT_FOLLOWER_SLACKS)
+            };
+            log.cut_keeping(limit, kept).max(follower.matched)
+        });
+        let cut = cuts.fold(log.cut_keeping(limit, slack), u64::min);
+        self.raft.mut_store().cut(cut);
+    }
+
+    fn import(&mut self, need: Need) {
+        if self.applied.import == Importing::Resting(0) {
+            self.applied.import = Importing::Running;
+            self.effects.need = Some(need);
+        }
+    }
+
+    fn deliverable(&self) -> u64 {
+        self.raft.raft_log.committed.min(self.raft.raft_log.persisted)
+    }
+}

@@ -1,0 +1,136 @@
+//! When a member stands for election, and when a vote counts.
+//!
+//! Members wait for a silent leader in the order of the group's list, a little longer each, so that
+//! they seldom split the vote. One that knows there is no leader (it has just started, or its
+//! leader has) hurries. That is harmless when it is wrong, since a pre-vote changes nothing.
+//!
+//! A voter may lose its disk just after voting, and the rejoin rule must be able to find that vote
+//! by asking a majority. With three members it can: candidate and voter are a majority already.
+//! With more, the candidate first gathers a majority of votes and then *recounts*: it polls the
+//! voters, and a vote counts only if the same boot answers.
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{Raft, StateRole};
+use rand::RngExt;
+use snapdex_protocol::MemberId;
+
+use super::Member;
+use super::log::Log;
+use super::wire::{Body, RaftMessage};
+
+/// A member that has heard from its leader within this time votes for nobody else.
+pub const LOYALTY_TICKS: usize = 16;
+const PATIENCE_TICKS: usize = 18;
+const TICKS_A_RANK: usize = 3;
+/// The leader's own polls are numbered from 1.
+const RECOUNT_ROUND: u64 = 0;
+
+pub struct Election {
+    term: u64,
+    hurried: bool,
+    /// Terms since it last knew a leader. Where disks are slow, elections need longer.
+    leaderless_terms: usize,
+    jitter_ticks: usize,
+    /// Those who have granted their votes in this term, where there is to be a recount.
+    voters: Vec<MemberId>,
+}
+
+impl Election {
+    pub fn new(term: u64) -> Self {
+        Election { term, hurried: true, leaderless_terms: 0, jitter_ticks: 0, voters: Vec::new() }
+    }
+
+    pub fn hurry(&mut self) {
+        self.hurried = true;
+    }
+
+    pub fn follow(&mut self, raft: &Raft<Log>) {
+        if raft.term != self.term {
+            (self.term, self.hurried) = (raft.term, false);
+            self.leaderless_terms += 1;
+            self.voters.clear();
+        }
+        if raft.leader_id != raft::INVALID_ID {
+            (self.hurried, self.leaderless_terms) = (false, 0);
+        }
+    }
+
+    fn patience_ticks(&self, rank: usize) -> usize {
+        let stagger = rank * TICKS_A_RANK + self.jitter_ticks;
+        // A new group's members join at different moments, and the preferred one may be the last.
+        if self.hurried && (rank == 0 || self.term > 0) {
+            2 + stagger
+        } else {
+            PATIENCE_TICKS * self.leaderless_terms.clamp(1, 4) + stagger
+        }
+    }
+}
+
+impl Member {
+    pub(super) fn tick_election(&mut self) {
+        // Time spent on our own disk says nothing about the others.
+        if self.is_syncing_vote() && self.leader().is_none() {
+            return;
+        }
+        self.raft.election_elapsed += 1;
+        let rank = self.members.iter().position(|&id| id == self.me()).unwrap_or(0);
+        if self.raft.election_elapsed >= self.election.patience_ticks(rank) {
+            self.stand();
+        }
+    }
+
+    pub(super) fn stand_if_preferred(&mut self) {
+        if self.election.hurried && self.members[0] == self.me() {
+            self.stand();
+        }
+    }
+
+    /// The crate requires a new leader's log to be synced. A log that is behind the caller's state
+    /// lacks committed entries.
+    pub(super) fn may_stand(&self) -> bool {
+        let log = &self.raft.raft_log;
+        self.rejoin.is_whole()
+            && log.persisted == log.last_index()
+            && log.last_index() >= self.applied.delivered()
+    }
+
+    fn stand(&mut self) {
+        if self.may_stand() {
+            self.election.hurry();
+            self.election.jitter_ticks = self.random.random_range(0..TICKS_A_RANK);
+            self.raft.election_elapsed = 0;
+            self.step_raft(Message { msg_type: MessageType::MsgHup, ..Default::default() });
+        }
+    }
+
+    /// Notes a granted vote, and says whether Raft may count it now.
+    pub(super) fn count_vote(&mut self, from: MemberId, term: u64) -> bool {
+        let needed = self.majority() - 1;
+        if term != self.raft.term || !self.is_candidate() {
+            return false;
+        }
+        let voters = &mut self.election.voters;
+        if needed > 1 && voters.len() < needed && !voters.contains(&from) {
+            voters.push(from);
+            if voters.len() == needed {
+                let voters = voters.clone();
+                self.send_to(
+                    |s| voters.contains(&s.peer),
+                    Body::Poll { term, round: RECOUNT_ROUND },
+                );
+            }
+        }
+        needed <= 1
+    }
+
+    /// Counts the vote of a member that has answered the recount.
+    pub(super) fn recounted(&mut self, from: MemberId) {
+        if self.is_candidate() && self.election.voters.contains(&from) {
+            self.step(from, self.raft.term, RaftMessage::VoteReply { granted: true });
+        }
+    }
+
+    fn is_candidate(&self) -> bool {
+        self.raft.state == StateRole::Candidate && self.may_stand()
+    }
+}

@@ -1,0 +1,369 @@
+//! What a member does while it leads: proposals, confirmations, and watching its followers.
+//!
+//! Within a term, proposals are logged in the order in which they came, and none is refused unless
+//! all later ones are too. Callers build on that, so a leader that cannot go on gives up its term
+//! rather than turn one proposal away.
+//!
+//! A confirmation is Raft's ReadIndex with its own small messages. The crate would use heartbeats,
+//! and takes every reply to one as leave to send more entries: at thousands a second that would
+//! undo its flow control. All who ask within a turn share one round, and rounds overlap.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, MessageType};
+use raft::{ProgressState, Raft};
+use snapdex_protocol::MemberId;
+use tokio::sync::oneshot;
+
+use super::log::Log;
+use super::session::Session;
+use super::wire::Body;
+use super::{HEARTBEAT_TICKS, Member};
+use crate::types::{Confirmed, MemberProgress, NotLeader, ProposeError};
+
+/// Messages that may be on their way to one follower; fewer if they are likely to be large.
+pub const WINDOW_MESSAGES: usize = 64;
+const NARROW_WINDOW_MESSAGES: usize = 4;
+const NARROW_WINDOW_FROM_BYTES: u64 = 4 << 20;
+/// A leader that has this much waiting for a majority or for its own disk steps down.
+const BACKLOG_BYTES: u64 = 1 << 30;
+/// A follower is live if it has answered within this time. A leader needs a live majority.
+const LIVE_TICKS: u32 = 30;
+/// A follower is caught up if it has what was committed between one and two such periods ago.
+const RECENT_TICKS: u64 = 10;
+/// The preferred member must be caught up for this long before it is handed the lead.
+const STEADY_TICKS: u32 = 20;
+const HANDOVER_TICKS: u32 = 10;
+const HANDOVER_RETRY_TICKS: u32 = 200;
+
+pub struct Proposal {
+    pub data: Bytes,
+    pub in_term: Option<u64>,
+    pub reply: oneshot::Sender<Result<u64, ProposeError>>,
+}
+
+pub type Confirmation = oneshot::Sender<Result<Confirmed, NotLeader>>;
+
+pub struct Leadership {
+    term: u64,
+    followers: Vec<Follower>,
+    queued: Vec<Proposal>,
+    /// Proposals in the log, by index.
+    logged: VecDeque<(u64, oneshot::Sender<Result<u64, ProposeError>>)>,
+    unpolled: Vec<Confirmation>,
+    rounds: VecDeque<Round>,
+    last_round: u64,
+    /// The commit index at the last two multiples of `RECENT_TICKS`, older first.
+    recent_commits: [u64; 2],
+    handover: Handover,
+}
+
+struct Follower {
+    id: MemberId,
+    silent_ticks: u32,
+    /// The last round that it has answered.
+    round: u64,
+    /// The commit index that it was last sent.
+    told: u64,
+}
+
+struct Round {
+    number: u64,
+    commit: u64,
+    waiting: Vec<Confirmation>,
+}
+
+/// The stages of giving the lead to the preferred member, with the ticks left in each. Proposals
+/// are held back from `Draining` on, so that none is left in doubt.
+#[derive(Clone, Copy)]
+enum Handover {
+    Watching(u32),
+    Draining(u32),
+    Offered(u32),
+}
+
+impl Leadership {
+    pub fn new(raft: &Raft<Log>, sessions: &[Session]) -> Self {
+        let follower = |s: &Session| Follower { id: s.peer, silent_ticks: 0, round: 0, told: 0 };
+        Leadership {
+            term: raft.term,
+            followers: sessions.iter().map(follower).collect(),
+            queued: Vec::new(),
+            logged: VecDeque::new(),
+            unpolled: Vec::new(),
+            rounds: VecDeque::new(),
+            last_round: 0,
+            recent_commits: [raft.raft_log.last_index(); 2],
+            handover: Handover::Watching(STEADY_TICKS),
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn answered(&mut self, id: MemberId) {
+        self.followers.iter_mut().filter(|f| f.id == id).for_each(|f| f.silent_ticks = 0);
+    }
+
+    pub fn polled(&mut self, id: MemberId, round: u64) {
+        for follower in self.followers.iter_mut().filter(|f| f.id == id && round <= self.last_round)
+        {
+            (follower.round, follower.silent_ticks) = (follower.round.max(round), 0);
+        }
+    }
+
+    pub fn is_live(&self, id: MemberId) -> bool {
+        self.followers.iter().all(|f| f.id != id || f.silent_ticks < LIVE_TICKS)
+    }
+
+    /// Answers the proposals that are now known to be committed.
+    fn settle(&mut self, raft: &Raft<Log>) {
+        let log = &raft.raft_log;
+        while let Some((index, reply)) = self
+            .logged
+            .pop_front_if(|(index, _)| *index <= log.committed && log.match_term(*index, self.term))
+        {
+            let _ = reply.send(Ok(index));
+        }
+    }
+
+    /// Starts a round for those who have asked since the last. Until a leader has committed an
+    /// entry of its own, it does not know how much its predecessors committed.
+    fn start_round(&mut self, raft: &Raft<Log>) -> bool {
+        let due = !self.unpolled.is_empty() && raft.commit_to_current_term();
+        if due {
+            self.last_round += 1;
+            let waiting = std::mem::take(&mut self.unpolled);
+            self.rounds.push_back(Round {
+                number: self.last_round,
+                commit: raft.raft_log.committed,
+                waiting,
+            });
+        }
+        due
+    }
+
+    fn finish_rounds(&mut self, majority: usize) {
+        let answers =
+            |round: &Round| self.followers.iter().filter(|f| f.round >= round.number).count();
+        while let Some(round) = self.rounds.pop_front_if(|round| answers(round) + 1 >= majority) {
+            for reply in round.waiting {
+                let _ = reply.send(Ok(Confirmed { term: self.term, index: round.commit }));
+            }
+        }
+    }
+
+    fn log_queued(&mut self, raft: &mut Raft<Log>) {
+        if self.queued.is_empty() || !matches!(self.handover, Handover::Watching(_)) {
+            return;
+        }
+        let mut entries = Vec::with_capacity(self.queued.len());
+        for (proposal, index) in self.queued.drain(..).zip(raft.raft_log.last_index() + 1..) {
+            entries.push(Entry { data: proposal.data, ..Default::default() });
+            self.logged.push_back((index, proposal.reply));
+        }
+        assert!(
+            raft.append_entry(&mut entries),
+            "the crate was given no limit to refuse entries by"
+        );
+    }
+}
+
+impl Member {
+    pub fn propose(&mut self, proposal: Proposal) {
+        let hint = self.leader();
+        match &mut self.leadership {
+            Some(leadership) if proposal.in_term.is_none_or(|term| term == leadership.term) => {
+                leadership.queued.push(proposal);
+            }
+            _ => drop(proposal.reply.send(Err(ProposeError::NotLeader { hint }))),
+        }
+    }
+
+    pub fn confirm(&mut self, reply: Confirmation) {
+        match &mut self.leadership {
+            Some(leadership) => leadership.unpolled.push(reply),
+            None => drop(reply.send(Err(NotLeader { hint: self.leader() }))),
+        }
+    }
+
+    pub(super) fn member_progress(&self) -> Vec<MemberProgress> {
+        self.members.iter().filter_map(|&id| self.progress_of(id)).collect()
+    }
+
+    pub(super) fn progress_of(&self, id: MemberId) -> Option<MemberProgress> {
+        let leadership = self.leadership.as_ref()?;
+        let matched = self.raft.prs().get(id.0)?.matched;
+        let live = leadership.is_live(id);
+        let caught_up = live && matched >= leadership.recent_commits[0];
+        let voting = live && self.session(id).is_none_or(|session| session.voting);
+        Some(MemberProgress { id, matched, live, caught_up, voting })
+    }
+
+    /// Answers everyone who still waits for a leadership that has ended.
+    pub(super) fn end_leadership(&mut self) {
+        let Some(mut leadership) = self.leadership.take() else { return };
+        let hint = self.leader();
+        leadership.settle(&self.raft);
+        for (_, reply) in leadership.logged {
+            let _ = reply.send(Err(ProposeError::Unknown));
+        }
+        for proposal in leadership.queued {
+            let _ = proposal.reply.send(Err(ProposeError::NotLeader { hint }));
+        }
+        let polled = leadership.rounds.into_iter().flat_map(|round| round.waiting);
+        for reply in polled.chain(leadership.unpolled) {
+            let _ = reply.send(Err(NotLeader { hint }));
+        }
+    }
+
+    /// Forgets what a restarted follower had. The crate never lowers its own estimate.
+    pub(super) fn forget_follower(&mut self, id: MemberId) {
+        let next = self.raft.raft_log.last_index() + 1;
+        if let Some(progress) = self.raft.mut_prs().get_mut(id.0) {
+            *progress = raft::Progress::new(next, WINDOW_MESSAGES);
+        }
+        let followers = self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers);
+        followers.filter(|follower| follower.id == id).for_each(|follower| follower.told = 0);
+    }
+
+    /// If this member leads, finds out at once how much `id` has.
+    pub(super) fn probe(&mut self, id: MemberId) {
+        if let (Some(_), Some(progress)) = (&self.leadership, self.raft.mut_prs().get_mut(id.0)) {
+            progress.resume();
+            self.raft.send_append(id.0);
+        }
+    }
+
+    pub(super) fn flush_leader(&mut self) {
+        let majority = self.majority();
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.log_queued(&mut self.raft);
+        leadership.settle(&self.raft);
+        for follower in &mut leadership.followers {
+            send_entries(&mut self.raft, follower.id);
+        }
+        let is_new_round = leadership.start_round(&self.raft);
+        leadership.finish_rounds(majority);
+        if is_new_round {
+            self.poll();
+        }
+        self.announce_commit();
+        self.offer_lead();
+    }
+
+    fn poll(&mut self) {
+        if let Some(round) = self.leadership.as_ref().and_then(|l| l.rounds.back()) {
+            self.send_to(|_| true, Body::Poll { term: self.raft.term, round: round.number });
+        }
+    }
+
+    /// Searches on followers wait for the commit index, so it does not wait for the next entry.
+    fn announce_commit(&mut self) {
+        let (term, commit) = (self.raft.term, self.raft.raft_log.committed);
+        for at in 0..self.sessions.len() {
+            let Some(follower) = self.leadership.as_mut().map(|l| &mut l.followers[at]) else {
+                return;
+            };
+            let id = follower.id;
+            let index =
+                self.raft.prs().get(id.0).map_or(0, |progress| progress.matched).min(commit);
+            if std::mem::replace(&mut follower.told, index) < index {
+                let rides_along = self.raft.msgs.iter().any(|message| {
+                    message.to == id.0
+                        && message.msg_type == MessageType::MsgAppend
+                        && message.commit >= index
+                });
+                if !rides_along {
+                    self.send(id, Body::Commit { term, index });
+                }
+            }
+        }
+    }
+
+    pub(super) fn tick_leader(&mut self) {
+        let majority = self.majority();
+        let Some(leadership) = &mut self.leadership else { return };
+        for follower in &mut leadership.followers {
+            follower.silent_ticks = follower.silent_ticks.saturating_add(1);
+        }
+        let log = &self.raft.raft_log;
+        if self.ticks.is_multiple_of(RECENT_TICKS) {
+            let [_, newer] = leadership.recent_commits;
+            leadership.recent_commits = [newer, newer.max(log.committed)];
+        }
+        let live = self.members.iter().filter(|&&id| leadership.is_live(id)).count();
+        if live < majority
+            || log.store.bytes_after(log.committed.min(log.persisted)) > BACKLOG_BYTES
+        {
+            return self.step_down();
+        }
+        if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
+            self.beat();
+        }
+        self.poll();
+        self.tick_handover();
+    }
+
+    fn beat(&mut self) {
+        // A follower ignores a snapshot until it has the files, so it is offered again and again.
+        for (_, progress) in self.raft.mut_prs().iter_mut() {
+            if progress.state == ProgressState::Snapshot {
+                progress.snapshot_failure();
+                progress.become_probe();
+                progress.pause();
+            }
+        }
+        self.raft.ping();
+    }
+
+    fn tick_handover(&mut self) {
+        let preferred = self.progress_of(self.members[0]).filter(|p| p.id != self.me());
+        let is_fit =
+            self.options.return_to_preferred && preferred.is_some_and(|p| p.caught_up && p.voting);
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.handover = match leadership.handover {
+            Handover::Watching(left) if !is_fit => Handover::Watching(left.max(STEADY_TICKS)),
+            Handover::Watching(0) => Handover::Draining(HANDOVER_TICKS),
+            Handover::Watching(left) => Handover::Watching(left - 1),
+            Handover::Draining(0) | Handover::Offered(0) => {
+                Handover::Watching(HANDOVER_RETRY_TICKS)
+            }
+            Handover::Draining(left) => Handover::Draining(left - 1),
+            Handover::Offered(left) => Handover::Offered(left - 1),
+        };
+    }
+
+    fn offer_lead(&mut self) {
+        let Some(Leadership { handover: handover @ Handover::Draining(_), .. }) =
+            &mut self.leadership
+        else {
+            return;
+        };
+        let (preferred, last) = (self.members[0].0, self.raft.raft_log.last_index());
+        let has_all =
+            self.raft.prs().get(preferred).is_some_and(|progress| progress.matched == last);
+        if has_all && self.raft.raft_log.committed == last {
+            *handover = Handover::Offered(HANDOVER_TICKS);
+            self.raft.send_timeout_now(preferred);
+        }
+    }
+}
+
+/// Sends a follower the entries that it lacks, as far as its window allows.
+fn send_entries(raft: &mut Raft<Log>, to: MemberId) {
+    let Some(matched) = raft.prs().get(to.0).map(|progress| progress.matched) else { return };
+    let is_far_behind = raft.store().bytes_after(matched) > NARROW_WINDOW_FROM_BYTES;
+    let last = raft.raft_log.last_index();
+    let mut previous = 0;
+    while let Some(progress) = raft.mut_prs().get_mut(to.0) {
+        progress.ins.set_cap(if is_far_behind { NARROW_WINDOW_MESSAGES } else { WINDOW_MESSAGES });
+        if progress.next_idx > last || progress.next_idx == previous || progress.is_paused() {
+            return;
+        }
+        previous = progress.next_idx;
+        raft.send_append(to.0);
+    }
+}

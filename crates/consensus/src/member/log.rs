@@ -1,0 +1,285 @@
+//! One group's log, as its member sees it: an outline of the whole, and the newest entries.
+//!
+//! ```text
+//!   base │ span │ span │ span │ span │ span │ last
+//!        └─── only in the archive ───┴ cache ┘
+//! ```
+//!
+//! A span is a run of entries of one term, about a megabyte at most. The spans give any entry's
+//! term, and the rough size of any stretch, without reading the disk, even just after a restart.
+//! The log here runs ahead of the disk: an entry stays in the cache at least until it is synced.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+
+use super::wire::{self, Point};
+
+const SPAN_BYTES: u64 = 1 << 20;
+/// Entries that are still wanted stay in the cache up to this size.
+const CACHE_BYTES: u64 = 16 << 20;
+/// Reading the archive holds up every group, so each read is short, and a turn has few.
+const COLD_READ_ENTRIES: u64 = 512;
+const COLD_READS_A_TURN: u8 = 2;
+
+/// Reads entries that have been synced.
+pub trait Archive: Send {
+    /// The entries from `low`: at least one, none from `high` on, and about `max_bytes` at most.
+    fn read(&self, low: u64, high: u64, max_bytes: u64) -> Vec<Entry>;
+}
+
+/// What Raft must remember besides its entries. The commit index only rides along with the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hard {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outline {
+    /// The last entry that has been cut off.
+    pub base: Point,
+    spans: Vec<Span>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Span {
+    first: u64,
+    term: u64,
+    /// How much was appended before it, ever.
+    offset_bytes: u64,
+}
+
+/// What a member finds on its disk.
+#[derive(Clone, Debug, Default)]
+pub struct Stored {
+    pub hard: Hard,
+    pub outline: Outline,
+    pub last: u64,
+}
+
+/// One atomic change to a member's disk.
+#[derive(Debug)]
+pub struct Write {
+    /// Whether all that was there goes first.
+    pub reset: bool,
+    /// These replace any entries from the first one's index on.
+    pub entries: Vec<Entry>,
+    pub hard: Hard,
+    /// If it has changed. Entries up to its base may go.
+    pub outline: Option<Outline>,
+}
+
+pub struct Log {
+    pub members: ConfState,
+    /// As of the last write.
+    pub hard: Hard,
+    outline: Outline,
+    outline_changed: bool,
+    last: u64,
+    end_bytes: u64,
+    /// Ends at `last`.
+    cache: VecDeque<Entry>,
+    cache_bytes: u64,
+    archive: Box<dyn Archive>,
+    cold_reads: Cell<u8>,
+}
+
+impl Stored {
+    /// Whether its parts agree with one another.
+    pub fn is_consistent(&self) -> bool {
+        let Outline { base, spans } = &self.outline;
+        let covered = spans.first().map_or(self.last == base.index, |s| s.first <= base.index + 1);
+        covered
+            && spans.last().is_none_or(|span| span.first <= self.last)
+            && (base.index..=self.last).contains(&self.hard.commit)
+    }
+}
+
+impl Log {
+    pub fn new(members: ConfState, stored: Stored, archive: Box<dyn Archive>) -> Self {
+        Log {
+            members,
+            hard: stored.hard,
+            end_bytes: stored.outline.spans.last().map_or(0, |span| span.offset_bytes),
+            outline: stored.outline,
+            outline_changed: false,
+            last: stored.last,
+            cache: VecDeque::new(),
+            cache_bytes: 0,
+            archive,
+            cold_reads: Cell::new(0),
+        }
+    }
+
+    pub fn base(&self) -> Point {
+        self.outline.base
+    }
+
+    /// The outline, if it has changed since this was last called.
+    pub fn take_outline(&mut self) -> Option<Outline> {
+        std::mem::take(&mut self.outline_changed).then(|| self.outline.clone())
+    }
+
+    /// Appends `entries`, in place of any at their indexes or later.
+    pub fn append(&mut self, entries: &[Entry]) {
+        let Some(first) = entries.first() else { return };
+        while self.outline.spans.pop_if(|span| span.first >= first.index).is_some() {
+            self.outline_changed = true;
+        }
+        while let Some(entry) = self.cache.pop_back_if(|entry| entry.index >= first.index) {
+            self.cache_bytes -= size_bytes(&entry);
+        }
+        for entry in entries {
+            let continues = |span: &Span| {
+                span.term == entry.term && self.end_bytes - span.offset_bytes < SPAN_BYTES
+            };
+            if !self.outline.spans.last().is_some_and(continues) {
+                let span =
+                    Span { first: entry.index, term: entry.term, offset_bytes: self.end_bytes };
+                self.outline.spans.push(span);
+                self.outline_changed = true;
+            }
+            self.last = entry.index;
+            self.end_bytes += size_bytes(entry);
+            self.cache_bytes += size_bytes(entry);
+            self.cache.push_back(entry.clone());
+        }
+    }
+
+    /// Drops every entry, and goes on after `base`.
+    pub fn reset(&mut self, base: Point) {
+        (self.outline, self.outline_changed) = (Outline { base, spans: Vec::new() }, true);
+        (self.last, self.cache, self.cache_bytes) = (base.index, VecDeque::new(), 0);
+    }
+
+    /// Drops the entries up to `index`, which must be synced.
+    pub fn cut(&mut self, index: u64) {
+        if index > self.base().index {
+            let span = self.span_of(index);
+            self.outline.base = Point { term: self.outline.spans[span].term, index };
+            self.outline.spans.drain(..span);
+            self.outline_changed = true;
+            self.evict(index, index);
+        }
+    }
+
+    /// Drops from the cache what is `synced`, and either `unwanted` or too much.
+    pub fn evict(&mut self, synced: u64, unwanted: u64) {
+        while let Some(entry) = self.cache.pop_front_if(|entry| {
+            entry.index <= synced && (entry.index <= unwanted || self.cache_bytes > CACHE_BYTES)
+        }) {
+            self.cache_bytes -= size_bytes(&entry);
+        }
+        if self.cache.is_empty() {
+            self.cache.shrink_to(64);
+        }
+    }
+
+    /// Allows the next turn its reads of the archive.
+    pub fn end_turn(&self) {
+        self.cold_reads.set(0);
+    }
+
+    /// The size of the entries after `index`, overstated by one span at most.
+    pub fn bytes_after(&self, index: u64) -> u64 {
+        if index >= self.last { 0 } else { self.end_bytes - self.offset_bytes(index + 1) }
+    }
+
+    /// The latest place to cut that keeps at least `bytes` of the entries up to `index`.
+    pub fn cut_keeping(&self, index: u64, bytes: u64) -> u64 {
+        if bytes == 0 {
+            return index;
+        }
+        let (spans, end) = (&self.outline.spans, self.offset_bytes(index));
+        let early_enough = spans.partition_point(|s| s.offset_bytes.saturating_add(bytes) <= end);
+        spans[..early_enough].last().map_or(0, |span| span.first - 1)
+    }
+
+    /// The entries from `low`, which is after the base: at least one, and none from `high` on.
+    pub fn read(&self, low: u64, high: u64, max_bytes: u64) -> Vec<Entry> {
+        let cached = self.first_cached();
+        if low < cached {
+            let high = high.min(cached).min(low + COLD_READ_ENTRIES);
+            return self.archive.read(low, high, max_bytes);
+        }
+        let mut total = 0;
+        let fits = |entry: &&Entry| {
+            total += size_bytes(entry);
+            entry.index == low || total <= max_bytes
+        };
+        let range = (low - cached) as usize..(high - cached) as usize;
+        self.cache.range(range).take_while(fits).cloned().collect()
+    }
+
+    fn first_cached(&self) -> u64 {
+        self.last + 1 - self.cache.len() as u64
+    }
+
+    fn span_of(&self, index: u64) -> usize {
+        self.outline.spans.partition_point(|span| span.first <= index).saturating_sub(1)
+    }
+
+    fn offset_bytes(&self, index: u64) -> u64 {
+        self.outline.spans.get(self.span_of(index)).map_or(self.end_bytes, |s| s.offset_bytes)
+    }
+}
+
+fn size_bytes(entry: &Entry) -> u64 {
+    (size_of::<Entry>() + entry.data.len()) as u64
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Hard { term, vote, commit } = self.hard;
+        let hard_state = HardState { term, vote, commit, ..Default::default() };
+        Ok(RaftState::new(hard_state, self.members.clone()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        context: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.base().index {
+            return Err(StorageError::Compacted.into());
+        }
+        if low < self.first_cached() && context.can_async() {
+            if self.cold_reads.get() == COLD_READS_A_TURN {
+                return Err(StorageError::LogTemporarilyUnavailable.into());
+            }
+            self.cold_reads.update(|reads| reads + 1);
+        }
+        Ok(self.read(low, high, max_bytes.into().unwrap_or(u64::MAX)))
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index {
+            _ if index < self.base().index => Err(StorageError::Compacted.into()),
+            _ if index == self.base().index => Ok(self.base().term),
+            _ if index > self.last => Err(StorageError::Unavailable.into()),
+            _ => Ok(self.outline.spans[self.span_of(index)].term),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base().index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last)
+    }
+
+    fn snapshot(&self, _at_least: u64, _to: u64) -> raft::Result<Snapshot> {
+        match self.base().index {
+            0 => Err(StorageError::SnapshotTemporarilyUnavailable.into()),
+            _ => Ok(wire::snapshot(self.base(), &self.members)),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! What a member does with a peer's message.
+//!
+//! Raft sees a message only if it comes from the peer's present boot, is well formed, is allowed by
+//! the rejoin rule, and names nothing beyond our log that the `raft` crate would panic on.
+
+use raft::StateRole;
+use snapdex_protocol::MemberId;
+
+use super::Member;
+use super::wire::{Body, Envelope, MAX_NUMBER, RaftMessage, Report, Role};
+
+/// A follower takes no more entries while this much waits for its disk.
+const UNSYNCED_BYTES: u64 = 64 << 20;
+
+impl Member {
+    pub fn receive(&mut self, from: MemberId, envelope: Envelope) {
+        let Some(session) = self.sessions.iter_mut().find(|s| s.peer == from) else { return };
+        let arrival = session.admit(&envelope);
+        let wants_reply = !session.is_open();
+        if arrival.restarted {
+            self.forget(from);
+        }
+        if !arrival.current || matches!(envelope.body, Body::Hello { wants_reply: true }) {
+            self.send(from, Body::Hello { wants_reply });
+        }
+        if !arrival.current {
+            return;
+        }
+        self.update_rejoin(|rejoin| rejoin.heard(from));
+        if arrival.opened {
+            self.probe(from);
+            self.stand_if_preferred();
+        }
+        match envelope.body {
+            Body::Hello { .. } => {}
+            Body::Ask { fenced } => self.report(from, fenced),
+            Body::Report(report) if report.term < MAX_NUMBER && report.last.fits(report.term) => {
+                self.update_rejoin(|rejoin| rejoin.reported(from, report));
+            }
+            Body::Report(_) => {}
+            _ if self.rejoin.floor().is_none() => {}
+            Body::Raft { term, message } => self.receive_raft(from, term, message),
+            Body::Commit { term, index } => self.learn_commit(from, term, index),
+            Body::Poll { term, .. } | Body::PollReply { term, .. } if term != self.raft.term => {}
+            Body::Poll { term, round } => self.send(from, Body::PollReply { term, round }),
+            Body::PollReply { round, .. } => match &mut self.leadership {
+                Some(leadership) => leadership.polled(from, round),
+                None => self.recounted(from),
+            },
+        }
+    }
+
+    /// Stops relying on anything that an earlier boot of `peer` said.
+    fn forget(&mut self, peer: MemberId) {
+        self.raft.msgs.retain(|message| message.to != peer.0);
+        if self.leadership.is_some() {
+            self.forget_follower(peer);
+        } else if self.raft.state == StateRole::Candidate || self.leader() == Some(peer) {
+            self.step_down();
+            self.election.hurry();
+        }
+    }
+
+    fn report(&mut self, to: MemberId, fenced: bool) {
+        let role = match (&self.leadership, self.rejoin.floor()) {
+            (Some(_), _) => Role::Leader,
+            (None, Some(_)) => Role::Follower,
+            (None, None) => Role::Suspect,
+        };
+        let last = self.point(self.raft.raft_log.last_index());
+        self.send(to, Body::Report(Report { fenced, term: self.raft.term, last, role }));
+    }
+
+    fn learn_commit(&mut self, from: MemberId, term: u64, index: u64) {
+        let in_log = index <= self.raft.raft_log.last_index();
+        if term == self.raft.term && self.leader() == Some(from) && in_log {
+            self.raft.raft_log.commit_to(index);
+        }
+    }
+
+    fn receive_raft(&mut self, from: MemberId, term: u64, message: RaftMessage) {
+        if !message.is_well_formed(term) {
+            return;
+        }
+        let log = &self.raft.raft_log;
+        let allowed = match message {
+            RaftMessage::Append { .. } => log.store.bytes_after(log.persisted) < UNSYNCED_BYTES,
+            RaftMessage::Appended { index } | RaftMessage::Heartbeat { commit: index } => {
+                index <= log.last_index()
+            }
+            RaftMessage::Snapshot { base } => {
+                term >= self.raft.term && self.can_skip_to(from, base)
+            }
+            RaftMessage::PreVote { last } | RaftMessage::Vote { last, .. } => {
+                self.rejoin.may_vote(term, last)
+            }
+            RaftMessage::VoteReply { granted: true } => self.count_vote(from, term),
+            RaftMessage::TimeoutNow => self.may_stand(),
+            _ => true,
+        };
+        if allowed {
+            self.step(from, term, message);
+        }
+    }
+
+    pub(super) fn step(&mut self, from: MemberId, term: u64, message: RaftMessage) {
+        let is_answer = matches!(
+            message,
+            RaftMessage::Appended { .. }
+                | RaftMessage::Rejected { .. }
+                | RaftMessage::HeartbeatReply
+        );
+        if let Some(leadership) = self.leadership.as_mut().filter(|l| is_answer && l.term() == term)
+        {
+            leadership.answered(from);
+        }
+        let mut message = message.into_raft(&self.raft.store().members);
+        (message.from, message.to, message.term) = (from.0, self.raft.id, term);
+        self.step_raft(message);
+    }
+
+    pub(super) fn step_raft(&mut self, message: raft::eraftpb::Message) {
+        // Before it stands, the crate reads every unapplied entry in search of membership changes.
+        // We have none, and the caller may be gigabytes behind.
+        self.raft.raft_log.applied = self.raft.raft_log.committed;
+        // Only proposals are ever refused, and they do not come this way.
+        let _ = self.raft.step(message);
+        self.follow_role();
+    }
+
+    /// Becomes a follower of nobody, in the same term.
+    pub(super) fn step_down(&mut self) {
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.follow_role();
+    }
+}

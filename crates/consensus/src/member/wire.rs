@@ -1,0 +1,259 @@
+//! What members of a group say to one another.
+//!
+//! The `raft` crate has one message type with every field, trusts it, and panics when it is wrong.
+//! So its messages never travel: these do, with only the fields that each kind needs, and one is
+//! turned into the crate's own only if it is well formed.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+/// No honest term or index comes near this, and sums of smaller ones cannot overflow.
+pub const MAX_NUMBER: u64 = 1 << 62;
+
+/// An entry's term and index. Points are ordered as Raft orders logs by their last entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Point {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// What one member requires another to quote, as proof that a message is not from an earlier boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub boot: u64,
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    /// The sender's ticket for the receiver to quote.
+    pub ticket: Ticket,
+    /// The receiver's ticket, as the sender last saw it.
+    pub quoted: Option<Ticket>,
+    pub voting: bool,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// Carries nothing but the tickets.
+    Hello {
+        wants_reply: bool,
+    },
+    /// A restarted member asks for a report. `fenced`: all the others already know of its boot.
+    Ask {
+        fenced: bool,
+    },
+    Report(Report),
+    Raft {
+        term: u64,
+        message: RaftMessage,
+    },
+    /// The leader's commit index, as far as the receiver's log is known to match. It has no reply.
+    Commit {
+        term: u64,
+        index: u64,
+    },
+    /// "Is this still your term?"
+    Poll {
+        term: u64,
+        round: u64,
+    },
+    PollReply {
+        term: u64,
+        round: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// Repeats the question's.
+    pub fenced: bool,
+    pub term: u64,
+    pub last: Point,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Suspect,
+    Follower,
+    Leader,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RaftMessage {
+    /// Entries are a term and data each.
+    Append {
+        after: Point,
+        entries: Vec<(u64, Bytes)>,
+        commit: u64,
+    },
+    Appended {
+        index: u64,
+    },
+    Rejected {
+        index: u64,
+        hint: Point,
+    },
+    Heartbeat {
+        commit: u64,
+    },
+    HeartbeatReply,
+    /// The leader's log starts after `base`, which is too late for the receiver.
+    Snapshot {
+        base: Point,
+    },
+    PreVote {
+        last: Point,
+    },
+    PreVoteReply {
+        granted: bool,
+    },
+    Vote {
+        last: Point,
+        handover: bool,
+    },
+    VoteReply {
+        granted: bool,
+    },
+    TimeoutNow,
+}
+
+impl Point {
+    /// Whether a log of `term` could end here. Only the empty log ends at term or index 0.
+    pub fn fits(self, term: u64) -> bool {
+        self.term <= term && self.index < MAX_NUMBER && (self.term == 0) == (self.index == 0)
+    }
+}
+
+impl Envelope {
+    /// Roughly its size, in memory or on the wire.
+    pub fn size_bytes(&self) -> usize {
+        let entries = match &self.body {
+            Body::Raft { message: RaftMessage::Append { entries, .. }, .. } => entries.as_slice(),
+            _ => &[],
+        };
+        size_of::<Self>() + size_of_val(entries) + entries.iter().map(|e| e.1.len()).sum::<usize>()
+    }
+}
+
+impl RaftMessage {
+    /// Whether it speaks for the sender's disk, and so must wait until that is synced.
+    pub fn is_promise(&self) -> bool {
+        matches!(self, Self::Appended { .. } | Self::Vote { .. } | Self::VoteReply { .. })
+    }
+
+    /// Whether an honest member could send it in `term`, whatever the receiver's state.
+    pub fn is_well_formed(&self, term: u64) -> bool {
+        let fields_fit = match self {
+            Self::Append { after, entries, .. } => {
+                let terms = entries.iter().map(|entry| entry.0);
+                after.fits(term)
+                    && [after.term.max(1)].into_iter().chain(terms).chain([term]).is_sorted()
+            }
+            Self::Rejected { index, hint } => *index < MAX_NUMBER && hint.index < MAX_NUMBER,
+            Self::Snapshot { base } => base.fits(term) && base.index > 0,
+            Self::PreVote { last } | Self::Vote { last, .. } => last.fits(term),
+            _ => true,
+        };
+        fields_fit && (1..MAX_NUMBER).contains(&term)
+    }
+
+    pub fn from_raft(mut message: eraftpb::Message) -> Option<Self> {
+        let point = Point { term: message.log_term, index: message.index };
+        let (commit, granted) = (message.commit, !message.reject);
+        Some(match message.get_msg_type() {
+            MessageType::MsgAppend => {
+                let entries = message.take_entries().into_iter().map(|e| (e.term, e.data));
+                Self::Append { after: point, entries: entries.collect(), commit }
+            }
+            MessageType::MsgAppendResponse if granted => Self::Appended { index: message.index },
+            MessageType::MsgAppendResponse => {
+                let hint = Point { term: message.log_term, index: message.reject_hint };
+                Self::Rejected { index: message.index, hint }
+            }
+            MessageType::MsgHeartbeat => Self::Heartbeat { commit },
+            MessageType::MsgHeartbeatResponse => Self::HeartbeatReply,
+            MessageType::MsgSnapshot => {
+                let metadata = message.get_snapshot().get_metadata();
+                Self::Snapshot { base: Point { term: metadata.term, index: metadata.index } }
+            }
+            MessageType::MsgRequestPreVote => Self::PreVote { last: point },
+            MessageType::MsgRequestPreVoteResponse => Self::PreVoteReply { granted },
+            MessageType::MsgRequestVote => {
+                Self::Vote { last: point, handover: message.context == raft::CAMPAIGN_TRANSFER }
+            }
+            MessageType::MsgRequestVoteResponse => Self::VoteReply { granted },
+            MessageType::MsgTimeoutNow => Self::TimeoutNow,
+            _ => return None,
+        })
+    }
+
+    /// The crate's message, less its addresses and term.
+    pub fn into_raft(self, members: &eraftpb::ConfState) -> eraftpb::Message {
+        let mut m = eraftpb::Message::default();
+        m.msg_type = match self {
+            Self::Append { after, entries, commit } => {
+                (m.log_term, m.index, m.commit) = (after.term, after.index, commit);
+                let entry = |((term, data), index)| eraftpb::Entry {
+                    index,
+                    term,
+                    data,
+                    ..Default::default()
+                };
+                m.entries = entries.into_iter().zip(after.index + 1..).map(entry).collect();
+                MessageType::MsgAppend
+            }
+            Self::Appended { index } => {
+                m.index = index;
+                MessageType::MsgAppendResponse
+            }
+            Self::Rejected { index, hint } => {
+                (m.reject, m.index, m.log_term, m.reject_hint) =
+                    (true, index, hint.term, hint.index);
+                MessageType::MsgAppendResponse
+            }
+            Self::Heartbeat { commit } => {
+                m.commit = commit;
+                MessageType::MsgHeartbeat
+            }
+            Self::HeartbeatReply => MessageType::MsgHeartbeatResponse,
+            Self::Snapshot { base } => {
+                m.set_snapshot(snapshot(base, members));
+                MessageType::MsgSnapshot
+            }
+            Self::PreVote { last } => {
+                (m.log_term, m.index) = (last.term, last.index);
+                MessageType::MsgRequestPreVote
+            }
+            Self::PreVoteReply { granted } => {
+                m.reject = !granted;
+                MessageType::MsgRequestPreVoteResponse
+            }
+            Self::Vote { last, handover } => {
+                (m.log_term, m.index) = (last.term, last.index);
+                if handover {
+                    m.context = Bytes::from_static(raft::CAMPAIGN_TRANSFER);
+                }
+                MessageType::MsgRequestVote
+            }
+            Self::VoteReply { granted } => {
+                m.reject = !granted;
+                MessageType::MsgRequestVoteResponse
+            }
+            Self::TimeoutNow => MessageType::MsgTimeoutNow,
+        };
+        m
+    }
+}
+
+/// Raft's snapshot of a log that starts after `base`. It has no data: files travel separately.
+pub fn snapshot(base: Point, members: &eraftpb::ConfState) -> eraftpb::Snapshot {
+    let mut snapshot = eraftpb::Snapshot::default();
+    let metadata = snapshot.mut_metadata();
+    (metadata.term, metadata.index) = (base.term, base.index);
+    metadata.set_conf_state(members.clone());
+    snapshot
+}

@@ -1,0 +1,101 @@
+//! What the two sides of a transfer say. Refusals are sentences, for the fetcher's log.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use snapdex_protocol::{Message, requests};
+
+use crate::types::GroupId;
+
+pub const CHUNK_BYTES: u64 = 1 << 20;
+/// How long the exporter's caller has to provide its files. It may have to write them first.
+pub const PROVIDE_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_FILES: usize = 100_000;
+
+#[derive(Serialize, Deserialize)]
+pub struct Open {
+    pub group: GroupId,
+    pub at_least: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offer {
+    pub transfer: u64,
+    pub index: u64,
+    pub files: Vec<OfferedFile>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OfferedFile {
+    pub name: String,
+    pub size_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Read {
+    pub transfer: u64,
+    /// Its place in the offer.
+    pub file: usize,
+    pub offset_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Chunk {
+    pub data: Bytes,
+    pub checksum: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Close {
+    pub transfer: u64,
+}
+
+requests! {
+    Open = 101 => Result<Offer, String>;
+    Read = 102 => Result<Chunk, String>;
+}
+
+impl Message for Close {
+    const METHOD: u16 = 103;
+}
+
+impl Offer {
+    /// Refuses names that could reach outside a folder, or overwrite one another.
+    pub fn check(&self) -> Result<(), String> {
+        if self.files.len() > MAX_FILES {
+            return Err(format!("a checkpoint cannot have {} files", self.files.len()));
+        }
+        let mut seen = HashSet::new();
+        match self.files.iter().find(|file| !is_plain(&file.name) || !seen.insert(&file.name)) {
+            Some(file) => Err(format!("a checkpoint's file cannot be called {:.80?}", file.name)),
+            None => Ok(()),
+        }
+    }
+}
+
+fn is_plain(name: &str) -> bool {
+    (1..=255).contains(&name.len())
+        && !name.starts_with('.')
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check(names: &[&str]) -> Result<(), String> {
+        let file = |name: &&str| OfferedFile { name: name.to_string(), size_bytes: 1 };
+        Offer { transfer: 0, index: 1, files: names.iter().map(file).collect() }.check()
+    }
+
+    #[test]
+    fn only_plain_and_distinct_names_are_accepted() {
+        assert_eq!(check(&["manifest", "0001-a_b.seg"]), Ok(()));
+        for name in ["", ".", "..", "../x", "/etc/passwd", "a/b", "a\\b", "a\0", &"x".repeat(256)] {
+            assert!(check(&[name]).is_err(), "{name:?}");
+        }
+        assert!(check(&["a", "b", "a"]).is_err());
+    }
+}

@@ -1,0 +1,140 @@
+//! The plain values that callers give and get.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use snapdex_protocol::MemberId;
+
+/// Names a Raft group, the same on all its members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u64);
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}", self.0)
+    }
+}
+
+/// What holds for every group of a process.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Whether a leader hands over to the preferred member once that has caught up.
+    pub return_to_preferred: bool,
+    /// How much of each group's log is kept behind its checkpoint, for members that lag.
+    pub slack_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Options { return_to_preferred: true, slack_bytes: 16 << 20 }
+    }
+}
+
+/// What the caller knows of this member's past in a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// It surely never took part, so it has no promises to keep.
+    New,
+    /// It may have taken part, and its disk may not say so. It starts as a suspect.
+    Unknown,
+}
+
+/// A committed entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Its place in the log, from 1.
+    pub index: u64,
+    /// The term of the leader that logged it.
+    pub term: u64,
+    /// What was proposed. It is empty in the entry with which each leader opens its term.
+    pub data: Bytes,
+}
+
+/// Proof that this member still led at some moment after it was asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Confirmed {
+    /// The term in which it led.
+    pub term: u64,
+    /// Everything committed before it was asked is at or before this index.
+    pub index: u64,
+}
+
+/// A member's place in its group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// The newest term that it knows of.
+    pub term: u64,
+    /// Who leads in that term, if it knows.
+    pub leader: Option<MemberId>,
+    /// Whether it is known to hold all that it ever acknowledged.
+    pub voting: bool,
+}
+
+/// How far a group's log has got.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The last index that this member knows to be committed.
+    pub commit: u64,
+    /// The last index in its log.
+    pub last: u64,
+    /// On a leader, every member, itself included. Elsewhere it is empty.
+    pub members: Vec<MemberProgress>,
+}
+
+/// What a leader knows of one member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemberProgress {
+    /// Which member.
+    pub id: MemberId,
+    /// How much of the leader's log it has on disk.
+    pub matched: u64,
+    /// Whether it has answered lately.
+    pub live: bool,
+    /// Whether it is live and has all that was committed a moment ago.
+    pub caught_up: bool,
+    /// Whether it is live and its [`Status::voting`] is set.
+    pub voting: bool,
+}
+
+/// This member does not lead the group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this member does not lead its group; ask the leader")]
+pub struct NotLeader {
+    /// Who does, as far as it knows.
+    pub hint: Option<MemberId>,
+}
+
+/// Why a proposal is not known to be committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// It was not logged, and never will be.
+    #[error("this member does not lead its group; ask the leader")]
+    NotLeader {
+        /// Who leads, as far as this member knows.
+        hint: Option<MemberId>,
+    },
+    /// It was logged, and then leadership was lost. It may yet commit.
+    #[error("the leader changed before the entry was committed, so its fate is unknown")]
+    Unknown,
+}
+
+/// Why the log cannot be opened, a group joined or a checkpoint fetched.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    /// The log's folder is unusable.
+    #[error(
+        "cannot open the Raft log in {}: {reason}; if it is damaged and the other members are \
+         well, restart this member with an empty folder",
+        dir.display()
+    )]
+    Log { dir: PathBuf, reason: String },
+    /// The group cannot be joined as asked.
+    #[error("cannot join group {group}: {reason}")]
+    Join { group: GroupId, reason: String },
+    /// A file transfer failed. It is safe to try again.
+    #[error("cannot fetch a checkpoint from {peer}: {reason}")]
+    Fetch { peer: String, reason: String },
+}
