@@ -4,12 +4,30 @@
 //! is a matter of reading happens here, once: names become ids, text becomes words, bounds take
 //! their field's type, and the many ways to say one thing become one. `docs/search.md` says what a
 //! [`Request`] means, down to the order of the float operations.
+//!
+//! Text becomes a [`Body`] first, which is enough to find the snapshot. The snapshot decides which
+//! mapping is in force, and with that the body becomes a [`Request`].
 
+/// Returns from the function with a 400 and this reason.
+macro_rules! refuse {
+    ($($reason:tt)*) => {
+        return Err(snapdex_schema::ErrorKind::Invalid.because(format!($($reason)*)))
+    };
+}
+
+mod body;
 mod calendar;
+mod decimal;
+mod definition;
 mod format;
+mod json;
 pub mod limits;
+mod options;
+mod parse;
 mod request;
 
+pub use body::{Body, Pit, parse_duration};
 pub use calendar::{CalendarUnit, DateInterval, DateSteps};
+pub use definition::{Column, ColumnType, mapping_json, parse_definition};
 pub use format::{Format, iso_8601};
 pub use request::*;

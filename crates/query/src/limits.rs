@@ -20,3 +20,7 @@ pub const MAX_BUCKETS: usize = 65_535;
 pub const MAX_SHARDS: u16 = 1024;
 /// The fields of an index.
 pub const MAX_FIELDS: usize = 1000;
+/// The product of the boosts above a query, so that no score overflows.
+pub const MAX_BOOST: f32 = 1e20;
+/// The names in `_source`'s `includes`, and in its `excludes`.
+pub const MAX_SOURCE_NAMES: usize = 1024;

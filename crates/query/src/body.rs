@@ -1,0 +1,140 @@
+//! A search's body before it meets a mapping.
+//!
+//! URL parameters are folded into the body, so that its text is the whole request and can be
+//! passed from node to node.
+
+use std::time::Duration;
+
+use serde_json::{Map, Value, json};
+use snapdex_schema::Result;
+
+use crate::json::read_object;
+use crate::options::{Options, text};
+
+/// JSON within the limits on size and depth, not yet bound to a mapping.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Body {
+    pub(crate) members: Map<String, Value>,
+}
+
+/// The snapshot that a request names.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pit {
+    /// The token.
+    pub id: String,
+    /// How much longer a pinned snapshot should be kept.
+    pub keep_alive: Option<Duration>,
+}
+
+/// Parameters that steer or loosen a search in OpenSearch, or lay out its response.
+const IDLE_PARAMETERS: &[&str] = &[
+    "allow_partial_search_results",
+    "batched_reduce_size",
+    "error_trace",
+    "human",
+    "max_concurrent_shard_requests",
+    "pre_filter_shard_size",
+    "preference",
+    "pretty",
+    "request_cache",
+    "search_type",
+    "track_total_hits",
+];
+
+impl Body {
+    /// Reads a JSON object. Blank text is `{}`.
+    pub fn parse(text: &str) -> Result<Body> {
+        read_object(text).map(|members| Body { members })
+    }
+
+    /// The snapshot that the request names, if it does.
+    pub fn pit(&self) -> Result<Option<Pit>> {
+        let Some(pit) = self.get("pit") else { return Ok(None) };
+        let options = Options::new("pit", pit, "id keep_alive")?;
+        Ok(Some(Pit {
+            id: text("pit.id", options.require("id")?)?.to_owned(),
+            keep_alive: options.read("keep_alive", text)?.map(parse_duration).transpose()?,
+        }))
+    }
+
+    /// How long the request may wait, if it says.
+    pub fn timeout(&self) -> Result<Option<Duration>> {
+        self.get("timeout").map(|timeout| parse_duration(text("timeout", timeout)?)).transpose()
+    }
+
+    /// Applies a URL parameter, which wins over what the body says.
+    pub fn set_parameter(&mut self, name: &str, value: &str) -> Result<()> {
+        let items = || value.split(',').map(str::trim);
+        let (member, value) = match name {
+            "size" | "from" | "timeout" => (name, value.into()),
+            "typed_keys" | "track_scores" if value.is_empty() => (name, true.into()),
+            "typed_keys" | "track_scores" => (name, value.into()),
+            "sort" => (name, items().map(sort_key).collect()),
+            "_source" if matches!(value, "" | "true" | "false") => {
+                (name, (value != "false").into())
+            }
+            "_source" | "_source_includes" => {
+                ("_source", self.source_with("includes", items().collect()))
+            }
+            "_source_excludes" => ("_source", self.source_with("excludes", items().collect())),
+            _ if IDLE_PARAMETERS.contains(&name) => return Ok(()),
+            _ => refuse!("the parameter [{name}] is not supported"),
+        };
+        self.members.insert(member.to_owned(), value);
+        Ok(())
+    }
+
+    /// Turns the body of a `_count` into the search whose total is that count.
+    pub fn into_count(mut self) -> Result<Body> {
+        Options::of("_count", &self.members, "query pit timeout")?;
+        self.members.insert("size".to_owned(), 0.into());
+        Ok(self)
+    }
+
+    /// Text that parses back to the same body.
+    pub fn to_text(&self) -> String {
+        serde_json::to_string(&self.members).expect("a JSON object can be printed")
+    }
+
+    fn get(&self, name: &str) -> Option<&Value> {
+        self.members.get(name).filter(|value| !value.is_null())
+    }
+
+    fn source_with(&self, side: &str, patterns: Value) -> Value {
+        let mut source = match self.get("_source") {
+            Some(source @ Value::Object(_)) => source.clone(),
+            Some(includes @ (Value::Array(_) | Value::String(_))) => json!({"includes": includes}),
+            _ => json!({}),
+        };
+        source[side] = patterns;
+        source
+    }
+}
+
+fn sort_key(text: &str) -> Value {
+    text.rsplit_once(':').map_or_else(|| text.into(), |(field, order)| json!({field: order}))
+}
+
+/// Reads a length of time such as `500ms`, `30s`, `5m`, `2h` or `7d`, of up to a hundred years.
+pub fn parse_duration(text: &str) -> Result<Duration> {
+    const LONGEST: Duration = Duration::from_secs(36_525 * 86_400);
+    let (digits, unit) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+    let unit_nanos: Option<u64> = match unit {
+        "" if digits == "0" => Some(0),
+        "nanos" => Some(1),
+        "micros" => Some(1_000),
+        "ms" => Some(1_000_000),
+        "s" => Some(1_000_000_000),
+        "m" => Some(60_000_000_000),
+        "h" => Some(3_600_000_000_000),
+        "d" => Some(86_400_000_000_000),
+        _ => None,
+    };
+    let (Ok(count), Some(unit_nanos)) = (digits.parse::<u64>(), unit_nanos) else {
+        refuse!("[{text}] is not a length of time; use a whole number and ms, s, m, h or d");
+    };
+    match count.checked_mul(unit_nanos).map(Duration::from_nanos) {
+        Some(duration) if duration <= LONGEST => Ok(duration),
+        _ => refuse!("[{text}] is longer than the limit of a hundred years"),
+    }
+}

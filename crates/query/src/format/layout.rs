@@ -1,0 +1,125 @@
+//! Date formats as OpenSearch names them, and Java's pattern letters.
+
+use jiff::tz::TimeZone;
+use snapdex_schema::Result;
+
+const MAX_FORMAT_BYTES: usize = 256;
+
+pub(super) const MONTHS: [&str; 12] = [
+    "January",
+    "February",
+    "March",
+    "April",
+    "May",
+    "June",
+    "July",
+    "August",
+    "September",
+    "October",
+    "November",
+    "December",
+];
+
+pub(super) const WEEKDAYS: [&str; 7] =
+    ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
+
+/// The ways in which a date may be written, in one time zone.
+#[derive(Clone, Debug)]
+pub struct DateFormat {
+    /// At least one. The first prints, and all are tried in reading.
+    pub(super) layouts: Vec<Layout>,
+    pub zone: TimeZone,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Layout {
+    /// ISO 8601, in which all after the year may be left out.
+    Iso,
+    /// A number since 1970, of units of `10^digits` microseconds.
+    Epoch {
+        digits: u8,
+    },
+    Pattern(Vec<Token>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Token {
+    Literal(char),
+    /// A pattern letter, and how often it is repeated.
+    Letter(char, usize),
+}
+
+impl DateFormat {
+    /// The format that `names` spells out; by default ISO 8601, or else milliseconds.
+    pub fn new(names: Option<&str>, zone: TimeZone) -> Result<DateFormat> {
+        let layouts = match names {
+            None => vec![Layout::Iso, Layout::Epoch { digits: 3 }],
+            Some(names) if names.len() > MAX_FORMAT_BYTES => {
+                refuse!("[format] is longer than the limit of {MAX_FORMAT_BYTES} bytes")
+            }
+            Some(names) => names.split("||").map(Layout::new).collect::<Result<_>>()?,
+        };
+        Ok(DateFormat { layouts, zone })
+    }
+
+    pub fn is_iso(&self) -> bool {
+        matches!(self.layouts[0], Layout::Iso)
+    }
+}
+
+impl Layout {
+    fn new(name: &str) -> Result<Layout> {
+        let pattern = match name.strip_prefix("strict_").unwrap_or(name) {
+            "date_optional_time" | "date_optional_time_nanos" => return Ok(Layout::Iso),
+            "epoch_millis" => return Ok(Layout::Epoch { digits: 3 }),
+            "epoch_second" => return Ok(Layout::Epoch { digits: 6 }),
+            "basic_date" => "yyyyMMdd",
+            "year" => "yyyy",
+            "year_month" => "yyyy-MM",
+            "date" | "year_month_day" => "yyyy-MM-dd",
+            "date_hour" => "yyyy-MM-dd'T'HH",
+            "date_hour_minute" => "yyyy-MM-dd'T'HH:mm",
+            "date_hour_minute_second" => "yyyy-MM-dd'T'HH:mm:ss",
+            "date_hour_minute_second_millis" => "yyyy-MM-dd'T'HH:mm:ss.SSS",
+            "date_time" => "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+            "date_time_no_millis" => "yyyy-MM-dd'T'HH:mm:ssXXX",
+            _ => name,
+        };
+        match tokens(pattern) {
+            Some(tokens) if !tokens.is_empty() => Ok(Layout::Pattern(tokens)),
+            _ => refuse!("the date [format] [{name}] is not supported"),
+        }
+    }
+}
+
+fn tokens(pattern: &str) -> Option<Vec<Token>> {
+    let mut tokens = Vec::new();
+    let mut chars = pattern.chars().peekable();
+    let mut quoted = false;
+    while let Some(c) = chars.next() {
+        match c {
+            '\'' if chars.next_if_eq(&'\'').is_some() => tokens.push(Token::Literal(c)),
+            '\'' => quoted = !quoted,
+            _ if quoted || !(c.is_ascii_alphabetic() || "[]{}#".contains(c)) => {
+                tokens.push(Token::Literal(c));
+            }
+            _ => {
+                let width = 1 + std::iter::from_fn(|| chars.next_if_eq(&c)).count();
+                tokens.push((width <= widest(c)).then_some(Token::Letter(c, width))?);
+            }
+        }
+    }
+    (!quoted).then_some(tokens)
+}
+
+/// How often a letter may be repeated: never, if it is not supported.
+fn widest(letter: char) -> usize {
+    match letter {
+        'S' => 9,
+        'y' | 'u' | 'Y' | 'M' | 'E' => 4,
+        'D' | 'Q' | 'X' | 'x' | 'Z' => 3,
+        'd' | 'w' | 'H' | 'h' | 'm' | 's' => 2,
+        'a' => 1,
+        _ => 0,
+    }
+}

@@ -1,0 +1,44 @@
+//! The `format` option: how dates and numbers are written as strings, and read back.
+
+mod layout;
+mod number;
+mod print;
+mod read;
+
+use jiff::tz::TimeZone;
+pub(crate) use layout::DateFormat;
+pub(crate) use number::NumberFormat;
+pub(crate) use read::{Rounding, time_zone};
+
+use crate::decimal::Units;
+
+/// How a number of the response is also written as a string: a date, `true`, or `1,250.00`.
+#[derive(Clone, Debug)]
+pub struct Format(pub(crate) Style);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Style {
+    Boolean,
+    Date(DateFormat),
+    Number(NumberFormat),
+}
+
+impl Format {
+    /// The string for a number, given as the response prints it: so a date is in milliseconds, and
+    /// a boolean is 0 or 1. Anything else, such as `NaN`, comes back as it is.
+    pub fn print(&self, number: &str) -> String {
+        let printed = match &self.0 {
+            Style::Boolean => Units::read(number, 0).map(|units| (units.floor != 0).to_string()),
+            Style::Date(format) => Units::read(number, 3)
+                .and_then(|micros| i64::try_from(micros.floor).ok())
+                .map(|micros| format.print(micros)),
+            Style::Number(format) => format.print(number),
+        };
+        printed.unwrap_or_else(|| number.to_owned())
+    }
+}
+
+/// An instant as `_source` shows it: `2027-01-04T10:30:00.000Z`, with six decimals if need be.
+pub fn iso_8601(micros: i64) -> String {
+    print::iso(micros, &TimeZone::UTC)
+}

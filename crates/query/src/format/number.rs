@@ -1,0 +1,75 @@
+//! The common part of Java's `DecimalFormat`: `0.00`, `#,##0`, `$0.0#`.
+
+use snapdex_schema::Result;
+
+use crate::decimal::Units;
+
+const MAX_FORMAT_BYTES: usize = 64;
+
+/// A pattern for numbers.
+#[derive(Clone, Debug)]
+pub struct NumberFormat {
+    prefix: String,
+    suffix: String,
+    least_digits: usize,
+    group_digits: Option<usize>,
+    least_decimals: usize,
+    most_decimals: usize,
+}
+
+impl NumberFormat {
+    pub fn new(pattern: &str) -> Result<NumberFormat> {
+        let is_digits = |c: char| "#0,.".contains(c);
+        let (prefix, rest) = pattern.split_at(pattern.find(is_digits).unwrap_or(pattern.len()));
+        let (digits, suffix) = rest.split_at(rest.find(|c| !is_digits(c)).unwrap_or(rest.len()));
+        let (whole, decimals) = digits.split_once('.').unwrap_or((digits, ""));
+        if pattern.len() > MAX_FORMAT_BYTES
+            || !digits.contains(['#', '0'])
+            || whole.ends_with(',')
+            || decimals.contains([',', '.'])
+            || suffix.contains(is_digits)
+            || pattern.contains(['%', '‰', '¤', ';', '\''])
+        {
+            refuse!("the number [format] [{pattern}] is not supported; use one like #,##0.00");
+        }
+        Ok(NumberFormat {
+            prefix: prefix.to_owned(),
+            suffix: suffix.to_owned(),
+            least_digits: whole.matches('0').count(),
+            group_digits: whole.rsplit_once(',').map(|(_, group)| group.len()),
+            least_decimals: decimals.matches('0').count(),
+            most_decimals: decimals.len(),
+        })
+    }
+
+    /// `None` if the number is not finite, or has more than 37 digits in this format.
+    pub fn print(&self, number: &str) -> Option<String> {
+        let sign = if number.starts_with('-') { "-" } else { "" };
+        let tenths = Units::read(&number[sign.len()..], self.most_decimals as u8 + 1)
+            .filter(|tenths| tenths.floor < 10_i128.pow(38))?;
+        let (units, rest) = (tenths.floor / 10, tenths.floor % 10);
+        let up = rest > 5 || (rest == 5 && (!tenths.exact || units % 2 == 1));
+        let width = self.least_digits + self.most_decimals;
+        let digits = format!("{:0width$}", units + i128::from(up));
+        let (whole, decimals) = digits.split_at(digits.len() - self.most_decimals);
+        let decimals = &decimals[..decimals.trim_end_matches('0').len().max(self.least_decimals)];
+        let whole = if whole.is_empty() && decimals.is_empty() { "0" } else { whole };
+
+        let mut out = format!("{sign}{}", self.prefix);
+        for (place, digit) in whole.char_indices() {
+            let left = whole.len() - place;
+            if place > 0 && self.group_digits.is_some_and(|group| left % group == 0) {
+                out.push(',');
+            }
+            out.push(digit);
+        }
+        let point = if decimals.is_empty() { "" } else { "." };
+        Some(format!("{out}{point}{decimals}{}", self.suffix))
+    }
+
+    /// A printed number, without what this format added to it.
+    pub fn undo(&self, text: &str) -> String {
+        let text = text.strip_suffix(&self.suffix).unwrap_or(text);
+        text.replacen(&self.prefix, "", 1).replace(',', "")
+    }
+}

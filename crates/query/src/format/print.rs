@@ -1,0 +1,127 @@
+//! Writing dates.
+
+use std::fmt::{self, Write};
+
+use jiff::Timestamp;
+use jiff::civil::DateTime;
+use jiff::tz::TimeZone;
+
+use super::layout::{DateFormat, Layout, MONTHS, Token, WEEKDAYS};
+use crate::decimal::print_trimmed;
+
+impl DateFormat {
+    pub fn print(&self, micros: i64) -> String {
+        match &self.layouts[0] {
+            Layout::Iso => iso(micros, &self.zone),
+            Layout::Epoch { digits } => print_trimmed(micros.into(), u32::from(*digits)),
+            Layout::Pattern(tokens) => Local::new(micros, &self.zone).print(tokens),
+        }
+    }
+}
+
+pub(super) fn iso(micros: i64, zone: &TimeZone) -> String {
+    use Token::{Letter, Literal};
+    Local::new(micros, zone).print(&[
+        Letter('y', 4),
+        Literal('-'),
+        Letter('M', 2),
+        Literal('-'),
+        Letter('d', 2),
+        Literal('T'),
+        Letter('H', 2),
+        Literal(':'),
+        Letter('m', 2),
+        Literal(':'),
+        Letter('s', 2),
+        Literal('.'),
+        Letter('S', if micros % 1000 == 0 { 3 } else { 6 }),
+        Letter('X', 3),
+    ])
+}
+
+/// An instant on a local clock.
+struct Local {
+    clock: DateTime,
+    /// To be added to the clock's year. The database knows more years than `jiff` does, but the
+    /// calendar repeats every 400.
+    more_years: i64,
+    offset_seconds: i32,
+}
+
+impl Local {
+    fn new(micros: i64, zone: &TimeZone) -> Local {
+        const CYCLE_MICROS: i64 = 146_097 * 86_400_000_000;
+        let cycles = micros / (10 * CYCLE_MICROS) * 10;
+        let instant = Timestamp::from_microsecond(micros - cycles * CYCLE_MICROS)
+            .expect("within 4,000 years of 1970");
+        let offset = zone.to_offset(instant);
+        Local {
+            clock: offset.to_datetime(instant),
+            more_years: cycles * 400,
+            offset_seconds: offset.seconds(),
+        }
+    }
+
+    fn print(&self, tokens: &[Token]) -> String {
+        let mut out = String::with_capacity(32);
+        for &token in tokens {
+            match token {
+                Token::Literal(c) => out.push(c),
+                Token::Letter(letter, width) => {
+                    self.write(&mut out, letter, width).expect("a string takes any text");
+                }
+            }
+        }
+        out
+    }
+
+    fn write(&self, out: &mut String, letter: char, width: usize) -> fmt::Result {
+        let clock = self.clock;
+        let name = |name: &'static str| if width == 4 { name } else { &name[..3] };
+        let quarter = (clock.month() + 2) / 3;
+        let number: i32 = match letter {
+            'y' | 'u' => return self.write_year(out, clock.year(), width),
+            'Y' => return self.write_year(out, clock.iso_week_date().year(), width),
+            'M' if width > 2 => return out.write_str(name(MONTHS[clock.month() as usize - 1])),
+            'E' => {
+                let day = clock.weekday().to_monday_zero_offset();
+                return out.write_str(name(WEEKDAYS[day as usize]));
+            }
+            'Q' if width > 2 => return write!(out, "Q{quarter}"),
+            'a' => return out.write_str(if clock.hour() < 12 { "AM" } else { "PM" }),
+            'Q' => quarter.into(),
+            'M' => clock.month().into(),
+            'w' => clock.iso_week_date().week().into(),
+            'D' => clock.day_of_year().into(),
+            'd' => clock.day().into(),
+            'H' => clock.hour().into(),
+            'h' => ((clock.hour() + 11) % 12 + 1).into(),
+            'm' => clock.minute().into(),
+            's' => clock.second().into(),
+            'S' => clock.subsec_nanosecond() / 10_i32.pow(9 - width as u32),
+            _ => return self.write_offset(out, letter, width),
+        };
+        write!(out, "{number:0width$}")
+    }
+
+    fn write_year(&self, out: &mut String, year: i16, width: usize) -> fmt::Result {
+        match i64::from(year) + self.more_years {
+            year if width == 2 => write!(out, "{:02}", year.rem_euclid(100)),
+            year @ 0..=9999 => write!(out, "{year:0width$}"),
+            year => write!(out, "{year:+05}"),
+        }
+    }
+
+    fn write_offset(&self, out: &mut String, letter: char, width: usize) -> fmt::Result {
+        let sign = if self.offset_seconds < 0 { '-' } else { '+' };
+        let size = self.offset_seconds.abs();
+        let (hours, minutes, seconds) = (size / 3600, size / 60 % 60, size % 60);
+        match (letter, width) {
+            ('X', _) if size == 0 => out.write_char('Z'),
+            ('X' | 'x', 1) if minutes == 0 => write!(out, "{sign}{hours:02}"),
+            ('X' | 'x', 3) if seconds == 0 => write!(out, "{sign}{hours:02}:{minutes:02}"),
+            ('X' | 'x', 3) => write!(out, "{sign}{hours:02}:{minutes:02}:{seconds:02}"),
+            _ => write!(out, "{sign}{hours:02}{minutes:02}"),
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Reading dates, with date math.
+//!
+//! A date that leaves out its time of day, or is rounded to a unit, stands for a stretch of time.
+//! The caller says which end of it is meant.
+
+use jiff::civil::DateTime;
+use jiff::tz::{Offset, TimeZone};
+use jiff::{Span, Timestamp};
+use snapdex_schema::Result;
+
+use super::layout::{DateFormat, Layout, MONTHS, Token, WEEKDAYS};
+use crate::decimal::Units;
+use crate::{CalendarUnit, DateInterval, DateSteps};
+
+const MAX_DATE_BYTES: usize = 256;
+
+/// Which end of a stretch of time is meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rounding {
+    /// Its first microsecond.
+    Down,
+    /// Its last.
+    Up,
+}
+
+/// The zone with this IANA name, or with an offset such as `+01:00`.
+pub fn time_zone(name: &str) -> Result<TimeZone> {
+    let mut input = Input(name);
+    match input.offset() {
+        Some(offset) if input.0.is_empty() => Ok(TimeZone::fixed(offset)),
+        _ => match TimeZone::get(name) {
+            Ok(zone) if !zone.is_unknown() => Ok(zone),
+            _ => refuse!("[time_zone] [{name}] is unknown; use a name or an offset like +01:00"),
+        },
+    }
+}
+
+impl DateFormat {
+    /// The microseconds that `text` stands for, if it is a date.
+    pub fn read(&self, text: &str, rounding: Rounding, now_micros: i64) -> Option<Units> {
+        if text.len() > MAX_DATE_BYTES {
+            return None;
+        }
+        let (anchor, math) = match (text.strip_prefix("now"), text.split_once("||")) {
+            (Some(math), _) => (now_micros, math),
+            (None, Some((date, math))) => {
+                (self.read_plain(date, Rounding::Down)?.floor.try_into().ok()?, math)
+            }
+            (None, None) => return self.read_plain(text, rounding),
+        };
+        self.work_out(anchor, Input(math), rounding).map(Units::exactly)
+    }
+
+    fn read_plain(&self, text: &str, rounding: Rounding) -> Option<Units> {
+        self.layouts.iter().find_map(|layout| {
+            let mut input = Input(text);
+            let parts = match layout {
+                Layout::Epoch { digits } => return Units::read(text, *digits),
+                Layout::Iso => input.iso()?,
+                Layout::Pattern(tokens) => input.pattern(tokens)?,
+            };
+            input.0.is_empty().then(|| parts.micros(&self.zone, rounding))?
+        })
+    }
+
+    /// Applies steps such as `-1M+2d/w`.
+    fn work_out(&self, mut micros: i64, mut math: Input, rounding: Rounding) -> Option<i64> {
+        while let Some(operator) = math.next() {
+            let amount = if operator == '/' { 1 } else { math.number(1, 9).unwrap_or(1) };
+            let (span, interval) = math_unit(math.next()?, amount)?;
+            let time =
+                Timestamp::from_microsecond(micros).ok()?.to_zoned_datetime(self.zone.clone());
+            let steps = DateSteps { interval, zone: self.zone.clone(), offset_micros: 0 };
+            micros = match (operator, rounding) {
+                ('+', _) => time.checked_add(span).ok()?.timestamp().as_microsecond(),
+                ('-', _) => time.checked_sub(span).ok()?.timestamp().as_microsecond(),
+                ('/', Rounding::Down) => steps.floor(micros),
+                ('/', Rounding::Up) => steps.next(steps.floor(micros)) - 1,
+                _ => return None,
+            };
+        }
+        Some(micros)
+    }
+}
+
+fn math_unit(letter: char, amount: i32) -> Option<(Span, DateInterval)> {
+    use DateInterval::{Calendar, Fixed};
+    let span = Span::new();
+    let (span, interval) = match letter {
+        'y' => (span.try_years(amount), Calendar(CalendarUnit::Year)),
+        'M' => (span.try_months(amount), Calendar(CalendarUnit::Month)),
+        'w' => (span.try_weeks(amount), Calendar(CalendarUnit::Week)),
+        'd' => (span.try_days(amount), Calendar(CalendarUnit::Day)),
+        'h' | 'H' => (span.try_hours(amount), Fixed(3_600_000_000)),
+        'm' => (span.try_minutes(amount), Fixed(60_000_000)),
+        's' => (span.try_seconds(amount), Fixed(1_000_000)),
+        _ => return None,
+    };
+    Some((span.ok()?, interval))
+}
+
+/// What a date spelt out.
+#[derive(Default)]
+struct Parts {
+    year: Option<i32>,
+    month: Option<i32>,
+    day: Option<i32>,
+    hour: Option<i32>,
+    afternoon: Option<bool>,
+    minute: Option<i32>,
+    second: Option<i32>,
+    nanos: Option<i32>,
+    offset: Option<Offset>,
+}
+
+impl Parts {
+    fn micros(self, zone: &TimeZone, rounding: Rounding) -> Option<Units> {
+        let or_end = |part: Option<i32>, last| match rounding {
+            Rounding::Down => part.unwrap_or(0),
+            Rounding::Up => part.unwrap_or(last),
+        };
+        let hour = match (self.hour, self.afternoon) {
+            (Some(hour), Some(afternoon)) => Some(hour % 12 + 12 * i32::from(afternoon)),
+            (hour, _) => hour,
+        };
+        let nanos = or_end(self.nanos, 999_999_000);
+        let clock = DateTime::new(
+            self.year.unwrap_or(1970).try_into().ok()?,
+            self.month.unwrap_or(1).try_into().ok()?,
+            self.day.unwrap_or(1).try_into().ok()?,
+            or_end(hour, 23).try_into().ok()?,
+            or_end(self.minute, 59).try_into().ok()?,
+            or_end(self.second, 59).try_into().ok()?,
+            0,
+        )
+        .ok()?;
+        // By way of the offset, since the last day of 9999 has a clock time but no `Timestamp`.
+        let offset = self.offset.unwrap_or_else(|| {
+            use jiff::tz::AmbiguousOffset::{Fold, Gap, Unambiguous};
+            match zone.to_ambiguous_timestamp(clock).offset() {
+                Fold { after, .. } if self.hour.is_none() && rounding == Rounding::Up => after,
+                Unambiguous { offset }
+                | Gap { before: offset, .. }
+                | Fold { before: offset, .. } => offset,
+            }
+        });
+        let local = clock.duration_since(jiff::civil::date(1970, 1, 1).at(0, 0, 0, 0));
+        let seconds = i128::from(local.as_secs()) - i128::from(offset.seconds());
+        Some(Units {
+            floor: seconds * 1_000_000 + i128::from(nanos / 1000),
+            exact: nanos % 1000 == 0,
+        })
+    }
+}
+
+/// The text that is still to be read.
+struct Input<'a>(&'a str);
+
+impl Input<'_> {
+    fn iso(&mut self) -> Option<Parts> {
+        let mut parts = Parts { year: Some(self.number(4, 4)?), ..Parts::default() };
+        let Parts { month, day, hour, minute, second, .. } = &mut parts;
+        for (separator, part) in
+            [("-", month), ("-", day), ("T", hour), (":", minute), (":", second)]
+        {
+            if !self.skip(separator) {
+                break;
+            }
+            *part = Some(self.number(2, 2)?);
+        }
+        if parts.second.is_some() && (self.skip(".") || self.skip(",")) {
+            parts.nanos = Some(self.nanos(1, 9)?);
+        }
+        if parts.hour.is_some() && !self.0.is_empty() {
+            parts.offset = Some(self.offset()?);
+        }
+        Some(parts)
+    }
+
+    fn pattern(&mut self, tokens: &[Token]) -> Option<Parts> {
+        use Token::{Letter, Literal};
+        let mut parts = Parts::default();
+        for &token in tokens {
+            match token {
+                Literal(c) => (self.next()? == c).then_some(())?,
+                Letter('y' | 'u', 2) => parts.year = Some(2000 + self.number(2, 2)?),
+                Letter('y' | 'u', width) => parts.year = Some(self.number(width, 4)?),
+                Letter('M', width @ 3..) => parts.month = Some(1 + self.name(&MONTHS, width)?),
+                Letter('M', width) => parts.month = Some(self.number(width, 2)?),
+                Letter('d', width) => parts.day = Some(self.number(width, 2)?),
+                Letter('E', width) => drop(self.name(&WEEKDAYS, width)?),
+                Letter('H' | 'h', width) => parts.hour = Some(self.number(width, 2)?),
+                Letter('a', _) => parts.afternoon = Some(self.name(&["AM", "PM"], 4)? == 1),
+                Letter('m', width) => parts.minute = Some(self.number(width, 2)?),
+                Letter('s', width) => parts.second = Some(self.number(width, 2)?),
+                Letter('S', width) => parts.nanos = Some(self.nanos(width, width)?),
+                Letter('X' | 'x' | 'Z', _) => parts.offset = Some(self.offset()?),
+                Letter(..) => return None,
+            }
+        }
+        Some(parts)
+    }
+
+    fn offset(&mut self) -> Option<Offset> {
+        let sign = match self.next()? {
+            'Z' => return Some(Offset::UTC),
+            '+' => 1,
+            '-' => -1,
+            _ => return None,
+        };
+        let mut seconds = self.number(1, 2)? * 3600;
+        for unit in [60, 1] {
+            let part = if self.skip(":") { Some(self.number(2, 2)?) } else { self.number(2, 2) };
+            seconds += unit * Some(part.unwrap_or(0)).filter(|&part| part < 60)?;
+        }
+        (seconds <= 18 * 3600).then(|| Offset::from_seconds(sign * seconds).ok())?
+    }
+
+    /// The place in `names` of the next word: all of it at width 4, and otherwise three letters.
+    fn name(&mut self, names: &[&str], width: usize) -> Option<i32> {
+        let mut names = (0..).zip(names);
+        Some(names.find(|(_, name)| self.skip(if width == 4 { name } else { &name[..3] }))?.0)
+    }
+
+    fn nanos(&mut self, fewest_digits: usize, most_digits: usize) -> Option<i32> {
+        let before = self.0.len();
+        let fraction = self.number(fewest_digits, most_digits)?;
+        Some(fraction * 10_i32.pow(9 - (before - self.0.len()) as u32))
+    }
+
+    fn number(&mut self, fewest_digits: usize, most_digits: usize) -> Option<i32> {
+        let length = self.0.bytes().take(most_digits).take_while(u8::is_ascii_digit).count();
+        let (digits, rest) = (length >= fewest_digits).then(|| self.0.split_at(length))?;
+        self.0 = rest;
+        digits.parse().ok()
+    }
+
+    fn skip(&mut self, prefix: &str) -> bool {
+        self.0.strip_prefix(prefix).map(|rest| self.0 = rest).is_some()
+    }
+
+    fn next(&mut self) -> Option<char> {
+        let next = self.0.chars().next()?;
+        self.0 = &self.0[next.len_utf8()..];
+        Some(next)
+    }
+}

@@ -1,0 +1,111 @@
+//! Reading JSON from a client.
+//!
+//! `serde_json`'s own tree keeps the last of two equal keys, so that a second `must` would quietly
+//! undo the first, and it can be led past any limit on depth by a key that it reserves for itself.
+//! This reader builds the same tree and refuses both.
+
+use std::fmt;
+
+use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
+use serde_json::{Map, Value};
+use snapdex_schema::Result;
+
+use crate::limits::{MAX_BODY_BYTES, MAX_DEPTH};
+
+/// `serde_json` hands over a number with all its digits as an object with this one key.
+const NUMBER_KEY: &str = "$serde_json::private::Number";
+
+/// The object that `text` holds. Blank text is an empty one.
+pub fn read_object(text: &str) -> Result<Map<String, Value>> {
+    if text.len() > MAX_BODY_BYTES {
+        refuse!("the body has {} bytes, and the limit is {MAX_BODY_BYTES}", text.len());
+    }
+    if text.trim().is_empty() {
+        return Ok(Map::new());
+    }
+    let mut input = serde_json::Deserializer::from_str(text);
+    let value = Tree { depth: 1 }.deserialize(&mut input);
+    match value.and_then(|value| input.end().map(|()| value)) {
+        Ok(Value::Object(members)) => Ok(members),
+        Ok(_) => refuse!("the body must be a JSON object"),
+        Err(error) => refuse!("the body is not acceptable JSON: {error}"),
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Tree {
+    depth: usize,
+}
+
+impl Tree {
+    fn inside<E: Error>(self) -> Result<Tree, E> {
+        if self.depth > MAX_DEPTH {
+            return Err(E::custom(format!("it passes the depth limit of {MAX_DEPTH}")));
+        }
+        Ok(Tree { depth: self.depth + 1 })
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Tree {
+    type Value = Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, input: D) -> Result<Value, D::Error> {
+        input.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Tree {
+    type Value = Value;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("JSON")
+    }
+
+    fn visit_unit<E>(self) -> Result<Value, E> {
+        Ok(Value::Null)
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Result<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_i64<E>(self, value: i64) -> Result<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_u64<E>(self, value: u64) -> Result<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_f64<E>(self, value: f64) -> Result<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_str<E>(self, value: &str) -> Result<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Value, A::Error> {
+        let inside = self.inside()?;
+        let mut items = Vec::new();
+        while let Some(item) = input.next_element_seed(inside)? {
+            items.push(item);
+        }
+        Ok(items.into())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut input: A) -> Result<Value, A::Error> {
+        let mut members = Map::new();
+        while let Some(name) = input.next_key::<String>()? {
+            if name == NUMBER_KEY && members.is_empty() {
+                let digits = input.next_value::<String>()?;
+                return digits.parse().map(Value::Number).map_err(Error::custom);
+            }
+            if name.starts_with("$serde_json") || members.contains_key(&name) {
+                return Err(Error::custom(format!("the key [{name}] is repeated or reserved")));
+            }
+            members.insert(name, input.next_value_seed(self.inside()?)?);
+        }
+        self.inside().map(|_| members.into())
+    }
+}

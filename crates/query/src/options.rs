@@ -1,0 +1,156 @@
+//! Taking JSON apart, with errors that name what was wrong.
+//!
+//! An object is opened with the list of all that it may hold, so no option is ever ignored by
+//! accident. As in OpenSearch, numbers and flags may be quoted, one item may stand for a list, and
+//! `null` is the same as leaving an option out.
+
+use serde_json::{Map, Value};
+use snapdex_schema::Result;
+
+/// An object whose members are all known.
+#[derive(Clone, Copy)]
+pub struct Options<'a> {
+    owner: &'a str,
+    members: &'a Map<String, Value>,
+}
+
+impl<'a> Options<'a> {
+    /// Opens the options of `owner`. `known` has their names, with spaces in between.
+    pub fn new(owner: &'a str, value: &'a Value, known: &str) -> Result<Self> {
+        Self::of(owner, object(owner, value)?, known)
+    }
+
+    /// As [`Options::new`], for what is known to be an object.
+    pub fn of(owner: &'a str, members: &'a Map<String, Value>, known: &str) -> Result<Self> {
+        let is_known = |name: &str| known.split_ascii_whitespace().any(|known| known == name);
+        if let Some(name) = members.keys().find(|name| !is_known(name)) {
+            refuse!("[{owner}] does not support [{name}]");
+        }
+        Ok(Options { owner, members })
+    }
+
+    pub fn get(self, name: &str) -> Option<&'a Value> {
+        self.members.get(name).filter(|value| !value.is_null())
+    }
+
+    pub fn require(self, name: &str) -> Result<&'a Value> {
+        let Some(value) = self.get(name) else { refuse!("[{}] needs [{name}]", self.owner) };
+        Ok(value)
+    }
+
+    /// The option as one of the readers below takes it, if it is there.
+    pub fn read<T>(
+        self,
+        name: &str,
+        reader: impl FnOnce(&str, &'a Value) -> Result<T>,
+    ) -> Result<Option<T>> {
+        self.get(name).map(|value| reader(name, value)).transpose()
+    }
+
+    /// A flag that is off unless given.
+    pub fn flag(self, name: &str) -> Result<bool> {
+        Ok(self.read(name, flag)?.unwrap_or(false))
+    }
+
+    /// The items of a list that is empty unless given.
+    pub fn list(self, name: &str) -> &'a [Value] {
+        self.get(name).map_or(&[], list)
+    }
+
+    /// Accepts an option only with the value that makes it do nothing.
+    pub fn only(self, name: &str, neutral: &str) -> Result<()> {
+        match self.read(name, text)? {
+            Some(given) if given != neutral => {
+                refuse!("[{}] supports [{name}] only as [{neutral}], not [{given}]", self.owner)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub fn object<'a>(name: &str, value: &'a Value) -> Result<&'a Map<String, Value>> {
+    let Value::Object(members) = value else { refuse!("[{name}] must be an object") };
+    Ok(members)
+}
+
+/// The name and value of an object's only member.
+pub fn single<'a>(name: &str, value: &'a Value) -> Result<(&'a str, &'a Value)> {
+    let members = object(name, value)?;
+    match members.iter().next() {
+        Some((name, value)) if members.len() == 1 => Ok((name, value)),
+        _ => {
+            let names: Vec<&str> = members.keys().take(8).map(String::as_str).collect();
+            refuse!("[{name}] must have exactly one member, and has [{}]", names.join(", "))
+        }
+    }
+}
+
+pub fn array<'a>(name: &str, value: &'a Value) -> Result<&'a [Value]> {
+    let Value::Array(items) = value else { refuse!("[{name}] must be an array") };
+    Ok(items)
+}
+
+/// An array's items, or else the value as the only item.
+pub fn list(value: &Value) -> &[Value] {
+    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
+}
+
+/// A string, or a number or boolean as it was written.
+pub fn text<'a>(name: &str, value: &'a Value) -> Result<&'a str> {
+    match value {
+        Value::String(text) => Ok(text),
+        Value::Number(number) => Ok(number.as_str()),
+        Value::Bool(true) => Ok("true"),
+        Value::Bool(false) => Ok("false"),
+        _ => refuse!("[{name}] must be a string, a number or a boolean"),
+    }
+}
+
+pub fn flag(name: &str, value: &Value) -> Result<bool> {
+    choice(name, value, &[("true", true), ("false", false)])
+}
+
+/// Whether `asc` or `desc` is the latter.
+pub fn descending(name: &str, value: &Value) -> Result<bool> {
+    choice(name, value, &[("asc", false), ("desc", true)])
+}
+
+/// The meaning of one of a few words, in either case.
+pub fn choice<T: Copy>(name: &str, value: &Value, choices: &[(&str, T)]) -> Result<T> {
+    let given = text(name, value)?;
+    match choices.iter().find(|(word, _)| word.eq_ignore_ascii_case(given)) {
+        Some(&(_, meaning)) => Ok(meaning),
+        None => {
+            let words: Vec<&str> = choices.iter().map(|&(word, _)| word).collect();
+            refuse!("[{name}] does not support [{given}]; use one of [{}]", words.join(", "))
+        }
+    }
+}
+
+/// A whole number that is not negative, and small enough to add to.
+pub fn count(name: &str, value: &Value) -> Result<usize> {
+    let number = finite(name, value)?;
+    if number.fract() != 0.0 || !(0.0..=f64::from(i32::MAX)).contains(&number) {
+        refuse!("[{name}] must be a whole number from 0 to {}, not [{value}]", i32::MAX);
+    }
+    Ok(number as usize)
+}
+
+pub fn finite(name: &str, value: &Value) -> Result<f64> {
+    match text(name, value)?.parse::<f64>() {
+        Ok(number) if number.is_finite() => Ok(number),
+        _ => refuse!("[{name}] must be a finite number, not [{value}]"),
+    }
+}
+
+/// Whether `name` fits `pattern`, in which `*` stands for any text.
+pub fn fits(pattern: &str, name: &str) -> bool {
+    let Some((head, tail)) = pattern.split_once('*') else { return pattern == name };
+    let (middle, tail) = tail.rsplit_once('*').unwrap_or(("", tail));
+    let inner = name.strip_prefix(head).and_then(|rest| rest.strip_suffix(tail));
+    inner
+        .and_then(|inner| {
+            middle.split('*').try_fold(inner, |rest, piece| Some(rest.split_once(piece)?.1))
+        })
+        .is_some()
+}

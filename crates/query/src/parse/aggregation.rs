@@ -1,0 +1,159 @@
+//! The aggregation tree, and its simpler kinds.
+
+use serde_json::{Map, Value};
+use snapdex_schema::{FieldType, Result};
+
+use super::field::Context;
+use super::{composite, order, query, ranges, steps};
+use crate::options::{Options, count, object, text};
+use crate::{
+    Aggregation, AggregationKind, Bool, Filters, Metric, MetricKind, Order, OrderBy, Query, Terms,
+};
+
+const TERMS: &str = "field missing format time_zone size order min_doc_count shard_size \
+    shard_min_doc_count execution_hint collect_mode show_term_doc_count_error";
+
+/// The aggregations of a request with these members.
+pub fn top_level(context: &Context, request: &Map<String, Value>) -> Result<Vec<Aggregation>> {
+    let aggregations = below(context, request)?;
+    let mut unchecked: Vec<&Aggregation> = aggregations.iter().flat_map(|top| &top.subs).collect();
+    while let Some(sub) = unchecked.pop() {
+        if let AggregationKind::Composite(_) = sub.kind {
+            refuse!("the [composite] aggregation [{}] must be at the top level", sub.name);
+        }
+        unchecked.extend(&sub.subs);
+    }
+    Ok(aggregations)
+}
+
+fn below(context: &Context, parent: &Map<String, Value>) -> Result<Vec<Aggregation>> {
+    let named = match (parent.get("aggs"), parent.get("aggregations")) {
+        (Some(_), Some(_)) => refuse!("give [aggs] or [aggregations], not both"),
+        (Some(named), None) | (None, Some(named)) if !named.is_null() => object("aggs", named)?,
+        _ => return Ok(Vec::new()),
+    };
+    named.iter().map(|(name, value)| aggregation(context, name, value)).collect()
+}
+
+fn aggregation(context: &Context, name: &str, value: &Value) -> Result<Aggregation> {
+    context.aggregations.spend(1)?;
+    if name.is_empty() || name.len() > 255 || name.contains(['[', ']', '>']) {
+        refuse!("the aggregation name [{name}] must have 1 to 255 bytes, and no [, ] or >");
+    }
+    let members = object(name, value)?;
+    let mut kinds =
+        members.iter().filter(|(key, _)| !matches!(key.as_str(), "aggs" | "aggregations" | "meta"));
+    let (kind_name, body) = match (kinds.next(), kinds.next()) {
+        (Some(kind), None) => kind,
+        (Some((one, _)), Some((other, _))) => {
+            refuse!("the aggregation [{name}] must have one type, and has [{one}] and [{other}]")
+        }
+        (None, _) => refuse!("the aggregation [{name}] needs a type, such as [terms]"),
+    };
+    let subs = below(context, members)?;
+    let kind = kind(context, kind_name, body, &subs)?;
+    if matches!(kind, AggregationKind::Metric(_)) && !subs.is_empty() {
+        refuse!("the [{kind_name}] aggregation [{name}] cannot have sub-aggregations");
+    }
+    let meta = members.get("meta").map(|meta| object("meta", meta).map(|_| meta.clone()));
+    let name = match &kind {
+        _ if !context.typed_keys => name.to_owned(),
+        AggregationKind::Terms(terms) => match context.mapping.field(terms.values.field).kind {
+            FieldType::Keyword { .. } => format!("sterms#{name}"),
+            FieldType::Double | FieldType::ScaledFloat { .. } => format!("dterms#{name}"),
+            _ => format!("lterms#{name}"),
+        },
+        _ => format!("{kind_name}#{name}"),
+    };
+    Ok(Aggregation { name, meta: meta.transpose()?, kind, subs })
+}
+
+fn kind(
+    context: &Context,
+    kind: &str,
+    body: &Value,
+    subs: &[Aggregation],
+) -> Result<AggregationKind> {
+    let metric = |figures| metric(context, kind, figures, body).map(AggregationKind::Metric);
+    match kind {
+        "value_count" => metric(MetricKind::ValueCount),
+        "cardinality" => metric(MetricKind::Cardinality),
+        "sum" => metric(MetricKind::Sum),
+        "min" => metric(MetricKind::Min),
+        "max" => metric(MetricKind::Max),
+        "avg" => metric(MetricKind::Avg),
+        "stats" => metric(MetricKind::Stats),
+        "filter" => query::filter(context, body).map(AggregationKind::Filter),
+        "filters" => filters(context, body).map(AggregationKind::Filters),
+        "terms" => terms(context, body, subs).map(AggregationKind::Terms),
+        "range" | "date_range" => ranges::parse(context, kind, body).map(AggregationKind::Ranges),
+        "histogram" | "date_histogram" => {
+            steps::histogram(context, kind, body, subs).map(AggregationKind::Histogram)
+        }
+        "composite" => composite::parse(context, body).map(AggregationKind::Composite),
+        _ => refuse!("the aggregation type [{kind}] is not supported"),
+    }
+}
+
+fn metric(context: &Context, name: &str, kind: MetricKind, body: &Value) -> Result<Metric> {
+    let known = match kind {
+        MetricKind::Cardinality => "field missing precision_threshold execution_hint",
+        _ => "field missing format time_zone",
+    };
+    let (field, values) = context.values(Options::new(name, body, known)?)?;
+    let counts = matches!(kind, MetricKind::ValueCount | MetricKind::Cardinality);
+    field.must_be(counts || !field.is_string(), name)?;
+    Ok(Metric { kind, values, format: field.format.filter(|_| !counts) })
+}
+
+fn filters(context: &Context, body: &Value) -> Result<Filters> {
+    let options = Options::new("filters", body, "filters other_bucket other_bucket_key")?;
+    let (mut names, queries): (Option<Vec<String>>, Vec<&Value>) =
+        match options.require("filters")? {
+            Value::Array(queries) => (None, queries.iter().collect()),
+            named => {
+                let mut named: Vec<_> = object("filters", named)?.iter().collect();
+                named.sort_by_key(|&(name, _)| name);
+                let (names, queries) =
+                    named.into_iter().map(|(name, query)| (name.clone(), query)).unzip();
+                (Some(names), queries)
+            }
+        };
+    if queries.is_empty() {
+        refuse!("[filters] must not be empty");
+    }
+    let queries = queries.into_iter().map(|query| query::filter(context, query));
+    let mut queries = queries.collect::<Result<Vec<_>>>()?;
+
+    let other_key = options.read("other_bucket_key", text)?;
+    if options.read("other_bucket", crate::options::flag)?.unwrap_or(other_key.is_some()) {
+        let others =
+            Bool { filter: vec![Query::All], must_not: queries.clone(), ..Bool::default() };
+        queries.push(Query::Bool(others));
+        if let Some(names) = &mut names {
+            let other_key = other_key.unwrap_or("_other_").to_owned();
+            if names.contains(&other_key) {
+                refuse!("[other_bucket_key] [{other_key}] is also the name of a filter");
+            }
+            names.push(other_key);
+        }
+    }
+    Ok(Filters { queries, names })
+}
+
+fn terms(context: &Context, body: &Value, subs: &[Aggregation]) -> Result<Terms> {
+    let options = Options::new("terms", body, TERMS)?;
+    let (field, values) = context.values(options)?;
+    let size = options.read("size", count)?.unwrap_or(10);
+    if size == 0 {
+        refuse!("[size] of [terms] must be at least 1");
+    }
+    let most_first = Order { by: OrderBy::Count, descending: true };
+    Ok(Terms {
+        values,
+        size,
+        min_doc_count: options.read("min_doc_count", count)?.unwrap_or(1) as u64,
+        order: order::parse(context, options.list("order"), Some(most_first), subs)?,
+        format: field.format,
+    })
+}

@@ -1,0 +1,78 @@
+//! The `composite` aggregation.
+
+use serde_json::Value;
+use snapdex_schema::Result;
+
+use super::field::{Context, Field};
+use super::steps;
+use crate::format::Style;
+use crate::limits::{MAX_BUCKETS, MAX_KEYS};
+use crate::options::{Options, array, choice, count, descending, finite, object, single, text};
+use crate::{Composite, CompositeSource, Format, Nulls, Scalar, Steps};
+
+pub fn parse(context: &Context, body: &Value) -> Result<Composite> {
+    let options = Options::new("composite", body, "sources size after")?;
+    let size = options.read("size", count)?.unwrap_or(10);
+    if !(1..=MAX_BUCKETS).contains(&size) {
+        refuse!("[size] of [composite] must be from 1 to {MAX_BUCKETS} buckets, not {size}");
+    }
+    let items = array("sources", options.require("sources")?)?;
+    if !(1..=MAX_KEYS).contains(&items.len()) {
+        refuse!("[composite] takes from 1 to {MAX_KEYS} [sources], not {}", items.len());
+    }
+    let sources = items.iter().map(|item| source(context, item)).collect::<Result<Vec<_>>>()?;
+    for (place, (source, _)) in sources.iter().enumerate() {
+        if sources[..place].iter().any(|(earlier, _)| earlier.name == source.name) {
+            refuse!("[composite] has two sources named [{}]", source.name);
+        }
+    }
+    let after = options.read("after", |_, value| after(&sources, value))?;
+    Ok(Composite { sources: sources.into_iter().map(|(source, _)| source).collect(), size, after })
+}
+
+fn source<'a>(context: &Context<'a>, item: &Value) -> Result<(CompositeSource, Field<'a>)> {
+    let (name, body) = single("sources", item)?;
+    let (kind, body) = single(name, body)?;
+    let own = match kind {
+        "terms" => "",
+        "histogram" | "date_histogram" => steps::known(kind),
+        _ => refuse!("[composite] does not support a [{kind}] source"),
+    };
+    let known = format!("field format order missing_bucket missing_order {own}");
+    let options = Options::new(kind, body, &known)?;
+    let (field, values) = context.values(options)?;
+    let descending = options.read("order", descending)?.unwrap_or(false);
+    let least = if descending { Nulls::Last } else { Nulls::First };
+    let places = [("default", least), ("first", Nulls::First), ("last", Nulls::Last)];
+    let nulls = options.read("missing_order", |name, value| choice(name, value, &places))?;
+    let source = CompositeSource {
+        name: name.to_owned(),
+        values,
+        steps: (kind != "terms").then(|| steps::steps(kind, &field, options)).transpose()?,
+        descending,
+        missing_bucket: options.flag("missing_bucket")?.then_some(nulls.unwrap_or(least)),
+        format: options.get("format").and(field.format.clone()),
+    };
+    Ok((source, field))
+}
+
+fn after(sources: &[(CompositeSource, Field)], after: &Value) -> Result<Vec<Option<Scalar>>> {
+    let parts = object("after", after)?;
+    let part = |(source, field): &(CompositeSource, Field)| {
+        let name = &source.name;
+        let value = match (parts.get(name).filter(|_| parts.len() == sources.len()), &source.format)
+        {
+            (None, _) => refuse!("[after] must have one value for each source, such as [{name}]"),
+            (Some(Value::Null), _) if source.missing_bucket.is_some() => return Ok(None),
+            (Some(value), Some(Format(Style::Number(format)))) => {
+                format.undo(text(name, value)?).into()
+            }
+            (Some(value), _) => value.clone(),
+        };
+        match source.steps {
+            Some(Steps::Numbers { .. }) => finite(name, &value).map(Scalar::double).map(Some),
+            _ => field.value(&value).map(Some),
+        }
+    };
+    sources.iter().map(part).collect()
+}

@@ -1,0 +1,225 @@
+//! Finding fields, and reading values in a field's own type.
+
+use std::cell::Cell;
+
+use jiff::tz::TimeZone;
+use serde_json::Value;
+use snapdex_schema::{FieldId, FieldType, Mapping, Result};
+
+use crate::decimal::Units;
+use crate::definition::type_name;
+use crate::format::{DateFormat, NumberFormat, Rounding, Style, time_zone};
+use crate::limits::{MAX_AGGREGATIONS, MAX_CLAUSES};
+use crate::options::{Options, fits, flag, text};
+use crate::{Format, Scalar, Values};
+
+/// What every part of one request is read against.
+pub struct Context<'a> {
+    pub mapping: &'a Mapping,
+    pub typed_keys: bool,
+    pub clauses: Allowance,
+    pub aggregations: Allowance,
+    now_micros: i64,
+}
+
+/// A limit on how many of something a whole request may have.
+pub struct Allowance {
+    what: &'static str,
+    limit: usize,
+    used: Cell<usize>,
+}
+
+/// A field, with the `format` and `time_zone` that were given beside it.
+pub struct Field<'a> {
+    pub id: FieldId,
+    pub name: &'a str,
+    pub kind: FieldType,
+    /// How its values are written as strings. Dates and booleans always have one.
+    pub format: Option<Format>,
+    now_micros: i64,
+}
+
+/// A value that a request names, which the field may be unable to hold.
+enum Point {
+    Units(Units),
+    Double(f64),
+    Text(String),
+}
+
+impl Allowance {
+    pub fn spend(&self, amount: usize) -> Result<()> {
+        self.used.set(self.used.get() + amount);
+        if self.used.get() > self.limit {
+            refuse!("the request has too many {}: the limit is {}", self.what, self.limit);
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Context<'a> {
+    pub fn new(mapping: &'a Mapping, now_micros: i64, typed_keys: bool) -> Self {
+        let allowance = |what, limit| Allowance { what, limit, used: Cell::new(0) };
+        Context {
+            mapping,
+            typed_keys,
+            clauses: allowance("clauses", MAX_CLAUSES),
+            aggregations: allowance("aggregations", MAX_AGGREGATIONS),
+            now_micros,
+        }
+    }
+
+    /// The field with this name, in its default format.
+    pub fn field(&self, name: &str) -> Result<Field<'a>> {
+        self.find(name, None, TimeZone::UTC)
+    }
+
+    /// The field with this name, in the `format` and `time_zone` of these options.
+    pub fn formatted(&self, name: &str, options: Options) -> Result<Field<'a>> {
+        let zone = options.read("time_zone", text)?.map(time_zone).transpose()?;
+        self.find(name, options.read("format", text)?, zone.unwrap_or(TimeZone::UTC))
+    }
+
+    /// The `field` of an aggregation, and its values with `missing` in place of none.
+    pub fn values(&self, options: Options) -> Result<(Field<'a>, Values)> {
+        let field = self.formatted(text("field", options.require("field")?)?, options)?;
+        let values = field.values(options.get("missing"))?;
+        Ok((field, values))
+    }
+
+    /// The fields whose names fit a pattern. One without `*` must name a field.
+    pub fn fitting(&self, pattern: &str) -> Result<Vec<FieldId>> {
+        if !pattern.contains('*') {
+            return Ok(vec![self.field(pattern)?.id]);
+        }
+        let fitting = self.mapping.iter().filter(|(_, field)| fits(pattern, &field.name));
+        Ok(fitting.map(|(id, _)| id).collect())
+    }
+
+    fn find(&self, name: &str, format: Option<&str>, zone: TimeZone) -> Result<Field<'a>> {
+        let Some(id) = self.mapping.find(name) else {
+            refuse!(
+                "the field [{name}] is not mapped; GET /{{index}}/_mapping lists those that are"
+            );
+        };
+        let snapdex_schema::Field { name, kind } = self.mapping.field(id);
+        let style = match (kind, format) {
+            (FieldType::Date, _) => Some(Style::Date(DateFormat::new(format, zone)?)),
+            (FieldType::Boolean, None) => Some(Style::Boolean),
+            (_, None) => None,
+            (FieldType::Text | FieldType::Keyword { .. } | FieldType::Boolean, Some(_)) => {
+                refuse!("the {} field [{name}] takes no [format]", type_name(*kind))
+            }
+            (_, Some(format)) => Some(Style::Number(NumberFormat::new(format)?)),
+        };
+        Ok(Field { id, name, kind: *kind, format: style.map(Format), now_micros: self.now_micros })
+    }
+}
+
+impl Field<'_> {
+    pub fn is_string(&self) -> bool {
+        matches!(self.kind, FieldType::Text | FieldType::Keyword { .. })
+    }
+
+    pub fn is_number(&self) -> bool {
+        !self.is_string() && !matches!(self.kind, FieldType::Boolean | FieldType::Date)
+    }
+
+    pub fn date_format(&self) -> Option<&DateFormat> {
+        match &self.format {
+            Some(Format(Style::Date(format))) => Some(format),
+            _ => None,
+        }
+    }
+
+    /// Refuses the field for `owner` unless it is of a `suitable` type.
+    pub fn must_be(&self, suitable: bool, owner: &str) -> Result<()> {
+        if !suitable {
+            refuse!(
+                "[{owner}] does not work on the {} field [{}]",
+                type_name(self.kind),
+                self.name
+            );
+        }
+        Ok(())
+    }
+
+    /// Its values, for sorting or aggregating.
+    pub fn values(&self, missing: Option<&Value>) -> Result<Values> {
+        if self.kind == FieldType::Text {
+            refuse!("the text field [{}] cannot be sorted or aggregated; use a keyword", self.name);
+        }
+        Ok(Values { field: self.id, missing: missing.map(|value| self.value(value)).transpose()? })
+    }
+
+    /// A value that the field can hold, as a request would name it or a response has printed it.
+    pub fn value(&self, value: &Value) -> Result<Scalar> {
+        let held = match (self.kind, text(self.name, value)?) {
+            (FieldType::Boolean, digit @ ("0" | "1")) => Some(Scalar::Int((digit == "1").into())),
+            _ => self.exactly(value)?,
+        };
+        let Some(held) = held else { refuse!("the field [{}] cannot hold [{value}]", self.name) };
+        Ok(held)
+    }
+
+    /// The value itself, unless no row could have it.
+    pub fn exactly(&self, value: &Value) -> Result<Option<Scalar>> {
+        Ok(match self.point(value, Rounding::Down)? {
+            Point::Units(Units { floor, exact }) => {
+                let wide = matches!(self.kind, FieldType::ScaledFloat { .. });
+                (exact && (wide || i64::try_from(floor).is_ok())).then_some(Scalar::Int(floor))
+            }
+            Point::Double(number) => Some(Scalar::double(number)),
+            Point::Text(text) => Some(Scalar::Text(text)),
+        })
+    }
+
+    /// The least scalar that is not below the value.
+    pub fn at_least(&self, value: &Value) -> Result<Scalar> {
+        Ok(match self.point(value, Rounding::Down)? {
+            Point::Units(units) => Scalar::Int(units.ceiling()),
+            Point::Double(number) => Scalar::double(number),
+            Point::Text(text) => Scalar::Text(text),
+        })
+    }
+
+    /// The least scalar that is above the value. There is none above NaN.
+    pub fn above(&self, value: &Value) -> Result<Option<Scalar>> {
+        Ok(match self.point(value, Rounding::Up)? {
+            Point::Units(units) => Some(Scalar::Int(units.floor + 1)),
+            Point::Double(number) if number.is_nan() => None,
+            Point::Double(f64::INFINITY) => Some(Scalar::double(f64::NAN)),
+            Point::Double(number) => Some(Scalar::double(number.next_up())),
+            Point::Text(text) => Some(Scalar::Text(text + "\0")),
+        })
+    }
+
+    fn point(&self, value: &Value, rounding: Rounding) -> Result<Point> {
+        let given = text(self.name, value)?;
+        let point = match self.kind {
+            FieldType::Text | FieldType::Keyword { .. } => Some(Point::Text(given.to_owned())),
+            FieldType::Long | FieldType::Integer => Units::read(given, 0).map(Point::Units),
+            FieldType::ScaledFloat { scale, .. } => Units::read(given, scale).map(Point::Units),
+            FieldType::Double => given.parse().ok().map(Point::Double),
+            FieldType::Boolean => Some(Point::Units(Units::exactly(flag(self.name, value)?))),
+            FieldType::Date => self.date(given, value.is_number(), rounding).map(Point::Units),
+        };
+        let Some(point) = point else {
+            refuse!(
+                "[{given}] is not a value of the {} field [{}]",
+                type_name(self.kind),
+                self.name
+            );
+        };
+        Ok(point)
+    }
+
+    /// A bare number is milliseconds, unless a `format` was given that reads it otherwise.
+    fn date(&self, text: &str, is_number: bool, rounding: Rounding) -> Option<Units> {
+        let format = self.date_format()?;
+        let millis = || Units::read(text, 3).filter(|_| is_number);
+        if is_number && format.is_iso() {
+            return millis();
+        }
+        format.read(text, rounding, self.now_micros).or_else(millis)
+    }
+}

@@ -1,0 +1,141 @@
+//! The order of hits, and what each one shows.
+
+use serde_json::{Value, json};
+use snapdex_schema::{FieldId, FieldType, KeyType, Result};
+
+use super::field::{Context, Field};
+use super::matching::field_options;
+use crate::limits::{MAX_KEYS, MAX_SOURCE_NAMES};
+use crate::options::{Options, array, choice, descending, fits, list, object, text};
+use crate::{Nulls, Scalar, SortBy, SortKey};
+
+/// `sort` and `search_after`.
+pub struct Sort {
+    pub keys: Vec<SortKey>,
+    pub after: Option<Vec<Option<Scalar>>>,
+}
+
+pub fn sort(context: &Context, items: &[Value], after: Option<&Value>) -> Result<Sort> {
+    let no_options = json!({});
+    let mut named = Vec::new();
+    for item in items {
+        match item {
+            Value::String(name) => named.push((name, &no_options)),
+            item => named.extend(object("sort", item)?),
+        }
+    }
+    if named.len() > MAX_KEYS {
+        refuse!("[sort] has {} keys, and the limit is {MAX_KEYS}", named.len());
+    }
+    let keys = named.into_iter().map(|(name, options)| sort_key(context, name, options));
+    let keys = keys.collect::<Result<Vec<_>>>()?;
+    let after = after.map(|after| search_after(context, &keys, after)).transpose()?;
+    let mut keys: Vec<SortKey> = keys.into_iter().map(|(key, _)| key).collect();
+    if keys.is_empty() {
+        keys.push(SortKey {
+            by: SortBy::Score,
+            descending: true,
+            nulls: Nulls::Last,
+            format: None,
+        });
+    }
+    Ok(Sort { keys, after })
+}
+
+/// A key, and its field if it has one.
+fn sort_key<'a>(
+    context: &Context<'a>,
+    name: &str,
+    options: &Value,
+) -> Result<(SortKey, Option<Field<'a>>)> {
+    let options = field_options(options, "order");
+    if let "_score" | "_id" | "_doc" = name {
+        let order = Options::new(name, &options, "order")?.read("order", descending)?;
+        let by = if name == "_score" { SortBy::Score } else { SortBy::Id };
+        let descending = order.unwrap_or(name == "_score");
+        return Ok((SortKey { by, descending, nulls: Nulls::Last, format: None }, None));
+    }
+    let options = Options::new("sort", &options, "order missing mode format unmapped_type")?;
+    let field = context.formatted(name, options)?;
+    let descending = options.read("order", descending)?.unwrap_or(false);
+    let modes = [("min", false), ("max", true)];
+    let largest = options.read("mode", |name, mode| choice(name, mode, &modes))?;
+    let (nulls, missing) = match options.get("missing") {
+        Some(missing) if missing == "_first" => (Nulls::First, None),
+        Some(missing) if missing == "_last" => (Nulls::Last, None),
+        missing => (Nulls::Last, missing),
+    };
+    let formatted = options.get("format").is_some();
+    field.must_be(!formatted || field.kind == FieldType::Date, "format")?;
+    let by =
+        SortBy::Field { values: field.values(missing)?, largest: largest.unwrap_or(descending) };
+    let format = field.format.clone().filter(|_| formatted);
+    Ok((SortKey { by, descending, nulls, format }, Some(field)))
+}
+
+fn search_after(
+    context: &Context,
+    keys: &[(SortKey, Option<Field>)],
+    after: &Value,
+) -> Result<Vec<Option<Scalar>>> {
+    let values = array("search_after", after)?;
+    if keys.is_empty() || values.len() != keys.len() {
+        refuse!("[search_after] needs a [sort], and one value for each of its {} keys", keys.len());
+    }
+    let read = |((key, field), value): (&(SortKey, Option<Field>), &Value)| {
+        if let Some(field) = field {
+            return (!value.is_null()).then(|| field.value(value)).transpose();
+        }
+        let given = text("search_after", value)?;
+        let scalar = match (&key.by, context.mapping.key_type) {
+            (SortBy::Score, _) => {
+                let score = given.parse::<f32>().ok().filter(|score| score.is_finite());
+                score.map(|score| Scalar::double(score.into()))
+            }
+            (_, KeyType::Int) => given.parse::<i64>().ok().map(|key| Scalar::Int(key.into())),
+            (_, KeyType::Text) => Some(Scalar::Text(given.to_owned())),
+        };
+        if scalar.is_none() {
+            refuse!("[search_after] needs a number for _score or this index's _id, not [{given}]");
+        }
+        Ok(scalar)
+    };
+    keys.iter().zip(values).map(read).collect()
+}
+
+/// The fields that `_source` asks for, or `None` if hits are to have no `_source`.
+pub fn source(context: &Context, source: Option<&Value>) -> Result<Option<Vec<FieldId>>> {
+    let (includes, excludes): (&[Value], &[Value]) = match source {
+        Some(Value::Bool(false)) => return Ok(None),
+        Some(Value::Bool(true)) | None => (&[], &[]),
+        Some(source @ Value::Object(_)) => {
+            let options = Options::new("_source", source, "includes excludes include exclude")?;
+            let either = |new, old| options.get(new).or(options.get(old)).map_or(&[][..], list);
+            (either("includes", "include"), either("excludes", "exclude"))
+        }
+        Some(includes) => (list(includes), &[]),
+    };
+    if !context.mapping.source {
+        if !includes.is_empty() || !excludes.is_empty() {
+            refuse!("[_source] is disabled in this index's mapping");
+        }
+        return Ok(None);
+    }
+    let (includes, excludes) = (patterns(includes)?, patterns(excludes)?);
+    for pattern in &includes {
+        context.fitting(pattern)?;
+    }
+    let any_fits = |patterns: &[&str], name| patterns.iter().any(|pattern| fits(pattern, name));
+    let chosen = context.mapping.iter().filter(|(_, field)| {
+        (includes.is_empty() || any_fits(&includes, &field.name))
+            && !any_fits(&excludes, &field.name)
+    });
+    Ok(Some(chosen.map(|(id, _)| id).collect()))
+}
+
+fn patterns(values: &[Value]) -> Result<Vec<&str>> {
+    if values.len() > MAX_SOURCE_NAMES {
+        refuse!("[_source] has {} names, and the limit is {MAX_SOURCE_NAMES}", values.len());
+    }
+    values.iter().map(|value| text("_source", value)).collect()
+}

@@ -1,0 +1,242 @@
+//! Queries that analyse their text, and the leaves that they come down to.
+
+use std::borrow::Cow;
+
+use serde_json::{Value, json};
+use snapdex_schema::analysis::words;
+use snapdex_schema::{FieldId, FieldType, Result};
+
+use super::field::{Context, Field};
+use crate::limits::{MAX_BOOST, MAX_CLAUSES};
+use crate::options::{Options, choice, finite, single, text};
+use crate::{Bool, Query, Range, Scalar};
+
+const MATCH: &str = "query operator minimum_should_match zero_terms_query lenient analyzer boost";
+const MATCH_PHRASE: &str = "query slop zero_terms_query analyzer boost";
+const MULTI_MATCH: &str = "query fields type tie_breaker operator minimum_should_match slop \
+    zero_terms_query lenient analyzer boost";
+
+/// A text, and how its words are to be looked for in any one field.
+struct Search<'a> {
+    text: &'a Value,
+    words: Words,
+    minimum_should_match: Option<&'a str>,
+    /// Whether a text without words matches every row, rather than none.
+    blank_matches_all: bool,
+    /// Whether a text that a field cannot hold matches nothing, rather than being refused.
+    lenient: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Words {
+    Any,
+    All,
+    SideBySide,
+}
+
+/// `match` and `match_phrase`.
+pub fn in_one_field(context: &Context, kind: &str, body: &Value, boost: f32) -> Result<Query> {
+    let (name, body) = single(kind, body)?;
+    let body = field_options(body, "query");
+    let phrase = kind == "match_phrase";
+    let options = Options::new(kind, &body, if phrase { MATCH_PHRASE } else { MATCH })?;
+    Search::new(options, phrase)?.in_field(context, &context.field(name)?, boosted(options, boost)?)
+}
+
+/// `multi_match`.
+pub fn in_many_fields(context: &Context, body: &Value, boost: f32) -> Result<Query> {
+    let options = Options::new("multi_match", body, MULTI_MATCH)?;
+    let types =
+        [("best_fields", (false, 0.0)), ("most_fields", (false, 1.0)), ("phrase", (true, 0.0))];
+    let kind = options.read("type", |name, value| choice(name, value, &types))?;
+    let (phrase, tie_breaker) = kind.unwrap_or(types[0].1);
+    let tie_breaker = options.read("tie_breaker", finite)?.unwrap_or(tie_breaker);
+    if !(0.0..=1.0).contains(&tie_breaker) {
+        refuse!("[tie_breaker] must be from 0 to 1, not {tie_breaker}");
+    }
+    let (search, boost) = (Search::new(options, phrase)?, boosted(options, boost)?);
+
+    let mut queries = Vec::new();
+    for target in targets(context, options.list("fields"))? {
+        let field = context.field(&context.mapping.field(target.field).name)?;
+        let search = Search { lenient: search.lenient || !target.named, ..search };
+        queries.push(search.in_field(context, &field, times(boost, target.boost)?)?);
+    }
+    queries.retain(|query| *query != Query::None);
+    if queries.len() < 2 {
+        return Ok(queries.pop().unwrap_or(Query::None));
+    }
+    Ok(Query::DisMax { queries, tie_breaker: tie_breaker.abs() as f32 })
+}
+
+/// One of the fields of a `multi_match`.
+struct Target {
+    field: FieldId,
+    boost: f64,
+    /// Whether it was named, and not only caught by a `*`.
+    named: bool,
+}
+
+/// Each field once, with the product of the boosts that it was given.
+fn targets(context: &Context, patterns: &[Value]) -> Result<Vec<Target>> {
+    let all = [json!("*")];
+    let patterns = if patterns.is_empty() { &all } else { patterns };
+    context.clauses.spend(patterns.len() - 1)?;
+    let mut targets: Vec<Target> = Vec::new();
+    for pattern in patterns {
+        let pattern = text("fields", pattern)?;
+        let (pattern, boost) = match pattern.split_once('^') {
+            Some((pattern, boost)) => (pattern, finite("fields", &boost.into())?),
+            None => (pattern, 1.0),
+        };
+        let named = !pattern.contains('*');
+        for field in context.fitting(pattern)? {
+            match targets.iter_mut().find(|target| target.field == field) {
+                Some(target) => {
+                    target.boost *= boost;
+                    target.named |= named;
+                }
+                None => targets.push(Target { field, boost, named }),
+            }
+        }
+    }
+    context.clauses.spend(targets.len().saturating_sub(patterns.len()))?;
+    Ok(targets)
+}
+
+impl<'a> Search<'a> {
+    fn new(options: Options<'a>, phrase: bool) -> Result<Search<'a>> {
+        options.only("slop", "0")?;
+        options.only("analyzer", "standard")?;
+        let operators = [("or", Words::Any), ("and", Words::All)];
+        let operator = options.read("operator", |name, value| choice(name, value, &operators))?;
+        let blanks = [("none", false), ("all", true)];
+        let blank = options.read("zero_terms_query", |name, value| choice(name, value, &blanks))?;
+        let search = Search {
+            text: options.require("query")?,
+            words: if phrase { Words::SideBySide } else { operator.unwrap_or(Words::Any) },
+            minimum_should_match: options.read("minimum_should_match", text)?,
+            blank_matches_all: blank.unwrap_or(false),
+            lenient: options.flag("lenient")?,
+        };
+        // Both are checked here, so that an error never depends on the fields or the words.
+        text("query", search.text)?;
+        minimum_of(0, search.minimum_should_match)?;
+        Ok(search)
+    }
+
+    fn in_field(&self, context: &Context, field: &Field, boost: f32) -> Result<Query> {
+        if field.kind != FieldType::Text {
+            let query = term(field, self.text, boost);
+            return if self.lenient { query.or(Ok(Query::None)) } else { query };
+        }
+        let mut found = Vec::new();
+        words(text("query", self.text)?, |word| {
+            if found.len() <= MAX_CLAUSES {
+                found.push(word.to_owned());
+            }
+        });
+        context.clauses.spend(found.len().saturating_sub(1))?;
+        let word = |word| Query::Word { field: field.id, word, boost };
+        let clauses = match (found.len(), self.words) {
+            (0, _) if self.blank_matches_all => return Ok(constant(Query::All, boost)),
+            (0 | 1, _) => return Ok(found.pop().map_or(Query::None, word)),
+            (_, Words::SideBySide) => {
+                return Ok(Query::Phrase { field: field.id, words: found, boost });
+            }
+            (_, Words::All) => {
+                Bool { must: found.into_iter().map(word).collect(), ..Bool::default() }
+            }
+            (_, Words::Any) => {
+                Bool { should: found.into_iter().map(word).collect(), ..Bool::default() }
+            }
+        };
+        with_minimum(clauses, self.minimum_should_match)
+    }
+}
+
+/// The `term` query.
+pub fn term(field: &Field, value: &Value, boost: f32) -> Result<Query> {
+    if field.kind == FieldType::Text {
+        return Ok(Query::Word {
+            field: field.id,
+            word: text(field.name, value)?.to_owned(),
+            boost,
+        });
+    }
+    Ok(constant(equal(field, value)?, boost))
+}
+
+/// The rows that have a value, which for a date may be a stretch of time.
+pub fn equal(field: &Field, value: &Value) -> Result<Query> {
+    if field.kind == FieldType::Date {
+        let range = Range { from: Some(field.at_least(value)?), to: field.above(value)? };
+        if let (Some(Scalar::Int(from)), Some(Scalar::Int(to))) = (&range.from, &range.to)
+            && from + 1 < *to
+        {
+            return Ok(Query::Range { field: field.id, range });
+        }
+    }
+    let held = field.exactly(value)?;
+    Ok(held.map_or(Query::None, |value| Query::Terms { field: field.id, values: vec![value] }))
+}
+
+/// The rows that `filter` matches, all with one score.
+pub fn constant(filter: Query, score: f32) -> Query {
+    match filter {
+        Query::None => Query::None,
+        filter => Query::Constant { filter: Box::new(filter), score },
+    }
+}
+
+/// Completes boolean clauses with their `minimum_should_match`.
+pub fn with_minimum(mut clauses: Bool, minimum: Option<&str>) -> Result<Query> {
+    let nothing_required = clauses.must.is_empty() && clauses.filter.is_empty();
+    clauses.minimum_should_match =
+        minimum_of(clauses.should.len(), minimum)?.max(nothing_required.into());
+    let possible = clauses.minimum_should_match <= clauses.should.len();
+    Ok(if possible { Query::Bool(clauses) } else { Query::None })
+}
+
+/// How many of `optional` clauses a rule such as `2`, `-25%` or `2<-1 6<50%` asks for.
+fn minimum_of(optional: usize, rule: Option<&str>) -> Result<usize> {
+    let Some(rule) = rule else { return Ok(0) };
+    let optional = optional as i64;
+    let plain = |rule: &str| {
+        let number = rule.strip_suffix('%').unwrap_or(rule).parse::<i32>().ok().map(i64::from)?;
+        let size = if rule.ends_with('%') { optional * number / 100 } else { number };
+        Some(if number < 0 { optional + size } else { size })
+    };
+    let minimum = if rule.contains('<') {
+        let rule = rule.split('<').map(str::trim).collect::<Vec<_>>().join("<");
+        rule.split_whitespace().try_fold(optional, |minimum, condition| {
+            let (above, then) = condition.split_once('<')?;
+            let (above, then) = (above.parse::<i64>().ok()?, plain(then)?);
+            Some(if optional > above { then } else { minimum })
+        })
+    } else {
+        plain(rule.trim())
+    };
+    let Some(minimum) = minimum else {
+        refuse!("[minimum_should_match] cannot be [{rule}]; use a form like 2, -1, 75% or 3<90%");
+    };
+    Ok(minimum.max(0) as usize)
+}
+
+/// The boost from above, times the one in these options.
+pub fn boosted(options: Options, above: f32) -> Result<f32> {
+    times(above, options.read("boost", finite)?.unwrap_or(1.0))
+}
+
+fn times(above: f32, boost: f64) -> Result<f32> {
+    let product = above * boost as f32;
+    if boost < 0.0 || !(0.0..=MAX_BOOST).contains(&product) {
+        refuse!("a [boost] must not be negative, and the limit on their product is {MAX_BOOST:e}");
+    }
+    Ok(product.abs())
+}
+
+/// The options under a field's name, where a bare value is short for `{main: value}`.
+pub fn field_options<'a>(body: &'a Value, main: &str) -> Cow<'a, Value> {
+    if body.is_object() { Cow::Borrowed(body) } else { Cow::Owned(json!({main: body})) }
+}

@@ -1,0 +1,71 @@
+//! From a body and a mapping to a [`Request`].
+
+mod aggregation;
+mod composite;
+mod field;
+mod hits;
+mod matching;
+mod order;
+mod query;
+mod ranges;
+mod steps;
+
+use snapdex_schema::{Mapping, Result};
+
+use self::field::Context;
+use crate::limits::MAX_RESULT_WINDOW;
+use crate::options::{Options, count};
+use crate::{Body, Query, Request, SortBy};
+
+const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
+    track_scores typed_keys pit timeout track_total_hits allow_partial_search_results \
+    explain version profile";
+
+impl Request {
+    /// Binds a body to a mapping. Date math counts from `now_micros`.
+    pub fn parse(body: &Body, mapping: &Mapping, now_micros: i64) -> Result<Request> {
+        let options = Options::of("_search", &body.members, MEMBERS)?;
+        for name in ["explain", "version", "profile"] {
+            options.only(name, "false")?;
+        }
+        body.pit()?;
+        body.timeout()?;
+        let context = &Context::new(mapping, now_micros, options.flag("typed_keys")?);
+
+        let (from, size) = window(options)?;
+        let sort = hits::sort(context, options.list("sort"), options.get("search_after"))?;
+        if from > 0 && sort.after.is_some() {
+            refuse!("[from] must be 0 with [search_after]");
+        }
+        let track_scores = options.flag("track_scores")?;
+        let best_first = matches!(sort.keys[0].by, SortBy::Score) && sort.keys[0].descending;
+        let parse_query = |_: &str, value| query::parse(context, value, 1.0);
+        Ok(Request {
+            query: options
+                .read("query", parse_query)?
+                .unwrap_or_else(|| query::constant(Query::All, 1.0)),
+            post_filter: options.read("post_filter", |_, value| query::filter(context, value))?,
+            from,
+            size,
+            sort_values: !options.list("sort").is_empty(),
+            scores: track_scores || sort.keys.iter().any(|key| matches!(key.by, SortBy::Score)),
+            max_score: size > 0 && (track_scores || best_first),
+            sort: sort.keys,
+            search_after: sort.after,
+            source: hits::source(context, options.get("_source"))?,
+            aggregations: aggregation::top_level(context, &body.members)?,
+        })
+    }
+}
+
+fn window(options: Options) -> Result<(usize, usize)> {
+    let from = options.read("from", count)?.unwrap_or(0);
+    let size = options.read("size", count)?.unwrap_or(10);
+    if from + size > MAX_RESULT_WINDOW {
+        refuse!(
+            "[from] + [size] is {}, and the limit is {MAX_RESULT_WINDOW}; page with [search_after]",
+            from + size
+        );
+    }
+    Ok((from, size))
+}

@@ -1,0 +1,92 @@
+//! The `order` of buckets.
+
+use serde_json::Value;
+use snapdex_schema::Result;
+
+use super::field::Context;
+use crate::limits::MAX_KEYS;
+use crate::options::{descending, object};
+use crate::{Aggregation, AggregationKind, MetricKind, Order, OrderBy};
+
+/// The order that `items` ask for, or else `default`, made total by the buckets' keys.
+pub fn parse(
+    context: &Context,
+    items: &[Value],
+    default: Option<Order>,
+    subs: &[Aggregation],
+) -> Result<Vec<Order>> {
+    let mut order = Vec::new();
+    for item in items {
+        for (name, direction) in object("order", item)? {
+            let by = match name.as_str() {
+                "_key" => OrderBy::Key,
+                "_count" => OrderBy::Count,
+                path => match follow(context, path, subs) {
+                    Some(by) => by,
+                    None => refuse!(
+                        "[order] cannot use [{path}]; name _count, _key or one figure of a \
+                         sub-aggregation, such as revenue, prices.avg or in_stock>revenue"
+                    ),
+                },
+            };
+            order.push(Order { by, descending: descending("order", direction)? });
+        }
+    }
+    if order.len() > MAX_KEYS {
+        refuse!("[order] has {} keys, and the limit is {MAX_KEYS}", order.len());
+    }
+    if order.is_empty() {
+        order.extend(default);
+    }
+    match order.iter().position(|key| key.by == OrderBy::Key) {
+        Some(place) => order.truncate(place + 1),
+        None => order.push(Order { by: OrderBy::Key, descending: false }),
+    }
+    Ok(order)
+}
+
+/// Follows a path such as `in_stock>prices.avg` down the sub-aggregations.
+fn follow(context: &Context, text: &str, mut subs: &[Aggregation]) -> Option<OrderBy> {
+    let place_of = |name: &str, subs: &[Aggregation]| {
+        subs.iter().position(|sub| match sub.name.split_once('#') {
+            Some((_, untyped)) if context.typed_keys => untyped == name,
+            _ => sub.name == name,
+        })
+    };
+    let mut names = text.split('>');
+    let last = names.next_back()?;
+    let mut path = Vec::new();
+    for name in names {
+        let place = place_of(name, subs)?;
+        let AggregationKind::Filter(_) = subs[place].kind else { return None };
+        path.push(place);
+        subs = &subs[place].subs;
+    }
+    let (place, figure) = place_of(last, subs).map(|place| (place, None)).or_else(|| {
+        let (name, figure) = match last.strip_suffix(']') {
+            Some(last) => last.split_once('[')?,
+            None => last.rsplit_once('.')?,
+        };
+        Some((place_of(name, subs)?, Some(figure)))
+    })?;
+    path.push(place);
+    let figure = match (&subs[place].kind, figure) {
+        (AggregationKind::Filter(_), None | Some("doc_count")) => None,
+        (AggregationKind::Metric(metric), figure) => Some(figure_of(metric.kind, figure)?),
+        _ => return None,
+    };
+    Some(OrderBy::Sub { path, figure })
+}
+
+fn figure_of(metric: MetricKind, name: Option<&str>) -> Option<MetricKind> {
+    match (metric, name) {
+        (MetricKind::Stats, Some("count")) => Some(MetricKind::ValueCount),
+        (MetricKind::Stats, Some("min")) => Some(MetricKind::Min),
+        (MetricKind::Stats, Some("max")) => Some(MetricKind::Max),
+        (MetricKind::Stats, Some("avg")) => Some(MetricKind::Avg),
+        (MetricKind::Stats, Some("sum")) => Some(MetricKind::Sum),
+        (MetricKind::Stats, _) => None,
+        (single, None | Some("value")) => Some(single),
+        _ => None,
+    }
+}

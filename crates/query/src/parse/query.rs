@@ -1,0 +1,198 @@
+//! Queries: the compound ones, and those that take values as they are.
+
+use serde_json::Value;
+use snapdex_schema::{FieldType, Key, KeyType, Result};
+
+use super::field::{Context, Field};
+use super::matching::{self, boosted, field_options, term};
+use crate::limits::MAX_TERMS;
+use crate::options::{Options, array, list, object, single, text};
+use crate::{Bool, Query, Range, Scalar};
+
+pub use super::matching::constant;
+
+/// A query below boosts whose product is `boost`.
+pub fn parse(context: &Context, query: &Value, boost: f32) -> Result<Query> {
+    context.clauses.spend(1)?;
+    let (kind, body) = single("query", query)?;
+    match kind {
+        "match_all" => {
+            Ok(constant(Query::All, boosted(Options::new(kind, body, "boost")?, boost)?))
+        }
+        "match_none" => Options::new(kind, body, "boost").map(|_| Query::None),
+        "match" | "match_phrase" => matching::in_one_field(context, kind, body, boost),
+        "multi_match" => matching::in_many_fields(context, body, boost),
+        "term" | "prefix" => term_or_prefix(context, kind, body, boost),
+        "terms" => terms(context, body, boost),
+        "range" => range(context, body, boost),
+        "bool" => boolean(context, body, boost),
+        "exists" => {
+            let options = Options::new(kind, body, "field boost")?;
+            let exists = match text("field", options.require("field")?)? {
+                "_id" => Query::All,
+                name => Query::Exists(context.field(name)?.id),
+            };
+            Ok(constant(exists, boosted(options, boost)?))
+        }
+        "ids" => {
+            let options = Options::new(kind, body, "values boost")?;
+            Ok(constant(ids(context, options.list("values"))?, boosted(options, boost)?))
+        }
+        "constant_score" => {
+            let options = Options::new(kind, body, "filter boost")?;
+            Ok(constant(filter(context, options.require("filter")?)?, boosted(options, boost)?))
+        }
+        _ => refuse!("the query [{kind}] is not supported"),
+    }
+}
+
+/// A query whose score nobody will ask for.
+pub fn filter(context: &Context, query: &Value) -> Result<Query> {
+    Ok(match parse(context, query, 1.0)? {
+        Query::Constant { filter, .. } => *filter,
+        query => query,
+    })
+}
+
+fn boolean(context: &Context, body: &Value, boost: f32) -> Result<Query> {
+    let known = "must filter should must_not minimum_should_match boost adjust_pure_negative";
+    let options = Options::new("bool", body, known)?;
+    options.only("adjust_pure_negative", "true")?;
+    let boost = boosted(options, boost)?;
+    let scored = |name| -> Result<Vec<Query>> {
+        options.list(name).iter().map(|query| parse(context, query, boost)).collect()
+    };
+    let unscored = |name| -> Result<Vec<Query>> {
+        options.list(name).iter().map(|query| filter(context, query)).collect()
+    };
+    let mut clauses = Bool {
+        must: scored("must")?,
+        filter: unscored("filter")?,
+        should: scored("should")?,
+        must_not: unscored("must_not")?,
+        minimum_should_match: 0,
+    };
+    if clauses.must.is_empty() && clauses.filter.is_empty() && clauses.should.is_empty() {
+        if clauses.must_not.is_empty() {
+            return Ok(constant(Query::All, boost));
+        }
+        clauses.filter.push(Query::All);
+    }
+    matching::with_minimum(clauses, options.read("minimum_should_match", text)?)
+}
+
+fn term_or_prefix(context: &Context, kind: &str, body: &Value, boost: f32) -> Result<Query> {
+    let (name, body) = single(kind, body)?;
+    let body = field_options(body, "value");
+    let options = Options::new(kind, &body, "value boost case_insensitive")?;
+    options.only("case_insensitive", "false")?;
+    let (value, boost) = (options.require("value")?, boosted(options, boost)?);
+    if (kind, name) == ("term", "_id") {
+        return Ok(constant(ids(context, list(value))?, boost));
+    }
+    let field = context.field(name)?;
+    if kind == "term" {
+        return term(&field, value, boost);
+    }
+    field.must_be(field.is_string(), kind)?;
+    let prefix = text(kind, value)?;
+    let range = Range { from: Some(Scalar::Text(prefix.to_owned())), to: past_prefix(prefix) };
+    Ok(constant(Query::Range { field: field.id, range }, boost))
+}
+
+/// The least text above all that start with `prefix`. UTF-8 sorts as its characters do.
+fn past_prefix(prefix: &str) -> Option<Scalar> {
+    let mut text = prefix.trim_end_matches(char::MAX).to_owned();
+    let last = text.pop()?;
+    text.push((last..=char::MAX).nth(1)?);
+    Some(Scalar::Text(text))
+}
+
+fn terms(context: &Context, body: &Value, boost: f32) -> Result<Query> {
+    let members = object("terms", body)?;
+    let is_field = |&(name, value): &(&String, &Value)| name != "boost" || value.is_array();
+    let Some((name, values)) = members.iter().find(is_field) else {
+        refuse!("[terms] needs a field and its values");
+    };
+    let mut others = members.clone();
+    others.shift_remove(name);
+    let boost = boosted(Options::of("terms", &others, "boost")?, boost)?;
+    let values = array(name, values)?;
+    if name == "_id" {
+        return Ok(constant(ids(context, values)?, boost));
+    }
+    check_count("terms", values)?;
+    let field = context.field(name)?;
+    if field.kind == FieldType::Date {
+        return Ok(constant(any_date(context, &field, values)?, boost));
+    }
+    let held = values.iter().filter_map(|value| field.exactly(value).transpose());
+    let values = sorted(held.collect::<Result<_>>()?);
+    if values.is_empty() {
+        return Ok(Query::None);
+    }
+    Ok(constant(Query::Terms { field: field.id, values }, boost))
+}
+
+/// A date may stand for a whole day or second, and is then a clause of its own.
+fn any_date(context: &Context, field: &Field, dates: &[Value]) -> Result<Query> {
+    let (mut instants, mut should) = (Vec::new(), Vec::new());
+    for date in dates {
+        match matching::equal(field, date)? {
+            Query::Terms { values, .. } => instants.extend(values),
+            stretch => should.push(stretch),
+        }
+    }
+    context.clauses.spend(should.len())?;
+    if !instants.is_empty() {
+        should.push(Query::Terms { field: field.id, values: sorted(instants) });
+    }
+    matching::with_minimum(Bool { should, ..Bool::default() }, None)
+}
+
+fn ids(context: &Context, values: &[Value]) -> Result<Query> {
+    check_count("ids", values)?;
+    let mut keys = Vec::new();
+    for value in values {
+        let id = text("_id", value)?;
+        keys.extend(match context.mapping.key_type {
+            // An `_id` is text, so `07` is not the key 7.
+            KeyType::Int => id.parse().ok().map(Key::Int).filter(|key| key.to_string() == id),
+            KeyType::Text => Some(Key::Text(id.to_owned())),
+        });
+    }
+    Ok(if keys.is_empty() { Query::None } else { Query::Ids(sorted(keys)) })
+}
+
+fn range(context: &Context, body: &Value, boost: f32) -> Result<Query> {
+    let (name, body) = single("range", body)?;
+    let options = Options::new("range", body, "gt gte lt lte format time_zone boost")?;
+    let (field, boost) = (context.formatted(name, options)?, boosted(options, boost)?);
+    let at_least = |name| options.read(name, |_, value| field.at_least(value));
+    let above = |name| options.read(name, |_, value| field.above(value));
+    let (gte, gt, lt, lte) = (at_least("gte")?, above("gt")?, at_least("lt")?, above("lte")?);
+    if gt == Some(None) {
+        return Ok(Query::None);
+    }
+    let range =
+        Range { from: gte.max(gt.flatten()), to: lt.into_iter().chain(lte.flatten()).min() };
+    let query = match &range {
+        Range { from: None, to: None } => Query::Exists(field.id),
+        Range { from: Some(from), to: Some(to) } if from >= to => Query::None,
+        _ => Query::Range { field: field.id, range },
+    };
+    Ok(constant(query, boost))
+}
+
+fn check_count(kind: &str, values: &[Value]) -> Result<()> {
+    if values.len() > MAX_TERMS {
+        refuse!("[{kind}] has {} values, and the limit is {MAX_TERMS}", values.len());
+    }
+    Ok(())
+}
+
+fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
+    items.sort_unstable();
+    items.dedup();
+    items
+}

@@ -1,0 +1,62 @@
+//! The `range` and `date_range` aggregations.
+//!
+//! Rows are compared with the exact bounds. What the response says about a bucket's bounds is
+//! settled here as well, in the doubles that OpenSearch would show.
+
+use serde_json::{Map, Value};
+use snapdex_schema::{FieldType, Result};
+
+use super::field::{Context, Field};
+use crate::decimal::print_trimmed;
+use crate::limits::MAX_BUCKETS;
+use crate::options::{Options, array, text};
+use crate::{Range, RangeBucket, Ranges, Scalar};
+
+pub fn parse(context: &Context, kind: &str, body: &Value) -> Result<Ranges> {
+    let options = Options::new(kind, body, "field missing format time_zone ranges keyed")?;
+    let (field, values) = context.values(options)?;
+    field.must_be(field.kind == FieldType::Date || (kind == "range" && field.is_number()), kind)?;
+    let ranges = array("ranges", options.require("ranges")?)?;
+    if !(1..=MAX_BUCKETS).contains(&ranges.len()) {
+        refuse!("[ranges] must have from 1 to {MAX_BUCKETS} buckets, not {}", ranges.len());
+    }
+    let mut buckets =
+        ranges.iter().map(|range| bucket(&field, range)).collect::<Result<Vec<_>>>()?;
+    buckets.sort_by(|a, b| {
+        let (a, b) = (&a.range, &b.range);
+        (&a.from, a.to.is_none(), &a.to).cmp(&(&b.from, b.to.is_none(), &b.to))
+    });
+    Ok(Ranges { values, buckets, keyed: options.flag("keyed")? })
+}
+
+fn bucket(field: &Field, range: &Value) -> Result<RangeBucket> {
+    let options = Options::new("ranges", range, "key from to")?;
+    let mut bounds = Map::new();
+    let mut bound = |side: &str| -> Result<(Option<Scalar>, String)> {
+        let Some(value) = options.get(side) else { return Ok((None, "*".to_owned())) };
+        let scalar = field.at_least(value)?;
+        let number = match scalar {
+            Scalar::Int(micros) if field.kind == FieldType::Date => print_trimmed(micros, 3),
+            _ => java_double(text(side, value)?.parse().unwrap_or(f64::NAN)),
+        };
+        let Ok(json) = number.parse() else { return Ok((Some(scalar), "*".to_owned())) };
+        bounds.insert(side.to_owned(), Value::Number(json));
+        let Some(format) = &field.format else { return Ok((Some(scalar), number)) };
+        let label = format.print(&number);
+        bounds.insert(format!("{side}_as_string"), label.as_str().into());
+        Ok((Some(scalar), label))
+    };
+    let ((from, from_label), (to, to_label)) = (bound("from")?, bound("to")?);
+    let key = options.read("key", text)?.map(str::to_owned);
+    let key = key.unwrap_or_else(|| format!("{from_label}-{to_label}"));
+    Ok(RangeBucket { key, range: Range { from, to }, bounds })
+}
+
+/// A double as Java prints it, since clients look buckets up by keys such as `100.0-1.0E7`.
+fn java_double(number: f64) -> String {
+    if number == 0.0 || (1e-3..1e7).contains(&number.abs()) {
+        return format!("{number:?}");
+    }
+    let text = format!("{number:E}");
+    if text.contains('.') { text } else { text.replace('E', ".0E") }
+}

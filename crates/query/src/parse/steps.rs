@@ -1,0 +1,125 @@
+//! The `histogram` and `date_histogram` aggregations, and their intervals.
+
+use serde_json::Value;
+use snapdex_schema::Result;
+
+use super::field::{Context, Field};
+use super::order;
+use crate::options::{Options, count, finite, text};
+use crate::{
+    Aggregation, CalendarUnit, DateInterval, DateSteps, Histogram, Scalar, Steps, parse_duration,
+};
+
+/// The options that [`steps`] reads for this kind of aggregation.
+pub fn known(kind: &str) -> &'static str {
+    match kind {
+        "histogram" => "interval offset",
+        _ => "calendar_interval fixed_interval interval offset time_zone",
+    }
+}
+
+pub fn histogram(
+    context: &Context,
+    kind: &str,
+    body: &Value,
+    subs: &[Aggregation],
+) -> Result<Histogram> {
+    let known =
+        format!("field missing format min_doc_count extended_bounds order keyed {}", known(kind));
+    let options = Options::new(kind, body, &known)?;
+    let (field, values) = context.values(options)?;
+    let steps = steps(kind, &field, options)?;
+    let min_doc_count = options.read("min_doc_count", count)?.unwrap_or(0) as u64;
+    let bounds =
+        options.read("extended_bounds", |_, value| extended_bounds(&field, &steps, value))?;
+    Ok(Histogram {
+        values,
+        steps,
+        min_doc_count,
+        extended_bounds: bounds.filter(|_| min_doc_count == 0).unwrap_or_default(),
+        order: order::parse(context, options.list("order"), None, subs)?,
+        keyed: options.flag("keyed")?,
+        format: field.format,
+    })
+}
+
+pub fn steps(kind: &str, field: &Field, options: Options) -> Result<Steps> {
+    if let ("date_histogram", Some(format)) = (kind, field.date_format()) {
+        return Ok(Steps::Dates(DateSteps {
+            interval: date_interval(options)?,
+            zone: format.zone.clone(),
+            offset_micros: options.read("offset", date_offset_micros)?.unwrap_or(0),
+        }));
+    }
+    field.must_be(kind == "histogram" && field.is_number(), kind)?;
+    let interval = finite("interval", options.require("interval")?)?;
+    if interval <= 0.0 {
+        refuse!("[interval] must be above 0, not {interval}");
+    }
+    Ok(Steps::Numbers { interval, offset: options.read("offset", finite)?.unwrap_or(0.0) })
+}
+
+fn date_interval(options: Options) -> Result<DateInterval> {
+    let read = |name| options.read(name, text);
+    match (read("calendar_interval")?, read("fixed_interval")?, read("interval")?) {
+        (Some(name), None, None) => match calendar_interval(name) {
+            Some(interval) => Ok(interval),
+            None => refuse!(
+                "[calendar_interval] must be one unit, such as day, month or 1y, not [{name}]; \
+                 for several days or hours use [fixed_interval]"
+            ),
+        },
+        (None, Some(length), None) => fixed_interval(length),
+        (None, None, Some(old)) => calendar_interval(old).map_or_else(|| fixed_interval(old), Ok),
+        _ => refuse!("[date_histogram] needs either [calendar_interval] or [fixed_interval]"),
+    }
+}
+
+fn calendar_interval(name: &str) -> Option<DateInterval> {
+    Some(match name {
+        "second" | "1s" => DateInterval::Fixed(1_000_000),
+        "minute" | "1m" => DateInterval::Fixed(60_000_000),
+        "hour" | "1h" => DateInterval::Fixed(3_600_000_000),
+        "day" | "1d" => DateInterval::Calendar(CalendarUnit::Day),
+        "week" | "1w" => DateInterval::Calendar(CalendarUnit::Week),
+        "month" | "1M" => DateInterval::Calendar(CalendarUnit::Month),
+        "quarter" | "1q" => DateInterval::Calendar(CalendarUnit::Quarter),
+        "year" | "1y" => DateInterval::Calendar(CalendarUnit::Year),
+        _ => return None,
+    })
+}
+
+fn fixed_interval(length: &str) -> Result<DateInterval> {
+    match parse_duration(length).map(|length| length.as_micros() as i64) {
+        Ok(micros @ 1000..) => Ok(DateInterval::Fixed(micros)),
+        _ => refuse!("[fixed_interval] must be a length such as 90m or 7d, not [{length}]"),
+    }
+}
+
+fn date_offset_micros(name: &str, value: &Value) -> Result<i64> {
+    let given = text(name, value)?;
+    let length = given.strip_prefix(['+', '-']).unwrap_or(given);
+    let unit = if value.is_number() { "ms" } else { "" };
+    let micros = parse_duration(&format!("{length}{unit}"))?.as_micros() as i64;
+    Ok(if given.starts_with('-') { -micros } else { micros })
+}
+
+fn extended_bounds(field: &Field, steps: &Steps, value: &Value) -> Result<Vec<Scalar>> {
+    let options = Options::new("extended_bounds", value, "min max")?;
+    let bound = |name: &str, value| match steps {
+        Steps::Numbers { .. } => finite(name, value).map(Scalar::double),
+        // OpenSearch moves these bounds along with the steps.
+        Steps::Dates(steps) => Ok(match field.value(value)? {
+            Scalar::Int(micros) => {
+                Scalar::Int((micros as i64).saturating_add(steps.offset_micros).into())
+            }
+            other => other,
+        }),
+    };
+    let bounds = [options.read("min", bound)?, options.read("max", bound)?];
+    let bounds: Vec<Scalar> = bounds.into_iter().flatten().collect();
+    if !bounds.is_sorted() {
+        refuse!("[extended_bounds] has a [min] above its [max]");
+    }
+    Ok(bounds)
+}

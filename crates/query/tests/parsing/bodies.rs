@@ -1,0 +1,140 @@
+use std::time::Duration;
+
+use proptest::prelude::*;
+use serde_json::{Value, json};
+use snapdex_query::limits::MAX_BODY_BYTES;
+use snapdex_query::{Body, Pit};
+use snapdex_schema::FieldId;
+
+use crate::{assert_refused, request};
+
+#[test]
+fn refusals_name_their_cause() {
+    for (body, named) in [
+        ("{", "JSON"),
+        ("[]", "object"),
+        ("{} {}", "trailing"),
+        (r#"{"size": 1, "size": 2}"#, "[size]"),
+        (r#"{"$serde_json::private::RawValue": "{}"}"#, "reserved"),
+        (r#"{"highlight": {}}"#, "[highlight]"),
+        (r#"{"size": -1}"#, "[size]"),
+        (r#"{"size": 1, "from": 10000}"#, "10000"),
+        (r#"{"_source": ["colour"]}"#, "[colour]"),
+        (r#"{"sort": "title"}"#, "[title]"),
+        (r#"{"sort": ["stock", "_id"], "search_after": [1]}"#, "[search_after]"),
+        (r#"{"query": {"fuzzy": {"title": "a"}}}"#, "[fuzzy]"),
+        (r#"{"query": {"term": {"colour": "red"}}}"#, "[colour]"),
+        (r#"{"query": {"term": {"stock": "many"}}}"#, "[many]"),
+        (r#"{"query": {"term": {"brand": ["a"]}}}"#, "[brand]"),
+        (r#"{"query": {"terms": {"brand": ["a"], "tags": ["b"]}}}"#, "[tags]"),
+        (r#"{"query": {"prefix": {"stock": "1"}}}"#, "[stock]"),
+        (r#"{"query": {"match": {"title": {"query": "a", "fuzziness": 1}}}}"#, "[fuzziness]"),
+        (r#"{"query": {"match_phrase": {"title": {"query": "a", "slop": 1}}}}"#, "[slop]"),
+        (r#"{"query": {"multi_match": {"query": "a", "type": "cross_fields"}}}"#, "[cross_fields]"),
+        (r#"{"query": {"match_all": {"boost": -1}}}"#, "[boost]"),
+        (r#"{"aggs": {"a": {"top_hits": {}}}}"#, "[top_hits]"),
+        (r#"{"aggs": {"a": {"sum": {"field": "brand"}}}}"#, "[brand]"),
+        (r#"{"aggs": {"a": {"sum": {"field": "stock", "missing": 0.5}}}}"#, "[0.5]"),
+        (r#"{"aggs": {"a": {"terms": {"field": "brand", "order": {"b": "asc"}}}}}"#, "[b]"),
+        (r#"{"aggs": {"a": {"histogram": {"field": "stock", "interval": 0}}}}"#, "[interval]"),
+        (
+            r#"{"aggs": {"a": {"filter": {"match_all": {}}, "aggs": {"b": {"composite":
+                {"sources": [{"c": {"terms": {"field": "brand"}}}]}}}}}}"#,
+            "top level",
+        ),
+    ] {
+        assert_refused(request(body), named);
+    }
+}
+
+#[test]
+fn limits_are_enforced() {
+    let nested = |depth| {
+        let (open, close) = (r#"{"bool":{"must":"#.repeat(depth), "}}".repeat(depth));
+        request(&format!(r#"{{"query":{open}{{"match_all":{{}}}}{close}}}"#))
+    };
+    assert!(nested(30).is_ok());
+    assert_refused(nested(31), "depth");
+    assert_refused(nested(100_000), "depth");
+    assert_refused(request(&" ".repeat(MAX_BODY_BYTES + 1)), "limit");
+
+    let words =
+        |count| request(&json!({"query": {"match": {"title": "a ".repeat(count)}}}).to_string());
+    assert!(words(1024).is_ok());
+    assert_refused(words(1025), "clauses");
+    assert_refused(
+        request(&json!({"query": {"terms": {"stock": vec![1; 65_537]}}}).to_string()),
+        "65536",
+    );
+}
+
+#[test]
+fn parameters_travel_in_the_body() {
+    let mut body = Body::parse(r#"{"size": 5, "pit": {"id": "x", "keep_alive": "2m"}}"#).unwrap();
+    for (name, value) in [
+        ("size", "7"),
+        ("sort", "price:desc,_id"),
+        ("_source", "*t*"),
+        ("_source_excludes", "t*,weight"),
+        ("timeout", "250ms"),
+        ("track_total_hits", "false"),
+    ] {
+        body.set_parameter(name, value).unwrap();
+    }
+    assert_refused(body.set_parameter("q", "coat"), "[q]");
+    assert_eq!(Body::parse(&body.to_text()).unwrap(), body);
+    assert_eq!(body.timeout().unwrap(), Some(Duration::from_millis(250)));
+    let keep_alive = Some(Duration::from_secs(120));
+    assert_eq!(body.pit().unwrap(), Some(Pit { id: "x".into(), keep_alive }));
+
+    let request = request(&body.to_text()).unwrap();
+    assert_eq!((request.size, request.sort.len(), request.sort[0].descending), (7, 2, true));
+    assert_eq!(request.source, Some(vec![FieldId(2), FieldId(5)]));
+    assert_refused(body.into_count(), "[size]");
+    assert_eq!(Body::parse("").unwrap().into_count().unwrap().to_text(), r#"{"size":0}"#);
+}
+
+#[test]
+fn numbers_keep_their_digits() {
+    let text = r#"{"a":[12345678901234567890123456789.10,-7,0.1]}"#;
+    assert_eq!(Body::parse(text).unwrap().to_text(), text);
+}
+
+fn leaves(value: &mut Value) -> Vec<&mut Value> {
+    match value {
+        Value::Array(items) => items.iter_mut().flat_map(leaves).collect(),
+        Value::Object(members) => members.values_mut().flat_map(leaves).collect(),
+        leaf => vec![leaf],
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn odd_values_never_panic(
+        place: prop::sample::Index,
+        odd in concat!(
+            r"-?[0-9]{1,45}(\.[0-9]{0,5})?(e-?[0-9]{1,10})?(d|ms|%)?|null|\[\]|\{\}|\PC{0,6}",
+            r"|(now|9999-12-31\|\||0000\|\||-?[0-9]{14,17}\|\|)([-+/][0-9]{0,9}[yMwdhms]){0,3}",
+            r"|[yMdDEQYwHhamsSXxZ'|-]{1,9}|[#0,.$]{1,50}|[-0-9<% ]{1,9}|[-+][0-9:]{1,8}",
+        ),
+    ) {
+        let mut body = json!({
+            "query": {"bool": {"minimum_should_match": 1, "should": [
+                {"multi_match": {"query": "a b", "fields": ["*^2"], "minimum_should_match": "1"}},
+                {"range": {"listed": {"gt": "now", "lt": "now", "time_zone": "Asia/Tehran"}}},
+                {"range": {"price": {"gt": 1, "lte": 2, "boost": 2}}},
+                {"prefix": {"brand": "a"}}]}},
+            "sort": [{"price": {"missing": 1}}, "_score"], "search_after": [1, 1],
+            "aggs": {
+                "a": {"range": {"field": "price", "format": "0", "ranges": [{"to": 1e30}]}},
+                "b": {"range": {"field": "listed", "format": "yyyy", "ranges": [{"to": 1}]}},
+                "c": {"date_histogram": {"field": "listed", "fixed_interval": "1d", "offset": 1,
+                    "extended_bounds": {"max": 1}}}}});
+        let mut leaves = leaves(&mut body);
+        let place = place.index(leaves.len());
+        *leaves[place] = odd.parse().unwrap_or(Value::String(odd));
+        let _ = request(&body.to_string());
+    }
+}

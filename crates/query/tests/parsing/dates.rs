@@ -1,0 +1,123 @@
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use serde_json::{Value, json};
+use snapdex_query::{
+    AggregationKind, CalendarUnit, DateInterval, DateSteps, Query, Range, Scalar, iso_8601,
+};
+
+use crate::queries::filter;
+use crate::request;
+
+/// The first instant inside a range, and the first after it.
+fn ends(range: Value) -> [String; 2] {
+    match filter(json!({"range": {"listed": range}})) {
+        Query::Range {
+            range: Range { from: Some(Scalar::Int(from)), to: Some(Scalar::Int(to)) },
+            ..
+        } => [from, to].map(|micros| iso_8601(micros as i64)),
+        other => panic!("not a closed range: {other:?}"),
+    }
+}
+
+fn printed(metric: Value, number: &str) -> String {
+    let request = request(&json!({"aggs": {"a": {"min": metric}}}).to_string()).unwrap();
+    let AggregationKind::Metric(metric) = &request.aggregations[0].kind else { unreachable!() };
+    metric.format.as_ref().unwrap().print(number)
+}
+
+#[test]
+fn dates_are_read_to_the_right_end() {
+    for (range, from, to) in [
+        (
+            json!({"gte": "2026", "lte": "2026-03-04"}),
+            "2026-01-01T00:00:00.000Z",
+            "2026-03-05T00:00:00.000Z",
+        ),
+        (
+            json!({"gt": "2026-03-04T05:06:07.000008+01:00", "lt": "9999-12-31T23:59:59Z"}),
+            "2026-03-04T04:06:07.000009Z",
+            "9999-12-31T23:59:59.000Z",
+        ),
+        (
+            json!({"gte": 2026, "lte": 2026.5}),
+            "1970-01-01T00:00:02.026Z",
+            "1970-01-01T00:00:02.026501Z",
+        ),
+        (
+            json!({"gt": "now-1M/M", "lte": "now/w"}),
+            "2027-01-01T00:00:00.000Z",
+            "2027-01-11T00:00:00.000Z",
+        ),
+        (
+            json!({"gte": "2026-01-31||+1M", "lt": "now+1h/d"}),
+            "2026-02-28T00:00:00.000Z",
+            "2027-01-04T00:00:00.000Z",
+        ),
+        (
+            json!({"gte": "2026-03-29", "lte": "2026-03-29", "time_zone": "Europe/Vilnius"}),
+            "2026-03-28T22:00:00.000Z",
+            "2026-03-29T21:00:00.000Z",
+        ),
+        (
+            json!({"gte": "4 Mar 26 1:05 PM", "lt": 1800000000, "format": "d MMM yy h:mm a||epoch_second", "time_zone": "-03:30"}),
+            "2026-03-04T16:35:00.000Z",
+            "2027-01-15T08:00:00.000Z",
+        ),
+    ] {
+        assert_eq!(ends(range), [from, to]);
+    }
+}
+
+#[test]
+fn formats_print() {
+    for (format, zone, expected) in [
+        ("strict_date_optional_time", "Asia/Kathmandu", "2027-01-04T16:15:00.000250+05:45"),
+        ("date_time_no_millis", "UTC", "2027-01-04T10:30:00Z"),
+        ("EEEE d MMMM ''yy, h a Z", "-11:00", "Sunday 3 January '27, 11 PM -1100"),
+        ("YYYY-'W'ww QQQ DDD", "-11:00", "2026-W53 Q1 003"),
+        ("epoch_second", "UTC", "1799058600.00025"),
+    ] {
+        let metric = json!({"field": "listed", "format": format, "time_zone": zone});
+        assert_eq!(printed(metric, "1799058600000.25"), expected);
+    }
+    for (format, number, expected) in [
+        ("$#,##0.00", "-1234567.125", "-$1,234,567.12"),
+        ("0.0#", "0.135", "0.14"),
+        ("000.##", "7.0", "007"),
+        ("#", "0.2", "0"),
+        ("0", "NaN", "NaN"),
+    ] {
+        assert_eq!(printed(json!({"field": "weight", "format": format}), number), expected);
+    }
+    assert_eq!(iso_8601(-1), "1969-12-31T23:59:59.999999Z");
+    assert_eq!(iso_8601(i64::MAX), "+294247-01-10T04:00:54.775807Z");
+}
+
+#[test]
+fn steps_follow_the_local_clock() {
+    const HOUR: DateInterval = DateInterval::Fixed(3_600_000_000);
+    const DAY: DateInterval = DateInterval::Calendar(CalendarUnit::Day);
+    for (zone, interval, instant, start, next) in [
+        // An hour that happens twice is two steps.
+        ("Europe/Vilnius", HOUR, "2026-10-25T00:30Z", "2026-10-25T00:00Z", "2026-10-25T01:00Z"),
+        // The clock went from 02:00 to 02:30.
+        (
+            "Australia/Lord_Howe",
+            HOUR,
+            "2026-10-03T15:45Z",
+            "2026-10-03T14:30Z",
+            "2026-10-03T16:00Z",
+        ),
+        // This day had no midnight.
+        ("America/Sao_Paulo", DAY, "2017-10-15T12:00Z", "2017-10-15T03:00Z", "2017-10-16T02:00Z"),
+        // The day after this one was left out.
+        ("Pacific/Apia", DAY, "2011-12-29T12:00Z", "2011-12-29T10:00Z", "2011-12-30T10:00Z"),
+    ] {
+        let micros = |text: &str| text.parse::<Timestamp>().unwrap().as_microsecond();
+        let steps = DateSteps { interval, zone: TimeZone::get(zone).unwrap(), offset_micros: 0 };
+        assert_eq!(steps.floor(micros(instant)), micros(start), "{zone}");
+        assert_eq!(steps.next(micros(start)), micros(next), "{zone}");
+        steps.next(steps.floor(i64::MAX));
+        steps.next(steps.floor(i64::MIN));
+    }
+}

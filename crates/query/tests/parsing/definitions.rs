@@ -1,0 +1,47 @@
+use serde_json::json;
+use snapdex_query::mapping_json;
+use snapdex_schema::{FieldId, IndexSort};
+
+use crate::{assert_refused, define};
+
+#[test]
+fn settings_may_be_nested_or_dotted() {
+    let mappings = json!({"_source": {"enabled": false}, "properties": {
+        "price": {"type": "scaled_float", "scaling_factor": 100.0}, "stock": {"type": "long"}}});
+    let nested = json!({"index": {"number_of_shards": 6, "refresh_interval": "1s",
+        "sort": {"field": ["stock"], "order": ["desc"]}}, "routing_column": "brand"});
+    let dotted = json!({"index.number_of_shards": "6", "index.sort.field": "stock",
+        "sort.order": "desc", "index.routing_column": "brand"});
+    let [nested, dotted] = [nested, dotted]
+        .map(|settings| define(&json!({"settings": settings, "mappings": mappings}).to_string()));
+    assert_eq!(nested, dotted);
+
+    let definition = nested.unwrap();
+    assert_eq!((definition.shards, definition.replicas), (6, 2));
+    assert_eq!(definition.routing_column, "brand");
+    assert_eq!(definition.mapping.sort, [IndexSort { field: FieldId(1), descending: true }]);
+    let mut shown = mappings;
+    shown["_meta"] = json!({"key_column": "id"});
+    assert_eq!(mapping_json(&definition), shown);
+}
+
+#[test]
+fn refusals_name_their_cause() {
+    for (body, named) in [
+        (json!({"aliases": {}}), "[aliases]"),
+        (json!({"settings": {"number_of_shards": 0}}), "[number_of_shards]"),
+        (json!({"settings": {"number_of_shards": 1025}}), "1024"),
+        (json!({"settings": {"analysis": {"analyzer": {"a": 1}}}}), "analysis"),
+        (json!({"settings": {"routing_column": "colour"}}), "[colour]"),
+        (json!({"settings": {"sort.field": "stock"}}), "[stock]"),
+        (json!({"mappings": {"properties": {"colour": {"type": "text"}}}}), "[colour]"),
+        (json!({"mappings": {"properties": {"id": {"type": "integer"}}}}), "long"),
+        (json!({"mappings": {"properties": {"tags": {"type": "text"}}}}), "keyword"),
+        (
+            json!({"mappings": {"properties": {"title": {"type": "text", "fields": {}}}}}),
+            "[fields]",
+        ),
+    ] {
+        assert_refused(define(&body.to_string()), named);
+    }
+}

@@ -1,0 +1,49 @@
+//! What requests are read as, and which are refused.
+
+mod bodies;
+mod dates;
+mod definitions;
+mod queries;
+
+use snapdex_query::{Body, Column, ColumnType, Request, parse_definition};
+use snapdex_schema::{ErrorKind, IndexDefinition, Result};
+
+/// 2027-01-04T10:30:00Z, a Monday.
+const NOW_MICROS: i64 = 1_799_058_600_000_000;
+
+fn define(body: &str) -> Result<IndexDefinition> {
+    let columns = [
+        ("id", ColumnType::BigInt),
+        ("title", ColumnType::Text),
+        ("brand", ColumnType::Text),
+        ("stock", ColumnType::Integer),
+        ("price", ColumnType::Numeric { precision: 8, scale: 2 }),
+        ("weight", ColumnType::Double),
+        ("listed", ColumnType::Timestamptz),
+        ("sold", ColumnType::Boolean),
+        ("tags", ColumnType::TextArray),
+    ];
+    parse_definition(
+        "t",
+        "id",
+        &columns.map(|(name, kind)| Column { name: name.into(), kind }),
+        body,
+    )
+}
+
+fn request(body: &str) -> Result<Request> {
+    let definition = define(
+        r#"{"mappings": {"properties": {
+            "title": {"type": "text"}, "brand": {"type": "keyword"}, "stock": {"type": "integer"},
+            "price": {"type": "scaled_float", "scaling_factor": 100}, "weight": {"type": "double"},
+            "listed": {"type": "date"}, "sold": {"type": "boolean"}, "tags": {"type": "keyword"}}}}"#,
+    );
+    Request::parse(&Body::parse(body)?, &definition.unwrap().mapping, NOW_MICROS)
+}
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(result: Result<T>, named: &str) {
+    let error = result.expect_err(named);
+    assert_eq!(error.kind, ErrorKind::Invalid);
+    assert!(error.reason.contains(named), "`{}` does not name `{named}`", error.reason);
+}

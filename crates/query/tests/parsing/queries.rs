@@ -1,0 +1,94 @@
+use serde_json::{Value, json};
+use snapdex_query::{Query, Range, Scalar};
+use snapdex_schema::{FieldId, Key};
+
+use crate::request;
+
+const TITLE: FieldId = FieldId(0);
+
+fn query(query: Value) -> Query {
+    request(&json!({"query": query}).to_string()).unwrap().query
+}
+
+pub fn filter(filter: Value) -> Query {
+    request(&json!({"post_filter": filter}).to_string()).unwrap().post_filter.unwrap()
+}
+
+fn bounds(query: Value) -> (Option<Scalar>, Option<Scalar>) {
+    match filter(query) {
+        Query::Range { range: Range { from, to }, .. } => (from, to),
+        other => panic!("not a range: {other:?}"),
+    }
+}
+
+#[test]
+fn bounds_are_exact_in_the_fields_type() {
+    let ints = |from, to| (Some(Scalar::Int(from)), Some(Scalar::Int(to)));
+    assert_eq!(bounds(json!({"range": {"stock": {"gt": 2.5, "lte": 7.5}}})), ints(3, 8));
+    assert_eq!(bounds(json!({"range": {"stock": {"gte": -2.5, "lt": "7"}}})), ints(-2, 7));
+    assert_eq!(bounds(json!({"range": {"price": {"gt": 0.1, "lt": 0.305}}})), ints(11, 31));
+    assert_eq!(bounds(json!({"range": {"sold": {"gt": false, "lte": true}}})), ints(1, 2));
+    assert_eq!(
+        bounds(json!({"range": {"weight": {"gt": -0.0, "lte": "Infinity"}}})),
+        (Some(Scalar::Double(5e-324)), Some(Scalar::double(f64::NAN)))
+    );
+    assert_eq!(filter(json!({"range": {"stock": {"gt": 2, "lt": 3}}})), Query::None);
+    assert_eq!(filter(json!({"term": {"price": 0.305}})), Query::None);
+}
+
+#[test]
+fn a_prefix_is_a_range() {
+    let text = |text: &str| Some(Scalar::Text(text.into()));
+    assert_eq!(bounds(json!({"prefix": {"brand": "ab"}})), (text("ab"), text("ac")));
+    assert_eq!(bounds(json!({"prefix": {"brand": "\u{d7ff}"}})).1, text("\u{e000}"));
+    assert_eq!(bounds(json!({"prefix": {"brand": "a\u{10ffff}"}})).1, text("b"));
+    assert_eq!(bounds(json!({"prefix": {"brand": ""}})), (text(""), None));
+}
+
+#[test]
+fn boosts_reach_the_leaves() {
+    let leaves = vec![
+        Query::Word { field: TITLE, word: "red".into(), boost: 6.0 },
+        Query::Constant {
+            filter: Box::new(Query::Terms {
+                field: FieldId(1),
+                values: vec![Scalar::Text("Red".into())],
+            }),
+            score: 2.0,
+        },
+    ];
+    assert_eq!(
+        query(
+            json!({"multi_match": {"query": "Red", "fields": ["title^3", "b*", "s*"], "boost": 2}})
+        ),
+        Query::DisMax { queries: leaves, tie_breaker: 0.0 }
+    );
+}
+
+#[test]
+fn minimum_should_match_takes_every_form() {
+    for (rule, expected) in [
+        ("2", Some(2)),
+        ("0", Some(1)),
+        ("-1", Some(4)),
+        ("-9", Some(1)),
+        ("75%", Some(3)),
+        ("-25%", Some(4)),
+        ("5<50%", Some(5)),
+        ("2<-25% 4 < -3", Some(2)),
+        ("6", None),
+    ] {
+        let options = json!({"query": "a b c d e", "minimum_should_match": rule});
+        let found = match query(json!({"match": {"title": options}})) {
+            Query::Bool(clauses) => Some(clauses.minimum_should_match),
+            _ => None,
+        };
+        assert_eq!(found, expected, "{rule}");
+    }
+}
+
+#[test]
+fn ids_are_text() {
+    let ids = json!({"ids": {"values": ["7", "07", "x", -2, 7]}});
+    assert_eq!(filter(ids), Query::Ids(vec![Key::Int(-2), Key::Int(7)]));
+}
