@@ -86,9 +86,9 @@ impl Table {
         self.description.attachment.as_ref()
     }
 
-    /// How many keys it has ever had committed: at least the number of its rows.
-    pub fn key_count(&self) -> u64 {
-        self.heap.read().slot_count().into()
+    /// The last commit that changed its rows. Snapshots from there on all see the same.
+    pub fn last_written(&self) -> Position {
+        self.heap.read().last_written
     }
 
     pub(crate) fn new(description: Description) -> Table {

@@ -37,6 +37,7 @@ pub(crate) struct Heap {
     /// or (`None`) by a deletion after which the same commit reused the key.
     departures: BTreeMap<(Slot, Position), Option<Key>>,
     secondaries: Vec<Secondary>,
+    pub last_written: Position,
 }
 
 impl Stored {
@@ -144,6 +145,7 @@ impl Heap {
             Key::Text(key) => *self.text_keys.entry(key).or_insert(fresh),
         };
         let since = stored.since;
+        self.last_written = self.last_written.max(since);
         if slot == fresh {
             // Doubling would waste up to 24 bytes a row.
             if self.slots.len() == self.slots.capacity() {

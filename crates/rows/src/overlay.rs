@@ -71,6 +71,10 @@ impl Overlay {
         self.entries.len()
     }
 
+    pub fn last_command(&self) -> Option<Command> {
+        self.entries.last().map(|entry| entry.command)
+    }
+
     pub fn changes(&self, from: usize) -> impl Iterator<Item = Change> {
         self.entries.iter().skip(from).map(|Entry { command, row, effect }| {
             let made = matches!(effect, Effect::Made { .. });

@@ -175,6 +175,12 @@ impl Transaction {
         !self.definitions.is_empty() || !self.writes.is_empty()
     }
 
+    /// The last command that changed anything, and has not been rolled back.
+    pub fn last_change(&self) -> Option<Command> {
+        let writes = self.writes.values().filter_map(|(_, own)| own.read().last_command());
+        writes.chain(self.definitions.last().map(|(command, ..)| *command)).max()
+    }
+
     /// The tables that it has changed rows of, even if it dropped them later.
     pub fn written_tables(&self) -> impl Iterator<Item = &Table> {
         self.writes.values().map(|(table, _)| table)
