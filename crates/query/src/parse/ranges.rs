@@ -35,13 +35,15 @@ fn bucket(field: &Field, range: &Value) -> Result<RangeBucket> {
     let mut bound = |side: &str| -> Result<(Option<Scalar>, String)> {
         let Some(value) = options.get(side) else { return Ok((None, "*".to_owned())) };
         let scalar = field.at_least(value)?;
+        let double: f64 = text(side, value)?.parse().unwrap_or(f64::NAN);
         let number = match scalar {
             Scalar::Int(micros) if field.kind == FieldType::Date => print_trimmed(micros, 3),
-            _ => java_double(text(side, value)?.parse().unwrap_or(f64::NAN)),
+            _ => format!("{double:?}"),
         };
+        // JSON has no infinities, and such a bound is as good as none.
         let Ok(json) = number.parse() else { return Ok((Some(scalar), "*".to_owned())) };
         bounds.insert(side.to_owned(), Value::Number(json));
-        let Some(format) = &field.format else { return Ok((Some(scalar), number)) };
+        let Some(format) = &field.format else { return Ok((Some(scalar), java_double(double))) };
         let label = format.print(&number);
         bounds.insert(format!("{side}_as_string"), label.as_str().into());
         Ok((Some(scalar), label))

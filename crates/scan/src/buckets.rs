@@ -1,0 +1,142 @@
+//! Which buckets a row belongs in, and which empty ones lie between them.
+
+use snapdex_query::limits::MAX_BUCKETS;
+use snapdex_query::{AggregationKind, Composite, CompositeSource, Nulls, Scalar, Steps, Values};
+use snapdex_schema::{Error, ErrorKind, FieldType, Mapping, Result, Row};
+
+use crate::calendar::step_start;
+use crate::matching::Candidate;
+use crate::metric::as_double;
+use crate::values::{self, Ranked, distinct, is_within};
+
+/// Names a bucket among those of one aggregation.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Label {
+    /// Its place in the request.
+    Place(usize),
+    /// A term, or a histogram's [`step`].
+    Value(Scalar),
+    /// A composite's key.
+    Parts(Vec<Ranked>),
+}
+
+pub fn too_many() -> Error {
+    ErrorKind::Invalid.because(format!(
+        "the aggregations have too many buckets: the limit is {MAX_BUCKETS}; page with [composite]"
+    ))
+}
+
+/// The buckets of an aggregation that a row belongs in, each once.
+pub fn of(candidate: &Candidate, kind: &AggregationKind, mapping: &Mapping) -> Result<Vec<Label>> {
+    fn places(belongs: impl Iterator<Item = bool>) -> Vec<Label> {
+        belongs.enumerate().filter(|&(_, yes)| yes).map(|(place, _)| Label::Place(place)).collect()
+    }
+    let row = candidate.row;
+    Ok(match kind {
+        AggregationKind::Metric(_) => Vec::new(),
+        AggregationKind::Filter(query) => places([candidate.matches(query)].into_iter()),
+        AggregationKind::Filters(filters) => {
+            places(filters.queries.iter().map(|query| candidate.matches(query)))
+        }
+        AggregationKind::Ranges(ranges) => {
+            let values = values::of(row, &ranges.values);
+            let holds_any = |range| values.iter().any(|value| is_within(value, range));
+            places(ranges.buckets.iter().map(|bucket| holds_any(&bucket.range)))
+        }
+        AggregationKind::Terms(terms) => {
+            values::of(row, &terms.values).into_iter().map(Label::Value).collect()
+        }
+        AggregationKind::Histogram(histogram) => {
+            steps_of(row, &histogram.values, &histogram.steps, mapping).map(Label::Value).collect()
+        }
+        AggregationKind::Composite(composite) => combinations(row, composite, mapping)?,
+    })
+}
+
+fn combinations(row: &Row, composite: &Composite, mapping: &Mapping) -> Result<Vec<Label>> {
+    let mut keys = vec![Vec::new()];
+    for source in &composite.sources {
+        let parts = parts(row, source, mapping);
+        if keys.len() * parts.len() > MAX_BUCKETS {
+            return Err(too_many());
+        }
+        let longer = |key: &Vec<Ranked>| -> Vec<Vec<Ranked>> {
+            parts.iter().map(|part| key.iter().chain([part]).cloned().collect()).collect()
+        };
+        keys = keys.iter().flat_map(longer).collect();
+    }
+    if let Some(after) = &composite.after {
+        let after = composite.sources.iter().zip(after.clone());
+        let after: Vec<Ranked> = after.map(|(source, value)| ranked(source, value)).collect();
+        keys.retain(|key| *key > after);
+    }
+    Ok(keys.into_iter().map(Label::Parts).collect())
+}
+
+fn parts(row: &Row, source: &CompositeSource, mapping: &Mapping) -> Vec<Ranked> {
+    let values = values::of(row, &source.values);
+    if values.is_empty() && source.missing_bucket.is_some() {
+        return vec![ranked(source, None)];
+    }
+    let keys = source.steps.as_ref().map_or(values, |steps| {
+        distinct(steps_of(row, &source.values, steps, mapping).map(|step| key(steps, &step)))
+    });
+    keys.into_iter().map(|key| ranked(source, Some(key))).collect()
+}
+
+fn ranked(source: &CompositeSource, value: Option<Scalar>) -> Ranked {
+    Ranked::new(value, source.descending, source.missing_bucket.unwrap_or(Nulls::Last))
+}
+
+fn steps_of(
+    row: &Row,
+    values: &Values,
+    steps: &Steps,
+    mapping: &Mapping,
+) -> impl Iterator<Item = Scalar> {
+    let kind = mapping.field(values.field).kind;
+    values::of(row, values).into_iter().filter_map(move |value| step(steps, &value, kind))
+}
+
+/// The step that holds a value: its start for dates, and its number `n` otherwise.
+pub fn step(steps: &Steps, value: &Scalar, kind: FieldType) -> Option<Scalar> {
+    let numbered = |value: f64, interval: f64, offset: f64| {
+        let n = ((value - offset) / interval).floor();
+        (n * interval + offset).is_finite().then(|| Scalar::double(n))
+    };
+    match (steps, value) {
+        (Steps::Dates(steps), &Scalar::Int(micros)) => Some(Scalar::Int(step_start(steps, micros))),
+        (&Steps::Numbers { interval, offset }, &Scalar::Int(units)) => {
+            numbered(as_double(units as f64, kind), interval, offset)
+        }
+        (&Steps::Numbers { interval, offset }, &Scalar::Double(value)) => {
+            numbered(value, interval, offset)
+        }
+        _ => None,
+    }
+}
+
+/// The key of a step's bucket.
+pub fn key(steps: &Steps, step: &Scalar) -> Scalar {
+    match (steps, step) {
+        (Steps::Numbers { interval, offset }, Scalar::Double(n)) => {
+            Scalar::double(n * interval + offset)
+        }
+        _ => step.clone(),
+    }
+}
+
+/// The steps from `last` down to `first`.
+pub fn between(steps: &Steps, first: &Scalar, last: &Scalar) -> Result<Vec<Scalar>> {
+    let before = |step: &Scalar| match (steps, step) {
+        _ if step <= first => None,
+        (Steps::Dates(steps), Scalar::Int(start)) => {
+            Some(Scalar::Int(step_start(steps, start - 1)))
+        }
+        // Beyond 2^53, the whole numbers that are doubles lie further apart than 1.
+        (_, Scalar::Double(n)) => Some(Scalar::double((n - 1.0).min(n.next_down()))),
+        _ => None,
+    };
+    let all = std::iter::successors(Some(last.clone()), before).take(MAX_BUCKETS + 1);
+    Some(all.collect::<Vec<_>>()).filter(|all| all.len() <= MAX_BUCKETS).ok_or_else(too_many)
+}

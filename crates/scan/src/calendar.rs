@@ -1,0 +1,57 @@
+//! The start of the step that holds an instant.
+//!
+//! The parser has a way to work this out too, which the index uses. This one is written apart from
+//! it, so that each checks the other.
+
+use jiff::Timestamp;
+use jiff::civil::{Date, Weekday};
+use jiff::tz::TimeZone;
+use snapdex_query::{CalendarUnit, DateInterval, DateSteps};
+
+/// In the year −9977.
+const FIRST_MICROS: i64 = -377_000_000_000_000_000;
+
+pub fn step_start(steps: &DateSteps, micros: i128) -> i128 {
+    let last = Timestamp::MAX.as_microsecond() - 1;
+    let offset = i128::from(steps.offset_micros);
+    let micros = (micros - offset).clamp(FIRST_MICROS.into(), last.into()) as i64;
+    let start = match steps.interval {
+        DateInterval::Fixed(length) => last_round_time(&steps.zone, micros, length),
+        DateInterval::Calendar(unit) => first_midnight(&steps.zone, micros, unit),
+    };
+    i128::from(start) + offset
+}
+
+/// Tries the last few round times of each clock that the zone has lately kept, and takes the latest
+/// at which that clock was the one in force.
+fn last_round_time(zone: &TimeZone, micros: i64, length: i64) -> i64 {
+    const TRIES: i64 = 4;
+    let ahead = |micros| i64::from(zone.to_offset(instant(micros)).seconds()) * 1_000_000;
+    let changes = zone.following(instant(micros - TRIES * length));
+    let changes = changes.map(|change| change.timestamp().as_microsecond());
+    let clocks = changes.take_while(|&change| change <= micros).map(|change| ahead(change - 1));
+    let round_times = clocks.chain([ahead(micros)]).flat_map(|clock| {
+        let latest = (micros + clock).div_euclid(length) * length - clock;
+        (0..TRIES).map(move |back| latest - back * length).filter(move |&time| ahead(time) == clock)
+    });
+    round_times.max().unwrap_or(micros)
+}
+
+fn first_midnight(zone: &TimeZone, micros: i64, unit: CalendarUnit) -> i64 {
+    let is_first = |date: &Date| match unit {
+        CalendarUnit::Day => true,
+        CalendarUnit::Week => date.weekday() == Weekday::Monday,
+        CalendarUnit::Month => date.day() == 1,
+        CalendarUnit::Quarter => date.day() == 1 && date.month() % 3 == 1,
+        CalendarUnit::Year => date.day() == 1 && date.month() == 1,
+    };
+    let today = zone.to_datetime(instant(micros)).date();
+    std::iter::successors(Some(today), |date| date.yesterday().ok())
+        .find(is_first)
+        .and_then(|date| zone.to_ambiguous_timestamp(date.into()).compatible().ok())
+        .map_or(micros, |midnight| midnight.as_microsecond())
+}
+
+fn instant(micros: i64) -> Timestamp {
+    Timestamp::from_microsecond(micros).unwrap_or(Timestamp::MIN)
+}

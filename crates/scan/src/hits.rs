@@ -1,0 +1,127 @@
+//! The total, and the page of hits.
+
+use snapdex_query::{Request, Scalar, SortBy, SortKey, iso_8601};
+use snapdex_schema::{FieldType, Key, Mapping, Row, Value};
+
+use crate::json::{self, NULL, Object};
+use crate::values::{self, Ranked};
+
+pub struct Hits<'a> {
+    request: &'a Request,
+    after: Option<Vec<Ranked>>,
+    total: u64,
+    max_score: Option<f32>,
+    /// The best `from + size` so far, among others.
+    best: Vec<Hit>,
+}
+
+struct Hit {
+    rank: Vec<Ranked>,
+    score: f32,
+    row: Row,
+}
+
+impl<'a> Hits<'a> {
+    pub fn new(request: &'a Request) -> Self {
+        let after = request.search_after.as_ref().map(|values| {
+            request.sort.iter().zip(values).map(|(key, value)| ranked(key, value.clone())).collect()
+        });
+        Hits { request, after, total: 0, max_score: None, best: Vec::new() }
+    }
+
+    pub fn add(&mut self, row: Row, score: f32) {
+        self.total += 1;
+        self.max_score = self.max_score.into_iter().chain([score]).reduce(f32::max);
+        let rank = self.request.sort.iter().map(|key| ranked(key, sort_value(key, &row, score)));
+        let rank: Vec<Ranked> = rank.collect();
+        if self.after.as_ref().is_none_or(|after| rank > *after) {
+            self.best.push(Hit { rank, score, row });
+        }
+        if self.best.len() > 2 * (self.request.from + self.request.size) {
+            self.trim();
+        }
+    }
+
+    pub fn merge(&mut self, other: Hits) {
+        self.total += other.total;
+        self.max_score = self.max_score.into_iter().chain(other.max_score).reduce(f32::max);
+        self.best.extend(other.best);
+        self.trim();
+    }
+
+    fn trim(&mut self) {
+        self.best.sort_by(|a, b| (&a.rank, &a.row.key).cmp(&(&b.rank, &b.row.key)));
+        self.best.truncate(self.request.from + self.request.size);
+    }
+
+    pub fn print(mut self, mapping: &Mapping, index_name: &str) -> Object {
+        self.trim();
+        let max_score = self.max_score.filter(|_| self.request.max_score);
+        let page = self.best.iter().skip(self.request.from);
+        Object::default()
+            .with("total", Object::default().with("value", self.total).with("relation", "\"eq\""))
+            .with("max_score", print_score(max_score))
+            .with("hits", json::array(page.map(|hit| hit.print(self.request, mapping, index_name))))
+    }
+}
+
+impl Hit {
+    fn print(&self, request: &Request, mapping: &Mapping, index_name: &str) -> Object {
+        let id = json::string(&self.row.key.to_string());
+        let source = request.source.as_ref().map(|fields| {
+            fields.iter().fold(Object::default(), |source, &id| {
+                let field = mapping.field(id);
+                source.with(&field.name, print_stored(&self.row.values[id.index()], field.kind))
+            })
+        });
+        let sort_value = |(key, rank): (&SortKey, &Ranked)| match &key.by {
+            SortBy::Score => print_score(Some(self.score)),
+            SortBy::Id => id.clone(),
+            SortBy::Field { values, .. } => rank.value().map_or(NULL.to_owned(), |value| {
+                let printed = json::scalar(value, mapping.field(values.field).kind);
+                json::as_string(&printed, &key.format).unwrap_or(printed)
+            }),
+        };
+        let sort = request.sort.iter().zip(&self.rank).map(sort_value);
+        Object::default()
+            .with("_index", json::string(index_name))
+            .with("_id", &id)
+            .with("_score", print_score(request.scores.then_some(self.score)))
+            .with_some("_source", source)
+            .with_some("sort", request.sort_values.then(|| json::array(sort)))
+    }
+}
+
+fn sort_value(key: &SortKey, row: &Row, score: f32) -> Option<Scalar> {
+    match (&key.by, &row.key) {
+        (SortBy::Score, _) => Some(Scalar::double(score.into())),
+        (SortBy::Id, Key::Int(id)) => Some(Scalar::Int((*id).into())),
+        (SortBy::Id, Key::Text(id)) => Some(Scalar::Text(id.clone())),
+        (SortBy::Field { values, largest: true }, _) => values::of(row, values).into_iter().max(),
+        (SortBy::Field { values, largest: false }, _) => values::of(row, values).into_iter().min(),
+    }
+}
+
+fn ranked(key: &SortKey, value: Option<Scalar>) -> Ranked {
+    Ranked::new(value, key.descending, key.nulls)
+}
+
+fn print_score(score: Option<f32>) -> String {
+    score.map_or(NULL.to_owned(), |score| format!("{score:?}"))
+}
+
+/// A value as `_source` shows it.
+fn print_stored(value: &Value, kind: FieldType) -> String {
+    match value {
+        Value::Null => NULL.to_owned(),
+        Value::Bool(value) => value.to_string(),
+        Value::Int(value) => value.to_string(),
+        Value::Double(value) => json::double(*value),
+        Value::Decimal(units) => json::exact(units, kind),
+        Value::Date(micros) => json::string(&iso_8601(*micros)),
+        Value::Text(text) => json::string(text),
+        Value::Texts(texts) => {
+            json::array(texts.iter().map(|text| text.as_deref().map_or(NULL.into(), json::string)))
+        }
+    }
+}

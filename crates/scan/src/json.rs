@@ -1,0 +1,84 @@
+//! Printing JSON. It is built from pieces of text, since the digits of every number are specified.
+
+use std::fmt::{self, Display};
+
+use snapdex_query::{Format, Scalar};
+use snapdex_schema::FieldType;
+
+pub const NULL: &str = "null";
+
+/// An object's members so far.
+#[derive(Default)]
+pub struct Object(Vec<String>);
+
+impl Object {
+    /// Adds a member whose value is JSON already.
+    pub fn with(mut self, name: &str, json: impl Display) -> Object {
+        self.0.push(format!("{}:{json}", string(name)));
+        self
+    }
+
+    pub fn with_some(self, name: &str, json: Option<impl Display>) -> Object {
+        json.into_iter().fold(self, |object, json| object.with(name, json))
+    }
+}
+
+impl Display for Object {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{{{}}}", self.0.join(","))
+    }
+}
+
+pub fn array(items: impl IntoIterator<Item = impl Display>) -> String {
+    let items: Vec<String> = items.into_iter().map(|item| item.to_string()).collect();
+    format!("[{}]", items.join(","))
+}
+
+pub fn string(text: &str) -> String {
+    serde_json::Value::from(text).to_string()
+}
+
+pub fn double(value: f64) -> String {
+    match value {
+        f64::INFINITY => string("Infinity"),
+        f64::NEG_INFINITY => string("-Infinity"),
+        _ if value.is_nan() => string("NaN"),
+        _ => format!("{value:?}"),
+    }
+}
+
+/// How many of the digits of a field's units come after the point.
+pub fn scale(kind: FieldType) -> u8 {
+    match kind {
+        FieldType::ScaledFloat { scale, .. } => scale,
+        FieldType::Date => 3,
+        _ => 0,
+    }
+}
+
+/// A whole number of a field's units, with the point in its place.
+pub fn exact(units: impl Display, kind: FieldType) -> String {
+    let (units, scale) = (units.to_string(), usize::from(scale(kind)));
+    let sign = if units.starts_with('-') { "-" } else { "" };
+    let digits = format!("{:0>1$}", &units[sign.len()..], scale + 1);
+    let (whole, mut decimals) = digits.split_at(digits.len() - scale);
+    if kind == FieldType::Date {
+        decimals = decimals.trim_end_matches('0');
+    }
+    format!("{sign}{whole}{}{decimals}", if decimals.is_empty() { "" } else { "." })
+}
+
+/// A sort value or a bucket's key.
+pub fn scalar(value: &Scalar, kind: FieldType) -> String {
+    match value {
+        Scalar::Int(units) => exact(units, kind),
+        Scalar::Double(value) => double(*value),
+        Scalar::Text(text) => string(text),
+    }
+}
+
+/// The `_as_string` that goes with a printed number, if there is to be one.
+pub fn as_string(number: &str, format: &Option<Format>) -> Option<String> {
+    let format = format.as_ref().filter(|_| number != NULL)?;
+    Some(string(&format.print(number.trim_matches('"'))))
+}

@@ -1,0 +1,128 @@
+//! The oracle: a search's response, worked out from a table's rows without an index.
+//!
+//! The index is checked against this crate, so the two share the request parser and the tokenizer
+//! and nothing else. Here each row is put to the query in turn and counted into ordinary maps, and
+//! sums are kept in big integers. `docs/search.md` is followed line by line, and no work is ever
+//! skipped by being clever.
+//!
+//! The rows are read twice at most: first for what depends on the whole table (BM25's figures, and
+//! the values that a `terms` may list with a count of 0), and then for the answer. No row is kept
+//! unless it may be a hit.
+
+mod aggregate;
+mod buckets;
+mod calendar;
+mod census;
+mod hits;
+mod json;
+mod matching;
+mod metric;
+mod report;
+mod values;
+
+use rayon::prelude::*;
+use snapdex_query::Request;
+use snapdex_schema::{Mapping, Result, Row};
+
+use crate::aggregate::{Bucket, Counter};
+use crate::census::Census;
+use crate::hits::Hits;
+use crate::json::Object;
+use crate::matching::Candidate;
+use crate::report::Report;
+
+/// The rows of a table at one snapshot, in chunks that can be read side by side.
+pub trait Rows: Sync {
+    /// How many chunks there are.
+    fn chunks(&self) -> usize;
+
+    /// Hands over each row of a chunk, with the mapping's fields. It may be called more than once
+    /// for a chunk, and must give the same rows each time.
+    fn visit(&self, chunk: usize, each: &mut dyn FnMut(Row));
+}
+
+impl Rows for Vec<Row> {
+    fn chunks(&self) -> usize {
+        self.len().div_ceil(VEC_CHUNK_ROWS)
+    }
+
+    fn visit(&self, chunk: usize, each: &mut dyn FnMut(Row)) {
+        self.iter().skip(chunk * VEC_CHUNK_ROWS).take(VEC_CHUNK_ROWS).cloned().for_each(each);
+    }
+}
+
+/// Small, so that even a test's rows are spread over threads and merged.
+const VEC_CHUNK_ROWS: usize = 64;
+
+/// The `_search` response for these rows, as JSON.
+pub fn scan(
+    request: &Request,
+    mapping: &Mapping,
+    index_name: &str,
+    rows: &impl Rows,
+) -> Result<String> {
+    let mut census = Census::needed_by(request);
+    if !census.is_idle() {
+        let add = |census: &mut Census, row| {
+            census.add(&row);
+            Ok(())
+        };
+        census = fold(rows, || census.clone(), add, Census::merge)?;
+    }
+
+    let counter = Counter::new(mapping);
+    let start = || (Hits::new(request), Bucket::new(&request.aggregations));
+    let add = |(hits, all): &mut (Hits, Bucket), row| {
+        let candidate = Candidate::new(&row, mapping);
+        let Some(score) = candidate.score(&request.query, &census) else { return Ok(()) };
+        counter.add(all, &request.aggregations, &candidate)?;
+        if request.post_filter.as_ref().is_none_or(|filter| candidate.matches(filter)) {
+            hits.add(row, score);
+        }
+        Ok(())
+    };
+    let (hits, all) = fold(rows, start, add, |(hits, all), (more_hits, more)| {
+        hits.merge(more_hits);
+        all.merge(more);
+    })?;
+
+    let mut response = Object::default()
+        .with("took", 0)
+        .with("timed_out", false)
+        .with("_shards", r#"{"total":1,"successful":1,"skipped":0,"failed":0}"#)
+        .with("hits", hits.print(mapping, index_name));
+    if !request.aggregations.is_empty() {
+        let report = Report::new(mapping, &census);
+        let aggregations = report.subs(Object::default(), &request.aggregations, &all)?;
+        response = response.with("aggregations", aggregations);
+    }
+    Ok(response.to_string())
+}
+
+/// Adds every row to one of a few states, a thread for each, and merges those.
+fn fold<State: Send>(
+    rows: &impl Rows,
+    start: impl Fn() -> State + Sync,
+    add: impl Fn(&mut State, Row) -> Result<()> + Sync,
+    merge: impl Fn(&mut State, State) + Sync,
+) -> Result<State> {
+    let threads = rayon::current_num_threads().min(rows.chunks());
+    let one_thread = |first_chunk| {
+        let (mut state, mut outcome) = (start(), Ok(()));
+        for chunk in (first_chunk..rows.chunks()).step_by(threads) {
+            rows.visit(chunk, &mut |row| {
+                if outcome.is_ok() {
+                    outcome = add(&mut state, row);
+                }
+            });
+            outcome.clone()?;
+        }
+        Ok(state)
+    };
+    let both = |mut state, other| {
+        merge(&mut state, other);
+        Ok(state)
+    };
+    let merged = (0..threads).into_par_iter().map(one_thread).try_reduce_with(both);
+    merged.unwrap_or_else(|| Ok(start()))
+}

@@ -1,0 +1,104 @@
+//! Whether one row matches a query, and with what score.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::slice;
+
+use snapdex_query::{Query, Scalar};
+use snapdex_schema::{FieldId, FieldType, Mapping, Row};
+
+use crate::census::Census;
+use crate::values::{self, is_within};
+
+/// A row that is being put to queries.
+pub struct Candidate<'a> {
+    pub row: &'a Row,
+    mapping: &'a Mapping,
+    /// The `text` fields that have been cut into words so far.
+    words: RefCell<BTreeMap<FieldId, Vec<String>>>,
+}
+
+impl<'a> Candidate<'a> {
+    pub fn new(row: &'a Row, mapping: &'a Mapping) -> Self {
+        Candidate { row, mapping, words: RefCell::default() }
+    }
+
+    pub fn matches(&self, query: &Query) -> bool {
+        let matches = |query| self.matches(query);
+        match query {
+            Query::All => true,
+            Query::None => false,
+            Query::Terms { field, values } => {
+                self.terms(*field).iter().any(|term| values.binary_search(term).is_ok())
+            }
+            Query::Range { field, range } => {
+                self.terms(*field).iter().any(|term| is_within(term, range))
+            }
+            Query::Exists(field) => !values::of_field(self.row, *field).is_empty(),
+            Query::Ids(keys) => keys.binary_search(&self.row.key).is_ok(),
+            Query::Word { field, word, .. } => self.frequency(*field, slice::from_ref(word)) > 0,
+            Query::Phrase { field, words, .. } => self.frequency(*field, words) > 0,
+            Query::Constant { filter, .. } => matches(filter),
+            Query::Bool(clauses) => {
+                clauses.must.iter().chain(&clauses.filter).all(matches)
+                    && !clauses.must_not.iter().any(matches)
+                    && clauses.should.iter().filter(|query| matches(query)).count()
+                        >= clauses.minimum_should_match
+            }
+            Query::DisMax { queries, .. } => queries.iter().any(matches),
+        }
+    }
+
+    /// The row's score, if it matches.
+    pub fn score(&self, query: &Query, census: &Census) -> Option<f32> {
+        if !self.matches(query) {
+            return None;
+        }
+        let score = |query| self.score(query, census).map(f64::from);
+        let bm25 = |field, phrase, boost| {
+            let length = self.with_words(field, <[String]>::len);
+            census.bm25(field, phrase, boost, self.frequency(field, phrase), length)
+        };
+        Some(match query {
+            Query::Word { field, word, boost } => bm25(*field, slice::from_ref(word), *boost),
+            Query::Phrase { field, words, boost } => bm25(*field, words, *boost),
+            Query::Constant { score, .. } => *score,
+            Query::Bool(clauses) => {
+                sum(clauses.must.iter().chain(&clauses.should).filter_map(score)) as f32
+            }
+            Query::DisMax { queries, tie_breaker } => {
+                let mut scores: Vec<f64> = queries.iter().filter_map(score).collect();
+                let best = scores.iter().copied().fold(0.0, f64::max);
+                scores.remove(scores.iter().position(|&score| score == best)?);
+                (best + f64::from(*tie_breaker) * sum(scores.into_iter())) as f32
+            }
+            _ => 0.0,
+        })
+    }
+
+    /// The words of a `text` field, or the values of any other.
+    fn terms(&self, field: FieldId) -> Vec<Scalar> {
+        match self.mapping.field(field).kind {
+            FieldType::Text => {
+                self.with_words(field, |words| words.iter().cloned().map(Scalar::Text).collect())
+            }
+            _ => values::of_field(self.row, field),
+        }
+    }
+
+    fn frequency(&self, field: FieldId, phrase: &[String]) -> usize {
+        self.with_words(field, |words| {
+            words.windows(phrase.len()).filter(|&at| at == phrase).count()
+        })
+    }
+
+    fn with_words<T>(&self, field: FieldId, read: impl FnOnce(&[String]) -> T) -> T {
+        let mut words = self.words.borrow_mut();
+        read(words.entry(field).or_insert_with(|| values::words_of(self.row, field)))
+    }
+}
+
+/// `Iterator::sum` would make the sum of nothing −0.
+fn sum(scores: impl Iterator<Item = f64>) -> f64 {
+    scores.fold(0.0, |sum, score| sum + score)
+}

@@ -1,0 +1,121 @@
+//! Counts, extremes and exact sums.
+//!
+//! Every finite double is a whole number of 2^-1074, so doubles too are summed in a big integer.
+//! To round that sum once and correctly, it is written out in decimal and handed to the standard
+//! library's parser.
+
+use std::collections::BTreeSet;
+
+use num_bigint::BigInt;
+use snapdex_query::{MetricKind, Scalar};
+use snapdex_schema::FieldType;
+
+use crate::json;
+
+/// The least double above zero is 2 to the minus this.
+const DOUBLE_SCALE_BITS: u32 = 1074;
+
+/// All that is known of the values so far.
+#[derive(Default)]
+pub struct Figures {
+    count: u64,
+    min: Option<Scalar>,
+    max: Option<Scalar>,
+    /// In the field's units; for doubles, of the finite ones.
+    sum: BigInt,
+    /// The sum of the infinities and NaNs, which does not depend on their order.
+    not_finite: f64,
+    /// Kept for `cardinality` only.
+    distinct: BTreeSet<Scalar>,
+}
+
+/// One figure. Those of one kind and field are all of the same variant.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Figure {
+    Count(u64),
+    Value(Scalar),
+    Units(BigInt),
+}
+
+impl Figures {
+    pub fn add(&mut self, kind: MetricKind, value: Scalar) {
+        self.count += 1;
+        match value {
+            Scalar::Int(units) => self.sum += units,
+            Scalar::Double(value) if value.is_finite() => self.sum += double_units(value),
+            Scalar::Double(value) => self.not_finite += value,
+            Scalar::Text(_) => {}
+        }
+        if kind == MetricKind::Cardinality {
+            self.distinct.insert(value);
+        } else {
+            self.widen(value);
+        }
+    }
+
+    pub fn merge(&mut self, other: Figures) {
+        self.count += other.count;
+        self.sum += other.sum;
+        self.not_finite += other.not_finite;
+        self.distinct.extend(other.distinct);
+        other.min.into_iter().chain(other.max).for_each(|value| self.widen(value));
+    }
+
+    fn widen(&mut self, value: Scalar) {
+        self.min = self.min.take().into_iter().chain([value.clone()]).min();
+        self.max = self.max.take().max(Some(value));
+    }
+
+    /// One figure of a field of this type, or `None` for `null`. `Stats` is five, not one.
+    pub fn get(&self, figure: MetricKind, kind: FieldType) -> Option<Figure> {
+        let double = |value| Figure::Value(Scalar::double(value));
+        match figure {
+            MetricKind::ValueCount => Some(Figure::Count(self.count)),
+            MetricKind::Cardinality => Some(Figure::Count(self.distinct.len() as u64)),
+            MetricKind::Min => self.min.clone().map(Figure::Value),
+            MetricKind::Max => self.max.clone().map(Figure::Value),
+            MetricKind::Sum if kind == FieldType::Double => Some(double(self.sum_as_double(kind))),
+            MetricKind::Sum => Some(Figure::Units(self.sum.clone())),
+            MetricKind::Avg => {
+                (self.count > 0).then(|| double(self.sum_as_double(kind) / self.count as f64))
+            }
+            MetricKind::Stats => None,
+        }
+    }
+
+    fn sum_as_double(&self, kind: FieldType) -> f64 {
+        let nearest = |decimal: String| decimal.parse::<f64>().expect("digits are a number");
+        match kind {
+            FieldType::Double if !self.not_finite.is_finite() => self.not_finite,
+            FieldType::Double => {
+                let digits = &self.sum * BigInt::from(5).pow(DOUBLE_SCALE_BITS);
+                nearest(format!("{digits}e-{DOUBLE_SCALE_BITS}"))
+            }
+            _ => as_double(nearest(self.sum.to_string()), kind),
+        }
+    }
+}
+
+impl Figure {
+    pub fn print(&self, kind: FieldType) -> String {
+        match self {
+            Figure::Count(count) => count.to_string(),
+            Figure::Value(value) => json::scalar(value, kind),
+            Figure::Units(units) => json::exact(units, kind),
+        }
+    }
+}
+
+/// The number that so many of a field's units stand for.
+pub fn as_double(units: f64, kind: FieldType) -> f64 {
+    units / 10_u128.pow(json::scale(kind).into()) as f64
+}
+
+fn double_units(value: f64) -> BigInt {
+    let (exponent, fraction) = ((value.to_bits() >> 52) & 0x7ff, value.to_bits() % (1 << 52));
+    let size = match exponent {
+        0 => BigInt::from(fraction),
+        _ => BigInt::from((1 << 52) + fraction) << (exponent - 1),
+    };
+    if value < 0.0 { -size } else { size }
+}

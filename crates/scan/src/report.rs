@@ -1,0 +1,251 @@
+//! Choosing, ordering and printing the buckets that have been counted.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use snapdex_query::limits::MAX_BUCKETS;
+use snapdex_query::{
+    Aggregation, AggregationKind, Composite, CompositeSource, Filters, Histogram, Metric,
+    MetricKind, Nulls, Order, OrderBy, Ranges, Scalar, Terms, Values,
+};
+use snapdex_schema::{FieldType, Mapping, Result};
+
+use crate::aggregate::{Bucket, Tally};
+use crate::buckets::{self, Label, too_many};
+use crate::census::Census;
+use crate::json::{self, NULL, Object};
+use crate::metric::{Figure, Figures};
+use crate::values::Ranked;
+
+pub struct Report<'a> {
+    mapping: &'a Mapping,
+    census: &'a Census,
+    buckets_left: Cell<usize>,
+}
+
+/// The buckets of one aggregation, the empty ones too.
+struct Buckets<'a> {
+    subs: &'a [Aggregation],
+    tally: &'a Tally,
+    empty: Bucket,
+}
+
+impl<'a> Report<'a> {
+    pub fn new(mapping: &'a Mapping, census: &'a Census) -> Self {
+        Report { mapping, census, buckets_left: Cell::new(MAX_BUCKETS) }
+    }
+
+    /// Adds a member to `out` for each of a bucket's sub-aggregations.
+    pub fn subs(&self, out: Object, subs: &[Aggregation], bucket: &Bucket) -> Result<Object> {
+        subs.iter().zip(&bucket.tallies).try_fold(out, |out, (sub, tally)| {
+            Ok(out.with(&sub.name, self.aggregation(sub, tally)?))
+        })
+    }
+
+    fn aggregation(&self, aggregation: &Aggregation, tally: &Tally) -> Result<Object> {
+        let out = Object::default().with_some("meta", aggregation.meta.as_ref());
+        let all = &Buckets::new(aggregation, tally);
+        match &aggregation.kind {
+            AggregationKind::Metric(metric) => Ok(self.metric(out, metric, &tally.figures)),
+            AggregationKind::Filter(_) => {
+                let bucket = all.get(&Label::Place(0));
+                self.subs(out.with("doc_count", bucket.count), all.subs, bucket)
+            }
+            AggregationKind::Filters(filters) => self.filters(out, filters, all),
+            AggregationKind::Terms(terms) => self.terms(out, terms, all),
+            AggregationKind::Ranges(ranges) => self.ranges(out, ranges, all),
+            AggregationKind::Histogram(histogram) => self.histogram(out, histogram, all),
+            AggregationKind::Composite(composite) => self.composite(out, composite, all),
+        }
+    }
+
+    fn metric(&self, out: Object, metric: &Metric, figures: &Figures) -> Object {
+        use MetricKind::{Avg, Max, Min, Stats, Sum, ValueCount};
+        let kind = self.kind(&metric.values);
+        let print = |figure| figures.get(figure, kind).map_or(NULL.into(), |it| it.print(kind));
+        let as_string = |figure| json::as_string(&print(figure), &metric.format);
+        if metric.kind != Stats {
+            let out = out.with("value", print(metric.kind));
+            return out.with_some("value_as_string", as_string(metric.kind));
+        }
+        let four = [("min", Min), ("max", Max), ("avg", Avg), ("sum", Sum)];
+        let mut out = out.with("count", print(ValueCount));
+        for (name, figure) in four {
+            out = out.with(name, print(figure));
+        }
+        for (name, figure) in four.into_iter().filter(|_| print(ValueCount) != "0") {
+            out = out.with_some(&format!("{name}_as_string"), as_string(figure));
+        }
+        out
+    }
+
+    fn filters(&self, out: Object, filters: &Filters, all: &Buckets) -> Result<Object> {
+        let heads = (0..filters.queries.len()).map(|place| {
+            let name = filters.names.as_ref().map(|names| names[place].clone());
+            (Label::Place(place), name.unwrap_or_default(), Object::default())
+        });
+        self.buckets(out, all, filters.names.is_some(), heads)
+    }
+
+    fn ranges(&self, out: Object, ranges: &Ranges, all: &Buckets) -> Result<Object> {
+        let heads = ranges.buckets.iter().enumerate().map(|(place, range)| {
+            let key = (!ranges.keyed).then(|| json::string(&range.key));
+            let head = Object::default().with_some("key", key);
+            let head = range.bounds.iter().fold(head, |head, (name, bound)| head.with(name, bound));
+            (Label::Place(place), range.key.clone(), head)
+        });
+        self.buckets(out, all, ranges.keyed, heads)
+    }
+
+    fn terms(&self, out: Object, terms: &Terms, all: &Buckets) -> Result<Object> {
+        let mut values: BTreeSet<&Scalar> = all.values().collect();
+        if terms.min_doc_count == 0 {
+            values.extend(self.census.all_values(&terms.values));
+        }
+        let mut values = self.ordered(all, values, terms.min_doc_count, &terms.order);
+        values.truncate(terms.size);
+        let counted: u64 = all.tally.buckets.values().map(|bucket| bucket.count).sum();
+        let shown: u64 = values.iter().map(|value| all.of_value(value).count).sum();
+
+        let heads = values.into_iter().map(|value| {
+            let key = json::scalar(value, self.kind(&terms.values));
+            let head = Object::default().with("key", &key);
+            let head = head.with_some("key_as_string", json::as_string(&key, &terms.format));
+            (Label::Value(value.clone()), String::new(), head)
+        });
+        let out = out.with("doc_count_error_upper_bound", 0);
+        self.buckets(out.with("sum_other_doc_count", counted - shown), all, false, heads)
+    }
+
+    fn histogram(&self, out: Object, histogram: &Histogram, all: &Buckets) -> Result<Object> {
+        let Histogram { steps, format, extended_bounds, .. } = histogram;
+        let kind = self.kind(&histogram.values);
+        let bounds = extended_bounds.iter().filter_map(|bound| buckets::step(steps, bound, kind));
+        let mut found: BTreeSet<Scalar> = all.values().cloned().chain(bounds).collect();
+        if let (0, Some(first), Some(last)) = (histogram.min_doc_count, found.first(), found.last())
+        {
+            found.extend(buckets::between(steps, first, last)?);
+        }
+        let ordered = self.ordered(all, &found, histogram.min_doc_count, &histogram.order);
+
+        let heads = ordered.into_iter().map(|step| {
+            let key = json::scalar(&buckets::key(steps, step), kind);
+            let head = Object::default().with_some("key_as_string", json::as_string(&key, format));
+            let name = format.as_ref().map_or(key.clone(), |format| format.print(&key));
+            (Label::Value(step.clone()), name, head.with("key", key))
+        });
+        self.buckets(out, all, histogram.keyed, heads)
+    }
+
+    fn composite(&self, out: Object, composite: &Composite, all: &Buckets) -> Result<Object> {
+        let key = |label: &Label| {
+            let Label::Parts(parts) = label else { return Object::default() };
+            composite.sources.iter().zip(parts).fold(Object::default(), |key, (source, part)| {
+                key.with(&source.name, self.part(source, part))
+            })
+        };
+        let page = all.tally.buckets.keys().take(composite.size);
+        let out = out.with_some("after_key", page.clone().next_back().map(key));
+        let head = |label| Object::default().with("key", key(label));
+        self.buckets(out, all, false, page.map(|label| (label.clone(), String::new(), head(label))))
+    }
+
+    fn part(&self, source: &CompositeSource, part: &Ranked) -> String {
+        match (part.value(), self.kind(&source.values)) {
+            (None, _) => NULL.to_owned(),
+            (Some(value), FieldType::Boolean) => (*value != Scalar::Int(0)).to_string(),
+            (Some(value), kind) => {
+                let printed = json::scalar(value, kind);
+                json::as_string(&printed, &source.format).unwrap_or(printed)
+            }
+        }
+    }
+
+    /// Adds `buckets` to `out`. Each comes as its label, its name if `keyed`, and its first members.
+    fn buckets(
+        &self,
+        out: Object,
+        all: &Buckets,
+        keyed: bool,
+        heads: impl Iterator<Item = (Label, String, Object)>,
+    ) -> Result<Object> {
+        let (mut by_name, mut in_order) = (Object::default(), Vec::new());
+        for (label, name, head) in heads {
+            self.buckets_left.set(self.buckets_left.get().checked_sub(1).ok_or_else(too_many)?);
+            let bucket = all.get(&label);
+            let printed = self.subs(head.with("doc_count", bucket.count), all.subs, bucket)?;
+            if keyed {
+                by_name = by_name.with(&name, printed);
+            } else {
+                in_order.push(printed);
+            }
+        }
+        Ok(out.with("buckets", if keyed { by_name.to_string() } else { json::array(in_order) }))
+    }
+
+    /// The values whose buckets have enough rows, in order.
+    fn ordered<'v>(
+        &self,
+        all: &Buckets,
+        values: impl IntoIterator<Item = &'v Scalar>,
+        min_doc_count: u64,
+        order: &[Order],
+    ) -> Vec<&'v Scalar> {
+        let rank = |value: &Scalar, key: &Order| {
+            let bucket = all.of_value(value);
+            let figure = match &key.by {
+                OrderBy::Key => Some(Figure::Value(value.clone())),
+                OrderBy::Count => Some(Figure::Count(bucket.count)),
+                OrderBy::Sub { path, figure } => self.figure_at(all.subs, bucket, path, *figure),
+            };
+            Ranked::new(figure, key.descending, Nulls::Last)
+        };
+        let mut values: Vec<&Scalar> = values.into_iter().collect();
+        values.retain(|value| all.of_value(value).count >= min_doc_count);
+        values.sort_by_cached_key(|value| Vec::from_iter(order.iter().map(|key| rank(value, key))));
+        values
+    }
+
+    fn figure_at(
+        &self,
+        subs: &[Aggregation],
+        bucket: &Bucket,
+        path: &[usize],
+        figure: Option<MetricKind>,
+    ) -> Option<Figure> {
+        let Some((&place, rest)) = path.split_first() else {
+            return Some(Figure::Count(bucket.count));
+        };
+        let (sub, tally) = (&subs[place], &bucket.tallies[place]);
+        if let AggregationKind::Metric(metric) = &sub.kind {
+            return tally.figures.get(figure?, self.kind(&metric.values));
+        }
+        self.figure_at(&sub.subs, Buckets::new(sub, tally).get(&Label::Place(0)), rest, figure)
+    }
+
+    fn kind(&self, values: &Values) -> FieldType {
+        self.mapping.field(values.field).kind
+    }
+}
+
+impl<'a> Buckets<'a> {
+    fn new(aggregation: &'a Aggregation, tally: &'a Tally) -> Self {
+        Buckets { subs: &aggregation.subs, tally, empty: Bucket::new(&aggregation.subs) }
+    }
+
+    fn get(&self, label: &Label) -> &Bucket {
+        self.tally.buckets.get(label).unwrap_or(&self.empty)
+    }
+
+    fn of_value(&self, value: &Scalar) -> &Bucket {
+        self.get(&Label::Value(value.clone()))
+    }
+
+    /// The terms or steps that some row has.
+    fn values(&self) -> impl Iterator<Item = &Scalar> {
+        self.tally.buckets.keys().filter_map(|label| match label {
+            Label::Value(value) => Some(value),
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,77 @@
+//! A row's values in the form that requests compare with, and their place in an order.
+
+use std::cmp::Reverse;
+
+use snapdex_query::{Nulls, Range, Scalar, Values};
+use snapdex_schema::analysis::words;
+use snapdex_schema::{FieldId, Row, Value};
+
+/// The distinct values of a field that is not `text`, ascending.
+pub fn of_field(row: &Row, field: FieldId) -> Vec<Scalar> {
+    match &row.values[field.index()] {
+        Value::Null => vec![],
+        Value::Bool(value) => vec![Scalar::Int((*value).into())],
+        Value::Int(value) | Value::Date(value) => vec![Scalar::Int((*value).into())],
+        Value::Decimal(value) => vec![Scalar::Int(*value)],
+        Value::Double(value) => vec![Scalar::double(*value)],
+        Value::Text(value) => vec![Scalar::Text(value.clone())],
+        Value::Texts(values) => distinct(values.iter().flatten().cloned().map(Scalar::Text)),
+    }
+}
+
+/// As [`of_field`], with `missing` in place of none.
+pub fn of(row: &Row, values: &Values) -> Vec<Scalar> {
+    let mut found = of_field(row, values.field);
+    if found.is_empty() {
+        found.extend(values.missing.clone());
+    }
+    found
+}
+
+/// The words of a `text` field, in order.
+pub fn words_of(row: &Row, field: FieldId) -> Vec<String> {
+    let mut found = Vec::new();
+    if let Value::Text(text) = &row.values[field.index()] {
+        words(text, |word| found.push(word.to_owned()));
+    }
+    found
+}
+
+pub fn distinct(values: impl Iterator<Item = Scalar>) -> Vec<Scalar> {
+    let mut values: Vec<Scalar> = values.collect();
+    values.sort();
+    values.dedup();
+    values
+}
+
+pub fn is_within(value: &Scalar, range: &Range) -> bool {
+    range.from.as_ref().is_none_or(|from| from <= value)
+        && range.to.as_ref().is_none_or(|to| value < to)
+}
+
+/// A value, or the lack of one, wrapped so that the derived order is the one asked for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ranked<T = Scalar> {
+    NullFirst,
+    Ascending(T),
+    Descending(Reverse<T>),
+    NullLast,
+}
+
+impl<T> Ranked<T> {
+    pub fn new(value: Option<T>, descending: bool, nulls: Nulls) -> Self {
+        match (value, descending, nulls) {
+            (Some(value), false, _) => Ranked::Ascending(value),
+            (Some(value), true, _) => Ranked::Descending(Reverse(value)),
+            (None, _, Nulls::First) => Ranked::NullFirst,
+            (None, _, Nulls::Last) => Ranked::NullLast,
+        }
+    }
+
+    pub fn value(&self) -> Option<&T> {
+        match self {
+            Ranked::Ascending(value) | Ranked::Descending(Reverse(value)) => Some(value),
+            Ranked::NullFirst | Ranked::NullLast => None,
+        }
+    }
+}
