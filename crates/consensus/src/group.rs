@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use snapdex_protocol::MemberId;
+use snapdex_protocol::status::GroupReport;
 use tokio::sync::{oneshot, watch};
 
 use crate::driver::{Call, Inbox, Seat};
@@ -75,6 +76,15 @@ impl Group {
         let (reply, progress) = oneshot::channel();
         self.inbox.call(self.seat, Call::Progress(reply));
         progress.await.unwrap_or_default()
+    }
+
+    /// How this member is, for the cluster's health.
+    pub async fn report(&self) -> GroupReport {
+        let members = self.progress().await.members;
+        let Status { term, voting, .. } = *self.status.borrow();
+        let leading = !members.is_empty();
+        let whole = leading && members.iter().all(|member| member.caught_up && member.voting);
+        GroupReport { term, leading, voting, whole }
     }
 
     /// Copies the checkpoint of the member `from`. A caller that installs it then calls

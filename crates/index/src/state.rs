@@ -111,6 +111,11 @@ impl State {
         Ok(views)
     }
 
+    /// How far the feed has been applied.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
     /// Why the replica has stopped answering, if it has.
     pub fn failure(&self) -> Option<&str> {
         match &self.progress.phase {
