@@ -75,6 +75,8 @@ pub struct Status {
 /// How far a group's log has got.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
+    /// The last index that has been cut from this member's log.
+    pub base: u64,
     /// The last index that this member knows to be committed.
     pub commit: u64,
     /// The last index in its log.

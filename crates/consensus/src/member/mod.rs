@@ -16,6 +16,8 @@ mod log;
 mod receive;
 mod rejoin;
 mod session;
+#[cfg(test)]
+mod simulation;
 mod wire;
 
 use std::collections::VecDeque;
@@ -72,7 +74,7 @@ pub struct Member {
     sessions: Vec<Session>,
     rejoin: Rejoin,
     election: Election,
-    /// Present exactly while Raft says that this member leads.
+    /// Present while this member leads.
     leadership: Option<Leadership>,
     applied: Applied,
     unsynced: VecDeque<Unsynced>,
@@ -136,7 +138,8 @@ impl Member {
 
     pub fn progress(&self) -> Progress {
         let log = &self.raft.raft_log;
-        Progress { commit: log.committed, last: log.last_index(), members: self.member_progress() }
+        let (base, commit, last) = (log.first_index() - 1, log.committed, log.last_index());
+        Progress { base, commit, last, members: self.member_progress() }
     }
 
     /// The silent peers that keep this member a suspect.
@@ -184,6 +187,7 @@ impl Member {
         self.effects.messages.extend(write.promises);
         let last = self.point(write.last);
         self.raft.on_persist_entries(last.index, last.term);
+        self.follow_role();
         self.update_rejoin(|_| ());
     }
 
@@ -274,7 +278,9 @@ impl Member {
 
     /// Brings the rest of the member into line with the role that Raft has just given it.
     fn follow_role(&mut self) {
-        let leads = (self.raft.state == StateRole::Leader).then_some(self.raft.term);
+        // A lone member wins its election at once, and must not use a term that it could forget.
+        let is_synced = self.raft.store().hard.term == self.raft.term && !self.is_syncing_vote();
+        let leads = (self.raft.state == StateRole::Leader && is_synced).then_some(self.raft.term);
         if self.leadership.as_ref().map(Leadership::term) != leads {
             self.end_leadership();
             self.leadership = leads.map(|_| Leadership::new(&self.raft, &self.sessions));
@@ -291,7 +297,9 @@ impl Member {
     }
 
     fn leader(&self) -> Option<MemberId> {
-        (self.raft.leader_id != raft::INVALID_ID).then_some(MemberId(self.raft.leader_id))
+        let leader =
+            (self.raft.leader_id != raft::INVALID_ID).then_some(MemberId(self.raft.leader_id));
+        leader.filter(|&id| id != self.me() || self.leadership.is_some())
     }
 
     fn majority(&self) -> usize {

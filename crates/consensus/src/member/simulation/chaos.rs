@@ -1,0 +1,225 @@
+//! Random faults: a bad network, slow disks, crashes, and lost or rolled-back disks on a minority.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use bytes::Bytes;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::machine::Disk;
+use super::world::{Fate, STEPS_A_SECOND, World, id};
+use crate::member::wire::{Body, Point, RaftMessage, Report, Role};
+use crate::types::{Options, Origin};
+
+const SECONDS: u64 = 40;
+
+struct Chaos {
+    world: World,
+    backups: Vec<Vec<Disk>>,
+    /// Those that have lost something since all who did were last whole.
+    damaged: BTreeSet<usize>,
+    /// The chance of a fault in a step.
+    fury: f64,
+}
+
+impl Chaos {
+    fn new(seed: u64, size: usize) -> Chaos {
+        let slack_bytes = if seed.is_multiple_of(2) { 0 } else { 1 << 20 };
+        let options = Options { return_to_preferred: !seed.is_multiple_of(3), slack_bytes };
+        let origin = if seed.is_multiple_of(5) { Origin::New } else { Origin::Unknown };
+        let mut world = World::new(seed, size, options, origin);
+        let fury = *[0.005, 0.02, 0.06].choose(&mut world.random).unwrap();
+        Chaos { world, backups: vec![vec![Disk::default()]; size], damaged: BTreeSet::new(), fury }
+    }
+
+    fn step(&mut self) {
+        let at = self.world.random.random_range(0..self.world.size());
+        match self.world.random.random_range(0..100) {
+            0..25 => self.world.propose(at),
+            25..50 => self.world.confirm(at),
+            50..56 => self.world.start(at),
+            56 => self.world.machines[at].checkpoint(),
+            57 => self.backups[at].push(self.world.disk(at)),
+            _ => {}
+        }
+        if self.world.random.random_bool(self.fury) {
+            self.fault(at);
+        }
+        self.world.step();
+        if self.damaged.iter().all(|&at| self.world.is_voting(at)) {
+            self.damaged.clear();
+        }
+    }
+
+    fn fault(&mut self, at: usize) {
+        let world = &mut self.world;
+        match world.random.random_range(0..20) {
+            0..2 => world.machines[at].crash(world.random.random_range(0..3)),
+            2 => world.machines.iter_mut().for_each(|machine| machine.crash(0)),
+            3..7 => self.damage(at),
+            7..11 => self.break_links(),
+            11..15 => world.network = Box::new(|_| Fate::Arrives),
+            15..17 => world.mishap = *[0.0, 0.02, 0.2].choose(&mut world.random).unwrap(),
+            _ => world.disk_speeds[at] = *[1.0, 1.0, 0.3, 0.03].choose(&mut world.random).unwrap(),
+        }
+    }
+
+    fn damage(&mut self, at: usize) {
+        if self.damaged.contains(&at) || self.damaged.len() < (self.world.size() - 1) / 2 {
+            self.damaged.insert(at);
+            let disk = self.backups[at].choose(&mut self.world.random).unwrap().clone();
+            self.world.restart_with(at, disk);
+        }
+    }
+
+    /// Cuts off one machine, or some links in one direction each. Packets are lost or pile up.
+    fn break_links(&mut self) {
+        let (size, random) = (self.world.size(), &mut self.world.random);
+        let fate = *[Fate::Lost, Fate::Waits].choose(random).unwrap();
+        let (alone, broken) =
+            (random.random_range(0..size), random.random::<u32>() & random.random::<u32>());
+        let isolates = random.random_bool(0.5);
+        self.world.network = Box::new(move |packet| {
+            let is_cut = match isolates {
+                true => packet.from == alone || packet.to == alone,
+                false => broken >> (packet.from * size + packet.to) & 1 == 1,
+            };
+            if is_cut { fate } else { Fate::Arrives }
+        });
+    }
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(range) = std::env::var("SNAPDEX_SEEDS") else { return 0..300 };
+    let (from, to) = range.split_once("..").expect("SNAPDEX_SEEDS looks like 0..1000");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+/// Runs one seed, and returns how many commits, confirmations and imports it saw.
+fn run(seed: u64, size: usize) -> [u64; 3] {
+    let mut chaos = Chaos::new(seed, size);
+    (0..SECONDS * STEPS_A_SECOND).for_each(|_| chaos.step());
+    let counts = [chaos.world.judge.acknowledged, chaos.world.judge.confirmed, chaos.world.imports];
+    chaos.world.recover();
+    counts
+}
+
+fn survives(size: usize) {
+    let outcomes: Vec<_> =
+        seeds().map(|seed| catch_unwind(|| run(seed, size)).map_err(|_| seed)).collect();
+    let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
+    assert!(failed.is_empty(), "{} seeds failed with {size} members: {failed:?}", failed.len());
+    let [commits, confirmations, imports] =
+        [0, 1, 2].map(|at| outcomes.iter().flatten().map(|counts| counts[at]).sum::<u64>());
+    println!("{size} members: {commits} commits, {confirmations} confirmations, {imports} imports");
+    assert!(
+        commits > 0 && confirmations > 0 && (imports > 0 || size < 3),
+        "the faults left nothing to check"
+    );
+}
+
+#[test]
+fn one_member_survives() {
+    survives(1);
+}
+
+#[test]
+fn two_members_survive() {
+    survives(2);
+}
+
+#[test]
+fn three_members_survive() {
+    survives(3);
+}
+
+#[test]
+fn four_members_survive() {
+    survives(4);
+}
+
+#[test]
+fn five_members_survive() {
+    survives(5);
+}
+
+#[test]
+fn a_seed_replays() {
+    assert_eq!(run(1, 5), run(1, 5));
+}
+
+/// A peer that lies can break the group, so nothing is judged here. It must not cause a panic.
+#[test]
+fn nonsense_from_a_peer_causes_no_panic() {
+    for seed in seeds() {
+        let options = Options { slack_bytes: 0, ..Options::default() };
+        let mut world = World::new(seed, 3, options, Origin::Unknown);
+        for _ in 0..5 {
+            world.commit();
+        }
+        let (victim, liar) = (seed as usize % 3, (seed as usize + 1) % 3);
+        let honest = world
+            .member(liar)
+            .unwrap()
+            .session(id(victim))
+            .unwrap()
+            .wrap(true, Body::Ask { fenced: false });
+        let machine = &mut world.machines[victim];
+        for _ in 0..2000 {
+            let process = machine.process.as_mut().unwrap();
+            let body = nonsense(
+                &mut world.random,
+                process.member.raft.term,
+                process.member.progress().last,
+            );
+            process.member.receive(id(liar), crate::member::Envelope { body, ..honest.clone() });
+            match world.random.random_range(0..12) {
+                0 | 1 => process.member.tick(),
+                2 | 3 => machine.sync(2),
+                4 => machine.checkpoint(),
+                5..8 => {
+                    process.unsynced.extend(process.member.flush().write);
+                    process
+                        .state
+                        .extend(process.member.take_committed().into_iter().map(|e| e.data));
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Any message at all, with numbers that are mostly close enough to the truth to get far.
+fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> Body {
+    let (kind, flag, length) =
+        (random.random_range(0..20), random.random(), random.random_range(0..4));
+    let mut near = |truth: u64| match random.random_range(0..20) {
+        0 => 0,
+        1 => u64::MAX,
+        2..12 => truth,
+        _ => (truth + 2).saturating_sub(random.random_range(0..6)),
+    };
+    let (point, index) = (Point { term: near(term), index: near(last) }, near(last));
+    let entries = (0..length).map(|_| (near(term), Bytes::new())).collect();
+    let term = near(term);
+    let message = match kind {
+        0 => return Body::Commit { term, index },
+        1 => return Body::Poll { term, round: index },
+        2 => return Body::PollReply { term, round: index },
+        3 => return Body::Report(Report { fenced: flag, term, last: point, role: Role::Leader }),
+        4 => RaftMessage::Appended { index },
+        5 => RaftMessage::Rejected { index, hint: point },
+        6 => RaftMessage::Heartbeat { commit: index },
+        7 => RaftMessage::HeartbeatReply,
+        8 => RaftMessage::Snapshot { base: point },
+        9 => RaftMessage::PreVote { last: point },
+        10 => RaftMessage::PreVoteReply { granted: flag },
+        11 => RaftMessage::Vote { last: point, handover: flag },
+        12..15 => RaftMessage::VoteReply { granted: flag },
+        15 => RaftMessage::TimeoutNow,
+        _ => RaftMessage::Append { after: point, entries, commit: index },
+    };
+    Body::Raft { term, message }
+}

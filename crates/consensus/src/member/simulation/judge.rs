@@ -1,0 +1,111 @@
+//! What must hold of a group whatever happens to it, checked from outside.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tokio::sync::oneshot::{self, error::TryRecvError};
+
+use crate::member::{Confirmation, Member, Proposal};
+use crate::types::{Confirmed, Entry, NotLeader, ProposeError};
+
+#[derive(Default)]
+pub struct Judge {
+    /// The term of each entry that anyone has ever believed committed.
+    terms: BTreeMap<u64, u64>,
+    /// Each entry that was ever delivered or acknowledged.
+    data: BTreeMap<u64, Bytes>,
+    /// The boot that led in each term.
+    leaders: BTreeMap<u64, u64>,
+    proposals: Vec<(Bytes, oneshot::Receiver<Result<u64, ProposeError>>)>,
+    refused: Vec<Bytes>,
+    /// With the highest index committed when each began.
+    confirmations: Vec<(u64, oneshot::Receiver<Result<Confirmed, NotLeader>>)>,
+    proposed: u64,
+    pub acknowledged: u64,
+    pub confirmed: u64,
+}
+
+impl Judge {
+    pub fn commit(&self) -> u64 {
+        self.terms.last_key_value().map_or(0, |(&index, _)| index)
+    }
+
+    pub fn proposal(&mut self) -> Proposal {
+        self.proposed += 1;
+        let data = Bytes::from(self.proposed.to_string());
+        let (reply, outcome) = oneshot::channel();
+        self.proposals.push((data.clone(), outcome));
+        Proposal { data, in_term: None, reply }
+    }
+
+    pub fn confirmation(&mut self) -> Confirmation {
+        let (reply, outcome) = oneshot::channel();
+        self.confirmations.push((self.commit(), outcome));
+        reply
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.proposals.is_empty() || !self.confirmations.is_empty()
+    }
+
+    pub fn inspect(&mut self, member: &Member, boot: u64) {
+        let commit = member.point(member.progress().commit);
+        assert_eq!(
+            *self.terms.entry(commit.index).or_insert(commit.term),
+            commit.term,
+            "commits differ"
+        );
+        if member.leadership.is_some() {
+            assert_eq!(
+                *self.leaders.entry(member.raft.term).or_insert(boot),
+                boot,
+                "two leaders in a term"
+            );
+        }
+    }
+
+    pub fn delivered(&mut self, entry: &Entry) {
+        assert_eq!(
+            *self.terms.entry(entry.index).or_insert(entry.term),
+            entry.term,
+            "terms differ"
+        );
+        self.committed(entry.index, &entry.data);
+    }
+
+    pub fn collect_answers(&mut self) {
+        for (data, mut outcome) in std::mem::take(&mut self.proposals) {
+            match outcome.try_recv() {
+                Ok(Ok(index)) => {
+                    self.committed(index, &data);
+                    self.acknowledged += 1;
+                }
+                Ok(Err(ProposeError::NotLeader { .. })) => self.refused.push(data),
+                Ok(Err(ProposeError::Unknown)) | Err(TryRecvError::Closed) => {}
+                Err(TryRecvError::Empty) => self.proposals.push((data, outcome)),
+            }
+        }
+        self.confirmations.retain_mut(|(commit, outcome)| {
+            let answer = outcome.try_recv();
+            if let Ok(Ok(confirmed)) = answer {
+                assert!(confirmed.index >= *commit, "a confirmation was stale");
+                self.confirmed += 1;
+            }
+            answer == Err(TryRecvError::Empty)
+        });
+    }
+
+    /// Checks a caller's final state against everything that was ever said.
+    pub fn check_state(&self, state: &[Bytes]) {
+        assert!(state.iter().eq(self.data.values()), "a state lacks committed entries");
+        let logged: std::collections::HashSet<_> = state.iter().collect();
+        assert!(
+            !self.refused.iter().any(|data| logged.contains(data)),
+            "a refused proposal committed"
+        );
+    }
+
+    fn committed(&mut self, index: u64, data: &Bytes) {
+        assert_eq!(self.data.entry(index).or_insert_with(|| data.clone()), data, "entries differ");
+    }
+}

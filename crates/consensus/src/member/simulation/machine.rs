@@ -1,0 +1,101 @@
+//! One simulated process: its disk, the writes on their way there, its member and its caller.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use raft::eraftpb::Entry;
+
+use crate::member::{Archive, Member, Need, Setup, Stored, Write};
+
+/// All that survives a crash.
+#[derive(Clone, Default)]
+pub struct Disk {
+    stored: Stored,
+    entries: BTreeMap<u64, Entry>,
+    /// The caller's state is simply the data of every entry so far.
+    pub checkpoint: Vec<Bytes>,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub disk: Arc<Mutex<Disk>>,
+    pub process: Option<Process>,
+}
+
+pub struct Process {
+    pub member: Member,
+    pub boot: u64,
+    pub state: Vec<Bytes>,
+    pub unsynced: VecDeque<Write>,
+    pub need: Option<Need>,
+}
+
+impl Disk {
+    fn write(&mut self, write: Write) {
+        if write.reset {
+            self.entries.clear();
+        }
+        if let Some(first) = write.entries.first() {
+            self.entries.split_off(&first.index);
+        }
+        self.entries.extend(write.entries.into_iter().map(|entry| (entry.index, entry)));
+        self.stored.hard = write.hard;
+        if let Some(outline) = write.outline {
+            self.entries = self.entries.split_off(&(outline.base.index + 1));
+            self.stored.outline = outline;
+        }
+        self.stored.last = self.stored.outline.base.index + self.entries.len() as u64;
+        assert!(
+            self.entries.last_key_value().is_none_or(|(&last, _)| last == self.stored.last),
+            "a gap"
+        );
+        assert!(self.stored.is_consistent());
+    }
+}
+
+impl Archive for Arc<Mutex<Disk>> {
+    fn read(&self, low: u64, high: u64, _max_bytes: u64) -> Vec<Entry> {
+        let disk = self.lock();
+        (low..high.min(low + 20)).map(|index| disk.entries[&index].clone()).collect()
+    }
+}
+
+impl Machine {
+    pub fn start(&mut self, setup: Setup) {
+        let Disk { stored, checkpoint: state, .. } = self.disk.lock().clone();
+        let boot = setup.boot;
+        let setup = Setup { applied: state.len() as u64, ..setup };
+        let member = Member::new(setup, stored, Box::new(self.disk.clone())).unwrap();
+        self.process = Some(Process { member, boot, state, unsynced: VecDeque::new(), need: None });
+    }
+
+    /// Kills the process. The first `lucky` of its unsynced writes reach the disk all the same.
+    pub fn crash(&mut self, lucky: usize) {
+        for write in self.process.take().into_iter().flat_map(|p| p.unsynced).take(lucky) {
+            self.disk.lock().write(write);
+        }
+    }
+
+    pub fn sync(&mut self, writes: usize) {
+        let Some(process) = &mut self.process else { return };
+        for write in process.unsynced.drain(..writes.min(process.unsynced.len())) {
+            self.disk.lock().write(write);
+            process.member.synced();
+        }
+    }
+
+    pub fn checkpoint(&mut self) {
+        let Some(process) = &mut self.process else { return };
+        self.disk.lock().checkpoint = process.state.clone();
+        process.member.checkpointed(process.state.len() as u64);
+    }
+
+    /// Replaces the caller's state with a peer's checkpoint.
+    pub fn install(&mut self, checkpoint: Vec<Bytes>) {
+        let Some(process) = &mut self.process else { return };
+        process.state = checkpoint.clone();
+        self.disk.lock().checkpoint = checkpoint;
+    }
+}

@@ -1,0 +1,294 @@
+//! Particular histories: those too rare for chance to find, and those about simulated time.
+
+use super::machine::Disk;
+use super::world::{Fate, Packet, World, id};
+use crate::member::wire::{Body, RaftMessage};
+use crate::types::{Options, Origin};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+const D: usize = 3;
+const E: usize = 4;
+
+/// A quiet group, which A leads and does not get back if it loses it.
+fn settled(size: usize) -> World {
+    let options = Options { return_to_preferred: false, ..Options::default() };
+    let mut world = World::new(0, size, options, Origin::Unknown);
+    world.recover();
+    assert!(world.leads(A));
+    world
+}
+
+/// Lets packets pass only within each of `sides`.
+fn split(world: &mut World, sides: &'static [&[usize]]) {
+    world.network = Box::new(move |packet| within(sides, packet));
+}
+
+fn within(sides: &[&[usize]], packet: &Packet) -> Fate {
+    let joined = sides.iter().any(|side| side.contains(&packet.from) && side.contains(&packet.to));
+    if joined { Fate::Arrives } else { Fate::Lost }
+}
+
+fn raft_message(packet: &Packet) -> Option<&RaftMessage> {
+    match &packet.envelope.body {
+        Body::Raft { message, .. } => Some(message),
+        _ => None,
+    }
+}
+
+fn restart(world: &mut World, at: usize) {
+    world.restart_with(at, world.disk(at));
+}
+
+fn nobody_leads(world: &World) -> bool {
+    !(0..world.size()).any(|at| world.leads(at))
+}
+
+#[test]
+fn a_new_group_elects_its_preferred_member_at_once() {
+    for size in 1..=5 {
+        for origin in [Origin::New, Origin::Unknown] {
+            let mut world = World::new(0, size, Options::default(), origin);
+            assert!(world.commit() < 300 && world.leads(A));
+        }
+    }
+}
+
+#[test]
+fn a_dead_leader_is_replaced_in_about_a_second_and_gets_its_place_back() {
+    for seed in 0..50 {
+        let mut world = World::new(seed, 3, Options::default(), Origin::New);
+        world.recover();
+        world.machines[A].crash(0);
+        assert!(world.commit() < 1500);
+        world.start(A);
+        world.run_until(|world| world.leads(A));
+        world.recover();
+    }
+}
+
+#[test]
+fn the_lead_stays_put_if_asked_to() {
+    let mut world = settled(3);
+    world.machines[A].crash(0);
+    world.commit();
+    world.start(A);
+    world.run(20);
+    assert!(world.is_voting(A) && !world.leads(A));
+}
+
+#[test]
+fn any_members_of_an_idle_group_can_restart_and_soon_vote_again() {
+    let mut world = settled(3);
+    for restarted in [&[A][..], &[B], &[C], &[B, C], &[A, B], &[A, C], &[A, B, C]] {
+        restarted.iter().for_each(|&at| restart(&mut world, at));
+        assert!(world.run_until(|world| (0..3).all(|at| world.is_voting(at))) < 250);
+        assert!(world.commit() < 700);
+        world.run(1);
+    }
+}
+
+#[test]
+fn disks_can_be_emptied_one_after_another() {
+    let mut world = settled(3);
+    for at in [A, B, C, C, B, A] {
+        world.restart_with(at, Disk::default());
+        world.run_until(|world| world.is_voting(at));
+    }
+    world.recover();
+}
+
+#[test]
+fn stalled_disks_hold_up_commits_but_not_confirmations_or_heartbeats() {
+    let mut world = settled(3);
+    let acknowledged = world.judge.acknowledged;
+    world.disk_speeds.fill(0.0);
+    world.propose(A);
+    world.run(10);
+    world.confirm(A);
+    assert!(world.run_until(|world| world.judge.confirmed == 1) < 50);
+    assert_eq!(world.judge.acknowledged, acknowledged);
+    world.recover();
+}
+
+#[test]
+fn a_leader_is_elected_even_if_an_fsync_takes_a_second() {
+    let mut world = settled(3);
+    world.disk_speeds.fill(0.01);
+    world.machines[A].crash(0);
+    world.commit();
+}
+
+#[test]
+fn an_idle_group_writes_nothing() {
+    let mut world = settled(3);
+    world.disk_speeds.fill(0.0);
+    world.run(10);
+    assert!(world.machines.iter().flat_map(|m| &m.process).all(|p| p.unsynced.is_empty()));
+}
+
+#[test]
+fn a_rolled_back_member_and_a_lagging_one_wait_for_the_third() {
+    let mut world = settled(3);
+    let yesterday = world.disk(B);
+    split(&mut world, &[&[A, B]]);
+    world.commit();
+    world.machines[A].crash(0);
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[B, C]]);
+    world.run(10);
+    assert!(nobody_leads(&world));
+    assert_eq!(world.member(B).unwrap().awaited(), [id(A)]);
+    world.recover();
+}
+
+#[test]
+fn a_member_that_knows_the_bar_votes_for_nobody_below_it() {
+    let mut world = settled(3);
+    split(&mut world, &[&[A, B]]);
+    world.commit();
+    world.restart_with(B, Disk::default());
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(_) => within(&[&[B, C]], packet),
+        None => Fate::Arrives,
+    });
+    world.run(10);
+    assert!(nobody_leads(&world) && !world.is_voting(B));
+    world.recover();
+}
+
+#[test]
+fn a_suspect_does_not_keep_a_leader_in_office() {
+    let mut world = settled(3);
+    let acknowledged = world.judge.acknowledged;
+    world.machines[C].crash(0);
+    restart(&mut world, B);
+    world.propose(A);
+    world.confirm(A);
+    world.run_until(|world| !world.judge.is_waiting());
+    assert!(nobody_leads(&world));
+    assert_eq!((world.judge.acknowledged, world.judge.confirmed), (acknowledged, 0));
+}
+
+#[test]
+fn survivors_go_on_once_an_operator_vouches_for_them() {
+    let mut world = settled(3);
+    (0..3).for_each(|at| world.machines[at].crash(0));
+    world.start(B);
+    world.member(B).unwrap().vouch();
+    world.run(10);
+    assert!(!world.is_voting(B), "one of three is no majority");
+    world.start(C);
+    world.run(10);
+    assert!(nobody_leads(&world));
+    world.member(C).unwrap().vouch();
+    world.commit();
+    world.recover();
+}
+
+#[test]
+fn one_of_five_rejoins_while_another_is_down() {
+    let mut world = settled(5);
+    world.machines[E].crash(0);
+    world.restart_with(D, Disk::default());
+    world.run_until(|world| world.is_voting(D));
+    world.machines[C].crash(0);
+    world.commit();
+}
+
+#[test]
+fn a_member_that_forgot_its_term_does_not_help_a_deposed_leader() {
+    let mut world = settled(3);
+    let yesterday = world.disk(C);
+    split(&mut world, &[&[B, C]]);
+    world.run_until(|world| world.leads(B));
+    world.propose(B);
+    world.run_until(|world| !world.judge.is_waiting());
+    assert!(world.leads(A) && world.leads(B));
+    world.restart_with(C, yesterday);
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(_) => within(&[&[A, C]], packet),
+        None => Fate::Arrives,
+    });
+    world.propose(A);
+    world.confirm(A);
+    world.run(5);
+    world.recover();
+}
+
+#[test]
+fn a_late_acknowledgement_from_an_earlier_boot_is_not_counted() {
+    let mut world = settled(3);
+    let (yesterday, acknowledged) = (world.disk(B), world.judge.acknowledged);
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(RaftMessage::Appended { .. }) => Fate::Waits,
+        _ => Fate::Arrives,
+    });
+    world.propose(A);
+    world.run_until(|world| {
+        world
+            .packets
+            .iter()
+            .any(|p| p.from == B && matches!(raft_message(p), Some(RaftMessage::Appended { .. })))
+    });
+    world.restart_with(B, yesterday);
+    world.disk_speeds[B] = 0.0;
+    world.run(1);
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(RaftMessage::Appended { .. }) if packet.from == C => Fate::Waits,
+        _ => Fate::Arrives,
+    });
+    let last = world.member(A).unwrap().progress().last;
+    world.run(1);
+    assert!(world.member(A).unwrap().progress().members[B].matched < last);
+    assert_eq!(world.judge.acknowledged, acknowledged);
+    world.recover();
+}
+
+/// The history with which `rejoin.rs` explains why it asks twice.
+#[test]
+fn a_report_made_before_everyone_knows_of_the_restart_sets_no_bar() {
+    let mut world = settled(5);
+    split(&mut world, &[&[A, B]]);
+    world.propose(A);
+    let last = world.member(A).unwrap().progress().last + 1;
+    world.run_until(|world| world.member(A).unwrap().progress().members[B].matched == last);
+    world.restart_with(B, Disk::default());
+    split(&mut world, &[&[B, C, D, E]]);
+    (0..20).for_each(|_| world.step());
+    split(&mut world, &[&[A, C]]);
+    world.run_until(|world| world.judge.commit() == last);
+    world.restart_with(A, Disk::default());
+    split(&mut world, &[&[A, B], &[B, D, E]]);
+    world.run(10);
+    assert!(nobody_leads(&world));
+    world.recover();
+}
+
+/// B holds E's vote while E loses its disk, rejoins under A, and helps A to commit.
+#[test]
+fn a_vote_from_an_earlier_boot_does_not_complete_a_majority() {
+    let mut world = settled(5);
+    fn slow_votes(sides: &[&[usize]], packet: &Packet) -> Fate {
+        match raft_message(packet) {
+            Some(RaftMessage::Vote { .. }) if packet.to == D => Fate::Waits,
+            Some(RaftMessage::Vote { .. }) if packet.to == E => Fate::Arrives,
+            _ => within(sides, packet),
+        }
+    }
+    world.network = Box::new(|packet| slow_votes(&[&[B, E]], packet));
+    let term = world.member(A).unwrap().raft.term;
+    world.member(B).unwrap().step(id(A), term, RaftMessage::TimeoutNow);
+    (0..10).for_each(|_| world.step());
+    assert_eq!(world.member(E).unwrap().raft.vote, id(B).0);
+    world.restart_with(E, Disk::default());
+    world.network = Box::new(|packet| slow_votes(&[&[A, C, D, E]], packet));
+    world.run_until(|world| world.is_voting(E));
+    world.network = Box::new(|packet| slow_votes(&[&[A, C, E]], packet));
+    world.commit();
+    split(&mut world, &[&[B, D]]);
+    world.run(1);
+    assert!(!world.leads(B));
+    world.recover();
+}

@@ -1,0 +1,256 @@
+//! A group's machines and the network between them. Time passes in steps, five to a tick.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use snapdex_protocol::MemberId;
+
+use super::judge::Judge;
+use super::machine::{Disk, Machine};
+use crate::member::{Envelope, Member, Setup, TICK_MS};
+use crate::types::{Options, Origin};
+
+const STEPS_A_TICK: u64 = 5;
+pub const STEPS_A_SECOND: u64 = STEPS_A_TICK * 1000 / TICK_MS;
+
+pub struct World {
+    pub random: SmallRng,
+    pub judge: Judge,
+    pub machines: Vec<Machine>,
+    pub options: Options,
+    pub packets: Vec<Packet>,
+    /// Decides what becomes of each packet that is due.
+    pub network: Box<dyn Fn(&Packet) -> Fate>,
+    /// The chance that a packet is lost, that it is doubled, and that it is delayed.
+    pub mishap: f64,
+    /// For each machine, the chance that its disk does something in a step.
+    pub disk_speeds: Vec<f64>,
+    pub imports: u64,
+    pub now: u64,
+}
+
+#[derive(Clone)]
+pub struct Packet {
+    pub from: usize,
+    pub to: usize,
+    pub envelope: Envelope,
+    due: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    Arrives,
+    Waits,
+    Lost,
+}
+
+pub fn id(at: usize) -> MemberId {
+    MemberId(at as u64 + 1)
+}
+
+fn place(id: MemberId) -> usize {
+    id.0 as usize - 1
+}
+
+impl World {
+    pub fn new(seed: u64, size: usize, options: Options, origin: Origin) -> World {
+        let mut world = World {
+            random: SmallRng::seed_from_u64(seed),
+            judge: Judge::default(),
+            machines: (0..size).map(|_| Machine::default()).collect(),
+            options,
+            packets: Vec::new(),
+            network: Box::new(|_| Fate::Arrives),
+            mishap: 0.0,
+            disk_speeds: vec![1.0; size],
+            imports: 0,
+            now: 0,
+        };
+        (0..size).for_each(|at| world.start_as(at, origin));
+        world
+    }
+
+    pub fn size(&self) -> usize {
+        self.machines.len()
+    }
+
+    pub fn member(&mut self, at: usize) -> Option<&mut Member> {
+        self.machines[at].process.as_mut().map(|process| &mut process.member)
+    }
+
+    pub fn disk(&self, at: usize) -> Disk {
+        self.machines[at].disk.lock().clone()
+    }
+
+    pub fn is_voting(&self, at: usize) -> bool {
+        self.machines[at].process.as_ref().is_some_and(|process| process.member.status().voting)
+    }
+
+    pub fn leads(&self, at: usize) -> bool {
+        self.machines[at].process.as_ref().is_some_and(|p| p.member.leadership.is_some())
+    }
+
+    pub fn start(&mut self, at: usize) {
+        if self.machines[at].process.is_none() {
+            self.start_as(at, Origin::Unknown);
+        }
+    }
+
+    fn start_as(&mut self, at: usize, origin: Origin) {
+        let (members, boot) = ((0..self.size()).map(id).collect(), self.random.random());
+        self.machines[at].start(Setup {
+            me: id(at),
+            members,
+            boot,
+            applied: 0,
+            origin,
+            options: self.options,
+        });
+    }
+
+    /// Kills a process, and starts it again on `disk`.
+    pub fn restart_with(&mut self, at: usize, disk: Disk) {
+        self.machines[at].crash(0);
+        *self.machines[at].disk.lock() = disk;
+        self.start(at);
+    }
+
+    pub fn propose(&mut self, at: usize) {
+        if let Some(process) = &mut self.machines[at].process {
+            process.member.propose(self.judge.proposal());
+        }
+    }
+
+    pub fn confirm(&mut self, at: usize) {
+        if let Some(process) = &mut self.machines[at].process {
+            process.member.confirm(self.judge.confirmation());
+        }
+    }
+
+    pub fn step(&mut self) {
+        self.now += 1;
+        self.carry_packets();
+        for at in 0..self.size() {
+            if self.random.random_bool(self.disk_speeds[at]) {
+                self.machines[at].sync(self.random.random_range(1..8));
+            }
+            self.import(at);
+            self.turn(at);
+        }
+        self.judge.collect_answers();
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        (0..seconds * STEPS_A_SECOND).for_each(|_| self.step());
+    }
+
+    /// Runs until `done`, and returns how many simulated milliseconds that took.
+    #[track_caller]
+    pub fn run_until(&mut self, mut done: impl FnMut(&mut World) -> bool) -> u64 {
+        let start = self.now;
+        while !done(self) {
+            assert!(self.now - start < 60 * STEPS_A_SECOND, "the group is stuck");
+            self.step();
+        }
+        (self.now - start) * 1000 / STEPS_A_SECOND
+    }
+
+    /// Ends all faults, and checks that the group recovers with everything that it committed.
+    pub fn recover(&mut self) {
+        let everyone = 0..self.size();
+        self.network = Box::new(|_| Fate::Arrives);
+        self.mishap = 0.0;
+        self.disk_speeds.fill(1.0);
+        everyone.clone().for_each(|at| self.start(at));
+        self.run_until(|world| {
+            !world.judge.is_waiting() && everyone.clone().all(|at| world.is_voting(at))
+        });
+        self.commit();
+        self.run_until(|world| {
+            let commit = world.judge.commit() as usize;
+            let is_current =
+                |m: &Machine| m.process.as_ref().is_some_and(|p| p.state.len() == commit);
+            !world.judge.is_waiting() && world.machines.iter().all(is_current)
+        });
+        for process in self.machines.iter().flat_map(|machine| &machine.process) {
+            self.judge.check_state(&process.state);
+        }
+    }
+
+    /// Proposes to whoever leads until something is acknowledged, and returns the time taken.
+    #[track_caller]
+    pub fn commit(&mut self) -> u64 {
+        let before = self.judge.acknowledged;
+        self.run_until(|world| {
+            let done = world.judge.acknowledged > before;
+            if let Some(at) = (0..world.size()).find(|&at| world.leads(at) && !done) {
+                world.propose(at);
+            }
+            done
+        })
+    }
+
+    fn carry_packets(&mut self) {
+        for packet in std::mem::take(&mut self.packets) {
+            match if packet.due > self.now { Fate::Waits } else { (self.network)(&packet) } {
+                Fate::Waits => self.packets.push(packet),
+                Fate::Lost => {}
+                Fate::Arrives => {
+                    if let Some(member) = self.member(packet.to) {
+                        member.receive(id(packet.from), packet.envelope);
+                    }
+                }
+            }
+        }
+    }
+
+    fn post(&mut self, from: usize, to: usize, envelope: Envelope) {
+        let copies = 1 + usize::from(self.random.random_bool(self.mishap))
+            - usize::from(self.random.random_bool(self.mishap));
+        for _ in 0..copies {
+            let delay = if self.random.random_bool(self.mishap) {
+                self.random.random_range(0..3 * STEPS_A_SECOND)
+            } else {
+                0
+            };
+            self.packets.push(Packet {
+                from,
+                to,
+                envelope: envelope.clone(),
+                due: self.now + delay,
+            });
+        }
+    }
+
+    fn import(&mut self, at: usize) {
+        let Some(process) = &mut self.machines[at].process else { return };
+        let Some(need) = process.need.take_if(|_| self.random.random_bool(0.05)) else { return };
+        let (have, peer) = (process.state.len(), &self.machines[place(need.from)]);
+        let checkpoint = peer.disk.lock().checkpoint.clone();
+        let index =
+            Some(checkpoint.len() as u64).filter(|&i| i >= need.at_least && peer.process.is_some());
+        if index.is_some() && checkpoint.len() > have {
+            self.machines[at].install(checkpoint);
+            self.imports += 1;
+        }
+        self.member(at).unwrap().imported(index);
+    }
+
+    fn turn(&mut self, at: usize) {
+        let Some(process) = &mut self.machines[at].process else { return };
+        if (self.now + at as u64).is_multiple_of(STEPS_A_TICK) {
+            process.member.tick();
+        }
+        let effects = process.member.flush();
+        process.unsynced.extend(effects.write);
+        process.need = process.need.or(effects.need);
+        self.judge.inspect(&process.member, process.boot);
+        for entry in process.member.take_committed() {
+            self.judge.delivered(&entry);
+            process.state.push(entry.data);
+            assert_eq!(entry.index, process.state.len() as u64, "entries were skipped or repeated");
+        }
+        for (to, envelope) in effects.messages {
+            self.post(at, place(to), envelope);
+        }
+    }
+}
