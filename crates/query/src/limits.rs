@@ -16,6 +16,8 @@ pub const MAX_KEYS: usize = 16;
 pub const MAX_AGGREGATIONS: usize = 256;
 /// The buckets in a response: the members of every `buckets`, at all levels.
 pub const MAX_BUCKETS: usize = 65_535;
+/// The aggregations in a response, counting a sub-aggregation once in each of its buckets.
+pub const MAX_RESULTS: usize = 1_000_000;
 /// The shards of an index.
 pub const MAX_SHARDS: u16 = 1024;
 /// The fields of an index.

@@ -1,0 +1,41 @@
+//! Boiling a field's values down to [`Figures`].
+
+use snapdex_query::Values;
+use snapdex_schema::{FieldType, Mapping, Result};
+use snapdex_segment::number_to_double;
+
+use crate::column::Column;
+use crate::deadline::Deadline;
+use crate::docs::Rows;
+use crate::figures::Figures;
+use crate::sum::Sum;
+
+/// The figures of some rows. Keywords have only a count.
+pub(super) fn figures(
+    values: &Values,
+    mapping: &Mapping,
+    rows: &Rows,
+    deadline: &Deadline,
+) -> Result<Figures> {
+    let is_double = mapping.field(values.field).kind == FieldType::Double;
+    let (mut count, mut least, mut most, mut sum) = (0, i128::MAX, i128::MIN, Sum::new());
+    for (view, docs) in rows.parts() {
+        let reader = view.part().reader();
+        let column = Column::open(values, mapping, &reader);
+        docs.each_block(deadline, |docs| {
+            match &column {
+                Column::Keywords(column) => column.each(docs, |_, _| count += 1),
+                Column::Numbers(column) => column.each(docs, |_, number| {
+                    (count, least, most) = (count + 1, least.min(number), most.max(number));
+                    if is_double {
+                        sum.add_double(number_to_double(number as i64));
+                    } else {
+                        sum.add_integer(number);
+                    }
+                }),
+            }
+            Ok(())
+        })?;
+    }
+    Ok(Figures { count, extremes: (least <= most).then_some((least, most)), sum: sum.total() })
+}

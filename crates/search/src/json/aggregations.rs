@@ -1,0 +1,192 @@
+//! Each kind of aggregation's members, in the order of the specification.
+
+use snapdex_query::{
+    Aggregation, AggregationKind, Composite, Format, Histogram, Metric, MetricKind, Ranges, Terms,
+};
+use snapdex_schema::{FieldType, Mapping};
+
+use crate::figures::Figure;
+use crate::label::Datum;
+use crate::merging::{Bucket, Tally};
+use crate::steps::{key_of, key_type};
+use crate::text::{Json, figure_text, number_text};
+
+/// Writes a member for each aggregation.
+pub(super) fn write_all(
+    json: &mut Json,
+    tallies: &[Tally],
+    aggregations: &[Aggregation],
+    mapping: &Mapping,
+) {
+    for (tally, aggregation) in tallies.iter().zip(aggregations) {
+        json.name(&aggregation.name)
+            .object(|json| Writer { tally, aggregation, mapping }.write(json));
+    }
+}
+
+/// Writes a value of a field, as a string if it is a number with a format.
+pub(super) fn write_datum(
+    json: &mut Json,
+    datum: &Datum,
+    field: FieldType,
+    format: Option<&Format>,
+) {
+    match (datum, format) {
+        (Datum::Null, _) => json.raw("null"),
+        (Datum::Text(text), _) => json.string(text),
+        (&Datum::Number(it), Some(format)) => json.string(&format.print(&number_text(it, field))),
+        (&Datum::Number(it), None) => json.number(&number_text(it, field)),
+    }
+}
+
+/// One aggregation, in one bucket.
+#[derive(Clone, Copy)]
+struct Writer<'a> {
+    tally: &'a Tally,
+    aggregation: &'a Aggregation,
+    mapping: &'a Mapping,
+}
+
+impl Writer<'_> {
+    fn write(self, json: &mut Json) {
+        if let Some(meta) = &self.aggregation.meta {
+            json.name("meta").raw(meta);
+        }
+        match &self.aggregation.kind {
+            AggregationKind::Metric(metric) => self.metric(json, metric),
+            AggregationKind::Filter(_) => {
+                self.tally.buckets().iter().for_each(|bucket| self.contents(json, bucket));
+            }
+            AggregationKind::Filters(filters) => {
+                let names =
+                    filters.names.as_ref().map(|names| |at: usize, _: &_| names[at].clone());
+                self.buckets(json, names, |_, _, _| {});
+            }
+            AggregationKind::Terms(terms) => self.terms(json, terms),
+            AggregationKind::Ranges(ranges) => self.ranges(json, ranges),
+            AggregationKind::Histogram(histogram) => self.histogram(json, histogram),
+            AggregationKind::Composite(composite) => self.composite(json, composite),
+        }
+    }
+
+    fn metric(self, json: &mut Json, metric: &Metric) {
+        use MetricKind::{Avg, Max, Min, Stats, Sum, ValueCount};
+        let members = match metric.kind {
+            Stats => {
+                &[("count", ValueCount), ("min", Min), ("max", Max), ("avg", Avg), ("sum", Sum)]
+            }
+            kind => &[("value", kind)][..],
+        };
+        let field = self.mapping.field(metric.values.field).kind;
+        let figure = |kind| self.tally.figure(kind, self.aggregation, self.mapping);
+        for &(name, kind) in members {
+            match figure(kind) {
+                Some(figure) => json.name(name).number(&figure_text(&figure, field)),
+                None => json.name(name).raw("null"),
+            }
+        }
+        let is_empty = metric.kind == Stats && figure(ValueCount) == Some(Figure::Count(0));
+        let Some(format) = metric.format.as_ref().filter(|_| !is_empty) else { return };
+        for &(name, kind) in members {
+            if let Some(figure @ (Figure::Exact(_) | Figure::Double(_))) = figure(kind) {
+                let text = format.print(&figure_text(&figure, field));
+                json.name(&format!("{name}_as_string")).string(&text);
+            }
+        }
+    }
+
+    fn terms(self, json: &mut Json, terms: &Terms) {
+        let field = self.mapping.field(terms.values.field).kind;
+        let others = if let Tally::Chosen { others, .. } = self.tally { *others } else { 0 };
+        json.name("doc_count_error_upper_bound").raw(0);
+        json.name("sum_other_doc_count").raw(others);
+        self.buckets(json, UNNAMED, |json, _, bucket| {
+            let key = bucket.label.values().next().unwrap_or(Datum::Null);
+            write_datum(json.name("key"), &key, field, None);
+            if let Some(format) = &terms.format {
+                write_datum(json.name("key_as_string"), &key, field, Some(format));
+            }
+        });
+    }
+
+    fn ranges(self, json: &mut Json, ranges: &Ranges) {
+        let names = ranges.keyed.then_some(|at: usize, _: &_| ranges.buckets[at].key.clone());
+        self.buckets(json, names, |json, at, _| {
+            if !ranges.keyed {
+                json.name("key").string(&ranges.buckets[at].key);
+            }
+            ranges.buckets[at].bounds.iter().for_each(|(name, bound)| json.name(name).raw(bound));
+        });
+    }
+
+    fn histogram(self, json: &mut Json, histogram: &Histogram) {
+        let key = |bucket: &Bucket| {
+            let step = bucket.label.first_number().unwrap_or_default();
+            number_text(key_of(&histogram.steps, step), key_type(&histogram.steps))
+        };
+        let string = |bucket: &Bucket| Some(histogram.format.as_ref()?.print(&key(bucket)));
+        let name = |_: usize, bucket: &Bucket| string(bucket).unwrap_or_else(|| key(bucket));
+        self.buckets(json, histogram.keyed.then_some(name), |json, _, bucket| {
+            if let Some(string) = string(bucket) {
+                json.name("key_as_string").string(&string);
+            }
+            json.name("key").number(&key(bucket));
+        });
+    }
+
+    fn composite(self, json: &mut Json, composite: &Composite) {
+        if let Some(last) = self.tally.buckets().last() {
+            json.name("after_key").object(|json| self.composite_key(json, composite, last));
+        }
+        self.buckets(json, UNNAMED, |json, _, bucket| {
+            json.name("key").object(|json| self.composite_key(json, composite, bucket));
+        });
+    }
+
+    fn composite_key(self, json: &mut Json, composite: &Composite, bucket: &Bucket) {
+        for (source, value) in composite.sources.iter().zip(bucket.label.values()) {
+            let field = self.mapping.field(source.values.field).kind;
+            let field = source.steps.as_ref().map_or(field, key_type);
+            match (value, field, &source.format) {
+                (Datum::Number(flag), FieldType::Boolean, None) => {
+                    json.name(&source.name).raw(flag != 0);
+                }
+                (value, ..) => {
+                    write_datum(json.name(&source.name), &value, field, source.format.as_ref());
+                }
+            }
+        }
+    }
+
+    /// Writes `buckets`: an object if they have names, and an array if not. `head` writes what comes
+    /// before a bucket's `doc_count`.
+    fn buckets(
+        self,
+        json: &mut Json,
+        names: Option<impl Fn(usize, &Bucket) -> String>,
+        head: impl Fn(&mut Json, usize, &Bucket),
+    ) {
+        let write_each = |json: &mut Json| {
+            for (at, bucket) in self.tally.buckets().iter().enumerate() {
+                if let Some(name) = &names {
+                    json.name(&name(at, bucket));
+                }
+                json.object(|json| {
+                    head(json, at, bucket);
+                    self.contents(json, bucket);
+                });
+            }
+        };
+        match names {
+            Some(_) => json.name("buckets").object(write_each),
+            None => json.name("buckets").array(write_each),
+        }
+    }
+
+    fn contents(self, json: &mut Json, bucket: &Bucket) {
+        json.name("doc_count").raw(bucket.count);
+        write_all(json, &bucket.subs, &self.aggregation.subs, self.mapping);
+    }
+}
+
+const UNNAMED: Option<fn(usize, &Bucket) -> String> = None;

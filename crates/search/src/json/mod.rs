@@ -1,0 +1,6 @@
+//! The answer, and its form as an OpenSearch response.
+
+mod aggregations;
+mod response;
+
+pub use response::{Answer, Envelope};

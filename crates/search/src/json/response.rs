@@ -1,0 +1,115 @@
+//! The outside of a response, and its hits.
+
+use std::time::Duration;
+
+use snapdex_query::{Request, SortBy, SortKey};
+use snapdex_schema::Mapping;
+use snapdex_segment::number_to_double;
+
+use super::aggregations::{write_all, write_datum};
+use crate::label::Datum;
+use crate::merging::Tally;
+use crate::round::{Hit, Hits};
+use crate::text::{Json, score_text};
+
+/// The whole result of a search.
+#[derive(Debug)]
+pub struct Answer {
+    pub(crate) hits: Hits,
+    pub(crate) tallies: Vec<Tally>,
+}
+
+/// What a response says that does not come from the rows.
+#[derive(Clone, Copy, Debug)]
+pub struct Envelope<'a> {
+    /// The index's name.
+    pub index: &'a str,
+    /// How many shards it has.
+    pub shards: u16,
+    /// How long the search took.
+    pub took: Duration,
+    /// The token that the request named, if it named one.
+    pub pit_id: Option<&'a str>,
+}
+
+impl Answer {
+    /// How many rows match the query and the `post_filter`.
+    pub fn total(&self) -> u64 {
+        self.hits.total
+    }
+
+    /// The `_search` response. The request and the mapping must be those that were searched with.
+    pub fn to_json(&self, request: &Request, mapping: &Mapping, envelope: &Envelope) -> String {
+        let mut json = Json::default();
+        json.object(|json| {
+            if let Some(pit_id) = envelope.pit_id {
+                json.name("pit_id").string(pit_id);
+            }
+            json.name("took").raw(envelope.took.as_millis());
+            json.name("timed_out").raw(false);
+            json.name("_shards").raw(format_args!(
+                r#"{{"total":{0},"successful":{0},"skipped":0,"failed":0}}"#,
+                envelope.shards
+            ));
+            json.name("hits")
+                .object(|json| self.write_hits(json, request, mapping, envelope.index));
+            if !request.aggregations.is_empty() {
+                json.name("aggregations")
+                    .object(|json| write_all(json, &self.tallies, &request.aggregations, mapping));
+            }
+        });
+        json.finish()
+    }
+
+    fn write_hits(&self, json: &mut Json, request: &Request, mapping: &Mapping, index: &str) {
+        json.name("total").raw(format_args!(r#"{{"value":{},"relation":"eq"}}"#, self.total()));
+        write_score(json.name("max_score"), self.hits.max_score);
+        json.name("hits").array(|json| {
+            for hit in &self.hits.best {
+                json.object(|json| write_hit(json, hit, request, mapping, index));
+            }
+        });
+    }
+}
+
+fn write_hit(json: &mut Json, hit: &Hit, request: &Request, mapping: &Mapping, index: &str) {
+    json.name("_index").string(index);
+    write_key(json.name("_id"), hit.label.values().last().unwrap_or(Datum::Null));
+    write_score(json.name("_score"), request.scores.then_some(hit.score));
+    if request.source.is_some() {
+        json.name("_source").raw(&hit.source);
+    }
+    if request.sort_values {
+        json.name("sort").array(|json| {
+            let values = request.sort.iter().zip(hit.label.values());
+            values.for_each(|(key, value)| write_sort_value(json, value, key, mapping));
+        });
+    }
+}
+
+fn write_sort_value(json: &mut Json, value: Datum, key: &SortKey, mapping: &Mapping) {
+    match (&key.by, value) {
+        (SortBy::Field { values, .. }, value) => {
+            write_datum(json, &value, mapping.field(values.field).kind, key.format.as_ref());
+        }
+        (SortBy::Score, Datum::Number(score)) => {
+            write_score(json, Some(number_to_double(score as i64) as f32));
+        }
+        (_, value) => write_key(json, value),
+    }
+}
+
+fn write_key(json: &mut Json, key: Datum) {
+    match key {
+        Datum::Number(key) => json.raw(format_args!("\"{key}\"")),
+        Datum::Text(key) => json.string(&key),
+        Datum::Null => json.raw("null"),
+    }
+}
+
+fn write_score(json: &mut Json, score: Option<f32>) {
+    match score {
+        Some(score) => json.number(&score_text(score)),
+        None => json.raw("null"),
+    }
+}

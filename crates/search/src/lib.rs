@@ -1,0 +1,39 @@
+//! Runs a request over views, and gives the one answer that `docs/search.md` specifies.
+//!
+//! Nothing here knows of snapshots: a view says which docs exist, and no other doc is scored or
+//! counted. The views of an index are spread over *shares*, one for each node that takes part. What
+//! a share cannot know alone, such as a word's frequency or whether its tenth brand is the tenth of
+//! all, is settled in rounds:
+//!
+//! ```text
+//!   Gather ─── Round ───► execute, on each share     matching ─► scoring ─► hits
+//!     ▲                      │                          └──────► counting
+//!     └────── Partials ──────┘
+//!     └─► merging ─► Answer ─► json
+//! ```
+//!
+//! Shares keep nothing between rounds. With only one, [`answer`] takes the same steps in place.
+//! There is no I/O here, and there are no threads.
+
+mod column;
+mod counting;
+mod deadline;
+mod docs;
+mod figures;
+mod gather;
+mod hits;
+mod json;
+mod label;
+mod matching;
+mod merging;
+mod round;
+mod scoring;
+mod share;
+mod steps;
+mod sum;
+mod text;
+
+pub use gather::{Gather, Step, answer};
+pub use json::{Answer, Envelope};
+pub use round::{Partial, Round};
+pub use share::execute;

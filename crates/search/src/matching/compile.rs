@@ -1,0 +1,161 @@
+//! Binding a query to one part: words become postings, and values become ordinals or numbers.
+//!
+//! Whatever the part cannot match folds away here, so a small part costs a lookup or two.
+
+use std::ops::{Bound, RangeInclusive};
+
+use snapdex_query::{Bool, Query, Range, Scalar};
+use snapdex_schema::{FieldId, FieldType, Key, Mapping, Result};
+use snapdex_segment::{Ordinal, Reader};
+
+use super::filter::{AnyKeyword, Filter, overlaps};
+use super::phrase::Phrase;
+use super::postings::Cursor;
+use crate::column::{numbers_equal_to, numbers_in};
+use crate::deadline::Deadline;
+use crate::docs::DocSet;
+
+/// Makes filters for one part.
+#[derive(Clone, Copy)]
+pub(crate) struct Compiler<'a> {
+    pub mapping: &'a Mapping,
+    pub reader: &'a Reader<'a>,
+    pub deadline: &'a Deadline,
+}
+
+impl<'a> Compiler<'a> {
+    pub fn filter(self, query: &Query) -> Result<Filter<'a>> {
+        self.deadline.spend(64)?;
+        Ok(match query {
+            Query::All => Filter::All,
+            Query::None => Filter::None,
+            Query::Terms { field, values } => self.values(*field, values)?,
+            Query::Range { field, range } => self.range(*field, range)?,
+            Query::Exists(field) => self.exists(*field),
+            Query::Ids(keys) => self.keys(keys)?,
+            Query::Word { field, word, .. } => {
+                self.word(*field, word).map_or(Filter::None, Filter::Term)
+            }
+            Query::Phrase { field, words, .. } => {
+                Phrase::open(self.reader.terms(*field), words).map_or(Filter::None, Filter::Phrase)
+            }
+            Query::Constant { filter, .. } => self.filter(filter)?,
+            Query::Bool(bool) => self.bool(bool)?,
+            Query::DisMax { queries, .. } => Filter::at_least(1, self.filters(queries)?),
+        })
+    }
+
+    /// A word's postings, if the part has any.
+    pub fn word(self, field: FieldId, word: &str) -> Option<Box<Cursor<'a>>> {
+        let terms = self.reader.terms(field);
+        Some(Box::new(Cursor::new(terms, terms.find(word)?)))
+    }
+
+    fn filters(self, queries: &[Query]) -> Result<Vec<Filter<'a>>> {
+        queries.iter().map(|query| self.filter(query)).collect()
+    }
+
+    fn bool(self, bool: &Bool) -> Result<Filter<'a>> {
+        let mut clauses = Vec::new();
+        for query in bool.must.iter().chain(&bool.filter) {
+            match self.filter(query)? {
+                Filter::None => return Ok(Filter::None),
+                Filter::And(inner) => clauses.extend(inner),
+                clause => clauses.push(clause),
+            }
+        }
+        if bool.minimum_should_match > 0 {
+            clauses.push(Filter::at_least(bool.minimum_should_match, self.filters(&bool.should)?));
+        }
+        clauses.extend(self.filters(&bool.must_not)?.into_iter().map(Filter::not));
+        Ok(Filter::and(clauses))
+    }
+
+    fn values(self, field: FieldId, values: &[Scalar]) -> Result<Filter<'a>> {
+        self.deadline.spend(values.len())?;
+        if !self.has_terms(field) {
+            return Ok(self.numbers(field, values.iter().map(numbers_equal_to).collect()));
+        }
+        let terms = self.reader.terms(field);
+        let found = values.iter().filter_map(text_of).filter_map(|text| terms.find(text));
+        self.ordinals(field, found.collect())
+    }
+
+    fn range(self, field: FieldId, range: &Range) -> Result<Filter<'a>> {
+        if !self.has_terms(field) {
+            return Ok(self.numbers(field, vec![numbers_in(range)]));
+        }
+        let from = range.from.as_ref().and_then(text_of).map_or(Bound::Unbounded, Bound::Included);
+        let to = range.to.as_ref().and_then(text_of).map_or(Bound::Unbounded, Bound::Excluded);
+        let mut found = Vec::new();
+        self.reader.terms(field).between(from, to, |ordinal| found.push(ordinal));
+        self.deadline.check()?;
+        self.ordinals(field, found)
+    }
+
+    fn exists(self, field: FieldId) -> Filter<'a> {
+        match self.mapping.field(field).kind {
+            FieldType::Text => Filter::HasText(self.reader.lengths(field)),
+            FieldType::Keyword { .. } => Filter::HasKeyword(self.reader.lengths(field)),
+            _ => self.numbers(field, vec![i128::MIN..=i128::MAX]),
+        }
+    }
+
+    fn keys(self, keys: &[Key]) -> Result<Filter<'a>> {
+        self.deadline.spend(keys.len())?;
+        let mut docs = DocSet::new(self.reader.len());
+        keys.iter().for_each(|key| self.reader.find(key, |doc| docs.extend(&[doc])));
+        docs.sort();
+        Ok(Filter::Set(docs))
+    }
+
+    fn numbers(self, field: FieldId, mut ranges: Vec<RangeInclusive<i128>>) -> Filter<'a> {
+        let column = self.reader.numbers(field);
+        let bounds = column.bounds();
+        ranges.retain(|range| !range.is_empty());
+        match &ranges[..] {
+            _ if bounds.is_empty() || !overlaps(&ranges, &bounds) => Filter::None,
+            [only] if column.is_full() && covers(only, &bounds) => Filter::All,
+            _ => Filter::Numbers(Box::new(column), ranges),
+        }
+    }
+
+    fn ordinals(self, field: FieldId, mut ordinals: Vec<Ordinal>) -> Result<Filter<'a>> {
+        let terms = self.reader.terms(field);
+        Ok(match ordinals[..] {
+            [] => Filter::None,
+            [only] => Filter::Term(Box::new(Cursor::new(terms, only))),
+            // Text has no column to check a doc on.
+            _ if self.mapping.field(field).kind == FieldType::Text => {
+                let mut docs = DocSet::new(self.reader.len());
+                for ordinal in ordinals {
+                    docs.add_postings(terms.postings(ordinal), self.deadline)?;
+                }
+                docs.sort();
+                Filter::Set(docs)
+            }
+            _ => {
+                ordinals.sort_unstable();
+                let runs = ordinals.chunk_by(|a, b| a.0 + 1 == b.0);
+                Filter::Keywords(Box::new(AnyKeyword {
+                    column: self.reader.keywords(field),
+                    terms,
+                    ordinals: runs.map(|run| run[0].0..=run[run.len() - 1].0).collect(),
+                    docs: ordinals.iter().map(|&ordinal| u64::from(terms.doc_count(ordinal))).sum(),
+                }))
+            }
+        })
+    }
+
+    fn has_terms(self, field: FieldId) -> bool {
+        matches!(self.mapping.field(field).kind, FieldType::Text | FieldType::Keyword { .. })
+    }
+}
+
+fn covers(outer: &RangeInclusive<i128>, inner: &RangeInclusive<i128>) -> bool {
+    outer.contains(inner.start()) && outer.contains(inner.end())
+}
+
+fn text_of(scalar: &Scalar) -> Option<&str> {
+    if let Scalar::Text(text) = scalar { Some(text) } else { None }
+}

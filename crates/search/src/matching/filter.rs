@@ -1,0 +1,170 @@
+//! A query bound to one part, as a test of blocks of docs.
+
+use std::ops::RangeInclusive;
+
+use snapdex_segment::{Doc, Keywords, Lengths, Numbers, Ordinal, Terms};
+
+use super::phrase::Phrase;
+use super::postings::Cursor;
+use crate::docs::DocSet;
+
+/// A test of docs, visible or not. Those that it is shown must ascend from call to call.
+pub(crate) enum Filter<'a> {
+    All,
+    None,
+    Term(Box<Cursor<'a>>),
+    Phrase(Phrase<'a>),
+    /// The docs have been worked out already.
+    Set(DocSet),
+    Keywords(Box<AnyKeyword<'a>>),
+    /// A number in one of the ranges, which ascend and do not overlap.
+    Numbers(Box<Numbers<'a>>, Vec<RangeInclusive<i128>>),
+    /// A text that is not NULL.
+    HasText(Lengths<'a>),
+    /// A keyword with a value.
+    HasKeyword(Lengths<'a>),
+    Not(Box<Filter<'a>>),
+    /// Two or more clauses, by ascending [`cost`](Filter::cost).
+    And(Vec<Filter<'a>>),
+    /// At least so many of the clauses, which are more than that, and by ascending cost.
+    AtLeast(usize, Vec<Filter<'a>>),
+}
+
+/// Several keywords. They can lead by their postings, but are checked on the column.
+pub(crate) struct AnyKeyword<'a> {
+    pub column: Keywords<'a>,
+    pub terms: Terms<'a>,
+    /// Ascending runs of ordinals.
+    pub ordinals: Vec<RangeInclusive<u32>>,
+    /// The sum of their doc counts.
+    pub docs: u64,
+}
+
+/// The cost of a filter that cannot list its candidates.
+pub(super) const EVERY_DOC: u64 = u64::MAX;
+
+impl<'a> Filter<'a> {
+    pub(super) fn not(filter: Filter<'a>) -> Self {
+        match filter {
+            Filter::All => Filter::None,
+            Filter::None => Filter::All,
+            filter => Filter::Not(Box::new(filter)),
+        }
+    }
+
+    pub(super) fn and(mut clauses: Vec<Filter<'a>>) -> Self {
+        if clauses.iter().any(|clause| matches!(clause, Filter::None)) {
+            return Filter::None;
+        }
+        clauses.retain(|clause| !matches!(clause, Filter::All));
+        clauses.sort_by_key(Filter::cost);
+        if clauses.len() > 1 { Filter::And(clauses) } else { clauses.pop().unwrap_or(Filter::All) }
+    }
+
+    pub(super) fn at_least(least: usize, mut clauses: Vec<Filter<'a>>) -> Self {
+        let certain = clauses.iter().filter(|clause| matches!(clause, Filter::All)).count();
+        clauses.retain(|clause| !matches!(clause, Filter::All | Filter::None));
+        match least.saturating_sub(certain) {
+            0 => Filter::All,
+            least if least > clauses.len() => Filter::None,
+            least if least == clauses.len() => Filter::and(clauses),
+            least => {
+                clauses.sort_by_key(Filter::cost);
+                Filter::AtLeast(least, clauses)
+            }
+        }
+    }
+
+    /// How many candidates it would list if it led.
+    pub(super) fn cost(&self) -> u64 {
+        match self {
+            Filter::None => 0,
+            Filter::Term(cursor) => cursor.len(),
+            Filter::Phrase(phrase) => phrase.rarest().len(),
+            Filter::Set(docs) => docs.len(),
+            Filter::Keywords(any) => any.docs,
+            Filter::And(_) | Filter::AtLeast(..) => {
+                self.leaders().iter().map(Filter::cost).fold(0, u64::saturating_add)
+            }
+            _ => EVERY_DOC,
+        }
+    }
+
+    /// The cheapest clauses of which every match must match one.
+    pub(super) fn leaders(&self) -> &[Filter<'a>] {
+        match self {
+            Filter::And(clauses) => &clauses[..1],
+            Filter::AtLeast(least, clauses) => &clauses[..=clauses.len() - least],
+            _ => &[],
+        }
+    }
+
+    /// Keeps the docs that match.
+    pub fn retain(&mut self, docs: &mut Vec<Doc>) {
+        match self {
+            _ if docs.is_empty() => {}
+            Filter::All => {}
+            Filter::None => docs.clear(),
+            Filter::Term(cursor) => cursor.retain(docs),
+            Filter::Phrase(phrase) => docs.retain(|&doc| phrase.frequency(doc) > 0),
+            Filter::Set(set) => Doc::retain(docs, |doc| set.contains(doc)),
+            Filter::Keywords(any) => Doc::retain(docs, |doc| any.matches(doc)),
+            Filter::Numbers(column, ranges) => match &ranges[..] {
+                [range] => column.retain(docs, range),
+                _ => Doc::retain(docs, |doc| {
+                    column.get(doc).is_some_and(|number| overlaps(ranges, &(number..=number)))
+                }),
+            },
+            Filter::HasText(lengths) => Doc::retain(docs, |doc| lengths.has(doc)),
+            Filter::HasKeyword(lengths) => Doc::retain(docs, |doc| lengths.get(doc) > 0),
+            Filter::Not(filter) => retain_by_votes(docs, [&mut **filter], |votes| votes == 0),
+            Filter::And(clauses) => clauses.iter_mut().for_each(|clause| clause.retain(docs)),
+            Filter::AtLeast(least, clauses) => {
+                retain_by_votes(docs, clauses, |votes| votes >= *least);
+            }
+        }
+    }
+
+    /// Visits the places in `docs` of those that match, and returns those docs.
+    pub fn each_place(&mut self, docs: &[Doc], mut each: impl FnMut(usize)) -> Vec<Doc> {
+        let mut matches = docs.to_vec();
+        self.retain(&mut matches);
+        let mut place = 0;
+        for &doc in &matches {
+            while docs[place] < doc {
+                place += 1;
+            }
+            each(place);
+        }
+        matches
+    }
+}
+
+impl AnyKeyword<'_> {
+    #[inline]
+    fn matches(&self, doc: Doc) -> bool {
+        let mut found = false;
+        self.column.each(doc, |Ordinal(at)| found |= overlaps(&self.ordinals, &(at..=at)));
+        found
+    }
+}
+
+/// Whether any of some ascending ranges has a value in common with `other`.
+#[inline]
+pub(super) fn overlaps<T: Ord>(ranges: &[RangeInclusive<T>], other: &RangeInclusive<T>) -> bool {
+    let first = ranges.partition_point(|range| range.end() < other.start());
+    ranges.get(first).is_some_and(|range| range.start() <= other.end())
+}
+
+fn retain_by_votes<'a, 'b: 'a>(
+    docs: &mut Vec<Doc>,
+    voters: impl IntoIterator<Item = &'a mut Filter<'b>>,
+    is_enough: impl Fn(usize) -> bool,
+) {
+    let mut votes = vec![0; docs.len()];
+    for voter in voters {
+        voter.each_place(docs, |place| votes[place] += 1);
+    }
+    let mut votes = votes.into_iter();
+    Doc::retain(docs, |_| votes.next().is_some_and(&is_enough));
+}

@@ -1,0 +1,22 @@
+//! Finding the visible docs of one part that a query matches.
+//!
+//! A query is compiled into a [`Filter`], whose one skill is to thin out a block of docs. The blocks
+//! come from its rarest required clause, or from the view if no clause has postings to offer:
+//!
+//! ```text
+//!   rarest clause ──► candidates ──► the view ──► the other clauses, cheapest first ──► matches
+//! ```
+//!
+//! Scores are not worked out here, so that a candidate which fails costs no more than it must.
+
+mod compile;
+mod filter;
+mod lead;
+mod phrase;
+mod postings;
+
+pub(crate) use compile::Compiler;
+pub(crate) use filter::Filter;
+pub(crate) use lead::each_match;
+pub(crate) use phrase::Phrase;
+pub(crate) use postings::Cursor;

@@ -1,0 +1,71 @@
+//! What a `terms`, a histogram or a `composite` wants of its groups, in common terms.
+
+use snapdex_query::limits::MAX_BUCKETS;
+use snapdex_query::{Aggregation, AggregationKind, Composite, Nulls, Order, OrderBy};
+
+use super::order;
+use super::pages::Pager;
+use super::tally::{Bucket, Choice, Stage};
+use crate::label::Label;
+use crate::round::Group;
+
+/// The first `size` groups, in some order, of those with at least `min_count` rows.
+pub(super) struct Wanted {
+    pub size: usize,
+    pub min_count: u64,
+    /// Whether the choice must take the order into account, or just the labels.
+    pub is_ranked: bool,
+    /// How many values a label has.
+    pub values: usize,
+}
+
+impl Wanted {
+    pub fn of(aggregation: &Aggregation) -> Self {
+        let (size, min_count, is_ranked, values) = match &aggregation.kind {
+            AggregationKind::Terms(terms) => {
+                (terms.size, terms.min_doc_count, terms.order.len() > 1, 1)
+            }
+            AggregationKind::Composite(it) => (it.size, 1, false, it.sources.len()),
+            // All of a histogram's buckets are returned, so they can be ordered at the very end.
+            AggregationKind::Histogram(it) => (usize::MAX, it.min_doc_count, false, 1),
+            _ => (0, 0, false, 0),
+        };
+        // One more than the limit is as bad as any number more.
+        Wanted { size: size.min(MAX_BUCKETS + 1), min_count, is_ranked, values }
+    }
+
+    /// The groups that are large enough, as buckets with no sub-aggregations yet.
+    pub fn buckets(&self, groups: Vec<Group>) -> Vec<Bucket> {
+        groups.into_iter().filter(|group| group.count >= self.min_count).map(Bucket::new).collect()
+    }
+
+    /// How many groups a share's page need have.
+    pub fn page_limit(&self) -> usize {
+        if self.is_ranked || self.min_count > 1 { usize::MAX } else { self.size }
+    }
+}
+
+impl Choice {
+    pub(super) fn new(aggregation: &Aggregation) -> Self {
+        const LARGEST_FIRST: Order = Order { by: OrderBy::Count, descending: true };
+        let stage = match &aggregation.kind {
+            AggregationKind::Terms(terms)
+                if terms.min_doc_count > 0 && order::keys(aggregation) == [LARGEST_FIRST] =>
+            {
+                Stage::Top
+            }
+            AggregationKind::Composite(composite) => Stage::Page(Pager::After(after(composite))),
+            _ => Stage::Page(Pager::After(None)),
+        };
+        Choice { stage, best: Vec::new(), total: 0 }
+    }
+}
+
+fn after(composite: &Composite) -> Option<Label> {
+    let mut label = Label::default();
+    for (source, value) in composite.sources.iter().zip(composite.after.as_ref()?) {
+        let nulls = source.missing_bucket.unwrap_or(Nulls::First);
+        label.push_scalar(value.as_ref(), source.descending, nulls);
+    }
+    Some(label)
+}

@@ -1,0 +1,315 @@
+//! Walking the tallies: once to ask about what is open, and once more to take in the replies.
+//!
+//! The two walks must visit the same tallies in the same order, since nothing else ties a reply to
+//! its ask.
+
+use std::mem;
+
+use snapdex_query::{Aggregation, AggregationKind, MetricKind};
+use snapdex_schema::{Mapping, Result};
+
+use super::choice::Wanted;
+use super::pages::Pager;
+use super::replies::Replies;
+use super::tally::{Bucket, Budget, Choice, Stage, Tally};
+use super::top::{Verdict, judge};
+use super::{gaps, order};
+use crate::label::Label;
+use crate::round::{Ask, Asks, Group, Reply, malformed};
+
+/// About how many groups all shares together may send in one round.
+const ROUND_GROUPS: usize = 1 << 20;
+/// How many groups a sub-aggregation counts as, where groups must be weighed to be put in order.
+const WEIGHING_GROUPS: usize = 8;
+/// The least allowance of a reply, however many there are.
+const MIN_ALLOWANCE: usize = 4;
+/// The most groups that a share adds to its top, to save a second round.
+const SPARE_GROUPS: usize = 1024;
+
+/// The aggregations of one search.
+pub(crate) struct Merger<'a> {
+    aggregations: &'a [Aggregation],
+    tallies: Vec<Tally>,
+    context: Context<'a>,
+}
+
+struct Context<'a> {
+    mapping: &'a Mapping,
+    shares: usize,
+    budget: Budget,
+}
+
+/// One round's asks, while they are being listed.
+#[derive(Default)]
+struct Asking {
+    list: Vec<Ask>,
+    /// Into how many portions the round's groups are divided.
+    portions: usize,
+}
+
+impl<'a> Merger<'a> {
+    pub fn new(
+        aggregations: &'a [Aggregation],
+        mapping: &'a Mapping,
+        shares: usize,
+    ) -> Result<Self> {
+        let mut context = Context { mapping, shares, budget: Budget::default() };
+        Ok(Merger { aggregations, tallies: context.open_all(aggregations)?, context })
+    }
+
+    pub fn asks(&self) -> Asks {
+        let mut asking = Asking::default();
+        self.context.ask_all(&self.tallies, self.aggregations, &mut asking);
+        let allowance = ROUND_GROUPS / (asking.portions * self.context.shares).max(1);
+        Asks { list: asking.list, allowance: allowance.max(MIN_ALLOWANCE) }
+    }
+
+    /// Takes each share's replies to the last [`asks`](Self::asks).
+    pub fn absorb(&mut self, shares: impl Iterator<Item = Vec<Reply>>) -> Result<()> {
+        let mut replies = Replies::new(shares);
+        self.context.absorb_all(&mut self.tallies, self.aggregations, &mut replies)?;
+        replies.finish()
+    }
+
+    /// The finished tallies, unless there is more to ask.
+    pub fn take_if_settled(&mut self) -> Option<Vec<Tally>> {
+        self.tallies.iter().all(Tally::is_settled).then(|| {
+            order::sort_all(&mut self.tallies, self.aggregations, self.context.mapping);
+            mem::take(&mut self.tallies)
+        })
+    }
+}
+
+impl Context<'_> {
+    fn open_all(&mut self, aggregations: &[Aggregation]) -> Result<Vec<Tally>> {
+        self.budget.add_results(aggregations.len())?;
+        aggregations.iter().map(|aggregation| self.open(aggregation)).collect()
+    }
+
+    fn open(&mut self, aggregation: &Aggregation) -> Result<Tally> {
+        let count = match &aggregation.kind {
+            AggregationKind::Metric(metric) => return Ok(open_metric(metric.kind)),
+            AggregationKind::Filter(_) => {
+                return Ok(fixed(vec![self.open_all(&aggregation.subs)?]));
+            }
+            AggregationKind::Filters(filters) => filters.queries.len(),
+            AggregationKind::Ranges(ranges) => ranges.buckets.len(),
+            _ => return Ok(Tally::Choosing(Box::new(Choice::new(aggregation)))),
+        };
+        self.budget.add_buckets(count)?;
+        Ok(fixed((0..count).map(|_| self.open_all(&aggregation.subs)).collect::<Result<_>>()?))
+    }
+
+    fn ask_all(&self, tallies: &[Tally], aggregations: &[Aggregation], asking: &mut Asking) {
+        for (tally, aggregation) in tallies.iter().zip(aggregations) {
+            self.ask(tally, aggregation, asking);
+        }
+    }
+
+    fn ask(&self, tally: &Tally, aggregation: &Aggregation, asking: &mut Asking) {
+        match tally {
+            _ if tally.is_settled() => asking.list.push(Ask::Skip),
+            Tally::Skipped | Tally::Figures(_) => asking.list.push(Ask::Figures),
+            Tally::Distinct(..) if self.shares == 1 => asking.list.push(Ask::Distinct),
+            Tally::Distinct(pager, _) => asking.page(pager, usize::MAX, 1),
+            Tally::Fixed { buckets, .. } => {
+                asking.list.push(Ask::Each);
+                buckets.iter().for_each(|it| self.ask_all(&it.subs, &aggregation.subs, asking));
+            }
+            Tally::Choosing(choice) => self.ask_to_choose(&choice.stage, aggregation, asking),
+            Tally::Chosen { buckets, .. } => self.ask_within(buckets, aggregation, asking),
+        }
+    }
+
+    fn ask_to_choose(&self, stage: &Stage, aggregation: &Aggregation, asking: &mut Asking) {
+        let wanted = Wanted::of(aggregation);
+        match stage {
+            Stage::Top => {
+                let spare = if self.shares == 1 { 0 } else { SPARE_GROUPS };
+                asking.portions += 1;
+                asking.list.push(Ask::Top { size: wanted.size, spare });
+            }
+            Stage::Recount { unsure, .. } => asking.list.push(Ask::Count(unsure.clone())),
+            Stage::Page(pager) => {
+                let is_weighed = wanted.is_ranked && !order::paths(aggregation).is_empty();
+                let weighed = if is_weighed { count_all(&aggregation.subs) } else { 0 };
+                asking.page(pager, wanted.page_limit(), 1 + WEIGHING_GROUPS * weighed);
+            }
+            Stage::Weigh(_, buckets) => self.ask_within(buckets, aggregation, asking),
+        }
+    }
+
+    fn ask_within(&self, buckets: &[Bucket], aggregation: &Aggregation, asking: &mut Asking) {
+        let open = buckets.iter().filter(|bucket| !bucket.is_settled());
+        asking.list.push(Ask::Within(open.clone().map(|bucket| bucket.label.clone()).collect()));
+        open.for_each(|bucket| self.ask_all(&bucket.subs, &aggregation.subs, asking));
+    }
+
+    fn absorb_all(
+        &mut self,
+        tallies: &mut [Tally],
+        aggregations: &[Aggregation],
+        replies: &mut Replies,
+    ) -> Result<()> {
+        let mut open = tallies.iter_mut().zip(aggregations).filter(|(it, _)| !it.is_settled());
+        open.try_for_each(|(tally, aggregation)| self.absorb(tally, aggregation, replies))
+    }
+
+    fn absorb(&mut self, tally: &mut Tally, of: &Aggregation, replies: &mut Replies) -> Result<()> {
+        match tally {
+            Tally::Skipped => {}
+            Tally::Figures(figures) => *figures = Some(replies.figures()?),
+            Tally::Distinct(..) if self.shares == 1 => {
+                *tally = Tally::Distinct(Pager::Finished, replies.count()?);
+            }
+            Tally::Distinct(pager, count) => *count += pager.absorb(replies.pages()?)?.len() as u64,
+            Tally::Fixed { buckets, counted } => {
+                *counted = true;
+                for bucket in buckets {
+                    bucket.count = replies.count()?;
+                    self.absorb_all(&mut bucket.subs, &of.subs, replies)?;
+                }
+            }
+            Tally::Choosing(choice) => match self.choose(choice, of, replies)? {
+                Some(stage) => choice.stage = stage,
+                None => *tally = self.close(choice, of)?,
+            },
+            Tally::Chosen { buckets, .. } => self.absorb_within(buckets, of, replies)?,
+        }
+        Ok(())
+    }
+
+    fn absorb_within(
+        &mut self,
+        buckets: &mut [Bucket],
+        of: &Aggregation,
+        replies: &mut Replies,
+    ) -> Result<()> {
+        buckets.iter_mut().try_for_each(|it| self.absorb_all(&mut it.subs, &of.subs, replies))
+    }
+
+    /// Takes a choice one step on, and gives its next stage unless it has been made.
+    fn choose(
+        &mut self,
+        choice: &mut Choice,
+        of: &Aggregation,
+        replies: &mut Replies,
+    ) -> Result<Option<Stage>> {
+        let wanted = Wanted::of(of);
+        let (pager, found) = match mem::replace(&mut choice.stage, Stage::Top) {
+            Stage::Top => {
+                let tops = replies.tops()?;
+                choice.total = tops.iter().map(|top| top.total).fold(0, u64::saturating_add);
+                match judge(tops, wanted.size, wanted.min_count) {
+                    Verdict::Unproven => return Ok(Some(Stage::Page(Pager::After(None)))),
+                    Verdict::Among { sure, unsure } if unsure.is_empty() => {
+                        (Pager::Finished, wanted.buckets(sure))
+                    }
+                    Verdict::Among { sure, unsure } => {
+                        return Ok(Some(Stage::Recount { sure, unsure }));
+                    }
+                }
+            }
+            Stage::Recount { mut sure, unsure } => {
+                for label in unsure {
+                    sure.push(Group { label, count: replies.count()? });
+                }
+                (Pager::Finished, wanted.buckets(sure))
+            }
+            Stage::Page(mut pager) => {
+                let pages = replies.pages()?;
+                choice.total = pages.iter().map(|page| page.total).fold(0, u64::saturating_add);
+                let mut found = wanted.buckets(pager.absorb(pages)?);
+                let paths = order::paths(of);
+                if wanted.is_ranked && !paths.is_empty() && !found.is_empty() {
+                    found.iter_mut().for_each(|bucket| bucket.subs = open_along(&paths, &of.subs));
+                    return Ok(Some(Stage::Weigh(pager, found)));
+                }
+                (pager, found)
+            }
+            Stage::Weigh(pager, mut found) => {
+                self.absorb_within(&mut found, of, replies)?;
+                if !found.iter().all(Bucket::is_settled) {
+                    return Ok(Some(Stage::Weigh(pager, found)));
+                }
+                (pager, found)
+            }
+        };
+        self.keep_best(&mut choice.best, found, of)?;
+        let is_full = !wanted.is_ranked && choice.best.len() == wanted.size;
+        Ok((!is_full && !matches!(pager, Pager::Finished)).then_some(Stage::Page(pager)))
+    }
+
+    fn keep_best(
+        &mut self,
+        best: &mut Vec<Bucket>,
+        found: Vec<Bucket>,
+        of: &Aggregation,
+    ) -> Result<()> {
+        let (wanted, before) = (Wanted::of(of), best.len());
+        best.extend(found);
+        if wanted.is_ranked {
+            order::sort(best, of, self.mapping);
+        }
+        best.truncate(wanted.size);
+        best.shrink_to_fit();
+        // These may yet give way to better ones, but the response will have at least as many.
+        self.budget.add_buckets(best.len() - before)
+    }
+
+    /// Makes buckets of the best groups, with their sub-aggregations still to be asked about.
+    fn close(&mut self, choice: &mut Choice, of: &Aggregation) -> Result<Tally> {
+        let (mut buckets, values) = (mem::take(&mut choice.best), Wanted::of(of).values);
+        if !buckets.iter().all(|bucket| bucket.label.has_values(values)) {
+            return Err(malformed());
+        }
+        if let AggregationKind::Histogram(histogram) = &of.kind
+            && histogram.min_doc_count == 0
+        {
+            gaps::fill(&mut buckets, histogram, &mut self.budget)?;
+        }
+        for bucket in &mut buckets {
+            bucket.subs = self.open_all(&of.subs)?;
+        }
+        let others =
+            buckets.iter().map(|bucket| bucket.count).fold(choice.total, u64::saturating_sub);
+        Ok(Tally::Chosen { buckets, others })
+    }
+}
+
+impl Asking {
+    fn page(&mut self, pager: &Pager, limit: usize, portions: usize) {
+        let after = if let Pager::After(after) = pager { after.clone() } else { None };
+        self.portions += portions;
+        self.list.push(Ask::Page { after, limit });
+    }
+}
+
+/// Opens only the sub-aggregations that lie on some paths, which go through filters to a metric.
+fn open_along(paths: &[&[usize]], aggregations: &[Aggregation]) -> Vec<Tally> {
+    let open = |(place, aggregation): (usize, &Aggregation)| {
+        let rests: Vec<_> = paths.iter().filter_map(|path| path.strip_prefix(&[place])).collect();
+        match &aggregation.kind {
+            _ if rests.is_empty() => Tally::Skipped,
+            AggregationKind::Metric(metric) => open_metric(metric.kind),
+            _ => fixed(vec![open_along(&rests, &aggregation.subs)]),
+        }
+    };
+    aggregations.iter().enumerate().map(open).collect()
+}
+
+fn count_all(aggregations: &[Aggregation]) -> usize {
+    aggregations.iter().map(|aggregation| 1 + count_all(&aggregation.subs)).sum()
+}
+
+fn open_metric(kind: MetricKind) -> Tally {
+    match kind {
+        MetricKind::Cardinality => Tally::Distinct(Pager::After(None), 0),
+        _ => Tally::Figures(None),
+    }
+}
+
+fn fixed(subs: Vec<Vec<Tally>>) -> Tally {
+    let buckets = subs.into_iter().map(|subs| Bucket { label: Label::default(), count: 0, subs });
+    Tally::Fixed { buckets: buckets.collect(), counted: false }
+}

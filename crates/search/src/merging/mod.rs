@@ -1,0 +1,21 @@
+//! The gatherer's side of the aggregations: from the shares' replies to the true buckets.
+//!
+//! The tree is settled from the top down. First the buckets of an aggregation are chosen, and only
+//! then are the shares asked about what is inside them. So every bucket that is ever made is one of
+//! the response's, and whether a request passes the limit on buckets depends on nothing but its
+//! answer: not on the shares, nor on their parts, nor on rows that are not visible.
+//!
+//! There are two ways to choose. The largest groups can nearly always be proved from each share's
+//! own largest ([`top`]). Anything else reads all the groups, a bounded page at a time ([`pages`]).
+
+mod choice;
+mod gaps;
+mod merger;
+mod order;
+mod pages;
+mod replies;
+mod tally;
+mod top;
+
+pub(crate) use merger::Merger;
+pub(crate) use tally::{Bucket, Tally};

@@ -1,0 +1,87 @@
+//! Putting buckets in the order that was asked for.
+
+use std::cmp::Ordering;
+
+use snapdex_query::{Aggregation, AggregationKind, MetricKind, Order, OrderBy};
+use snapdex_schema::Mapping;
+
+use super::tally::{Bucket, Tally};
+use crate::figures::Figure;
+
+/// The keys of an aggregation's order that come before its label, which breaks every tie.
+pub(super) fn keys(aggregation: &Aggregation) -> &[Order] {
+    let order = match &aggregation.kind {
+        AggregationKind::Terms(terms) => &terms.order[..],
+        AggregationKind::Histogram(histogram) => &histogram.order,
+        _ => &[],
+    };
+    order.split_last().map_or(&[], |(_by_key, before)| before)
+}
+
+/// The paths of the sub-aggregations that the order depends on.
+pub(super) fn paths(aggregation: &Aggregation) -> Vec<&[usize]> {
+    let paths = keys(aggregation).iter().filter_map(|key| match &key.by {
+        OrderBy::Sub { path, .. } => Some(&path[..]),
+        _ => None,
+    });
+    paths.collect()
+}
+
+/// Sorts buckets, in which the sub-aggregations on the order's [`paths`] are settled.
+pub(super) fn sort(buckets: &mut Vec<Bucket>, aggregation: &Aggregation, mapping: &Mapping) {
+    let keys = keys(aggregation);
+    let figures = |bucket: &Bucket| -> Vec<_> {
+        keys.iter().map(|key| figure(bucket, &key.by, aggregation, mapping)).collect()
+    };
+    let mut ranked: Vec<_> = buckets.drain(..).map(|bucket| (figures(&bucket), bucket)).collect();
+    ranked.sort_by(|(ours, a), (theirs, b)| {
+        let mut by_keys = (0..keys.len()).map(|at| compare(&ours[at], &theirs[at], &keys[at]));
+        by_keys.find(|order| order.is_ne()).unwrap_or_else(|| a.label.cmp(&b.label))
+    });
+    buckets.extend(ranked.into_iter().map(|(_, bucket)| bucket));
+}
+
+/// Sorts the chosen buckets at every level of some settled tallies.
+pub(super) fn sort_all(tallies: &mut [Tally], aggregations: &[Aggregation], mapping: &Mapping) {
+    for (tally, aggregation) in tallies.iter_mut().zip(aggregations) {
+        if let Tally::Fixed { buckets, .. } | Tally::Chosen { buckets, .. } = tally {
+            // The others were put in order as they were chosen, or by the request.
+            if matches!(aggregation.kind, AggregationKind::Histogram(_)) {
+                sort(buckets, aggregation, mapping);
+            }
+            for bucket in buckets {
+                sort_all(&mut bucket.subs, &aggregation.subs, mapping);
+            }
+        }
+    }
+}
+
+fn compare(a: &Option<Figure>, b: &Option<Figure>, key: &Order) -> Ordering {
+    match (a, b) {
+        (Some(a), Some(b)) if key.descending => b.cmp(a),
+        (Some(a), Some(b)) => a.cmp(b),
+        _ => a.is_none().cmp(&b.is_none()),
+    }
+}
+
+fn figure(bucket: &Bucket, by: &OrderBy, of: &Aggregation, mapping: &Mapping) -> Option<Figure> {
+    match by {
+        OrderBy::Sub { path, figure } => follow(bucket, path, *figure, of, mapping),
+        _ => Some(Figure::Count(bucket.count)),
+    }
+}
+
+fn follow(
+    bucket: &Bucket,
+    path: &[usize],
+    figure: Option<MetricKind>,
+    of: &Aggregation,
+    mapping: &Mapping,
+) -> Option<Figure> {
+    let Some((&first, rest)) = path.split_first() else { return Some(Figure::Count(bucket.count)) };
+    let (tally, sub) = (bucket.subs.get(first)?, &of.subs[first]);
+    match tally.buckets() {
+        [filtered] => follow(filtered, rest, figure, sub, mapping),
+        _ => tally.figure(figure?, sub, mapping),
+    }
+}

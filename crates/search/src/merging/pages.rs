@@ -1,0 +1,45 @@
+//! Reading all the groups of all the shares, in the order of their labels, in bounded memory.
+//!
+//! Each share sends its first groups after some label. Up to the earliest end of a page that has
+//! more behind it, every share has told all that it has, so those counts are true. The next pages
+//! start from there.
+
+use snapdex_schema::Result;
+
+use crate::label::Label;
+use crate::round::{Group, Page, malformed};
+
+/// How far the groups have been read.
+#[derive(Debug)]
+pub(crate) enum Pager {
+    /// Up to this label, or else not at all.
+    After(Option<Label>),
+    Finished,
+}
+
+impl Pager {
+    /// Takes a page from each share, and gives the next groups, with their true counts.
+    pub(super) fn absorb(&mut self, pages: Vec<Page>) -> Result<Vec<Group>> {
+        let Pager::After(after) = self else { return Err(malformed()) };
+        if !pages.iter().all(|page| moves_on(page, after.as_ref())) {
+            return Err(malformed());
+        }
+        let ends = pages.iter().filter(|page| page.has_more).filter_map(|page| page.groups.last());
+        let end = ends.map(|group| &group.label).min().cloned();
+        let mut groups: Vec<_> = pages.into_iter().flat_map(|page| page.groups).collect();
+        groups.retain(|group| end.as_ref().is_none_or(|end| group.label <= *end));
+        groups.sort_by(|a, b| a.label.cmp(&b.label));
+        groups.dedup_by(|later, first| {
+            let is_same = later.label == first.label;
+            first.count = first.count.saturating_add(if is_same { later.count } else { 0 });
+            is_same
+        });
+        *self = if end.is_some() { Pager::After(end) } else { Pager::Finished };
+        Ok(groups)
+    }
+}
+
+fn moves_on(page: &Page, after: Option<&Label>) -> bool {
+    let labels = after.into_iter().chain(page.groups.iter().map(|group| &group.label));
+    labels.is_sorted_by(|a, b| a < b) && !(page.has_more && page.groups.is_empty())
+}

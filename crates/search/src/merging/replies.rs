@@ -1,0 +1,51 @@
+//! Reading every share's replies in step, and trusting none of them to fit.
+
+use std::vec;
+
+use snapdex_schema::Result;
+
+use crate::figures::Figures;
+use crate::round::{Page, Reply, Top, malformed};
+
+/// What is left of each share's replies to one round.
+pub(super) struct Replies(Vec<vec::IntoIter<Reply>>);
+
+impl Replies {
+    pub fn new(shares: impl Iterator<Item = Vec<Reply>>) -> Self {
+        Replies(shares.map(Vec::into_iter).collect())
+    }
+
+    /// The sum of the next counts.
+    pub fn count(&mut self) -> Result<u64> {
+        self.0.iter_mut().try_fold(0u64, |sum, share| match share.next() {
+            Some(Reply::Count(count)) => sum.checked_add(count).ok_or_else(malformed),
+            _ => Err(malformed()),
+        })
+    }
+
+    /// The sum of the next figures.
+    pub fn figures(&mut self) -> Result<Figures> {
+        let mut sum = Figures::default();
+        for share in &mut self.0 {
+            let Some(Reply::Figures(figures)) = share.next() else { return Err(malformed()) };
+            sum.add(*figures);
+        }
+        Ok(sum)
+    }
+
+    pub fn tops(&mut self) -> Result<Vec<Top>> {
+        let top =
+            |reply| if let Some(Reply::Top(top)) = reply { Ok(*top) } else { Err(malformed()) };
+        self.0.iter_mut().map(|share| top(share.next())).collect()
+    }
+
+    pub fn pages(&mut self) -> Result<Vec<Page>> {
+        let page =
+            |reply| if let Some(Reply::Page(it)) = reply { Ok(it) } else { Err(malformed()) };
+        self.0.iter_mut().map(|share| page(share.next())).collect()
+    }
+
+    pub fn finish(self) -> Result<()> {
+        if self.0.iter().all(|share| share.len() == 0) { Ok(()) } else { Err(malformed()) }
+    }
+}

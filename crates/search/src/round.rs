@@ -1,0 +1,141 @@
+//! What a gatherer asks of its shares, and what they say.
+//!
+//! Aggregations form a tree, but asks and replies travel as flat lists, in the order of a walk of
+//! that tree. Both ends have the request, so both know the shape, and no message can be nested
+//! deeply enough to overflow a stack.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use snapdex_schema::{Error, ErrorKind};
+
+use crate::figures::Figures;
+use crate::label::Label;
+
+/// One question, the same for every share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Round(pub(crate) Task);
+
+/// One share's reply to a [`Round`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Partial {
+    pub(crate) statistics: Vec<WordStatistics>,
+    pub(crate) hits: Option<Hits>,
+    pub(crate) replies: Vec<Reply>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Task {
+    /// Count what the scores will depend on.
+    Statistics,
+    /// Find the hits, and begin the aggregations. With no statistics, the share has all the rows,
+    /// and takes its own.
+    Search(Option<Vec<WordStatistics>>, Asks),
+    /// Go on with the aggregations.
+    Aggregate(Asks),
+}
+
+/// BM25's figures for one scored word, over visible docs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WordStatistics {
+    /// The docs with any word in the field.
+    pub field_docs: u64,
+    /// How many words they have there.
+    pub field_length: u64,
+    /// The docs with this word.
+    pub word_docs: u64,
+}
+
+/// The best hits, and what is known of all the matches.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Hits {
+    pub total: u64,
+    pub max_score: Option<f32>,
+    pub best: Vec<Hit>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hit {
+    /// Its sort values, and then its key.
+    pub label: Label,
+    pub score: f32,
+    /// Its `_source` as JSON, if that is wanted.
+    pub source: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Asks {
+    /// One for each top-level aggregation, each followed by those that it announces.
+    pub list: Vec<Ask>,
+    /// The most groups that any one reply may list.
+    pub allowance: usize,
+}
+
+/// A question about one aggregation, in one bucket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Ask {
+    /// Nothing, and there is no reply.
+    Skip,
+    /// A metric's [`Reply::Figures`].
+    Figures,
+    /// The [`Reply::Count`] of distinct values.
+    Distinct,
+    /// The `size` largest groups, and up to `spare` more that come close: a [`Reply::Top`].
+    Top { size: usize, spare: usize },
+    /// The first groups after a label: a [`Reply::Page`].
+    Page { after: Option<Label>, limit: usize },
+    /// A [`Reply::Count`] for each of these groups.
+    Count(Vec<Label>),
+    /// Goes into each of these groups. An ask follows for each sub-aggregation of each.
+    Within(Vec<Label>),
+    /// The same for every bucket that the request spells out, with a [`Reply::Count`] before each.
+    Each,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Count(u64),
+    Figures(Box<Figures>),
+    Top(Box<Top>),
+    Page(Page),
+}
+
+/// The rows that have one key. It becomes a bucket if it is chosen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Group {
+    pub label: Label,
+    pub count: u64,
+}
+
+/// A share's largest groups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Top {
+    pub groups: Vec<Group>,
+    /// The first by [`Group::rank`] of those left out.
+    pub best_of_rest: Option<Group>,
+    /// The sum of the counts of all its groups.
+    pub total: u64,
+}
+
+/// A run of a share's groups, in the order of their labels.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub groups: Vec<Group>,
+    pub has_more: bool,
+    /// For a `terms`, the sum of the counts of all its groups, on any page.
+    pub total: u64,
+}
+
+impl Group {
+    /// Orders groups by count, descending, and then by label.
+    pub fn rank(&self) -> (Reverse<u64>, &Label) {
+        (Reverse(self.count), &self.label)
+    }
+}
+
+/// The error for a round or a partial that cannot belong to the request.
+pub(crate) fn malformed() -> Error {
+    ErrorKind::Unavailable.because(
+        "a node sent a message that does not fit the search; check that all run the same version",
+    )
+}

@@ -1,0 +1,59 @@
+//! Lucene's BM25. The order and the width of every operation are part of the specification.
+
+use crate::round::WordStatistics;
+
+const K1: f32 = 1.2;
+const B: f32 = 0.75;
+
+/// The score of one word or phrase, as a function of its frequency and the doc's length.
+#[derive(Clone, Copy)]
+pub(crate) struct Bm25 {
+    weight: f32,
+    mean_length: f32,
+}
+
+impl Bm25 {
+    /// For a word, or for the words of a phrase, which are all in one field.
+    pub fn new(boost: f32, words: impl Iterator<Item = WordStatistics>) -> Self {
+        let (mut idfs, mut mean_length) = (0.0, 0.0);
+        for word in words {
+            let (all, with_word) = (word.field_docs as f64, word.word_docs as f64);
+            idfs += f64::from((1.0 + (all - with_word + 0.5) / (with_word + 0.5)).ln() as f32);
+            mean_length = (word.field_length as f64 / all) as f32;
+        }
+        Bm25 { weight: boost * idfs as f32, mean_length }
+    }
+
+    #[inline]
+    pub fn score(self, frequency: u32, length: u32) -> f32 {
+        let inverse = 1.0 / (K1 * (1.0 - B + B * stored(length) as f32 / self.mean_length));
+        let score = self.weight - self.weight / (1.0 + frequency as f32 * inverse);
+        if frequency == 0 { 0.0 } else { score }
+    }
+}
+
+/// What is left of a length after Lucene has kept it in a byte.
+#[inline]
+fn stored(length: u32) -> u32 {
+    const EXACT: u32 = 24;
+    let rest = length.saturating_sub(EXACT);
+    let cleared = 28u32.saturating_sub(rest.leading_zeros());
+    length.min(EXACT) + (rest >> cleared << cleared)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_lengths_keep_four_bits() {
+        let lengths = [0, 23, 24, 39, 40, 41, 55, 56, 59, 1000];
+        assert_eq!(lengths.map(stored), [0, 23, 24, 39, 40, 40, 54, 56, 56, 984]);
+    }
+
+    #[test]
+    fn a_lone_row_scores_as_in_opensearch() {
+        let word = WordStatistics { field_docs: 1, field_length: 2, word_docs: 1 };
+        assert_eq!(Bm25::new(1.0, [word].into_iter()).score(1, 2), 0.130_764_57);
+    }
+}

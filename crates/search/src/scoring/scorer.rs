@@ -1,0 +1,134 @@
+//! A query bound to one part, as a function from blocks of matches to their scores.
+//!
+//! A clause scores 0 in a doc that it does not match. No score is negative, so that changes neither
+//! a sum nor a maximum, and a word needs no separate test of whether it matches.
+
+use snapdex_query::Query;
+use snapdex_schema::Result;
+use snapdex_segment::{Doc, Lengths};
+
+use super::bm25::Bm25;
+use super::statistics::Weights;
+use crate::matching::{Compiler, Cursor, Filter, Phrase};
+
+/// Scores docs, which must ascend from call to call.
+pub(crate) enum Scorer<'a> {
+    Constant(f32),
+    Word(Box<Cursor<'a>>, Formula<'a>),
+    Phrase(Phrase<'a>, Formula<'a>),
+    Sum(Vec<Scorer<'a>>),
+    /// The best, and this share of the others.
+    Best(Vec<Scorer<'a>>, f32),
+    /// A scorer that is only right for the docs that pass the filter.
+    If(Filter<'a>, Box<Scorer<'a>>),
+}
+
+/// BM25 for one word or phrase, with room for a block's inputs.
+pub(crate) struct Formula<'a> {
+    bm25: Bm25,
+    column: Lengths<'a>,
+    frequencies: Vec<u32>,
+    lengths: Vec<u32>,
+}
+
+impl<'a> Scorer<'a> {
+    /// A scorer for docs that are known to match `query`.
+    pub fn new(query: &Query, weights: &Weights, part: Compiler<'a>) -> Result<Self> {
+        let formula = |field, words, boost| Formula {
+            bm25: weights.bm25(field, words, boost),
+            column: part.reader.lengths(field),
+            frequencies: Vec::new(),
+            lengths: Vec::new(),
+        };
+        let optional = |query| Scorer::optional(query, weights, part);
+        Ok(match query {
+            Query::Word { field, word, boost } => match part.word(*field, word) {
+                Some(cursor) => {
+                    Scorer::Word(cursor, formula(*field, std::slice::from_ref(word), *boost))
+                }
+                None => Scorer::Constant(0.0),
+            },
+            Query::Phrase { field, words, boost } => {
+                match Phrase::open(part.reader.terms(*field), words) {
+                    Some(phrase) => Scorer::Phrase(phrase, formula(*field, words, *boost)),
+                    None => Scorer::Constant(0.0),
+                }
+            }
+            Query::Constant { score, .. } => Scorer::Constant(*score),
+            Query::Bool(bool) => {
+                let must = bool.must.iter().map(|query| Scorer::new(query, weights, part));
+                Scorer::Sum(must.chain(bool.should.iter().map(optional)).collect::<Result<_>>()?)
+            }
+            Query::DisMax { queries, tie_breaker } => {
+                Scorer::Best(queries.iter().map(optional).collect::<Result<_>>()?, *tie_breaker)
+            }
+            _ => Scorer::Constant(0.0),
+        })
+    }
+
+    /// A scorer for docs that may or may not match `query`.
+    fn optional(query: &Query, weights: &Weights, part: Compiler<'a>) -> Result<Self> {
+        let scorer = Scorer::new(query, weights, part)?;
+        Ok(match query {
+            Query::Constant { .. } | Query::Bool(_) => {
+                Scorer::If(part.filter(query)?, Box::new(scorer))
+            }
+            _ => scorer,
+        })
+    }
+
+    /// Replaces `scores` with those of `docs`.
+    pub fn score(&mut self, docs: &[Doc], scores: &mut Vec<f32>) {
+        scores.clear();
+        match self {
+            Scorer::Constant(score) => scores.resize(docs.len(), *score),
+            Scorer::Word(cursor, formula) => {
+                cursor.frequencies(docs, &mut formula.frequencies);
+                formula.apply(docs, scores);
+            }
+            Scorer::Phrase(phrase, formula) => {
+                formula.frequencies.clear();
+                formula.frequencies.extend(docs.iter().map(|&doc| phrase.frequency(doc)));
+                formula.apply(docs, scores);
+            }
+            Scorer::Sum(clauses) => sum(clauses, docs, scores),
+            Scorer::Best(clauses, tie_breaker) => best(clauses, *tie_breaker, docs, scores),
+            Scorer::If(filter, scorer) => {
+                let (mut places, mut theirs) = (Vec::new(), Vec::new());
+                scorer.score(&filter.each_place(docs, |place| places.push(place)), &mut theirs);
+                scores.resize(docs.len(), 0.0);
+                places.into_iter().zip(theirs).for_each(|(place, score)| scores[place] = score);
+            }
+        }
+    }
+}
+
+impl Formula<'_> {
+    fn apply(&mut self, docs: &[Doc], scores: &mut Vec<f32>) {
+        self.column.gather(docs, &mut self.lengths);
+        let inputs = self.frequencies.iter().zip(&self.lengths);
+        scores.extend(inputs.map(|(&frequency, &length)| self.bm25.score(frequency, length)));
+    }
+}
+
+fn sum(clauses: &mut [Scorer], docs: &[Doc], scores: &mut Vec<f32>) {
+    let mut sums = vec![0.0; docs.len()];
+    for clause in clauses {
+        clause.score(docs, scores);
+        sums.iter_mut().zip(&*scores).for_each(|(sum, &score)| *sum += f64::from(score));
+    }
+    scores.clear();
+    scores.extend(sums.into_iter().map(|sum| sum as f32));
+}
+
+fn best(clauses: &mut [Scorer], tie_breaker: f32, docs: &[Doc], scores: &mut Vec<f32>) {
+    let mut all = vec![Vec::new(); clauses.len()];
+    clauses.iter_mut().zip(&mut all).for_each(|(clause, scores)| clause.score(docs, scores));
+    scores.extend((0..docs.len()).map(|place| {
+        let theirs = || all.iter().map(|scores| f64::from(scores[place]));
+        let best = theirs().fold(0.0, f64::max);
+        let first = theirs().position(|score| score == best);
+        let others = theirs().enumerate().filter(|&(clause, _)| Some(clause) != first);
+        (best + f64::from(tie_breaker) * others.fold(0.0, |sum, (_, score)| sum + score)) as f32
+    }));
+}

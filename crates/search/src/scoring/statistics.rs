@@ -1,0 +1,119 @@
+//! Counting what scores depend on, over visible docs only.
+//!
+//! A view keeps each field's totals. How many visible docs have a word cannot be kept for every
+//! word and snapshot, so it is counted: the word's postings are run past the view.
+
+use snapdex_query::{Query, Request, SortBy};
+use snapdex_schema::{FieldId, Result};
+use snapdex_segment::{Postings, View};
+
+use super::bm25::Bm25;
+use crate::deadline::Deadline;
+use crate::round::{WordStatistics, malformed};
+
+/// Whether the hits' order or their printing depends on scores.
+pub(crate) fn needs_scores(request: &Request) -> bool {
+    let sorts_by_score = request.sort.iter().any(|key| matches!(key.by, SortBy::Score));
+    request.size > 0 && (request.scores || request.max_score || sorts_by_score)
+}
+
+/// The words whose statistics a request needs, in an order that every node agrees on.
+pub(crate) struct Words<'a>(Vec<(FieldId, &'a str)>);
+
+/// Those words with their statistics over the whole index.
+pub(crate) struct Weights<'a> {
+    words: Words<'a>,
+    statistics: Vec<WordStatistics>,
+}
+
+impl<'a> Words<'a> {
+    pub fn of(request: &'a Request) -> Self {
+        let mut words = Words(Vec::new());
+        if needs_scores(request) {
+            words.collect(&request.query);
+        }
+        words.0.sort_unstable();
+        words.0.dedup();
+        words
+    }
+
+    fn collect(&mut self, query: &'a Query) {
+        match query {
+            Query::Word { field, word, .. } => self.0.push((*field, word)),
+            Query::Phrase { field, words, .. } => {
+                self.0.extend(words.iter().map(|word| (*field, word.as_str())));
+            }
+            Query::Bool(bool) => {
+                bool.must.iter().chain(&bool.should).for_each(|query| self.collect(query));
+            }
+            Query::DisMax { queries, .. } => queries.iter().for_each(|query| self.collect(query)),
+            _ => {}
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// One share's statistics.
+    pub fn count(&self, views: &[View], deadline: &Deadline) -> Result<Vec<WordStatistics>> {
+        let mut statistics = vec![WordStatistics::default(); self.0.len()];
+        for view in views.iter().filter(|view| view.count() > 0 && !self.is_empty()) {
+            let reader = view.part().reader();
+            for (&(field, word), sum) in self.0.iter().zip(&mut statistics) {
+                let (totals, terms) = (view.totals(field), reader.terms(field));
+                sum.field_docs += totals.docs;
+                sum.field_length += totals.length;
+                if let Some(postings) = terms.find(word).map(|ordinal| terms.postings(ordinal)) {
+                    deadline.spend(postings.len() as usize)?;
+                    let is_whole = view.count() == u64::from(reader.len());
+                    sum.word_docs +=
+                        if is_whole { postings.len().into() } else { visible(postings, view) };
+                }
+            }
+        }
+        Ok(statistics)
+    }
+
+    /// Adds up the statistics of all the shares.
+    pub fn add_up(
+        &self,
+        shares: impl Iterator<Item = Vec<WordStatistics>>,
+    ) -> Result<Vec<WordStatistics>> {
+        let mut sums = vec![WordStatistics::default(); self.0.len()];
+        for share in shares {
+            if share.len() != sums.len() {
+                return Err(malformed());
+            }
+            for (sum, more) in sums.iter_mut().zip(share) {
+                sum.field_docs = sum.field_docs.saturating_add(more.field_docs);
+                sum.field_length = sum.field_length.saturating_add(more.field_length);
+                sum.word_docs = sum.word_docs.saturating_add(more.word_docs);
+            }
+        }
+        Ok(sums)
+    }
+
+    pub fn weigh(self, statistics: Vec<WordStatistics>) -> Result<Weights<'a>> {
+        if statistics.len() != self.0.len() {
+            return Err(malformed());
+        }
+        Ok(Weights { words: self, statistics })
+    }
+}
+
+impl Weights<'_> {
+    /// The formula for a word or a phrase of the request's query.
+    pub(super) fn bm25(&self, field: FieldId, words: &[String], boost: f32) -> Bm25 {
+        let places = words.iter().flat_map(|word| self.words.0.binary_search(&(field, word)));
+        Bm25::new(boost, places.map(|place| self.statistics[place]))
+    }
+}
+
+fn visible(mut postings: Postings, view: &View) -> u64 {
+    let mut count = 0;
+    while postings.next_block() {
+        count += postings.docs().iter().filter(|&&doc| view.contains(doc)).count() as u64;
+    }
+    count
+}

@@ -1,0 +1,162 @@
+//! Writing JSON text, and values in the forms that the specification gives them.
+//!
+//! Responses are written straight into a string. A tree of JSON values would cost more than many a
+//! search, and could not hold a sum of sixty digits or a score's shortest form.
+
+use std::fmt::{Display, Write};
+
+use snapdex_query::iso_8601;
+use snapdex_schema::{FieldId, FieldType, Mapping, Value};
+use snapdex_segment::{Doc, Reader, number_to_double};
+
+use crate::figures::{Figure, scale};
+
+/// JSON being written. It puts in the commas.
+#[derive(Default)]
+pub(crate) struct Json(String);
+
+impl Json {
+    pub fn finish(self) -> String {
+        self.0
+    }
+
+    fn separate(&mut self) {
+        if !matches!(self.0.as_bytes().last(), None | Some(b'{' | b'[' | b':')) {
+            self.0.push(',');
+        }
+    }
+
+    /// A value that prints as JSON already.
+    pub fn raw(&mut self, value: impl Display) {
+        self.separate();
+        write!(self.0, "{value}").expect("a string takes any text");
+    }
+
+    pub fn string(&mut self, text: &str) {
+        if text.bytes().any(|byte| byte < b' ' || byte == b'"' || byte == b'\\') {
+            return self.raw(serde_json::Value::from(text));
+        }
+        self.separate();
+        self.0.extend(["\"", text, "\""]);
+    }
+
+    /// A number as [`number_text`] gives it, which is a string if it is not finite.
+    pub fn number(&mut self, text: &str) {
+        if text.ends_with(|last: char| last.is_ascii_digit()) {
+            self.raw(text);
+        } else {
+            self.string(text);
+        }
+    }
+
+    /// Begins a member, whose value must follow.
+    pub fn name(&mut self, name: &str) -> &mut Self {
+        self.string(name);
+        self.0.push(':');
+        self
+    }
+
+    pub fn object(&mut self, members: impl FnOnce(&mut Self)) {
+        self.enclose('{', members, '}');
+    }
+
+    pub fn array(&mut self, elements: impl FnOnce(&mut Self)) {
+        self.enclose('[', elements, ']');
+    }
+
+    fn enclose(&mut self, open: char, inside: impl FnOnce(&mut Self), close: char) {
+        self.separate();
+        self.0.push(open);
+        inside(self);
+        self.0.push(close);
+    }
+}
+
+/// Some fields of a doc, as its `_source`.
+pub(crate) fn source_json(
+    fields: &[FieldId],
+    mapping: &Mapping,
+    reader: &Reader,
+    doc: Doc,
+) -> String {
+    let mut json = Json(String::with_capacity(32 * fields.len()));
+    json.object(|json| {
+        for &id in fields {
+            let field = mapping.field(id);
+            write_value(json.name(&field.name), reader.value(id, doc), field.kind);
+        }
+    });
+    json.finish()
+}
+
+fn write_value(json: &mut Json, value: Value, field: FieldType) {
+    match value {
+        Value::Null => json.raw("null"),
+        Value::Bool(flag) => json.raw(flag),
+        Value::Int(number) => json.raw(number),
+        Value::Double(double) => json.number(&double_text(double)),
+        Value::Decimal(units) => json.raw(exact_text(units, field)),
+        Value::Date(micros) => json.string(&iso_8601(micros)),
+        Value::Text(text) => json.string(&text),
+        Value::Texts(texts) => json.array(|json| {
+            let values = texts.into_iter().map(|text| text.map_or(Value::Null, Value::Text));
+            values.for_each(|value| write_value(json, value, field));
+        }),
+    }
+}
+
+/// A column's number, as a key or a sort value.
+pub(crate) fn number_text(number: i128, field: FieldType) -> String {
+    match field {
+        FieldType::Double => double_text(number_to_double(number as i64)),
+        _ => exact_text(number, field),
+    }
+}
+
+pub(crate) fn figure_text(figure: &Figure, field: FieldType) -> String {
+    match figure {
+        Figure::Count(count) => count.to_string(),
+        Figure::Exact(units) => exact_text(units, field),
+        Figure::Double(number) => number_text(*number, FieldType::Double),
+    }
+}
+
+pub(crate) fn score_text(score: f32) -> String {
+    if score.is_finite() { format!("{score:?}") } else { double_text(score.into()) }
+}
+
+fn double_text(double: f64) -> String {
+    match double {
+        f64::INFINITY => "Infinity".into(),
+        f64::NEG_INFINITY => "-Infinity".into(),
+        _ => format!("{double:?}"),
+    }
+}
+
+/// A decimal keeps all its digits, and a date only those that it needs.
+fn exact_text(units: impl Display, field: FieldType) -> String {
+    let (units, scale) = (units.to_string(), usize::from(scale(field)));
+    if scale == 0 {
+        return units;
+    }
+    let (sign, digits) = units.split_at(usize::from(units.starts_with('-')));
+    let digits = format!("{digits:0>width$}", width = scale + 1);
+    let (whole, mut fraction) = digits.split_at(digits.len() - scale);
+    if field == FieldType::Date {
+        fraction = fraction.trim_end_matches('0');
+    }
+    [sign, whole, if fraction.is_empty() { "" } else { "." }, fraction].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exact_numbers_have_their_own_digits() {
+        let decimal = FieldType::ScaledFloat { scale: 2, scaling_factor: 100.0 };
+        let texts = |numbers: [i128; 4], field| numbers.map(|number| number_text(number, field));
+        assert_eq!(texts([1250, 0, -5, -100], decimal), ["12.50", "0.00", "-0.05", "-1.00"]);
+        assert_eq!(texts([10_000, 0, -500, 1250], FieldType::Date), ["10", "0", "-0.5", "1.25"]);
+    }
+}
