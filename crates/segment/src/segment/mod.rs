@@ -45,6 +45,10 @@ impl Segment {
         // SAFETY: nothing writes to a segment's file once it is complete. `write` replaces a file
         // by unlinking it, which leaves this one's contents alone.
         let bytes = unsafe { Mmap::map(&file) }.map_err(SegmentError::io(path))?;
+        // Matches are scattered, so with small pages most of them would miss the TLB. This is a
+        // hint, and a kernel that refuses it is only slower.
+        #[cfg(target_os = "linux")]
+        let _ = bytes.advise(memmap2::Advice::HugePage);
         let layout = read_layout(path, &bytes)?;
         if layout.mapping != *mapping || layout.fields.len() != mapping.fields.len() {
             return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));

@@ -8,7 +8,8 @@ use crate::segment::layout::{
     FORMAT, LaneId, LaneLayout, Layout, MAGIC, SpansLayout, StringsLayout,
 };
 
-const BUFFER_BYTES: usize = 256 << 10;
+/// The file is written a whole huge page at a time, so that the kernel can cache it in those.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// How wide the lanes that lie among each other may be together. Wider records would too often
 /// straddle two cache lines, and would slow the scanning of any one lane.
@@ -139,11 +140,12 @@ impl<'a> Sink<'a> {
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.buffer.extend_from_slice(bytes);
-        if self.buffer.len() >= BUFFER_BYTES {
-            self.checksum.update(&self.buffer);
-            self.file.write_all(&self.buffer)?;
-            self.flushed_bytes += self.buffer.len();
-            self.buffer.clear();
+        let whole = self.buffer.len() - self.buffer.len() % HUGE_PAGE_BYTES;
+        if whole > 0 {
+            self.checksum.update(&self.buffer[..whole]);
+            self.file.write_all(&self.buffer[..whole])?;
+            self.flushed_bytes += whole;
+            self.buffer.drain(..whole);
         }
         Ok(())
     }
