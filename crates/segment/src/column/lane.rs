@@ -93,9 +93,16 @@ impl<const BYTES: usize> GrowingLane<BYTES> {
     #[inline]
     pub fn pop(&mut self) -> Option<i64> {
         let last = self.len().checked_sub(1)?;
-        let value = self.lane().get(last);
+        let value = self.get(last);
         self.0.truncate(last * BYTES);
         Some(value)
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> i64 {
+        let mut bytes = [0; 8];
+        bytes[..BYTES].copy_from_slice(&self.0[index * BYTES..][..BYTES]);
+        i64::from_le_bytes(bytes)
     }
 
     pub fn len(&self) -> usize {

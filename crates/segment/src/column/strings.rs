@@ -65,6 +65,14 @@ impl GrowingStrings {
         self.ends.push(self.bytes.len() as i64);
     }
 
+    /// The same as through [`strings`](Self::strings), without the arithmetic of packed lanes. Every
+    /// word that is pushed comes this way.
+    #[inline]
+    pub fn get(&self, index: usize) -> &[u8] {
+        let start = index.checked_sub(1).map_or(0, |before| self.ends.get(before));
+        &self.bytes[start as usize..self.ends.get(index) as usize]
+    }
+
     #[inline]
     pub fn strings(&self) -> Strings<'_> {
         Strings { spans: Spans::ending_at(self.ends.lane()), bytes: &self.bytes }

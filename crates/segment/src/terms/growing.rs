@@ -64,17 +64,15 @@ impl GrowingTerms {
             let ordinal = Ordinal(self.len());
             self.texts.push(term);
             self.lists.push(List::default());
-            let texts = self.texts.strings();
-            let hash = |ordinal: &Ordinal| self.hasher.hash_one(texts.get(ordinal.index()));
+            let hash = |ordinal: &Ordinal| self.hasher.hash_one(self.texts.get(ordinal.index()));
             *self.ordinals.insert_unique(hash(&ordinal), ordinal, hash).get()
         })
     }
 
     #[inline]
     pub fn find(&self, term: &[u8]) -> Option<Ordinal> {
-        let texts = self.texts.strings();
         let hash = self.hasher.hash_one(term);
-        self.ordinals.find(hash, |ordinal| texts.get(ordinal.index()) == term).copied()
+        self.ordinals.find(hash, |ordinal| self.texts.get(ordinal.index()) == term).copied()
     }
 
     pub fn len(&self) -> u32 {

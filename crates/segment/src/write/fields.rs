@@ -112,7 +112,7 @@ impl<'a> Plan<'a> {
             present: sink.column(move |at| Some(present(at).is_some().into())),
             low: sink.column(move |at| Some(split(low(at)?).0)),
             high: sink.column(move |at| Some(split(high(at)?).1)),
-            bounds: sink.lane(bounds.blocks.len(), |at| bounds.blocks.lane().get(at))?,
+            bounds: sink.lane(bounds.blocks.len(), |at| bounds.blocks.get(at))?,
             extremes: bounds.extremes,
             by_value,
         })

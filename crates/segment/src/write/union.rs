@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 
 use snapdex_schema::FieldId;
 
@@ -16,31 +17,39 @@ pub(super) struct Holder {
     pub ordinal: Ordinal,
 }
 
+/// An input's next term.
+type Head<'a> = Reverse<(&'a [u8], Holder)>;
+
 pub(super) struct Union<'a> {
     pub terms: Vec<Terms<'a>>,
     /// For each input, the ordinals yet to come.
     queues: Vec<Box<dyn Iterator<Item = Ordinal>>>,
-    /// The next term of each input.
-    heads: BinaryHeap<Reverse<(&'a [u8], Holder)>>,
+    heads: BinaryHeap<Head<'a>>,
 }
 
 impl<'a> Union<'a> {
     pub fn new(inputs: &'a [Reader<'a>], field: FieldId) -> Self {
         let terms: Vec<_> = inputs.iter().map(|part| part.terms(field)).collect();
-        let queues = terms.iter().map(in_byte_order).collect();
-        let mut union = Union { terms, queues, heads: BinaryHeap::new() };
-        (0..inputs.len()).for_each(|input| union.advance(input));
-        union
+        let mut queues: Vec<_> = terms.iter().map(in_byte_order).collect();
+        let firsts = queues
+            .iter_mut()
+            .enumerate()
+            .filter_map(|(input, queue)| Some(Holder { input, ordinal: queue.next()? }));
+        let heads = firsts.map(|holder| head_of(&terms, holder)).collect();
+        Union { terms, queues, heads }
     }
 
     /// The next term. `holders` is replaced with the inputs that have it, in order.
     pub fn next(&mut self, holders: &mut Vec<Holder>) -> Option<&'a [u8]> {
         let Reverse((term, _)) = *self.heads.peek()?;
         holders.clear();
-        while let Some(&Reverse((_, holder))) = self.heads.peek().filter(|head| head.0.0 == term) {
-            self.heads.pop();
-            holders.push(holder);
-            self.advance(holder.input);
+        while let Some(mut head) = self.heads.peek_mut().filter(|head| head.0.0 == term) {
+            let Holder { input, .. } = head.0.1;
+            holders.push(head.0.1);
+            match self.queues[input].next() {
+                Some(ordinal) => *head = head_of(&self.terms, Holder { input, ordinal }),
+                None => drop(PeekMut::pop(head)),
+            }
         }
         Some(term)
     }
@@ -55,12 +64,10 @@ impl<'a> Union<'a> {
         }
         ranks
     }
+}
 
-    fn advance(&mut self, input: usize) {
-        if let Some(ordinal) = self.queues[input].next() {
-            self.heads.push(Reverse((self.terms[input].bytes(ordinal), Holder { input, ordinal })));
-        }
-    }
+fn head_of<'a>(terms: &[Terms<'a>], holder: Holder) -> Head<'a> {
+    Reverse((terms[holder.input].bytes(holder.ordinal), holder))
 }
 
 fn in_byte_order(terms: &Terms<'_>) -> Box<dyn Iterator<Item = Ordinal>> {
