@@ -1,0 +1,74 @@
+//! Whole search bodies, and the pages that follow them.
+
+use serde_json::{Value, json};
+
+use super::Random;
+use super::table::COUNTABLE;
+
+impl Random {
+    /// The body of a search. It never depends on the time.
+    pub fn search(&mut self) -> Value {
+        let mut body = json!({});
+        let depth = self.below(4);
+        self.maybe(0.8, &mut body, "query", |random| random.query(depth));
+        self.maybe(0.2, &mut body, "post_filter", |random| random.query(1));
+        self.maybe_one_of(0.7, &mut body, "size", &[0, 1, 3, 20, 200]);
+        self.maybe_one_of(0.15, &mut body, "from", &[1, 7, 150]);
+        self.maybe(0.5, &mut body, "sort", |random| random.several(1, 3, Self::sort_key));
+        self.maybe_one_of(0.1, &mut body, "track_scores", &[true]);
+        let sources = [json!(false), json!(["t*", "price"]), json!({"excludes": ["notes"]})];
+        self.maybe_one_of(0.6, &mut body, "_source", &sources);
+        let depth = self.below(3);
+        self.maybe(0.65, &mut body, "aggs", |random| random.aggregations(depth));
+        body
+    }
+
+    fn sort_key(&mut self) -> Value {
+        let mut options = json!({});
+        self.maybe_one_of(0.7, &mut options, "order", &["asc", "desc"]);
+        if self.chance(0.3) {
+            return json!({self.pick(&["_score", "_id"]): options});
+        }
+        let field = self.pick(COUNTABLE);
+        self.maybe(0.3, &mut options, "missing", |random| {
+            let choices = ["_first".into(), "_last".into(), random.term(field)];
+            random.pick(&choices)
+        });
+        self.maybe_one_of(0.2, &mut options, "mode", &["min", "max"]);
+        if field == "listed" {
+            self.maybe_one_of(0.2, &mut options, "format", &["date_optional_time||epoch_millis"]);
+        }
+        json!({field: options})
+    }
+}
+
+/// The search that goes on after a response's last hit and last composite bucket, if it has either.
+pub fn next_page(body: &Value, response: &Value) -> Option<Value> {
+    let last_hit = response["hits"]["hits"].as_array()?.last().and_then(|hit| hit.get("sort"));
+    let last_bucket = response.pointer("/aggregations/page/after_key");
+    last_hit.or(last_bucket)?;
+    let mut next = body.clone();
+    if let Some(values) = last_hit {
+        next["from"] = 0.into();
+        next["search_after"] = values.clone();
+    }
+    if let Some(key) = last_bucket {
+        next["aggs"]["page"]["composite"]["after"] = key.clone();
+    }
+    Some(next)
+}
+
+#[test]
+fn every_search_is_valid() {
+    use snapdex_query::{Body, Request};
+    for seed in 0..100 {
+        let mut random = Random::new(seed);
+        let mapping = random.mapping();
+        assert!((0..100).all(|n| mapping.fits(&random.row(n))));
+        for body in (0..100).map(|_| random.search().to_string()) {
+            if let Err(error) = Request::parse(&Body::parse(&body).unwrap(), &mapping, 0) {
+                panic!("{error}: {body}");
+            }
+        }
+    }
+}

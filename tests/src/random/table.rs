@@ -1,0 +1,138 @@
+//! The table and its index, and rows as SQL.
+
+use serde_json::json;
+use snapdex_query::{Column, ColumnType, iso_8601, parse_definition};
+use snapdex_schema::{Key, KeyType, Mapping, Row, Value};
+
+use super::Random;
+
+/// The columns after the key `id`, in the order of a row's values: name, SQL type and field type.
+pub const COLUMNS: [(&str, &str, &str); 11] = [
+    ("title", "text", "text"),
+    ("notes", "text", "text"),
+    ("brand", "text", "keyword"),
+    ("colour", "text", "keyword"),
+    ("tags", "text[]", "keyword"),
+    ("views", "bigint", "long"),
+    ("stock", "integer", "integer"),
+    ("weight", "double precision", "double"),
+    ("price", "numeric(38,2)", "scaled_float"),
+    ("sold", "boolean", "boolean"),
+    ("listed", "timestamptz", "date"),
+];
+
+pub(super) const TEXTS: &[&str] = &["title", "title", "notes"];
+pub(super) const NUMBERS: &[&str] = &["views", "stock", "weight", "price"];
+pub(super) const SORTABLE: &[&str] =
+    &["brand", "colour", "views", "stock", "weight", "price", "sold", "listed"];
+/// All but the `text` fields.
+pub(super) const COUNTABLE: &[&str] =
+    &["brand", "colour", "tags", "tags", "views", "stock", "weight", "price", "sold", "listed"];
+
+impl Random {
+    /// The statement that creates the table.
+    pub fn create_table(&self, table: &str) -> String {
+        let columns = COLUMNS.map(|(name, sql_type, _)| format!("{name} {sql_type}")).join(", ");
+        format!("CREATE TABLE {table} (id {} PRIMARY KEY, {columns})", self.key_sql_type())
+    }
+
+    /// A body for `snapdex.create_index`, with some routing and some order on disk.
+    pub fn index_body(&mut self, shards: u16) -> String {
+        let mut settings = json!({"number_of_shards": shards});
+        self.maybe_one_of(0.5, &mut settings, "routing_column", &["brand", "stock", "views"]);
+        let sort = self.several(0, 2, |random| random.pick(SORTABLE));
+        settings["sort.order"] = sort.iter().map(|_| self.pick(&["asc", "desc"])).collect();
+        settings["sort.field"] = sort.into();
+        let property = |(name, _, kind): (&str, _, _)| (name.to_owned(), json!({"type": kind}));
+        let properties: serde_json::Value = COLUMNS.map(property).into_iter().collect();
+        json!({"settings": settings, "mappings": {"properties": properties}}).to_string()
+    }
+
+    /// The mapping of such a body, for tests without a database.
+    pub fn mapping(&mut self) -> Mapping {
+        let columns = COLUMNS.iter().copied().chain([("id", self.key_sql_type(), "")]);
+        let columns: Vec<Column> = columns
+            .map(|(name, sql_type, _)| Column { name: name.into(), kind: column_type(sql_type) })
+            .collect();
+        parse_definition("t", "id", &columns, &self.index_body(1)).expect("a valid body").mapping
+    }
+
+    /// The `n`-th key. Keys differ if their numbers do, but are in another order.
+    pub fn key(&self, n: usize) -> Key {
+        match (self.key_type, n) {
+            (KeyType::Int, 0) => Key::Int(i64::MAX),
+            (KeyType::Int, _) => Key::Int(if n.is_multiple_of(3) { -(n as i64) } else { n as i64 }),
+            (KeyType::Text, _) => Key::Text(format!("{}{n}", ["", "k", "é\"'"][n % 3])),
+        }
+    }
+
+    /// A row with the `n`-th key.
+    pub fn row(&mut self, n: usize) -> Row {
+        Row { key: self.key(n), values: COLUMNS.map(|(name, ..)| self.value(name)).into() }
+    }
+
+    fn key_sql_type(&self) -> &'static str {
+        if self.key_type == KeyType::Int { "bigint" } else { "text" }
+    }
+}
+
+fn column_type(sql_type: &str) -> ColumnType {
+    match sql_type {
+        "text" => ColumnType::Text,
+        "text[]" => ColumnType::TextArray,
+        "bigint" => ColumnType::BigInt,
+        "integer" => ColumnType::Integer,
+        "double precision" => ColumnType::Double,
+        "boolean" => ColumnType::Boolean,
+        "timestamptz" => ColumnType::Timestamptz,
+        _ => ColumnType::Numeric { precision: 38, scale: 2 },
+    }
+}
+
+/// A row as it follows `VALUES`, in brackets.
+pub fn sql_row(row: &Row) -> String {
+    let values: Vec<String> = row.values.iter().map(sql_value).collect();
+    format!("({}, {})", sql_key(&row.key), values.join(", "))
+}
+
+/// A key as a SQL literal.
+pub fn sql_key(key: &Key) -> String {
+    match key {
+        Key::Int(key) => key.to_string(),
+        Key::Text(key) => quoted(key),
+    }
+}
+
+/// A value as a SQL literal, which takes its type from the column.
+pub fn sql_value(value: &Value) -> String {
+    quoted(&match value {
+        Value::Null => return "NULL".to_owned(),
+        Value::Bool(value) => value.to_string(),
+        Value::Int(value) => value.to_string(),
+        Value::Double(value) => double_text(*value),
+        Value::Decimal(cents) => decimal_text(*cents),
+        Value::Date(micros) => iso_8601(*micros),
+        Value::Text(text) => text.clone(),
+        Value::Texts(texts) => {
+            let element = |text: &Option<String>| {
+                text.as_ref().map_or("NULL".to_owned(), |text| {
+                    format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
+                })
+            };
+            format!("{{{}}}", texts.iter().map(element).collect::<Vec<_>>().join(","))
+        }
+    })
+}
+
+pub(super) fn double_text(value: f64) -> String {
+    format!("{value:?}").replace("inf", "Infinity")
+}
+
+pub(super) fn decimal_text(cents: i128) -> String {
+    let sign = if cents < 0 { "-" } else { "" };
+    format!("{sign}{}.{:02}", cents.abs() / 100, cents.abs() % 100)
+}
+
+fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
