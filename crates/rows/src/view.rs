@@ -59,6 +59,7 @@ pub enum Selection {
 }
 
 /// The rows of a [`Selection`]. It borrows nothing, so it can cross threads and awaits.
+#[derive(Clone)]
 pub struct Rows {
     view: View,
     /// What is left to read, last first.
@@ -66,6 +67,7 @@ pub struct Rows {
     chunk: std::vec::IntoIter<Version>,
 }
 
+#[derive(Clone)]
 enum Pass {
     Slots(Range<usize>),
     Own(Range<usize>),

@@ -1,0 +1,116 @@
+//! A search index as the database keeps it, and a table's rows as that index takes them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Generation, Position};
+use snapdex_protocol::to_database::CatalogEntry;
+use snapdex_query as query;
+use snapdex_rows::bigdecimal::ToPrimitive;
+use snapdex_rows::{self as rows, ColumnType, Datum, Result, Schema, SqlState, Table};
+use snapdex_schema::{IndexDefinition, Key, Row, Value};
+
+/// What is attached to an indexed table.
+#[derive(Serialize, Deserialize)]
+pub struct Descriptor {
+    pub generation: Generation,
+    pub definition: Arc<IndexDefinition>,
+}
+
+/// Where an index's key, routing value and fields are in its table's rows.
+pub struct Projection {
+    key: usize,
+    routing: usize,
+    fields: Vec<usize>,
+}
+
+impl Descriptor {
+    pub fn of(table: &Table) -> Option<Descriptor> {
+        postcard::from_bytes(&table.attachment()?.descriptor).ok()
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("plain data always encodes").into()
+    }
+}
+
+/// The table's index, as nodes hear of it. This is asked often, so it reads only the first field.
+pub fn catalog_entry(table: &Table) -> Option<CatalogEntry> {
+    let attachment = table.attachment()?;
+    let (generation, _) = postcard::take_from_bytes(&attachment.descriptor).ok()?;
+    let (name, since) = (table.schema().name.clone(), Position(attachment.since.0));
+    Some(CatalogEntry { name, generation, since })
+}
+
+/// Reads the body of `create_index`.
+pub fn parse_definition(schema: &Schema, body: &str) -> Result<IndexDefinition> {
+    let describe = |column: &rows::Column| query::Column {
+        name: column.name.clone(),
+        kind: column_type(column.kind),
+    };
+    let columns: Vec<_> = schema.columns.iter().map(describe).collect();
+    Ok(query::parse_definition(&schema.name, &columns[schema.key].name, &columns, body)?)
+}
+
+fn column_type(kind: ColumnType) -> query::ColumnType {
+    match kind {
+        ColumnType::BigInt => query::ColumnType::BigInt,
+        ColumnType::Integer => query::ColumnType::Integer,
+        ColumnType::Double => query::ColumnType::Double,
+        ColumnType::Numeric(Some(digits)) if digits.precision.max(digits.scale) <= 255 => {
+            let (precision, scale) = (digits.precision as u8, digits.scale as u8);
+            query::ColumnType::Numeric { precision, scale }
+        }
+        ColumnType::Numeric(_) => query::ColumnType::Other(kind.to_string()),
+        ColumnType::Text => query::ColumnType::Text,
+        ColumnType::Boolean => query::ColumnType::Boolean,
+        ColumnType::Timestamptz => query::ColumnType::Timestamptz,
+        ColumnType::TextArray => query::ColumnType::TextArray,
+    }
+}
+
+impl Projection {
+    pub fn new(schema: &Schema, definition: &IndexDefinition) -> Result<Projection> {
+        let find = |name: &str| {
+            let missing = || format!("index [{}] names no column \"{name}\"", definition.name);
+            schema.find(name).ok_or_else(|| SqlState::INTERNAL_ERROR.because(missing()))
+        };
+        let fields = definition.mapping.fields.iter().map(|field| find(&field.name));
+        let fields = fields.collect::<Result<_>>()?;
+        Ok(Projection { key: schema.key, routing: find(&definition.routing_column)?, fields })
+    }
+
+    pub fn key(&self, row: &rows::Row) -> Key {
+        row.key(self.key)
+    }
+
+    pub fn routing(&self, row: &rows::Row) -> Value {
+        value(row.get(self.routing))
+    }
+
+    pub fn row(&self, row: &rows::Row) -> Row {
+        let mut data = row.values();
+        let mut take = |column: usize| {
+            data.get_mut(column).map_or(Datum::Null, |datum| std::mem::replace(datum, Datum::Null))
+        };
+        let values = self.fields.iter().map(|&column| value(take(column))).collect();
+        Row { key: self.key(row), values }
+    }
+}
+
+fn value(datum: Datum) -> Value {
+    match datum {
+        Datum::Null => Value::Null,
+        Datum::Bool(value) => Value::Bool(value),
+        Datum::Int(value) => Value::Int(value),
+        Datum::Double(value) => Value::Double(value),
+        // It has its column's scale. Only a routing value can be too long, and any shard will do.
+        Datum::Numeric(value) => {
+            value.into_bigint_and_scale().0.to_i128().map_or(Value::Null, Value::Decimal)
+        }
+        Datum::Text(text) => Value::Text(text),
+        Datum::Timestamp(micros) => Value::Date(micros),
+        Datum::TextArray(texts) => Value::Texts(texts),
+    }
+}

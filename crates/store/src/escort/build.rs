@@ -1,0 +1,136 @@
+//! Building an index while its table takes writes.
+//!
+//! ```text
+//!   create the generation ─► start capturing ─► barrier ─► snapshot B ─► send the base ─► attach
+//! ```
+//!
+//! A commit that was queued before the capture began is ahead of the barrier, and so in the base.
+//! Any other sends its changes first, however long ago it made them. The shards discard the changes
+//! of commits that B includes, and apply the rest on top of it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdex_mvcc::{self as mvcc, Generation};
+use snapdex_rows::{Command, Position, Result, Rows, SqlState, Table, View};
+use snapdex_schema::IndexDefinition;
+use snapdex_sql::Notices;
+use tokio::task::{JoinError, JoinSet, spawn_blocking, yield_now};
+
+use crate::descriptor::{Descriptor, Projection};
+use crate::leader::{Capture, Keeper, Leader};
+use crate::replica::Operation;
+
+const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SENDERS: usize = 4;
+
+/// A generation that an open transaction is answerable for. When this is dropped, so is the
+/// generation, unless a committed table has it by then.
+pub struct Build {
+    leader: Arc<Leader>,
+    capture: Arc<Capture>,
+    /// The command that created it.
+    pub command: Command,
+    /// The snapshot that was scanned.
+    pub base: Position,
+    /// Snapshots from here to the base saw the same rows in the table.
+    pub same_since: Position,
+}
+
+impl Build {
+    /// Makes a generation that holds `table`'s committed rows, and hears of all changes to them.
+    pub async fn run(
+        leader: &Arc<Leader>,
+        table: &Table,
+        definition: IndexDefinition,
+        command: Command,
+        notices: &Notices,
+    ) -> Result<Build> {
+        let projection = Projection::new(table.schema(), &definition)?;
+        let index = leader.link.create_generation(definition).await?;
+        let capture = Arc::new(Capture { table: table.id(), index, projection });
+        leader.captures.start(capture.clone(), Keeper::Builder);
+        let (base, same_since) = Default::default();
+        let mut build = Build { leader: leader.clone(), capture, command, base, same_since };
+
+        leader.queue.push(Operation::Barrier).await?;
+        let snapshot = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
+        build.base = snapshot.position();
+        build.same_since = table.last_written().min(build.base);
+        build.send_base(View::committed(table, &snapshot), notices).await?;
+        let base = mvcc::Snapshot::at(mvcc::Position(build.base.0));
+        build.capture.index.complete_base(&base).await?;
+        Ok(build)
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.capture.generation()
+    }
+
+    pub fn descriptor(&self) -> Descriptor {
+        let definition = self.capture.index.definition().clone();
+        Descriptor { generation: self.generation(), definition }
+    }
+
+    async fn send_base(&self, view: View, notices: &Notices) -> Result<()> {
+        let pieces = Arc::new(Mutex::new(view.split().into_iter()));
+        let sent = Arc::new(AtomicUsize::new(0));
+        let mut senders = JoinSet::new();
+        for _ in 0..MAX_SENDERS {
+            let (capture, pieces, sent) = (self.capture.clone(), pieces.clone(), sent.clone());
+            senders.spawn(async move {
+                let next_piece = || pieces.lock().next();
+                while let Some(piece) = next_piece() {
+                    sent.fetch_add(send_piece(&capture, piece).await?, Ordering::Relaxed);
+                }
+                Ok(())
+            });
+        }
+        let all_sent = async {
+            while let Some(outcome) = senders.join_next().await {
+                outcome.unwrap_or_else(crashed)?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            outcome = all_sent => outcome,
+            outcome = report_progress(view, &sent, notices) => outcome,
+        }
+    }
+}
+
+impl Drop for Build {
+    fn drop(&mut self) {
+        self.leader.sweep_generations(Some(self.generation()));
+    }
+}
+
+async fn send_piece(Capture { index, projection, .. }: &Capture, piece: Rows) -> Result<usize> {
+    let mut count = 0;
+    for version in piece {
+        index.base_row(&projection.routing(&version.row), projection.row(&version.row)).await?;
+        count += 1;
+        if count % 256 == 0 {
+            yield_now().await;
+        }
+    }
+    Ok(count)
+}
+
+/// Goes on until it is dropped. A short build says nothing, and does not pay for counting its rows.
+async fn report_progress(view: View, sent: &AtomicUsize, notices: &Notices) -> Result<()> {
+    tokio::time::sleep(NOTICE_INTERVAL).await;
+    let count = move || view.split().into_iter().flatten().count();
+    let total = spawn_blocking(count).await.or_else(crashed)?;
+    loop {
+        notices.send(format!("indexed {} of {total} rows", sent.load(Ordering::Relaxed)));
+        tokio::time::sleep(NOTICE_INTERVAL).await;
+    }
+}
+
+/// The error for a task that did not finish.
+pub fn crashed<T>(error: JoinError) -> Result<T> {
+    Err(SqlState::INTERNAL_ERROR.because(error.to_string()))
+}

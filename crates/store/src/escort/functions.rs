@@ -1,0 +1,115 @@
+//! The `snapdex.*` functions.
+
+use snapdex_mvcc as mvcc;
+use snapdex_protocol::to_database::CatalogEntry;
+use snapdex_rows::{Error, Position, Result, SqlState, Table, Transaction};
+use snapdex_schema::ErrorKind;
+use snapdex_sql::Notices;
+
+use super::build::Build;
+use super::{Escort, scan};
+use crate::descriptor::{Descriptor, Projection, catalog_entry, parse_definition};
+use crate::leader::Export;
+
+impl Escort {
+    pub(super) async fn create_index(
+        &mut self,
+        transaction: &mut Transaction,
+        name: &str,
+        body: &str,
+        notices: &Notices,
+    ) -> Result<()> {
+        let table = transaction.open_to_attach(name).await?;
+        let definition = parse_definition(table.schema(), body)?;
+        if table.attachment().is_some() {
+            return Err(SqlState::DUPLICATE_TABLE.because(format!(
+                "index [{name}] already exists; call snapdex.drop_index first to replace it"
+            )));
+        }
+        let command = transaction.command();
+        let build = Build::run(&self.leader, &table, definition, command, notices).await?;
+        transaction.attach(&table, Some(build.descriptor().to_bytes()));
+        self.builds.push(build);
+        Ok(())
+    }
+
+    pub(super) async fn drop_index(&self, transaction: &mut Transaction, name: &str) -> Result<()> {
+        let table = transaction.open_to_attach(name).await?;
+        table.attachment().ok_or_else(|| no_index(name))?;
+        transaction.attach(&table, None);
+        Ok(())
+    }
+
+    pub(super) async fn search(
+        &mut self,
+        transaction: &mut Transaction,
+        name: &str,
+        body: &str,
+    ) -> Result<String> {
+        let table = transaction.open(name).await?;
+        let (generation, position) = self.locate(transaction, &table)?;
+        self.relay.catch_up(&self.leader, transaction).await?;
+        let own = self.relay.own(transaction);
+        let snapshot = mvcc::Snapshot { own, ..mvcc::Snapshot::at(mvcc::Position(position.0)) };
+        Ok(self.leader.link.search(generation, snapshot, body).await?)
+    }
+
+    pub(super) async fn scan(
+        &self,
+        transaction: &mut Transaction,
+        name: &str,
+        body: &str,
+    ) -> Result<String> {
+        let table = transaction.open(name).await?;
+        self.locate(transaction, &table)?;
+        let Descriptor { definition, .. } = Descriptor::of(&table).ok_or_else(|| no_index(name))?;
+        let projection = Projection::new(table.schema(), &definition)?;
+        scan::answer(transaction.view(&table), projection, definition, body).await
+    }
+
+    pub(super) async fn snapshot(&mut self, transaction: &Transaction) -> Result<String> {
+        // An index that starts capturing after this begins after the snapshot too, so the token
+        // has marks in every index that it can be used with.
+        let snapshot = transaction.snapshot();
+        self.relay.catch_up(&self.leader, transaction).await?;
+        let own_index = |table: &Table| {
+            let entry = catalog_entry(table)?;
+            let since = mvcc::Position(self.own_build(entry.generation)?.base.0);
+            Some(CatalogEntry { since, ..entry })
+        };
+        let own_indexes = transaction.tables().iter().filter_map(own_index).collect();
+        let export = Export { snapshot, own: self.relay.own(transaction), own_indexes };
+        Ok(self.exports.token(transaction.last_change(), export)?.to_string())
+    }
+
+    /// The generation, and the position in it, that show `table` as the statement sees it.
+    fn locate(
+        &self,
+        transaction: &Transaction,
+        table: &Table,
+    ) -> Result<(mvcc::Generation, Position)> {
+        let name = &table.schema().name;
+        let CatalogEntry { generation, since, .. } =
+            catalog_entry(table).ok_or_else(|| no_index(name))?;
+        // A builder's own snapshot precedes its base, which will do if the table has not changed.
+        let (since, base) = match self.own_build(generation) {
+            Some(build) => (build.same_since, build.base),
+            None => (Position(since.0), Position(since.0)),
+        };
+        match transaction.snapshot().position() {
+            position if position >= since => Ok((generation, position.max(base))),
+            _ => Err(ErrorKind::NoIndex
+                .because(format!("index [{name}] was created after this snapshot was taken"))
+                .into()),
+        }
+    }
+
+    fn own_build(&self, generation: mvcc::Generation) -> Option<&Build> {
+        self.builds.iter().find(|build| build.generation() == generation)
+    }
+}
+
+fn no_index(name: &str) -> Error {
+    let reason = format!("no such index [{name}]; create it with snapdex.create_index");
+    ErrorKind::NoIndex.because(reason).into()
+}

@@ -1,0 +1,101 @@
+//! What goes with each transaction, beyond its rows: its writer, its tokens and its builds.
+
+mod build;
+mod commit;
+mod exports;
+mod functions;
+mod relay;
+mod scan;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use snapdex_protocol::to_database::Refusal;
+use snapdex_rows::{Result, Savepoint, Snapshot, Transaction};
+use snapdex_sql::{Call, Notices, Purpose};
+
+use self::build::Build;
+use self::exports::Exports;
+use self::relay::Relay;
+use crate::leader::{Deposed, Leader};
+
+/// One transaction's state. The order of the fields is that of an abort: tokens are closed before
+/// the shards hear of it, since a token that is still open promises that its writes are there.
+pub struct Escort {
+    exports: Exports,
+    relay: Relay,
+    builds: Vec<Build>,
+    leader: Arc<Leader>,
+    /// Whether it read at a snapshot that nothing has yet shown to be current.
+    is_unconfirmed: bool,
+}
+
+impl Escort {
+    pub fn new(leader: Arc<Leader>) -> Escort {
+        let (exports, relay) = (Exports::new(leader.clone()), Relay::new(&leader));
+        Escort { exports, relay, builds: Vec::new(), leader, is_unconfirmed: false }
+    }
+}
+
+#[async_trait]
+impl snapdex_sql::Escort for Escort {
+    async fn confirm(&mut self, purpose: Purpose) -> Result<()> {
+        // A commit that reaches the log in our term proves as much as a round would.
+        self.is_unconfirmed = purpose == Purpose::LoneWrite;
+        if !self.is_unconfirmed {
+            self.leader.confirm().await?;
+        }
+        Ok(())
+    }
+
+    async fn advance(&mut self, transaction: &Transaction) -> Result<()> {
+        self.relay.catch_up(&self.leader, transaction).await
+    }
+
+    fn rolled_back(&mut self, transaction: &Transaction, savepoint: Savepoint) {
+        self.exports.close_from(Some(savepoint.first_command()));
+        self.relay.rolled_back(transaction, savepoint);
+        self.builds.retain(|build| build.command < savepoint.first_command());
+    }
+
+    async fn import(&mut self, token: &str) -> Result<Snapshot> {
+        match self.leader.resolve(token, Duration::ZERO).await {
+            Ok((snapshot, _)) => Ok(snapshot),
+            Err(Refusal::Failed(error)) => Err(error.into()),
+            Err(Refusal::NotLeading) => Err(Deposed.into()),
+        }
+    }
+
+    async fn call(
+        &mut self,
+        transaction: &mut Transaction,
+        call: Call<'_>,
+        notices: &Notices,
+    ) -> Result<String> {
+        match call {
+            Call::Search { table, body } => return self.search(transaction, table, body).await,
+            Call::Scan { table, body } => return self.scan(transaction, table, body).await,
+            Call::Snapshot => return self.snapshot(transaction).await,
+            Call::CreateIndex { table, body } => {
+                self.create_index(transaction, table, body, notices).await?;
+            }
+            Call::DropIndex { table } => self.drop_index(transaction, table).await?,
+        }
+        Ok(String::new())
+    }
+
+    async fn commit(self: Box<Self>, transaction: Transaction) -> Result<()> {
+        let Escort { exports, relay, builds, leader, is_unconfirmed } = *self;
+        drop(exports);
+        let outcome = if transaction.has_changes() {
+            commit::commit(&leader, relay, transaction).await
+        } else if is_unconfirmed {
+            leader.confirm().await.map_err(Into::into)
+        } else {
+            Ok(())
+        };
+        drop(builds);
+        outcome
+    }
+}

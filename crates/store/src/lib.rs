@@ -1,0 +1,77 @@
+//! One replica of the stand-in database.
+//!
+//! ```text
+//!   SQL sessions ──► escort: one a transaction ──► the link ──► the shards
+//!                       │
+//!   search nodes ──► leader: one an incarnation. Captures, tokens, pins, and the queue for the log
+//!                       │
+//!                    replica: the Raft log, applied to tables, feed and pins; checkpoints
+//! ```
+//!
+//! Every store is a replica. The one that leads is a leader too, and all that it knows beyond the
+//! log ends with its incarnation. `docs/store.md` follows a commit through.
+
+mod descriptor;
+mod escort;
+mod leader;
+mod replica;
+mod store;
+mod token;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use snapdex_consensus::{Consensus, Options};
+use snapdex_protocol::{Cluster, Folder, Network, Router, bind};
+
+use crate::replica::Replica;
+use crate::store::Store;
+
+/// What a store needs to start.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The cluster's members.
+    pub cluster: Cluster,
+    /// Which of its stores this is.
+    pub name: String,
+    /// Where it keeps its files.
+    pub dir: PathBuf,
+    /// The address to serve SQL on.
+    pub sql: String,
+    /// The address to serve peers on, if not the one at which they reach it.
+    pub listen: Option<String>,
+}
+
+/// Runs a store, on a multi-threaded runtime, until something fails that it cannot work around.
+pub async fn run(config: Config) -> Result<()> {
+    let Config { cluster, name, dir, sql, listen } = config;
+    cluster.check().map_err(|problem| anyhow!(problem))?;
+    let member = cluster.stores.iter().find(|store| store.name == name);
+    let member = member.with_context(|| format!("{name} is not one of the cluster's stores"))?;
+    let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
+    let sql_listener = bind(&sql).await?;
+    let folder = Folder::claim(&dir, &cluster, &name)?;
+
+    let network = Network::new(&cluster);
+    // A change of leader ends every session, so the lead is never moved for tidiness.
+    let options = Options { return_to_preferred: false, ..Options::default() };
+    let log_dir = folder.path().join("log");
+    let consensus = Consensus::open_with(&log_dir, member.id(), network.clone(), options)?;
+    let (replica, applying) = Replica::join(folder.path(), &consensus, &cluster).await?;
+    let store = Arc::new(Store::new(member.id(), replica, network));
+    let router = snapdex_link::routes(consensus.routes(Router::default()), store.clone());
+    tracing::info!("{name} serves SQL on {sql}");
+
+    let mut parts = tokio::task::JoinSet::new();
+    parts.spawn(router.serve(peer_listener, &cluster));
+    parts.spawn(snapdex_sql::serve(sql_listener, store.clone()));
+    parts.spawn(store.lead_when_elected());
+    tokio::select! {
+        error = applying => Err(error),
+        ended = parts.join_next() => {
+            ended.transpose()?;
+            Err(anyhow!("the store's Raft group has stopped"))
+        }
+    }
+}

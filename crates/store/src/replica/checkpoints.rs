@@ -1,0 +1,130 @@
+//! The one checkpoint file, and when to write the next.
+//!
+//! A checkpoint is due when the log since the last is as large as that checkpoint was. So each byte
+//! logged causes at most about two more to be written, and a restart replays no more than it loads.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+
+use super::state::{Frozen, Thawed};
+
+const FILE: &str = "checkpoint";
+const DRAFT: &str = "checkpoint.draft";
+
+/// Less log than this is never worth a checkpoint.
+const MIN_LOG_BYTES: u64 = 16 << 20;
+
+/// Flushing this often keeps the log's own fsyncs from queueing behind a gigabyte of ours.
+const SYNC_EVERY_BYTES: usize = 8 << 20;
+
+/// The durable checkpoint in a store's folder.
+pub struct Checkpoints {
+    dir: PathBuf,
+    log_index: u64,
+    size_bytes: u64,
+    logged_since_bytes: u64,
+}
+
+/// A whole checkpoint file that is not yet the folder's.
+pub struct Draft {
+    path: PathBuf,
+    log_index: u64,
+}
+
+struct PacedFile {
+    file: File,
+    unsynced_bytes: usize,
+}
+
+impl Checkpoints {
+    /// Reads the checkpoint in `dir`. If there is none it writes `empty`, so that there is always
+    /// one to give a peer.
+    pub fn open(dir: &Path, empty: Frozen) -> Result<(Checkpoints, Thawed)> {
+        let mut checkpoints =
+            Checkpoints { dir: dir.into(), log_index: 0, size_bytes: 0, logged_since_bytes: 0 };
+        let _ = fs::remove_file(dir.join(DRAFT));
+        if !checkpoints.path().try_exists()? {
+            let draft = checkpoints.writer(empty)()?;
+            checkpoints.adopt(draft)?;
+        }
+        let (current, thawed) = Draft::read(dir).with_context(|| {
+            format!("to copy it from the other stores, empty {} and start again", dir.display())
+        })?;
+        checkpoints.adopt(current)?;
+        Ok((checkpoints, thawed))
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.dir.join(FILE)
+    }
+
+    /// The last entry that the checkpoint holds.
+    pub fn log_index(&self) -> u64 {
+        self.log_index
+    }
+
+    pub fn count_logged(&mut self, bytes: usize) {
+        self.logged_since_bytes += bytes as u64;
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.logged_since_bytes >= self.size_bytes.max(MIN_LOG_BYTES)
+    }
+
+    /// The work of writing `frozen`, for another thread. Only one may run at a time.
+    pub fn writer(&mut self, frozen: Frozen) -> impl FnOnce() -> Result<Draft> + use<> {
+        self.logged_since_bytes = 0;
+        let draft = Draft { path: self.dir.join(DRAFT), log_index: frozen.log_index() };
+        move || {
+            let write = || {
+                let mut out = PacedFile { file: File::create(&draft.path)?, unsynced_bytes: 0 };
+                frozen.write(&mut out)?;
+                out.file.sync_all()
+            };
+            write().with_context(|| format!("cannot write {}", draft.path.display()))?;
+            Ok(draft)
+        }
+    }
+
+    /// Makes `draft` the checkpoint, unless a later one has come from a peer meanwhile.
+    pub fn adopt(&mut self, draft: Draft) -> Result<()> {
+        if draft.log_index < self.log_index {
+            return Ok(fs::remove_file(draft.path)?);
+        }
+        let file = File::open(&draft.path)?;
+        file.sync_all()?;
+        fs::rename(&draft.path, self.path())?;
+        File::open(&self.dir)?.sync_all()?;
+        (self.log_index, self.size_bytes) = (draft.log_index, file.metadata()?.len());
+        Ok(())
+    }
+}
+
+impl Draft {
+    /// Reads, and so verifies, the checkpoint in `dir`.
+    pub fn read(dir: &Path) -> Result<(Draft, Thawed)> {
+        let path = dir.join(FILE);
+        let read = || Thawed::read(&mut BufReader::new(File::open(&path)?));
+        let thawed = read().with_context(|| format!("cannot read {}", path.display()))?;
+        Ok((Draft { path, log_index: thawed.log_index() }, thawed))
+    }
+}
+
+impl Write for PacedFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.unsynced_bytes >= SYNC_EVERY_BYTES {
+            self.flush()?;
+        }
+        let written = self.file.write(bytes)?;
+        self.unsynced_bytes += written;
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.unsynced_bytes = 0;
+        self.file.sync_data()
+    }
+}

@@ -1,0 +1,177 @@
+//! The store as others see it: SQL clients on one side, and search nodes on the other.
+//!
+//! Both are passed on to the [`Leader`], while there is one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::RwLock;
+use snapdex_consensus::Status;
+use snapdex_link::Feed;
+use snapdex_mvcc::Position;
+use snapdex_protocol::status::{GroupReport, OpenSnapshot, StoreReport};
+use snapdex_protocol::to_database::{Grant, Refusal};
+use snapdex_protocol::{MemberId, Network};
+use snapdex_rows::{self as rows, SqlState};
+
+use crate::escort::Escort;
+use crate::leader::{Deposed, Leader};
+use crate::replica::{Operation, Replica};
+
+/// Between two incarnations, lest a Raft leader whose proposals all fail should spin.
+const PAUSE_AFTER_LEADING: Duration = Duration::from_millis(20);
+
+/// A report lists no more snapshots than this, oldest first.
+const MAX_REPORTED_SNAPSHOTS: usize = 1000;
+
+pub struct Store {
+    me: MemberId,
+    replica: Replica,
+    network: Network,
+    leader: RwLock<Option<Arc<Leader>>>,
+}
+
+/// A leader, as its sessions hold it.
+struct Tenure(Arc<Leader>);
+
+/// Ends the store's incarnation when it is dropped, however that comes about.
+struct InOffice<'a>(&'a Store);
+
+impl Store {
+    pub fn new(me: MemberId, replica: Replica, network: Network) -> Store {
+        Store { me, replica, network, leader: RwLock::default() }
+    }
+
+    /// Runs an incarnation whenever this store leads the Raft group.
+    pub async fn lead_when_elected(self: Arc<Self>) {
+        let mut status = self.replica.group.status();
+        let term_led = |status: &Status| (status.leader == Some(self.me)).then_some(status.term);
+        while let Ok(term) =
+            status.wait_for(|now| term_led(now).is_some()).await.map(|now| now.term)
+        {
+            tokio::select! {
+                _ = self.lead(term) => {}
+                _ = async { status.wait_for(|now| term_led(now) != Some(term)).await.is_ok() } => {}
+            }
+            tracing::info!("no longer leading");
+            tokio::time::sleep(PAUSE_AFTER_LEADING).await;
+        }
+    }
+
+    async fn lead(self: &Arc<Self>, term: u64) -> Result<(), Deposed> {
+        let (replica, network) = (self.replica.clone(), self.network.clone());
+        let leader = Arc::new(Leader::take_office(replica, term, network, self.clone()).await?);
+        let _in_office = InOffice(self);
+        *self.leader.write() = Some(leader.clone());
+        leader.run().await;
+        Ok(())
+    }
+
+    fn leader(&self) -> Result<Arc<Leader>, Deposed> {
+        self.leader.read().clone().filter(|leader| !leader.has_ended()).ok_or(Deposed)
+    }
+
+    /// Why a session cannot be had here.
+    fn refusal(&self) -> rows::Error {
+        let leader = self.replica.group.status().borrow().leader;
+        SqlState::CANNOT_CONNECT_NOW.because(match leader {
+            Some(leader) if leader == self.me => "this store is taking over; try again".into(),
+            Some(leader) => {
+                let name = self.network.cluster().name_of(leader);
+                format!("this store does not lead the database; connect to {name}")
+            }
+            None => "the stores have no leader just now; try again".into(),
+        })
+    }
+
+    fn open_snapshots(&self) -> Vec<OpenSnapshot> {
+        let mut open =
+            self.leader().map(|leader| leader.database.open_snapshots()).unwrap_or_default();
+        open.sort_by_key(|snapshot| snapshot.position);
+        let describe = |snapshot: rows::OpenSnapshot| OpenSnapshot {
+            position: Position(snapshot.position.0),
+            holder: snapshot.owner.to_string(),
+            age_seconds: snapshot.since.elapsed().as_secs(),
+        };
+        open.into_iter().take(MAX_REPORTED_SNAPSHOTS).map(describe).collect()
+    }
+}
+
+impl Drop for InOffice<'_> {
+    fn drop(&mut self) {
+        let leader = self.0.leader.write().take();
+        leader.inspect(|leader| _ = leader.end());
+    }
+}
+
+#[async_trait]
+impl snapdex_sql::Host for Store {
+    async fn admit(&self) -> rows::Result<Arc<dyn snapdex_sql::Tenure>> {
+        // A leader that has been cut off must not take the sessions that its successor could serve.
+        match self.leader() {
+            Ok(leader) if leader.confirm().await.is_ok() => Ok(Arc::new(Tenure(leader))),
+            _ => Err(self.refusal()),
+        }
+    }
+}
+
+#[async_trait]
+impl snapdex_sql::Tenure for Tenure {
+    fn database(&self) -> &rows::Database {
+        &self.0.database
+    }
+
+    async fn ended(&self) -> rows::Error {
+        self.0.ended().await;
+        Deposed.into()
+    }
+
+    fn escort(&self) -> Box<dyn snapdex_sql::Escort> {
+        Box::new(Escort::new(self.0.clone()))
+    }
+}
+
+#[async_trait]
+impl snapdex_link::Database for Store {
+    fn is_leading(&self) -> bool {
+        self.leader().is_ok()
+    }
+
+    fn feed(&self) -> &Feed {
+        &self.replica.state.feed
+    }
+
+    async fn fresh(&self) -> Result<Grant, Refusal> {
+        Ok(self.leader()?.fresh().await?)
+    }
+
+    async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant, Refusal> {
+        Ok(self.leader()?.resolve(token, keep_alive.unwrap_or_default()).await?.1)
+    }
+
+    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, Refusal> {
+        let leader = self.leader()?;
+        leader.fresh().await?.generation(index)?;
+        Ok(leader.pins().pin(index, keep_alive).await?.to_string())
+    }
+
+    async fn unpin(&self, tokens: &[String]) -> Result<Vec<bool>, Refusal> {
+        self.leader()?.pins().unpin(tokens).await
+    }
+
+    async fn trim_feed(&self, through: Position) {
+        if let Ok(leader) = self.leader() {
+            let _ = leader.queue.push(Operation::TrimFeed(through)).await;
+        }
+    }
+
+    async fn describe(&self) -> StoreReport {
+        let group = self.replica.group.report().await;
+        StoreReport {
+            group: GroupReport { leading: group.leading && self.is_leading(), ..group },
+            position: Position(self.replica.state.database().position().0),
+            snapshots: self.open_snapshots(),
+        }
+    }
+}

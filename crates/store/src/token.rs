@@ -1,0 +1,39 @@
+//! The secret that names a snapshot.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use snapdex_schema::{Error, ErrorKind, Result};
+
+/// 128 random bits. They mean nothing until they are looked up, so there is nothing to forge.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Token(u128);
+
+impl Token {
+    pub fn random() -> Result<Token> {
+        let mut bytes = [0; 16];
+        getrandom::fill(&mut bytes).map_err(|error| {
+            ErrorKind::Unavailable.because(format!("the system has no random numbers: {error}"))
+        })?;
+        Ok(Token(u128::from_le_bytes(bytes)))
+    }
+
+    /// The token that is written exactly as `text`.
+    pub fn parse(text: &str) -> Option<Token> {
+        u128::from_str_radix(text, 16).ok().map(Token).filter(|token| token.to_string() == text)
+    }
+
+    /// The one answer for a token that is not open, whatever the reason.
+    pub fn refusal() -> Error {
+        ErrorKind::SnapshotClosed.because(
+            "the snapshot is not open: its transaction has ended or rolled back, its pin has \
+             expired or been released, or the token is not one of ours",
+        )
+    }
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
