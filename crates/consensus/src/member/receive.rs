@@ -91,9 +91,12 @@ impl Member {
             RaftMessage::Snapshot { base } => {
                 term >= self.raft.term && self.can_skip_to(from, base)
             }
-            RaftMessage::PreVote { last } | RaftMessage::Vote { last, .. } => {
-                self.rejoin.may_vote(term, last)
+            RaftMessage::PreVote { last } if !self.rejoin.may_vote(term, last) => {
+                // The candidate may be the only one fit to lead, and lack nothing but our term.
+                let message = RaftMessage::PreVoteReply { granted: false };
+                return self.send(from, Body::Raft { term: self.raft.term, message });
             }
+            RaftMessage::Vote { last, .. } => self.rejoin.may_vote(term, last),
             RaftMessage::VoteReply { granted: true } => self.count_vote(from, term),
             RaftMessage::TimeoutNow => self.may_stand(),
             _ => true,

@@ -194,3 +194,34 @@ impl Inquiry {
         (backers.count() >= self.majority()).then_some((leader.term, leader.last))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LAST: Point = Point { term: 4, index: 10 };
+
+    /// One of five, to whom three of the others have reported term 5.
+    fn told_by(roles: [Role; 3]) -> Rejoin {
+        let mut rejoin = Rejoin::suspect((1..5).map(MemberId));
+        for (peer, role) in (1..).map(MemberId).zip(roles) {
+            rejoin.reported(peer, Report { fenced: false, term: 5, last: LAST, role });
+        }
+        rejoin
+    }
+
+    #[test]
+    fn votes_go_only_above_the_floor_and_to_logs_that_reach_the_bar() {
+        let rejoin = told_by([Role::Leader, Role::Follower, Role::Follower]);
+        assert!(rejoin.may_vote(6, LAST));
+        assert!(!rejoin.may_vote(5, LAST));
+        assert!(!rejoin.may_vote(6, Point { index: 9, ..LAST }));
+        assert!(!rejoin.may_vote(6, Point { term: 3, index: 99 }));
+    }
+
+    #[test]
+    fn a_mere_majority_must_have_a_leader_and_no_suspect() {
+        assert_eq!(told_by([Role::Follower; 3]).floor(), None);
+        assert_eq!(told_by([Role::Leader, Role::Follower, Role::Suspect]).floor(), None);
+    }
+}

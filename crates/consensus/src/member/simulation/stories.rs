@@ -292,3 +292,20 @@ fn a_vote_from_an_earlier_boot_does_not_complete_a_majority() {
     assert!(!world.leads(B));
     world.recover();
 }
+
+/// A stands for a term in which neither of the others may vote. Silence would leave it there.
+#[test]
+fn the_most_advanced_member_learns_of_a_floor_above_its_term() {
+    let mut world = settled(3);
+    split(&mut world, &[&[A]]);
+    world.propose(A);
+    world.run(3);
+    let term = world.member(A).unwrap().raft.term;
+    for at in [B, C] {
+        world.member(at).unwrap().raft.become_follower(term + 9, raft::INVALID_ID);
+    }
+    world.run(1);
+    restart(&mut world, B);
+    restart(&mut world, C);
+    world.recover();
+}

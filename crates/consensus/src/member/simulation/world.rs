@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use snapdex_protocol::MemberId;
 
 use super::judge::Judge;
-use super::machine::{Disk, Machine};
+use super::machine::{Disk, Machine, Process};
 use crate::member::{Envelope, Member, Setup, TICK_MS};
 use crate::types::{Options, Origin};
 
@@ -148,7 +148,11 @@ impl World {
     pub fn run_until(&mut self, mut done: impl FnMut(&mut World) -> bool) -> u64 {
         let start = self.now;
         while !done(self) {
-            assert!(self.now - start < 60 * STEPS_A_SECOND, "the group is stuck");
+            assert!(
+                self.now - start < 60 * STEPS_A_SECOND,
+                "the group is stuck:\n{}",
+                self.describe()
+            );
             self.step();
         }
         (self.now - start) * 1000 / STEPS_A_SECOND
@@ -187,6 +191,15 @@ impl World {
             }
             done
         })
+    }
+
+    fn describe(&self) -> String {
+        let line = |Process { member, state, .. }: &Process| {
+            let (status, progress, last) =
+                (member.status(), member.progress(), member.point(member.progress().last));
+            format!("{status:?} {progress:?} ends at {last:?}, applied {}\n", state.len())
+        };
+        self.machines.iter().flat_map(|machine| &machine.process).map(line).collect()
     }
 
     fn carry_packets(&mut self) {
