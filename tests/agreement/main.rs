@@ -1,0 +1,162 @@
+//! The index's search against the scan, in one process.
+//!
+//! Each seed makes a table, and scatters its rows among tails and segments together with versions
+//! that must stay invisible. Then random searches must give the scan's response to the byte,
+//! however the parts are shared out. A failure names its seed; `SNAPDEX_SEEDS=17..18` replays it,
+//! and a wider range searches for longer.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rayon::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use snapdex_query::{Body, Request};
+use snapdex_schema::{Mapping, Result, Row};
+use snapdex_search::{Answer, Envelope, Gather, Step};
+use snapdex_segment::{Doc, Part, Tail, View};
+use snapdex_tests::random::{Random, next_page};
+
+const SEEDS: Range<u64> = 0..200;
+const SEARCHES_A_SEED: usize = 40;
+
+#[test]
+fn search_gives_the_scans_response() {
+    let seeds = std::env::var("SNAPDEX_SEEDS").map_or(SEEDS, |range| {
+        let (start, end) = range.split_once("..").expect("a range such as 0..100");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    let searches = seeds.clone().count() * SEARCHES_A_SEED;
+    let telling: usize = seeds.into_par_iter().map(try_seed).sum();
+    assert!(
+        searches < 1000 || telling > searches / 2,
+        "only {telling} of {searches} found any row"
+    );
+}
+
+/// Returns how many of the searches found something.
+fn try_seed(seed: u64) -> usize {
+    let (mut random, folder) = (Random::new(seed), tempfile::tempdir().unwrap());
+    let index = Index::new(&mut random, folder.path());
+    let mut telling = 0;
+    for _ in 0..SEARCHES_A_SEED {
+        let body = random.search();
+        let Some(response) = index.compare(&mut random, &body, seed) else { continue };
+        telling += usize::from(response["hits"]["total"]["value"] != 0);
+        if let Some(next) = next_page(&body, &response) {
+            index.compare(&mut random, &next, seed);
+        }
+    }
+    telling
+}
+
+struct Index {
+    mapping: Arc<Mapping>,
+    views: Vec<View>,
+    /// What the views show.
+    rows: Vec<Row>,
+}
+
+impl Index {
+    fn new(random: &mut Random, folder: &Path) -> Index {
+        let mut index = Index { mapping: Arc::new(random.mapping()), views: vec![], rows: vec![] };
+        let most_docs = random.pick(&[4, 40, 40, 300, 300, 300, 1500]);
+        for number in 0..1 + random.below(9) {
+            let docs = random.below(most_docs);
+            index.add_part(random, docs, &folder.join(number.to_string()));
+        }
+        index
+    }
+
+    fn add_part(&mut self, random: &mut Random, docs: usize, path: &Path) {
+        let tail = Arc::new(Tail::new(self.mapping.clone()));
+        let visible_share = random.pick(&[1.0, 0.9, 0.9, 0.5, 0.05]);
+        let mut visible = Vec::new();
+        for _ in 0..docs {
+            if random.chance(visible_share) {
+                self.rows.push(random.row(self.rows.len()));
+                visible.push(tail.push(&self.rows[self.rows.len() - 1]));
+            } else {
+                // Another version of a row that is visible here, or elsewhere, or nowhere.
+                let n = random.below(self.rows.len() + 10);
+                tail.push(&random.row(n));
+            }
+        }
+        let mut part = Part::Tail(tail.clone());
+        if random.chance(0.6) {
+            let keep =
+                |_, doc: Doc| !doc.0.is_multiple_of(5) || visible.binary_search(&doc).is_ok();
+            let (segment, map) =
+                snapdex_segment::write(path, &self.mapping, &[part], keep).unwrap();
+            visible = visible.iter().map(|&doc| map.get(0, doc).unwrap()).collect();
+            part = Part::Segment(Arc::new(segment));
+        }
+        let mut view = View::none(part);
+        visible.into_iter().for_each(|doc| view.show(doc));
+        self.views.push(view);
+        for n in 0..random.below(70) {
+            tail.push(&random.row(n));
+        }
+    }
+
+    /// The response on which all agree, unless all refuse the search.
+    fn compare(&self, random: &mut Random, body: &Value, seed: u64) -> Option<Value> {
+        let mapping = &self.mapping;
+        let request = Request::parse(&Body::parse(&body.to_string()).unwrap(), mapping, 0)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error}: {body}"));
+        let expected = snapdex_scan::scan(&request, mapping, "t", &self.rows);
+
+        let mut shares = vec![Vec::new(); 1 + random.below(7)];
+        for view in &self.views {
+            let share = random.below(shares.len());
+            shares[share].push(view.clone());
+        }
+        let whole = snapdex_search::answer(&request, mapping, &self.views, distant());
+        for (shares, answer) in [(1, whole), (shares.len(), self.gather(&request, &shares))] {
+            let envelope = Envelope { index: "t", shards: 1, took: Duration::ZERO, pit_id: None };
+            let found = answer.map(|answer| answer.to_json(&request, mapping, &envelope));
+            let [found, expected] = [&found, &expected].map(|outcome| match outcome {
+                Ok(json) => json.as_str(),
+                Err(error) => error.kind.name(),
+            });
+            assert!(
+                found == expected,
+                "seed {seed}, {shares} shares: {body}\nindex: {}\n scan: {}",
+                around_difference(found, expected),
+                around_difference(expected, found),
+            );
+        }
+        expected.ok().map(|json| json.parse().unwrap())
+    }
+
+    fn gather(&self, request: &Request, shares: &[Vec<View>]) -> Result<Answer> {
+        let (mut gather, mut round) = Gather::new(request, &self.mapping, shares.len());
+        loop {
+            let partials = shares.iter().map(|views| {
+                snapdex_search::execute(request, &self.mapping, &sent(&round), views, distant())
+                    .map(|partial| sent(&partial))
+            });
+            match gather.absorb(partials.collect::<Result<_>>()?)? {
+                Step::Again(next) => round = next,
+                Step::Done(answer) => return Ok(answer),
+            }
+        }
+    }
+}
+
+/// A message as another node would receive it.
+fn sent<T: Serialize + DeserializeOwned>(message: &T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(message).unwrap()).unwrap()
+}
+
+fn distant() -> Instant {
+    Instant::now() + Duration::from_secs(3600)
+}
+
+fn around_difference(text: &str, other: &str) -> String {
+    let same = text.chars().zip(other.chars()).take_while(|(a, b)| a == b).count();
+    text.chars().skip(same.saturating_sub(200)).take(400).collect()
+}
