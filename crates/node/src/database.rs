@@ -1,0 +1,128 @@
+//! The database, as a node sees it: somewhere among the stores is a leader that grants snapshots.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdex_mvcc::Position;
+use snapdex_protocol::to_database::{
+    FeedReply, Fresh, Grant, Pin, ReadFeed, Refusal, Resolve, Unpin,
+};
+use snapdex_protocol::to_node::LONG_POLL;
+use snapdex_protocol::{Network, Request};
+use snapdex_schema::{ErrorKind, Result};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
+
+/// How long a store may take over a read before the next is tried. It may have been paused.
+const READ_PATIENCE: Duration = Duration::from_millis(500);
+const WRITE_PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const MAX_WAITING: usize = 4096;
+
+type Waiter = oneshot::Sender<Result<Grant>>;
+
+/// A client of the database. Its calls go on until a leader answers, so callers bring a deadline.
+#[derive(Clone)]
+pub struct Database {
+    stores: Arc<Stores>,
+    waiting: mpsc::Sender<Waiter>,
+}
+
+struct Stores {
+    network: Network,
+    /// Which of the stores is thought to lead.
+    guess: watch::Sender<usize>,
+}
+
+impl Database {
+    pub fn new(network: Network) -> Self {
+        let stores = Arc::new(Stores { network, guess: watch::Sender::new(0) });
+        let (waiting, waiters) = mpsc::channel(MAX_WAITING);
+        tokio::spawn(grant_in_rounds(stores.clone(), waiters));
+        Database { stores, waiting }
+    }
+
+    /// A snapshot with every commit that anybody could have seen before this call.
+    pub async fn fresh(&self) -> Result<Grant> {
+        let (waiter, grant) = oneshot::channel();
+        let _ = self.waiting.send(waiter).await;
+        grant.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))?
+    }
+
+    /// The snapshot behind a token, if it is open.
+    pub async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant> {
+        self.stores.call(&Resolve { token: token.into(), keep_alive }, READ_PATIENCE).await
+    }
+
+    /// Pins a fresh snapshot, and returns its token.
+    pub async fn pin(&self, index: String, keep_alive: Duration) -> Result<String> {
+        self.stores.call(&Pin { index, keep_alive }, WRITE_PATIENCE).await
+    }
+
+    /// Releases pins, and says of each whether it was open.
+    pub async fn unpin(&self, tokens: Vec<String>) -> Result<Vec<bool>> {
+        self.stores.call(&Unpin { tokens }, WRITE_PATIENCE).await
+    }
+
+    /// The feed after a position. If there is nothing yet, it waits a while for something.
+    pub async fn read_feed(&self, after: Position) -> FeedReply {
+        let request = ReadFeed { after };
+        loop {
+            // A long wait looks just like a paused leader, so we rely on searches to notice one.
+            let mut guess = self.stores.guess.subscribe();
+            tokio::select! {
+                reply = self.stores.call(&request, 2 * LONG_POLL) => match reply {
+                    Ok(reply) => return reply,
+                    Err(_) => sleep(RETRY_PAUSE).await,
+                },
+                _ = guess.changed() => {}
+            }
+        }
+    }
+}
+
+/// Serves all who wait with one round trip. Whoever comes while it is under way waits for the next,
+/// since this one's snapshot may be from before they asked.
+async fn grant_in_rounds(stores: Arc<Stores>, mut waiters: mpsc::Receiver<Waiter>) {
+    let mut round = Vec::new();
+    while waiters.recv_many(&mut round, MAX_WAITING).await > 0 {
+        let grant = stores.call(&Fresh, READ_PATIENCE).await;
+        for waiter in round.drain(..) {
+            let _ = waiter.send(grant.clone());
+        }
+    }
+}
+
+impl Stores {
+    async fn call<R, T>(&self, request: &R, patience: Duration) -> Result<T>
+    where
+        R: Request<Reply = Result<T, Refusal>>,
+    {
+        let stores = &self.network.cluster().stores;
+        loop {
+            let guess = *self.guess.borrow();
+            match timeout(patience, self.network.call(stores[guess].id(), request)).await {
+                Ok(Ok(Ok(reply))) => return Ok(reply),
+                Ok(Ok(Err(Refusal::Failed(error)))) => return Err(error),
+                Ok(Ok(Err(Refusal::NotLeading)) | Err(_)) | Err(_) => {}
+            }
+            sleep(RETRY_PAUSE).await;
+            self.move_on_from(guess);
+        }
+    }
+
+    /// Guesses the next store that is up, unless another caller has moved on already.
+    fn move_on_from(&self, failed: usize) {
+        let stores = &self.network.cluster().stores;
+        let following = |step| (failed + step) % stores.len();
+        let is_up = |&at: &usize| !self.network.is_down(stores[at].id());
+        let next = (1..=stores.len()).map(following).find(is_up).unwrap_or(following(1));
+        self.guess.send_if_modified(|guess| {
+            let moves = *guess == failed && next != failed;
+            if moves {
+                *guess = next;
+            }
+            moves
+        });
+    }
+}

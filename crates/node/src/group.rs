@@ -1,0 +1,15 @@
+//! What the map and the shards both ask of their Raft groups.
+
+use bytes::Bytes;
+use snapdex_consensus::Group;
+use snapdex_protocol::to_node::NotLeader;
+
+/// Commits an entry and returns its index. Entries here are safe to repeat, so an unknown outcome
+/// is just another reason to try the next leader.
+pub async fn propose(group: &Group, entry: Bytes) -> Result<u64, NotLeader> {
+    group.propose(entry, None).await.map_err(|_| not_leader(group))
+}
+
+pub fn not_leader(group: &Group) -> NotLeader {
+    NotLeader { hint: group.status().borrow().leader }
+}

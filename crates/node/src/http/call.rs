@@ -1,0 +1,117 @@
+//! What every handler needs of a request, and the shapes of its response.
+
+use std::time::Duration;
+
+use axum::RequestExt;
+use axum::extract::{FromRequest, Query, RawPathParams, Request};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
+use snapdex_query::limits::MAX_BODY_BYTES;
+use snapdex_query::parse_duration;
+use snapdex_schema::{Error, ErrorKind, Result};
+
+/// A request, read whole.
+pub struct Call {
+    /// The index in the path, if there is one.
+    pub index: Option<String>,
+    /// The URL's parameters that nobody has taken yet.
+    pub parameters: Vec<(String, String)>,
+    pub body: String,
+    pretty: bool,
+}
+
+/// An error on its way to the client.
+pub struct Failure(Error);
+
+/// What a handler returns.
+pub type Reply = Result<Response, Failure>;
+
+impl<S: Send + Sync> FromRequest<S> for Call {
+    type Rejection = Failure;
+
+    async fn from_request(mut request: Request, _: &S) -> Result<Self, Failure> {
+        let invalid = |reason: String| ErrorKind::Invalid.because(reason);
+        let path = request.extract_parts::<RawPathParams>().await;
+        let index = path.map_err(|e| invalid(e.body_text()))?.iter().next().map(|(_, v)| v.into());
+        let Query(parameters) =
+            Query::try_from_uri(request.uri()).map_err(|e| invalid(e.body_text()))?;
+        let body =
+            axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES).await.map_err(|_| {
+                invalid(format!("the body is broken, or over the limit of {MAX_BODY_BYTES} bytes"))
+            })?;
+        let body = String::from_utf8(body.into())
+            .map_err(|error| invalid(format!("the body is not UTF-8: {error}")))?;
+        let mut call = Call { index, parameters, body, pretty: false };
+        call.pretty = call.take("pretty").is_some_and(|value| value != "false");
+        Ok(call)
+    }
+}
+
+impl Call {
+    /// Takes a parameter of the URL.
+    pub fn take(&mut self, name: &str) -> Option<String> {
+        self.parameters.extract_if(.., |(key, _)| key == name).last().map(|(_, value)| value)
+    }
+
+    /// Takes a parameter such as `30s`.
+    pub fn take_duration(&mut self, name: &str) -> Result<Option<Duration>> {
+        self.take(name).map(|text| parse_duration(&text)).transpose()
+    }
+
+    /// Refuses the parameters that nobody took.
+    pub fn expect_no_more(&self) -> Result<()> {
+        match self.parameters.first() {
+            Some((name, _)) => {
+                Err(ErrorKind::Invalid.because(format!("the parameter [{name}] is not supported")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// A successful response.
+    pub fn reply(&self, body: impl Into<String>) -> Reply {
+        let mut body = body.into();
+        if self.pretty
+            && let Ok(value) = serde_json::from_str::<serde_json::Value>(&body)
+        {
+            body = format!("{value:#}\n");
+        }
+        Ok(json(StatusCode::OK, body))
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Failure(error)
+    }
+}
+
+impl Failure {
+    /// The body of the response.
+    pub fn to_json(&self) -> String {
+        error_json(self.0.kind.name(), &self.0.reason, self.0.kind.status())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.kind.status());
+        json(status.unwrap_or(StatusCode::INTERNAL_SERVER_ERROR), self.to_json())
+    }
+}
+
+pub fn error_json(kind: &str, reason: &str, status: u16) -> String {
+    let cause = json!({"type": kind, "reason": reason});
+    json!({"error": {"root_cause": [cause], "type": kind, "reason": reason}, "status": status})
+        .to_string()
+}
+
+pub fn json(status: StatusCode, body: String) -> Response {
+    (status, [(header::CONTENT_TYPE, "application/json; charset=UTF-8")], body).into_response()
+}
+
+/// The `_shards` of a response. An answer comes from all of them, or there is none.
+pub fn all_shards(shards: u16) -> serde_json::Value {
+    json!({"total": shards, "successful": shards, "skipped": 0, "failed": 0})
+}

@@ -1,0 +1,103 @@
+//! What the cluster says about itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde_json::{Value, json};
+use snapdex_mvcc::Position;
+use snapdex_protocol::status::{ClusterStatus, Health};
+use snapdex_protocol::to_node::Report;
+use snapdex_schema::ErrorKind;
+use tokio::time::{Instant, sleep};
+
+use super::call::{Call, Reply};
+use crate::node::Node;
+use crate::search::Deadline;
+use crate::status::gather;
+
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(30);
+const HEALTH_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Clients read `version` to learn which dialect to speak.
+pub async fn welcome(State(node): State<Arc<Node>>, call: Call) -> Reply {
+    let cluster = &node.coordinator.network.cluster().name;
+    let welcome = json!({
+        "name": node.name,
+        "cluster_name": cluster,
+        "cluster_uuid": cluster,
+        "version": {
+            "distribution": "opensearch",
+            "number": "3.0.0",
+            "snapdex": env!("CARGO_PKG_VERSION"),
+        },
+        "tagline": "Exactly what the database would say",
+    });
+    call.reply(welcome.to_string())
+}
+
+pub async fn mapping(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+    let deadline = Deadline::after(call.take_duration("timeout")?);
+    call.expect_no_more()?;
+    let index = call.index.clone().unwrap_or_default();
+    let layout = node.coordinator.present_layout(&index, deadline).await?;
+    let mappings = snapdex_query::mapping_json(&layout.definition);
+    call.reply(json!({index: {"mappings": mappings}}).to_string())
+}
+
+pub async fn health(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+    let deadline = Deadline::after(call.take_duration("timeout")?.or(Some(HEALTH_TIMEOUT)));
+    let wanted = match call.take("wait_for_status") {
+        Some(name) => serde_json::from_value(name.into())
+            .map_err(|_| ErrorKind::Invalid.because("[wait_for_status] is green, yellow or red"))?,
+        None => Health::Red,
+    };
+    call.expect_no_more()?;
+    let status = loop {
+        let status = gather(&node.coordinator.network, &node.coordinator.map).await;
+        if status.health >= wanted || Instant::now() >= deadline.instant() {
+            break status;
+        }
+        sleep(HEALTH_INTERVAL).await;
+    };
+    let timed_out = status.health < wanted;
+    let mut response = call.reply(health_json(&status, timed_out).to_string())?;
+    if timed_out {
+        *response.status_mut() = StatusCode::REQUEST_TIMEOUT;
+    }
+    Ok(response)
+}
+
+fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
+    let nodes = status.nodes.iter().filter(|node| node.up).count();
+    let shards = || status.indexes.iter().flat_map(|index| &index.shards);
+    let reports = || shards().flat_map(|shard| &shard.replicas).map(|replica| &replica.report);
+    let (replicas, open) = (reports().count(), reports().flatten().count());
+    let active = reports().flatten().filter(|report| report.ready && report.group.voting).count();
+    json!({
+        "cluster_name": status.cluster,
+        "status": status.health,
+        "timed_out": timed_out,
+        "number_of_nodes": nodes,
+        "number_of_data_nodes": nodes,
+        "active_primary_shards": shards().filter(|shard| shard.leader.is_some()).count(),
+        "active_shards": active,
+        "relocating_shards": 0,
+        "initializing_shards": open - active,
+        "unassigned_shards": replicas - open,
+    })
+}
+
+pub async fn status(State(node): State<Arc<Node>>, call: Call) -> Reply {
+    call.expect_no_more()?;
+    let status = gather(&node.coordinator.network, &node.coordinator.map).await;
+    call.reply(json!(status).to_string())
+}
+
+pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
+    let report = node.clone().report(Report { expected: Position(0) }).await;
+    let text = node.metrics.render(&node.coordinator.map.borrow(), &report.replicas);
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
+}

@@ -1,0 +1,52 @@
+//! OpenSearch's search API. Writes go through the database, so there is nothing here that writes.
+
+mod call;
+mod cluster;
+mod pins;
+mod search;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::Response;
+use axum::routing::{delete, get, post};
+use axum::serve::ListenerExt;
+use tokio::net::TcpListener;
+use tower_http::decompression::RequestDecompressionLayer;
+
+use crate::node::Node;
+
+/// Serves HTTP until the listener fails.
+pub async fn serve(node: Arc<Node>, listener: TcpListener) -> std::io::Result<()> {
+    let router = Router::new()
+        .route("/_search", get(search::search).post(search::search))
+        .route("/{index}/_search", get(search::search).post(search::search))
+        .route("/{index}/_count", get(search::count).post(search::count))
+        .route("/_msearch", get(search::multi_search).post(search::multi_search))
+        .route("/{index}/_msearch", get(search::multi_search).post(search::multi_search))
+        .route("/{index}/_search/point_in_time", post(pins::pin))
+        .route("/_search/point_in_time", delete(pins::unpin))
+        .route("/", get(cluster::welcome))
+        .route("/{index}/_mapping", get(cluster::mapping))
+        .route("/_cluster/health", get(cluster::health))
+        .route("/_status", get(cluster::status))
+        .route("/metrics", get(cluster::metrics))
+        .fallback(async |request| no_handler(StatusCode::BAD_REQUEST, request))
+        .method_not_allowed_fallback(async |request| {
+            no_handler(StatusCode::METHOD_NOT_ALLOWED, request)
+        })
+        .layer(RequestDecompressionLayer::new())
+        .with_state(node);
+    axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), router).await
+}
+
+fn no_handler(status: StatusCode, request: Request) -> Response {
+    let reason = format!(
+        "no handler for {} {}; nodes only search, and rows and indexes are changed through SQL",
+        request.method(),
+        request.uri().path()
+    );
+    call::json(status, call::error_json("illegal_argument_exception", &reason, status.as_u16()))
+}

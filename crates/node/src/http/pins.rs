@@ -1,0 +1,58 @@
+//! Pinned snapshots, which OpenSearch calls points in time. The database keeps them.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use snapdex_schema::ErrorKind;
+
+use super::call::{Call, Reply, all_shards};
+use crate::node::Node;
+use crate::search::Deadline;
+
+pub async fn pin(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+    let deadline = Deadline::after(call.take_duration("timeout")?);
+    let keep_alive = call.take_duration("keep_alive")?.ok_or_else(|| {
+        ErrorKind::Invalid.because("say how long to keep the snapshot, as in ?keep_alive=30m")
+    })?;
+    call.take("allow_partial_pit_creation");
+    call.expect_no_more()?;
+
+    let index = call.index.clone().unwrap_or_default();
+    let shards = node.coordinator.present_layout(&index, deadline).await?.definition.shards;
+    let token = deadline.database(node.coordinator.database.pin(index, keep_alive)).await?;
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_millis() as u64);
+    let reply = json!({"pit_id": token, "_shards": all_shards(shards), "creation_time": now_ms});
+    call.reply(reply.to_string())
+}
+
+pub async fn unpin(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Unpin {
+        pit_id: Tokens,
+    }
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Tokens {
+        One(String),
+        Many(Vec<String>),
+    }
+
+    let deadline = Deadline::after(call.take_duration("timeout")?);
+    call.expect_no_more()?;
+    let tokens = match serde_json::from_str(&call.body) {
+        Ok(Unpin { pit_id: Tokens::One(token) }) => vec![token],
+        Ok(Unpin { pit_id: Tokens::Many(tokens) }) if !tokens.is_empty() => tokens,
+        _ => Err(ErrorKind::Invalid.because(r#"the body must be {"pit_id": ["TOKEN", ...]}"#))?,
+    };
+    let were_open = deadline.database(node.coordinator.database.unpin(tokens.clone())).await?;
+    if !were_open.contains(&true) {
+        Err(ErrorKind::SnapshotClosed.because("no such pin: it has been released, or has expired"))?;
+    }
+    let pit = |(token, open)| json!({"successful": open, "pit_id": token});
+    let pits: Vec<Value> = tokens.iter().zip(were_open).map(pit).collect();
+    call.reply(json!({"pits": pits}).to_string())
+}

@@ -1,0 +1,125 @@
+//! `_search`, `_count` and `_msearch`.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use futures::{StreamExt, stream};
+use serde_json::{Map, Value, json};
+use snapdex_query::Body;
+use snapdex_schema::{ErrorKind, Result};
+
+use super::call::{Call, Failure, Reply, all_shards};
+use crate::node::Node;
+use crate::search::Deadline;
+
+const MAX_SEARCHES_IN_ONE_CALL: usize = 1000;
+const SEARCHES_AT_ONCE: usize = 8;
+
+pub async fn search(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+    let timeout = call.take_duration("timeout")?;
+    let body = parse(&call.body, &call.parameters)?;
+    let response = respond(&node, call.index.as_deref(), &body, timeout).await?;
+    call.reply(response)
+}
+
+pub async fn count(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+    let deadline = Deadline::after(call.take_duration("timeout")?);
+    let mut body = Body::parse(&call.body)?.into_count()?;
+    set_parameters(&mut body, &call.parameters)?;
+    let search = node.coordinator.search(call.index.as_deref(), &body, deadline);
+    let answered = node.metrics.count_search(search).await?;
+    let (count, shards) = (answered.total(), all_shards(answered.shards()));
+    call.reply(json!({"count": count, "_shards": shards}).to_string())
+}
+
+/// The body is a header line and a body line for each search. Each succeeds or fails by itself.
+pub async fn multi_search(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+    let began = Instant::now();
+    let timeout = call.take_duration("timeout")?;
+    call.take("max_concurrent_searches");
+    let searches = split(&call)?;
+
+    let one = |(header, body): (Header, String)| {
+        let (node, call) = (&node, &call);
+        async move {
+            let searching = async {
+                let mut body = parse(&body, &call.parameters)?;
+                set_parameters(&mut body, &header.parameters)?;
+                respond(node, header.index.or(call.index.clone()).as_deref(), &body, timeout).await
+            };
+            match searching.await {
+                Ok(json) => format!(r#"{},"status":200}}"#, &json[..json.len() - 1]),
+                Err(error) => Failure::from(error).to_json(),
+            }
+        }
+    };
+    let responses: Vec<String> =
+        stream::iter(searches).map(one).buffered(SEARCHES_AT_ONCE).collect().await;
+    let took = began.elapsed().as_millis();
+    call.reply(format!(r#"{{"took":{took},"responses":[{}]}}"#, responses.join(",")))
+}
+
+async fn respond(
+    node: &Node,
+    index: Option<&str>,
+    body: &Body,
+    timeout: Option<Duration>,
+) -> Result<String> {
+    let deadline = Deadline::after(timeout.or(body.timeout()?));
+    let answered =
+        node.metrics.count_search(node.coordinator.search(index, body, deadline)).await?;
+    Ok(answered.to_json(body.pit()?.as_ref().map(|pit| pit.id.as_str())))
+}
+
+fn parse(text: &str, parameters: &[(String, String)]) -> Result<Body> {
+    let mut body = Body::parse(text)?;
+    set_parameters(&mut body, parameters)?;
+    Ok(body)
+}
+
+fn set_parameters(body: &mut Body, parameters: &[(String, String)]) -> Result<()> {
+    parameters.iter().try_for_each(|(name, value)| body.set_parameter(name, value))
+}
+
+/// The line before each search of an `_msearch`.
+#[derive(Default)]
+struct Header {
+    index: Option<String>,
+    parameters: Vec<(String, String)>,
+}
+
+fn split(call: &Call) -> Result<Vec<(Header, String)>> {
+    let lines: Vec<&str> = call.body.trim_end().lines().collect();
+    let (pairs, odd) = lines.as_chunks::<2>();
+    if pairs.is_empty() || !odd.is_empty() || pairs.len() > MAX_SEARCHES_IN_ONE_CALL {
+        return Err(ErrorKind::Invalid.because(format!(
+            "_msearch takes 1 to {MAX_SEARCHES_IN_ONE_CALL} searches, each as a header line and a \
+             body line"
+        )));
+    }
+    pairs.iter().map(|&[header, body]| Ok((Header::parse(header)?, body.into()))).collect()
+}
+
+impl Header {
+    fn parse(line: &str) -> Result<Header> {
+        let invalid = |reason: String| ErrorKind::Invalid.because(reason);
+        let line = if line.trim().is_empty() { "{}" } else { line };
+        let options: Map<String, Value> = serde_json::from_str(line)
+            .map_err(|error| invalid(format!("a header of _msearch is malformed: {error}")))?;
+        let mut header = Header::default();
+        for (name, value) in options {
+            let value = match value {
+                Value::Array(mut values) if values.len() == 1 => values.remove(0),
+                value => value,
+            };
+            match (name.as_str(), value) {
+                ("index", Value::String(index)) => header.index = Some(index),
+                ("index", _) => return Err(invalid("[index] must name one index".into())),
+                (_, Value::String(text)) => header.parameters.push((name, text)),
+                (_, value) => header.parameters.push((name, value.to_string())),
+            }
+        }
+        Ok(header)
+    }
+}

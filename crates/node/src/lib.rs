@@ -1,0 +1,115 @@
+//! A search node.
+//!
+//! ```text
+//!   http ──► search ──► shards ──► one driver a replica ◄── its Raft log ◄── the link
+//!              │           ▲                            ◄── the feed     ◄─┐
+//!              │          map: which replicas to hold                      │
+//!              └──────────────────► database: snapshots, tokens, pins ─────┘
+//! ```
+//!
+//! A node decides nothing about transactions. It keeps what the database's link sends, asks the
+//! database what a snapshot is, and answers only from replicas that prove they have reached it.
+
+mod database;
+mod group;
+mod http;
+mod map;
+mod metrics;
+mod node;
+mod search;
+mod shards;
+mod status;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use futures::{FutureExt, TryFutureExt};
+use snapdex_consensus::Consensus;
+use snapdex_protocol::{Cluster, Folder, Network, Router, bind};
+use tokio::runtime::Runtime;
+
+use crate::database::Database;
+use crate::map::MapMember;
+use crate::node::Node;
+use crate::search::{Coordinator, Executor};
+use crate::shards::Shards;
+
+/// What a node needs to start.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The cluster's members.
+    pub cluster: Cluster,
+    /// Which of its nodes this is.
+    pub name: String,
+    /// Where it keeps its files.
+    pub dir: PathBuf,
+    /// The address to serve HTTP on.
+    pub http: String,
+    /// The address to serve peers on, if not the one at which they reach it.
+    pub listen: Option<String>,
+}
+
+/// Runs a node, on a multi-threaded runtime, until something fails that it cannot work around.
+pub async fn run(config: Config) -> Result<()> {
+    let Config { cluster, name, dir, http, listen } = config;
+    cluster.check().map_err(|problem| anyhow!(problem))?;
+    let member = cluster.nodes.iter().find(|node| node.name == name);
+    let member = member.with_context(|| format!("{name} is not one of the cluster's nodes"))?;
+    let me = member.id();
+    let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
+    let http_listener = bind(&http).await?;
+    let folder = Folder::claim(&dir, &cluster, &name)?;
+
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let network = Network::new(&cluster);
+    let database = Database::new(network.clone());
+    let consensus = Consensus::open(&folder.path().join("log"), me, network.clone())?;
+    let map = map::Copy::default();
+    let joined = cluster
+        .map_members()
+        .contains(&me)
+        .then(|| MapMember::join(folder.path(), &consensus, network.clone(), map.clone()));
+    let (map_member, applying_map) = joined.transpose()?.unzip();
+
+    let shards_dir = folder.path().join("shards");
+    let shards = Arc::new(Shards::new(shards_dir, me, consensus.clone(), database.clone(), cores));
+    let executor = Executor::new(shards.clone(), cores);
+    let coordinator = Coordinator {
+        me,
+        network: network.clone(),
+        database: database.clone(),
+        map: map.subscribe(),
+        executor,
+    };
+    let metrics = metrics::Metrics::default();
+    let node = Arc::new(Node { name, map_member, shards: shards.clone(), coordinator, metrics });
+    tracing::info!("{} serves HTTP on {http}", node.name);
+
+    let mut parts = tokio::task::JoinSet::<Result<()>>::new();
+    let router = node.routes(consensus.routes(Router::default()));
+    let replicas = replica_runtime(cores)?;
+    let (following_map, following_feed) = (map.subscribe(), node.clone());
+    parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
+    parts.spawn(http::serve(node, http_listener).err_into());
+    parts.spawn(async move { shards.follow(following_map, replicas.handle()).await });
+    parts.spawn(async move {
+        let Node { shards, metrics, .. } = &*following_feed;
+        tokio::join!(
+            shards.feed.follow(&database, metrics),
+            snapdex_protocol::map::follow(&network, &map)
+        );
+        Ok(())
+    });
+    if let Some(applying_map) = applying_map {
+        parts.spawn(applying_map);
+    }
+    parts.join_next().await.context("the node has nothing to do")??
+}
+
+/// The threads that replicas run on. They last as long as the process.
+fn replica_runtime(cores: usize) -> Result<&'static Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(cores.clamp(2, 8)).thread_name("replica").enable_time();
+    Ok(Box::leak(Box::new(builder.build()?)))
+}

@@ -1,0 +1,87 @@
+//! What a node counts, for `/metrics`.
+
+use std::time::Instant;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use snapdex_mvcc::FeedBatch;
+use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::status::ReplicaReport;
+use snapdex_schema::Result;
+
+type Labels = Vec<(&'static str, String)>;
+
+/// The node's running counts.
+pub struct Metrics {
+    searches: Family<[(&'static str, &'static str); 1], Counter>,
+    search_seconds: Histogram,
+    feed_batches: Counter,
+    feed_records: Counter,
+    feed_bytes: Counter,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Metrics {
+            searches: Family::default(),
+            search_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
+            feed_batches: Counter::default(),
+            feed_records: Counter::default(),
+            feed_bytes: Counter::default(),
+        }
+    }
+}
+
+impl Metrics {
+    /// Runs a search, and counts how it went.
+    pub async fn count_search<T>(&self, search: impl Future<Output = Result<T>>) -> Result<T> {
+        let began = Instant::now();
+        let result = search.await;
+        let outcome = result.as_ref().map_or_else(|error| error.kind.name(), |_| "ok");
+        self.searches.get_or_create(&[("outcome", outcome)]).inc();
+        self.search_seconds.observe(began.elapsed().as_secs_f64());
+        result
+    }
+
+    pub fn count_feed(&self, batch: &FeedBatch) {
+        self.feed_batches.inc();
+        self.feed_records.inc_by(batch.records.len() as u64);
+        self.feed_bytes.inc_by(postcard::experimental::serialized_size(batch).unwrap_or(0) as u64);
+    }
+
+    /// The counts, and the present figures of `replicas`, in Prometheus's text format.
+    pub fn render(&self, map: &ClusterMap, replicas: &[ReplicaReport]) -> String {
+        let mut registry = Registry::with_prefix("snapdex");
+        registry.register("searches", "Searches that this node coordinated", self.searches.clone());
+        registry.register("search_seconds", "How long they took", self.search_seconds.clone());
+        registry.register("feed_batches", "Batches of the feed", self.feed_batches.clone());
+        registry.register("feed_records", "Records in those batches", self.feed_records.clone());
+        registry.register("feed_bytes", "Size of those batches", self.feed_bytes.clone());
+
+        let mut each_replica = |name, help, figure: fn(&ReplicaReport) -> u64| {
+            let family = Family::<Labels, Gauge>::default();
+            for replica in replicas {
+                let Some(layout) = map.layouts.get(&replica.shard.generation) else { continue };
+                let index = layout.definition.name.replace(['\\', '"', '\n'], "_");
+                let labels = vec![("index", index), ("shard", replica.shard.to_string())];
+                family.get_or_create(&labels).set(figure(replica) as i64);
+            }
+            registry.register(name, help, family);
+        };
+        each_replica("position", "How far the replica has applied the feed", |r| r.position.0);
+        each_replica("leading", "Whether it leads its shard", |r| r.group.leading.into());
+        each_replica("live_versions", "Versions that fresh snapshots see", |r| r.live_versions);
+        each_replica("dead_versions", "Versions that have ended or aborted", |r| r.dead_versions);
+        each_replica("unresolved_versions", "Versions of open writers", |r| r.unresolved_versions);
+        each_replica("side_records", "Side records held", |r| r.side_records);
+        each_replica("segments", "Sealed segments", |r| r.segments);
+        each_replica("disk_bytes", "Size of the replica's files", |r| r.disk_bytes);
+
+        let mut text = String::new();
+        let _ = prometheus_client::encoding::text::encode(&mut text, &registry);
+        text
+    }
+}

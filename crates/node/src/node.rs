@@ -1,0 +1,98 @@
+//! A running node, and its answers to links and to other nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{OptionFuture, join_all};
+use snapdex_protocol::Router;
+use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::status::NodeReport;
+use snapdex_protocol::to_node::{
+    Append, Applied, ChangeMap, LONG_POLL, NotLeader, Report, Search, WatchMap,
+};
+use snapdex_query::Body;
+use snapdex_schema::Result;
+use snapdex_search::Partial;
+use tokio::time::{Instant, timeout};
+
+use crate::map::MapMember;
+use crate::metrics::Metrics;
+use crate::search::{Coordinator, Deadline, SearchShare, Setback};
+use crate::shards::Shards;
+
+/// How long a replica may take to open, or to reach a position, before it is reported as it is.
+const MOMENT: Duration = Duration::from_millis(200);
+
+/// The parts of a node.
+pub struct Node {
+    pub name: String,
+    pub map_member: Option<MapMember>,
+    pub shards: Arc<Shards>,
+    pub coordinator: Coordinator,
+    pub metrics: Metrics,
+}
+
+impl Node {
+    /// Adds the answers to everything that links and other nodes ask.
+    pub fn routes(self: &Arc<Self>, router: Router) -> Router {
+        router
+            .request_with(self, Node::append)
+            .request_with(self, Node::change_map)
+            .request_with(self, Node::watch_map)
+            .request_with(self, Node::report)
+            .request_with(self, Node::search)
+            .request_with(self, Node::search_share)
+    }
+
+    async fn append(self: Arc<Self>, append: Append) -> Result<Applied, NotLeader> {
+        let hosted = timeout(MOMENT, self.shards.wait_for(append.shard)).await;
+        hosted.map_err(|_| NotLeader::default())?.append(append.batch).await
+    }
+
+    async fn change_map(self: Arc<Self>, change: ChangeMap) -> Result<Arc<ClusterMap>, NotLeader> {
+        self.map_member.as_ref().ok_or_else(NotLeader::default)?.change(change).await
+    }
+
+    async fn watch_map(self: Arc<Self>, watch: WatchMap) -> Option<Arc<ClusterMap>> {
+        let mut map = self.coordinator.map.clone();
+        let later = timeout(LONG_POLL, map.wait_for(|map| map.version > watch.after)).await;
+        Some(later.ok()?.ok()?.clone())
+    }
+
+    pub async fn report(self: Arc<Self>, Report { expected }: Report) -> NodeReport {
+        let map_version = self.coordinator.map.borrow().version;
+        let (hosted, until) = (self.shards.all(), Instant::now() + MOMENT);
+        NodeReport {
+            boot: self.shards.boot(),
+            map: OptionFuture::from(self.map_member.as_ref().map(MapMember::report)).await,
+            map_version,
+            replicas: join_all(hosted.iter().map(|hosted| hosted.report(expected, until))).await,
+        }
+    }
+
+    async fn search(self: Arc<Self>, search: Search) -> Result<String> {
+        let Search { generation, body, snapshot } = search;
+        let answering = async {
+            let body = Body::parse(&body)?;
+            if body.pit()?.is_some() {
+                return Err(snapdex_schema::ErrorKind::Invalid.because(
+                    "[pit] cannot be used in SQL, which searches at the statement's snapshot; \
+                     use SET TRANSACTION SNAPSHOT",
+                ));
+            }
+            let deadline = Deadline::after(body.timeout()?);
+            Ok(self
+                .coordinator
+                .search_at(generation, &body, snapshot, deadline)
+                .await?
+                .to_json(None))
+        };
+        self.metrics.count_search(answering).await
+    }
+
+    async fn search_share(self: Arc<Self>, share: SearchShare) -> Result<Partial, Setback> {
+        let layout = self.coordinator.layout(share.generation, Deadline::after(Some(MOMENT))).await;
+        let layout = layout.map_err(|_| Setback::Behind(share.shards.clone()))?;
+        self.coordinator.executor.serve(share, layout).await
+    }
+}

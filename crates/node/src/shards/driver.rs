@@ -1,0 +1,221 @@
+//! The task that owns one replica.
+//!
+//! It hands the replica its two inputs, the shard's Raft log and the feed, runs the replica's disk
+//! work on other threads, and publishes each new state for searches to read without a lock.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::{BoxFuture, OptionFuture};
+use rand::seq::IndexedRandom;
+use snapdex_consensus::{Event, Events, Group};
+use snapdex_index::{Done, IndexError, Job, Replica, State};
+use snapdex_mvcc::{Position, ShardId};
+use snapdex_protocol::MemberId;
+use snapdex_protocol::to_database::FeedReply;
+use snapdex_protocol::to_node::Applied;
+use snapdex_schema::Mapping;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::{JoinSet, block_in_place, spawn_blocking};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::feed::Inbox;
+use crate::database::Database;
+
+/// This bounds how much log and feed a restart replays, and so how much of each must be kept.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// A replica at one moment.
+#[derive(Clone)]
+pub struct Published {
+    pub state: State,
+    pub log_index: u64,
+    pub stream: Applied,
+    pub durable_position: Position,
+}
+
+/// How many jobs of each kind a node runs at once. They are apart so that a long merge cannot hold
+/// up the sealing that writes wait for.
+#[derive(Clone)]
+pub struct JobSlots {
+    pub checkpoints: Arc<Semaphore>,
+    pub merges: Arc<Semaphore>,
+}
+
+/// Everything that a replica's task works with.
+pub struct Driver {
+    pub shard: ShardId,
+    pub dir: PathBuf,
+    pub mapping: Arc<Mapping>,
+    /// The other nodes that hold the shard.
+    pub peers: Vec<MemberId>,
+    pub replica: Replica,
+    pub group: Group,
+    pub database: Database,
+    pub slots: JobSlots,
+    pub jobs: JoinSet<Result<Done>>,
+    pub published: watch::Sender<Published>,
+}
+
+impl Published {
+    pub fn of(replica: &Replica, durable_position: Position) -> Self {
+        let (incarnation, serial) = replica.stream();
+        let stream = Applied { incarnation, serial };
+        Published {
+            state: replica.state(),
+            log_index: replica.log_index(),
+            stream,
+            durable_position,
+        }
+    }
+}
+
+impl Driver {
+    /// Runs until `stop`, and returns once nothing more will be written to the replica's folder.
+    pub async fn run(
+        mut self,
+        events: Events,
+        inbox: Inbox,
+        stop: CancellationToken,
+    ) -> Result<()> {
+        let result = stop.run_until_cancelled(self.drive(events, inbox)).await;
+        while self.jobs.join_next().await.is_some() {}
+        result.unwrap_or(Ok(()))
+    }
+
+    async fn drive(&mut self, mut events: Events, mut inbox: Inbox) -> Result<()> {
+        // Replicas that start together should not all checkpoint together.
+        let first = Instant::now() + CHECKPOINT_INTERVAL.mul_f64(rand::random());
+        let mut checkpoints = interval_at(first, CHECKPOINT_INTERVAL);
+        checkpoints.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut reading: Option<BoxFuture<FeedReply>> = None;
+        loop {
+            let received = self.replica.received();
+            let is_reading = reading.is_some();
+            tokio::select! {
+                event = events.next(), if !self.replica.is_backlogged() => {
+                    self.take(event.context("its Raft group has stopped")?).await?;
+                }
+                batch = inbox.next(received), if !is_reading => {
+                    if batch.is_none_or(|batch| self.replica.feed(&batch).is_err()) {
+                        reading = Some(self.read_feed(Duration::ZERO));
+                    }
+                }
+                Some(reply) = OptionFuture::from(reading.as_mut()) => {
+                    let taken = match reply {
+                        FeedReply::Batch(batch) => self.replica.feed(&batch).is_ok(),
+                        FeedReply::Trimmed(trimmed) => {
+                            self.copy_a_peer(&mut events).await?;
+                            self.replica.received() >= trimmed
+                        }
+                    };
+                    reading = (!taken).then(|| self.read_feed(RETRY_PAUSE));
+                }
+                Some(done) = self.jobs.join_next() => self.finish(done??)?,
+                _ = checkpoints.tick() => self.start_checkpoint(),
+            }
+            if self.replica.seal_is_due() {
+                self.start_checkpoint();
+            }
+            let durable_position = self.published.borrow().durable_position;
+            self.published.send_replace(Published::of(&self.replica, durable_position));
+        }
+    }
+
+    async fn take(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Committed(entries) => {
+                for entry in entries {
+                    self.replica.apply(entry.index, postcard::from_bytes(&entry.data).ok());
+                }
+            }
+            Event::Export(export) => {
+                let checkpoint = self.replica.checkpoint();
+                block_in_place(|| export.provide(checkpoint.log_index, &checkpoint.files));
+            }
+            Event::Import(import) => {
+                if import.index <= self.replica.log_index() || self.install(&import.dir).await? {
+                    import.done();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Tries to replace the replica with a peer's, because the feed that it needs is gone.
+    async fn copy_a_peer(&mut self, events: &mut Events) -> Result<()> {
+        tracing::warn!(
+            "shard {} needs feed that is no longer kept, so it copies a peer",
+            self.shard
+        );
+        let peer = self.peers.choose(&mut rand::rng()).copied();
+        if let Some(Ok(fetched)) = OptionFuture::from(peer.map(|peer| self.group.fetch(peer))).await
+            && self.install(&fetched.dir).await?
+        {
+            events.restart_after(self.replica.log_index());
+        }
+        Ok(())
+    }
+
+    /// Installs a peer's checkpoint, unless it turns out to be damaged.
+    async fn install(&mut self, fetched: &Path) -> Result<bool> {
+        while let Some(done) = self.jobs.join_next().await {
+            self.replica.finish(done??)?;
+        }
+        let (shard, mapping) = (self.shard, self.mapping.clone());
+        match block_in_place(|| Replica::install(&self.dir, fetched, shard, mapping)) {
+            Ok(replica) => self.replica = replica,
+            Err(error @ IndexError::Damaged { .. }) => {
+                tracing::warn!("shard {shard} cannot use a peer's checkpoint: {error}");
+                return Ok(false);
+            }
+            Err(error) => return Err(error.into()),
+        }
+        tracing::info!("shard {shard} has installed a peer's checkpoint");
+        self.note_checkpoint();
+        Ok(true)
+    }
+
+    /// Reads the feed for this replica alone, after a pause.
+    fn read_feed(&self, pause: Duration) -> BoxFuture<'static, FeedReply> {
+        let (database, received) = (self.database.clone(), self.replica.received());
+        Box::pin(async move {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            database.read_feed(received).await
+        })
+    }
+
+    fn start_checkpoint(&mut self) {
+        if let Some(job) = self.replica.start_checkpoint() {
+            self.spawn(job, self.slots.checkpoints.clone());
+        }
+    }
+
+    fn finish(&mut self, done: Done) -> Result<()> {
+        block_in_place(|| self.replica.finish(done))?;
+        self.note_checkpoint();
+        if let Some(job) = self.replica.start_merge() {
+            self.spawn(job, self.slots.merges.clone());
+        }
+        Ok(())
+    }
+
+    fn note_checkpoint(&mut self) {
+        let checkpoint = self.replica.checkpoint();
+        self.group.checkpointed(checkpoint.log_index);
+        self.published.send_replace(Published::of(&self.replica, checkpoint.position));
+    }
+
+    fn spawn(&mut self, job: Job, slots: Arc<Semaphore>) {
+        self.jobs.spawn(async move {
+            let _slot = slots.acquire().await?;
+            Ok(spawn_blocking(|| job.run()).await?)
+        });
+    }
+}

@@ -1,0 +1,83 @@
+//! A replica, as the rest of the node sees it.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use snapdex_consensus::Group;
+use snapdex_index::{State, Unproven};
+use snapdex_mvcc::{Position, ShardId, Snapshot};
+use snapdex_protocol::status::ReplicaReport;
+use snapdex_protocol::to_node::{Applied, NotLeader};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+
+use super::driver::Published;
+use crate::group;
+
+/// A handle on an open replica.
+pub struct Hosted {
+    shard: ShardId,
+    group: Group,
+    published: watch::Receiver<Published>,
+    /// The last position at which it kept a search waiting in vain.
+    missed: AtomicU64,
+}
+
+impl Hosted {
+    pub(super) fn new(shard: ShardId, group: Group, published: watch::Receiver<Published>) -> Self {
+        Hosted { shard, group, published, missed: AtomicU64::new(0) }
+    }
+
+    /// Commits a batch to the shard's log, and says where its stream then stands. Waiting for the
+    /// batch to be applied as well keeps a link from outrunning the index.
+    pub async fn append(&self, batch: Bytes) -> Result<Applied, NotLeader> {
+        let index = group::propose(&self.group, batch).await?;
+        let mut published = self.published.clone();
+        let applied = published.wait_for(|now| now.log_index >= index).await;
+        applied.map(|now| now.stream).map_err(|_| NotLeader::default())
+    }
+
+    /// Waits for a state that proves itself caught up to `snapshot`.
+    pub async fn proven(&self, snapshot: &Snapshot, until: Instant) -> Result<State, Unproven> {
+        let mut published = self.published.clone();
+        loop {
+            let state = published.borrow_and_update().state.clone();
+            match state.proves(snapshot) {
+                Err(Unproven::Behind) => {}
+                verdict => return verdict.map(|()| state),
+            }
+            if !matches!(timeout_at(until, published.changed()).await, Ok(Ok(()))) {
+                self.missed.store(snapshot.position.0, Relaxed);
+                return Err(Unproven::Behind);
+            }
+        }
+    }
+
+    /// Whether it has made up for the last time that it was late. This only steers searches.
+    pub fn seems_current(&self) -> bool {
+        let missed = Position(self.missed.load(Relaxed));
+        missed == Position(0) || self.published.borrow().state.proves(&Snapshot::at(missed)).is_ok()
+    }
+
+    /// How the replica is, once it has reached `expected` or the time is up.
+    pub async fn report(&self, expected: Position, until: Instant) -> ReplicaReport {
+        let mut published = self.published.clone();
+        let reached = published.wait_for(|now| now.state.position() >= expected);
+        drop(timeout_at(until, reached).await);
+        let Published { state, durable_position, .. } = published.borrow().clone();
+        let stats = state.stats();
+        ReplicaReport {
+            shard: self.shard,
+            group: self.group.report().await,
+            ready: stats.ready,
+            position: stats.position,
+            durable_position,
+            live_versions: stats.live_versions,
+            dead_versions: stats.dead_versions,
+            unresolved_versions: stats.unresolved_versions,
+            side_records: stats.side_records,
+            segments: stats.segments,
+            disk_bytes: stats.disk_bytes,
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The picture of the whole cluster, made by asking every process just now.
+//!
+//! Green is a licence to destroy a disk, so it rests on nothing remembered: each member must itself
+//! say that it votes, and its leader, in the same term, that all have caught up.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use snapdex_mvcc::{Position, ShardId};
+use snapdex_protocol::map::{ClusterMap, Layout};
+use snapdex_protocol::status::{
+    ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, NodeReport, ReplicaStatus,
+    ShardStatus,
+};
+use snapdex_protocol::to_database::Describe;
+use snapdex_protocol::to_node::Report;
+use snapdex_protocol::{Cluster, Member, MemberId, Network};
+use tokio::sync::watch;
+
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Asks every store and node how it is.
+pub async fn gather(
+    network: &Network,
+    map: &watch::Receiver<std::sync::Arc<ClusterMap>>,
+) -> ClusterStatus {
+    let cluster = network.cluster();
+    let stores = network.survey(&cluster.stores, &Describe, PATIENCE).await;
+    let leader = stores.values().filter(|r| r.group.leading).max_by_key(|r| r.group.term);
+    let position = leader.map(|leader| leader.position);
+    let report = Report { expected: position.unwrap_or_default() };
+    let nodes = network.survey(&cluster.nodes, &report, PATIENCE).await;
+    let map = map.borrow().clone();
+
+    let picture = Picture { cluster, nodes: &nodes, position };
+    let indexes: Vec<_> = map.layouts.values().map(|layout| picture.index(layout)).collect();
+    let store_groups = cluster.stores.iter().map(|store| Some(stores.get(&store.id())?.group));
+    let map_groups = cluster.map_members().into_iter().map(|id| nodes.get(&id)?.map);
+    let knows_the_map = |node: &Member| {
+        nodes.get(&node.id()).is_some_and(|report| report.map_version == map.version)
+    };
+    let health = [
+        group_health(&store_groups.collect::<Vec<_>>()),
+        group_health(&map_groups.collect::<Vec<_>>()),
+        if cluster.nodes.iter().all(knows_the_map) { Health::Green } else { Health::Yellow },
+    ];
+    let shards = indexes.iter().flat_map(|index| &index.shards).map(|shard| shard.health);
+
+    let member = |member: &Member, report: Option<Option<GroupReport>>| MemberStatus {
+        name: member.name.clone(),
+        address: member.address.clone(),
+        up: report.is_some(),
+        group: report.flatten(),
+    };
+    let store = |store| member(store, stores.get(&store.id()).map(|report| Some(report.group)));
+    let node = |node| member(node, nodes.get(&node.id()).map(|report| report.map));
+    ClusterStatus {
+        cluster: cluster.name.clone(),
+        health: shards.chain(health).min().unwrap_or(Health::Red),
+        position,
+        stores: cluster.stores.iter().map(store).collect(),
+        nodes: cluster.nodes.iter().map(node).collect(),
+        indexes,
+        snapshots: leader.map(|leader| leader.snapshots.clone()).unwrap_or_default(),
+    }
+}
+
+struct Picture<'a> {
+    cluster: &'a Cluster,
+    nodes: &'a HashMap<MemberId, NodeReport>,
+    position: Option<Position>,
+}
+
+impl Picture<'_> {
+    fn index(&self, layout: &Layout) -> IndexStatus {
+        IndexStatus {
+            name: layout.definition.name.clone(),
+            generation: layout.generation,
+            shards: layout.iter().map(|(shard, holders)| self.shard(shard, holders)).collect(),
+        }
+    }
+
+    fn shard(&self, shard: ShardId, holders: &[MemberId]) -> ShardStatus {
+        let replicas: Vec<_> = holders.iter().map(|&node| self.replica(shard, node)).collect();
+        let group = |replica: &ReplicaStatus| replica.report.as_ref().map(|report| report.group);
+        let is_current = |replica: &ReplicaStatus| {
+            replica.lag == Some(0) && replica.report.as_ref().is_some_and(|report| report.ready)
+        };
+        let currency = if replicas.iter().all(is_current) { Health::Green } else { Health::Yellow };
+        let leaders = replicas.iter().filter(|replica| group(replica).is_some_and(|g| g.leading));
+        let leader = leaders.max_by_key(|replica| group(replica).map(|group| group.term));
+        ShardStatus {
+            number: shard.number,
+            health: group_health(&replicas.iter().map(group).collect::<Vec<_>>()).min(currency),
+            leader: leader.map(|replica| replica.node.clone()),
+            replicas,
+        }
+    }
+
+    fn replica(&self, shard: ShardId, node: MemberId) -> ReplicaStatus {
+        let reports = self.nodes.get(&node).into_iter().flat_map(|report| &report.replicas);
+        let report = reports.into_iter().find(|report| report.shard == shard).cloned();
+        let lag = self.position.zip(report.as_ref());
+        let lag = lag.map(|(position, report)| position.0.saturating_sub(report.position.0));
+        ReplicaStatus { node: self.cluster.name_of(node), lag, report }
+    }
+}
+
+/// The health of a Raft group, from what each member said, if it answered.
+fn group_health(members: &[Option<GroupReport>]) -> Health {
+    let leaders = members.iter().flatten().filter(|member| member.leading);
+    let Some(leader) = leaders.max_by_key(|leader| leader.term) else { return Health::Red };
+    let follows = |member: &Option<GroupReport>| {
+        member.is_some_and(|member| member.voting && member.term == leader.term)
+    };
+    if leader.whole && members.iter().all(follows) { Health::Green } else { Health::Yellow }
+}
