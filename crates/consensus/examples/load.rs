@@ -7,6 +7,7 @@
 //! Each member spreads `GROUPS` over `LOGS` separate logs. Each group has `WRITERS` callers that
 //! propose `BYTES` at a time and wait, and one more caller confirms the first group's leader.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,16 +16,23 @@ use snapdex_consensus::{Consensus, Event, Events, Group, GroupId, Origin};
 use snapdex_protocol::{Cluster, Member, Network, Router};
 use tokio::net::TcpListener;
 
-#[tokio::main(worker_threads = 6)]
-async fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<()> {
+    // The runtime holds the members, and must end before their folder is deleted.
+    let dir = tempfile::tempdir()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(6).enable_all().build()?;
+    runtime.block_on(measure(dir.path()))
+}
+
+async fn measure(dir: &Path) -> anyhow::Result<()> {
     let numbers: Vec<usize> =
         std::env::args().skip(1).map(|word| word.parse()).collect::<Result<_, _>>()?;
     let [logs, groups, writers, bytes, seconds] = numbers[..] else {
         anyhow::bail!("usage: load LOGS GROUPS WRITERS BYTES SECONDS");
     };
-    let (dir, mut leaders) = (tempfile::tempdir()?, Vec::new());
+    let mut leaders = Vec::new();
     for log in 0..logs {
-        leaders.extend(start(&dir.path().join(log.to_string()), groups / logs).await?);
+        leaders.extend(start(&dir.join(log.to_string()), groups / logs).await?);
     }
     let mut data = vec![0; bytes];
     rand::fill(&mut data[..]);
@@ -46,7 +54,7 @@ async fn main() -> anyhow::Result<()> {
 }
 
 /// Starts three members of `groups` groups, and returns each group's leader.
-async fn start(dir: &std::path::Path, groups: usize) -> anyhow::Result<Vec<Group>> {
+async fn start(dir: &Path, groups: usize) -> anyhow::Result<Vec<Group>> {
     let mut cluster = Cluster { name: "load".into(), nodes: Vec::new(), stores: Vec::new() };
     let mut listeners = Vec::new();
     for name in ["a", "b", "c"] {

@@ -23,6 +23,8 @@ const HARD_KEY: &[u8] = b"hard";
 const OUTLINE_KEY: &[u8] = b"outline";
 /// To read one entry the engine reads the whole batch that it was written in.
 const BATCH_BYTES: usize = 256 << 10;
+const FILE_BYTES: u64 = 32 << 20;
+const FILES_BEFORE_PURGE: u64 = 16;
 const PURGE_PERIOD: Duration = Duration::from_secs(2);
 const READ_ATTEMPTS: usize = 3;
 
@@ -46,10 +48,14 @@ impl MessageExt for Indexed {
 
 impl Disk {
     pub fn open(dir: &Path) -> Result<Disk, String> {
+        Disk::open_sized(dir, FILE_BYTES)
+    }
+
+    fn open_sized(dir: &Path, file_bytes: u64) -> Result<Disk, String> {
         let config = raft_engine::Config {
             dir: dir.to_str().ok_or("its path is not UTF-8")?.into(),
-            target_file_size: ReadableSize::mb(32),
-            purge_threshold: ReadableSize::mb(512),
+            target_file_size: ReadableSize(file_bytes),
+            purge_threshold: ReadableSize(file_bytes * FILES_BEFORE_PURGE),
             ..Default::default()
         };
         // The engine asserts what it expects of its files, and a damaged folder may defy that.
@@ -180,4 +186,107 @@ impl Archive for (Disk, GroupId) {
 pub fn halt(reason: &str) -> ! {
     eprintln!("error: stopping: {reason}");
     std::process::exit(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use raft::Storage;
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::member::{Log, Point};
+
+    /// A group's log, and a plain list of what it should hold.
+    struct Model {
+        log: Log,
+        entries: Vec<Entry>,
+    }
+
+    impl Model {
+        fn load(disk: &Disk, group: GroupId, entries: Vec<Entry>) -> Model {
+            let log = Log::new(Default::default(), disk.load(group).unwrap(), disk.archive(group));
+            let (mut read, end) = (Vec::new(), log.last_index().unwrap() + 1);
+            while log.first_index().unwrap() + (read.len() as u64) < end {
+                read.extend(log.read(log.first_index().unwrap() + read.len() as u64, end, 1000));
+            }
+            assert_eq!(read, entries);
+            assert!(entries.iter().all(|entry| log.term(entry.index) == Ok(entry.term)));
+            Model { log, entries }
+        }
+
+        /// Appends, overwrites, cuts or resets.
+        fn change(&mut self, random: &mut SmallRng) -> Write {
+            let (base, last) = (self.log.base().index, self.log.last_index().unwrap());
+            let (anywhere, choice) = (random.random_range(base..=last), random.random_range(0..40));
+            self.log.hard.term += u64::from(choice < 4 || last == 0);
+            let (term, mut entries) = (self.log.hard.term, Vec::new());
+            match choice {
+                0 => {
+                    self.log.reset(Point { term, index: anywhere + 3 });
+                    self.entries.clear();
+                }
+                4..8 => {
+                    self.log.cut(anywhere);
+                    self.entries.retain(|entry| entry.index > anywhere);
+                }
+                _ => {
+                    let after = if choice < 4 { anywhere } else { last };
+                    let data = bytes::Bytes::from_iter((0..200).map(|_| random.random::<u8>()));
+                    let entry =
+                        |index| Entry { index, term, data: data.clone(), ..Entry::default() };
+                    entries = (after + 1..after + 4).map(entry).collect();
+                    self.log.append(&entries);
+                    self.entries.retain(|entry| entry.index <= after);
+                    self.entries.extend(entries.clone());
+                }
+            }
+            self.log.hard.commit = self.log.base().index;
+            Write {
+                reset: choice == 0,
+                entries,
+                hard: self.log.hard,
+                outline: self.log.take_outline(),
+            }
+        }
+    }
+
+    /// Groups with high numbers change rarely, so purges move their entries to other files.
+    #[test]
+    fn logs_read_back_the_same_after_purges_and_restarts() {
+        let (dir, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
+        let mut expected = vec![Vec::new(); 8];
+        for _ in 0..30 {
+            // The engine caches a block for each thread, whichever engine it came from.
+            let run = || {
+                let disk = Disk::open_sized(dir.path(), 4 << 10).unwrap();
+                let load = |(entries, id)| Model::load(&disk, GroupId(id), entries);
+                let mut models: Vec<_> = expected.drain(..).zip(0..).map(load).collect();
+                for _ in 0..10 {
+                    let change = |_| {
+                        let at = (random.random::<u8>() | 0x80).trailing_zeros() as usize;
+                        let group = GroupId(at as u64);
+                        if random.random_bool(0.02) {
+                            let log = Log::new(
+                                Default::default(),
+                                Stored::default(),
+                                disk.archive(group),
+                            );
+                            models[at] = Model { log, entries: Vec::new() };
+                            return (group, Change::Remove, ());
+                        }
+                        (group, Change::Write(models[at].change(&mut random)), ())
+                    };
+                    disk.write((0..20).map(change).collect()).unwrap();
+                    disk.0.purge_expired_files().unwrap();
+                }
+                expected.extend(models.into_iter().map(|model| model.entries));
+            };
+            std::thread::scope(|scope| drop(scope.spawn(run)));
+        }
+        let files = std::fs::read_dir(dir.path())
+            .unwrap()
+            .map(|file| file.unwrap().metadata().unwrap().len());
+        assert!(files.sum::<u64>() < 2 << 20, "old files were never freed");
+    }
 }

@@ -33,12 +33,11 @@ pub use self::applied::Need;
 use self::election::Election;
 use self::leader::Leadership;
 pub use self::leader::{Confirmation, Proposal};
-use self::log::Log;
-pub use self::log::{Archive, Hard, Outline, Stored, Write};
+pub use self::log::{Archive, Hard, Log, Outline, Stored, Write};
 use self::rejoin::Rejoin;
 use self::session::Session;
-pub use self::wire::Envelope;
-use self::wire::{Body, Point, RaftMessage};
+use self::wire::{Body, RaftMessage};
+pub use self::wire::{Envelope, Point};
 use crate::types::{Options, Origin, Progress, Status};
 
 /// How often [`Member::tick`] is to be called.
