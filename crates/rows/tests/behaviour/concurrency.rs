@@ -1,16 +1,30 @@
 //! Many threads at once.
 
+use std::sync::mpsc;
 use std::time::Instant;
 
 use snapdex_larkspur::Random;
+use tokio::sync::oneshot;
 
 use super::*;
 
+/// Stands for a store's log.
+fn apply_on_one_thread(database: Database) -> mpsc::Sender<(Record, oneshot::Sender<Position>)> {
+    let (log, records) = mpsc::channel::<(Record, oneshot::Sender<Position>)>();
+    std::thread::spawn(move || {
+        for (record, receipt) in records {
+            let _ = receipt.send(database.apply(&record).unwrap());
+        }
+    });
+    log
+}
+
 /// Moves money between random accounts from many tasks, and returns how many were deadlocked.
 async fn transfer(database: &Database, accounts: u64, tasks: u64, each: u64) -> u64 {
+    let log = apply_on_one_thread(database.clone());
     let mut workers = tokio::task::JoinSet::new();
     for seed in 0..tasks {
-        let (database, mut random) = (database.clone(), Random::new(seed));
+        let (database, log, mut random) = (database.clone(), log.clone(), Random::new(seed));
         workers.spawn(async move {
             let mut deadlocks = 0;
             for _ in 0..each {
@@ -19,7 +33,11 @@ async fn transfer(database: &Database, accounts: u64, tasks: u64, each: u64) -> 
                 assert_eq!(add(&mut transaction, from, -7).await, Ok(1));
                 tokio::task::yield_now().await;
                 match add(&mut transaction, to, 7).await {
-                    Ok(_) => _ = transaction.commit().unwrap(),
+                    Ok(_) => {
+                        let (receipt, applied) = oneshot::channel();
+                        log.send((transaction.record(), receipt)).unwrap();
+                        applied.await.unwrap();
+                    }
                     Err(error) if error.state == SqlState::DEADLOCK_DETECTED => deadlocks += 1,
                     Err(error) => panic!("{error}"),
                 }
