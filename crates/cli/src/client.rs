@@ -1,0 +1,154 @@
+//! A client of a whole cluster, which gets its answers from whichever members can give them.
+//!
+//! A paused process accepts a connection and then says nothing, so waiting for each member in turn
+//! could take for ever. Instead the next is asked too when the last has failed or been slow.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use reqwest::Method;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::NoTls;
+
+use crate::manifest::{Manifest, Role};
+
+/// How long a node may wait for its shards, as a request's parameter.
+pub const SEARCH_TIMEOUT: &str = "timeout=60s";
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(70);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const SLOW: Duration = Duration::from_secs(2);
+
+pub struct Client {
+    http: reqwest::Client,
+    /// Where the nodes serve HTTP.
+    pub nodes: Vec<String>,
+    /// Where the stores take sessions.
+    pub stores: Vec<String>,
+}
+
+impl Client {
+    pub fn new(nodes: Vec<String>, stores: Vec<String>) -> Result<Client> {
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(RESPONSE_TIMEOUT)
+            .build()?;
+        let bare = |node: &String| node.trim_start_matches("http://").trim_end_matches('/').into();
+        Ok(Client { http, nodes: nodes.iter().map(bare).collect(), stores })
+    }
+
+    pub fn of(manifest: &Manifest) -> Result<Client> {
+        let (mut nodes, mut stores) = (Vec::new(), Vec::new());
+        for process in &manifest.processes {
+            match &process.role {
+                Role::Node { http } => nodes.push(http.clone()),
+                Role::Store { sql } => stores.push(sql.clone()),
+            }
+        }
+        Client::new(nodes, stores)
+    }
+
+    pub async fn get(&self, path: &str) -> Result<Value> {
+        self.ask_any(Method::GET, path, "").await
+    }
+
+    pub async fn post(&self, path: &str, body: &Value) -> Result<Value> {
+        self.ask_any(Method::POST, path, &body.to_string()).await
+    }
+
+    /// A session on the leading store.
+    pub async fn session(&self) -> Result<tokio_postgres::Client> {
+        ensure!(!self.stores.is_empty(), "no store's address is known; give --sql");
+        first_success(&self.stores, connect).await.context("no store takes a session")
+    }
+
+    async fn ask_any(&self, method: Method, path: &str, body: &str) -> Result<Value> {
+        ensure!(!self.nodes.is_empty(), "no node's address is known; give --http");
+        first_success(&self.nodes, |node| self.ask(node, method.clone(), path, body))
+            .await
+            .context("no node answers; is the cluster running?")?
+    }
+
+    /// The outer error is this node's own trouble, and the inner is what any node would say.
+    async fn ask(
+        &self,
+        node: &str,
+        method: Method,
+        path: &str,
+        body: &str,
+    ) -> Result<Result<Value>> {
+        let request = self.http.request(method, format!("http://{node}{path}"));
+        let request = request.header("content-type", "application/json").body(body.to_owned());
+        let response = request.send().await?;
+        let status = response.status();
+        let answer: Value = serde_json::from_slice(&response.bytes().await?)
+            .map_err(|_| anyhow!("it answers HTTP {status}, but not in JSON"))?;
+        let reason =
+            || anyhow!("{}", answer["error"]["reason"].as_str().unwrap_or(status.as_str()));
+        match status.as_u16() {
+            200 => Ok(Ok(answer)),
+            400 | 404 => Ok(Err(reason())),
+            _ => Err(reason()),
+        }
+    }
+}
+
+async fn connect(store: &str) -> Result<tokio_postgres::Client> {
+    let (host, port) = split_address(store)?;
+    let mut config = tokio_postgres::Config::new();
+    config.host(host).port(port).user("postgres").dbname("postgres").application_name("snapdex");
+    let (session, connection) = timeout(CONNECT_TIMEOUT, config.connect(NoTls)).await??;
+    tokio::spawn(connection);
+    Ok(session)
+}
+
+/// The host and the port of `host:port`.
+pub fn split_address(address: &str) -> Result<(&str, u16)> {
+    let parts = address.rsplit_once(':');
+    let parts =
+        parts.and_then(|(host, port)| Some((host.trim_matches(['[', ']']), port.parse().ok()?)));
+    parts.with_context(|| format!("{address} is not of the form HOST:PORT"))
+}
+
+async fn first_success<'a, T, F: Future<Output = Result<T>>>(
+    addresses: &'a [String],
+    attempt: impl Fn(&'a str) -> F,
+) -> Result<T> {
+    let start = async |address: &'a String| {
+        attempt(address).await.map_err(|error| format!("{address}: {}", error.root_cause()))
+    };
+    let (mut untried, mut running) = (addresses.iter(), FuturesUnordered::new());
+    let mut failures = Vec::new();
+    loop {
+        running.extend(untried.next().map(&start));
+        tokio::select! {
+            outcome = running.next() => match outcome {
+                Some(Ok(answer)) => return Ok(answer),
+                Some(Err(failure)) => failures.push(failure),
+                None => bail!("{}", failures.join("; ")),
+            },
+            () = sleep(SLOW) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_member_does_not_hold_up_the_rest() {
+        let attempt = async |address: &str| match address {
+            "silent" => std::future::pending().await,
+            "dead" => bail!("refused"),
+            _ => Ok(address.len()),
+        };
+        let members = ["dead", "silent", "alive"].map(String::from);
+        assert_eq!(first_success(&members, attempt).await.unwrap(), 5);
+        let error = first_success(&members[..1], attempt).await.unwrap_err();
+        assert_eq!(error.to_string(), "dead: refused");
+    }
+}

@@ -1,0 +1,71 @@
+//! The file that describes a cluster. Every host is given the same one.
+//!
+//! ```toml
+//! cluster = "shop"
+//!
+//! [nodes.node-1]
+//! address = "search-1:9400"
+//! http = "search-1:9200"
+//! dir = "/var/lib/snapdex"
+//!
+//! [stores.store-1]
+//! address = "db-1:9650"
+//! sql = "db-1:5432"
+//! dir = "/var/lib/snapdex"
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use snapdex_protocol::{Cluster, Member};
+
+/// The whole file.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    cluster: String,
+    pub nodes: BTreeMap<String, Entry>,
+    pub stores: BTreeMap<String, Entry>,
+}
+
+/// One member. Its own command line can add to this, or overrule it.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Entry {
+    /// Where the other members reach it.
+    address: String,
+    /// What it binds for them, if not `address`.
+    pub listen: Option<String>,
+    /// Where clients reach it.
+    #[serde(rename = "http", alias = "sql")]
+    pub clients: Option<String>,
+    /// Its folder. A relative path starts from the file's own folder.
+    pub dir: Option<PathBuf>,
+}
+
+impl Config {
+    pub fn read(path: &Path) -> Result<Config> {
+        let context = || format!("cannot read the configuration in {}", path.display());
+        let text = fs::read_to_string(path).with_context(context)?;
+        let mut config: Config = toml::from_str(&text).with_context(context)?;
+        for entry in config.nodes.values_mut().chain(config.stores.values_mut()) {
+            entry.dir = entry.dir.take().map(|dir| path.parent().unwrap_or(path).join(dir));
+        }
+        Ok(config)
+    }
+
+    pub fn cluster(&self) -> Cluster {
+        let members = |entries: &BTreeMap<String, Entry>| {
+            let entries = entries.clone().into_iter();
+            entries.map(|(name, entry)| Member { name, address: entry.address }).collect()
+        };
+        Cluster {
+            name: self.cluster.clone(),
+            nodes: members(&self.nodes),
+            stores: members(&self.stores),
+        }
+    }
+}

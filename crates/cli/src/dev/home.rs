@@ -1,0 +1,115 @@
+//! A dev cluster's folder, and what it remembers from one run to the next.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+
+use super::Arguments;
+use super::processes::retry;
+
+const SHAPE: &str = "dev.json";
+
+/// A run that has just been killed holds its lock until the kernel has finished with it.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The folder, locked against any other `dev`.
+pub struct Home {
+    path: PathBuf,
+    shape: Shape,
+    _lock: File,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Shape {
+    /// Random, so that no two dev clusters can be taken for each other.
+    pub cluster: String,
+    pub nodes: u16,
+    pub stores: u16,
+    pub port: u16,
+    pub demo: Option<Demo>,
+}
+
+/// How far the demo has got.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Demo {
+    /// The table is the demo's, and may be incomplete.
+    Loading { rows: u64 },
+    /// The table is the user's to change.
+    Loaded { rows: u64 },
+}
+
+impl Home {
+    pub async fn open(arguments: &Arguments) -> Result<Home> {
+        let context = || format!("cannot use the folder {}", arguments.dir.display());
+        fs::create_dir_all(&arguments.dir).with_context(context)?;
+        let path = arguments.dir.canonicalize().with_context(context)?;
+        let lock = File::open(&path).with_context(context)?;
+        if retry(LOCK_PATIENCE, || lock.try_lock()).await.is_err() {
+            bail!(
+                "{} is in use by another snapdex; stop it, or give another --dir",
+                path.display()
+            );
+        }
+        let shape = match fs::read(path.join(SHAPE)) {
+            Ok(saved) => Shape::resume(&saved, arguments),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Shape::new(arguments)),
+            Err(error) => Err(error.into()),
+        };
+        Ok(Home { path, shape: shape.with_context(context)?, _lock: lock })
+    }
+
+    /// Where it is, as an absolute path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    pub fn save(&self) -> Result<()> {
+        let path = self.path.join(SHAPE);
+        snapdex_protocol::write_atomically(&path, &serde_json::to_vec_pretty(&self.shape)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn save_demo(&mut self, demo: Demo) -> Result<()> {
+        self.shape.demo = Some(demo);
+        self.save()
+    }
+}
+
+impl Shape {
+    fn new(arguments: &Arguments) -> Shape {
+        Shape {
+            cluster: format!("dev-{:08x}", rand::random::<u32>()),
+            nodes: arguments.nodes.unwrap_or(3),
+            stores: arguments.stores.unwrap_or(3),
+            port: arguments.port.unwrap_or(9200),
+            demo: None,
+        }
+    }
+
+    /// The saved shape. Its ports may move, but its members are fixed.
+    fn resume(saved: &[u8], arguments: &Arguments) -> Result<Shape> {
+        let shape: Shape = serde_json::from_slice(saved)
+            .with_context(|| format!("its {SHAPE} is damaged, or of another release"))?;
+        for (flag, asked, saved) in [
+            ("--nodes", arguments.nodes, shape.nodes),
+            ("--stores", arguments.stores, shape.stores),
+        ] {
+            if asked.is_some_and(|asked| asked != saved) {
+                bail!(
+                    "its cluster was made with {flag} {saved}, which cannot change; \
+                     leave out {flag} to resume it, or give another --dir"
+                );
+            }
+        }
+        Ok(Shape { port: arguments.port.unwrap_or(shape.port), ..shape })
+    }
+}

@@ -1,0 +1,102 @@
+//! Each process's name, ports, folder and command.
+//!
+//! From the first port P: nodes serve HTTP from P and their peers from P+200, and stores serve SQL
+//! from P+400 and their peers from P+450.
+
+use std::net::TcpListener;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+
+use super::home::{Home, Shape};
+use super::processes::retry;
+use crate::manifest::{Manifest, Process, Role};
+
+pub const NODES: RangeInclusive<i64> = 1..=200;
+pub const STORES: RangeInclusive<i64> = 1..=50;
+pub const FIRST_PORTS: RangeInclusive<i64> = 1..=65_535 - 499;
+
+/// A process that has just been killed holds its ports until the kernel has finished with it.
+const PORT_PATIENCE: Duration = Duration::from_secs(2);
+
+/// One member's name and addresses.
+struct Place {
+    name: String,
+    clients: String,
+    peers: String,
+}
+
+/// The processes to start, with no pids yet.
+pub fn plan(home: &Home) -> Result<Manifest> {
+    let shape = home.shape();
+    ensure!(
+        NODES.contains(&shape.nodes.into())
+            && STORES.contains(&shape.stores.into())
+            && FIRST_PORTS.contains(&shape.port.into()),
+        "dev.json in {} is damaged",
+        home.path().display()
+    );
+    let binary = text(&std::env::current_exe()?)?;
+    let (nodes, stores) = (nodes(shape), stores(shape));
+    let (all_nodes, all_stores) = (members(&nodes), members(&stores));
+    let cluster = ["--cluster", &shape.cluster, "--nodes", &all_nodes, "--stores", &all_stores];
+
+    let process = |place: &Place, role: Role| {
+        let (verb, clients) = match role {
+            Role::Store { .. } => ("store", "--sql"),
+            Role::Node { .. } => ("node", "--http"),
+        };
+        let dir = home.path().join(&place.name);
+        let own =
+            [&binary, verb, "--name", &place.name, "--dir", &text(&dir)?, clients, &place.clients];
+        let command = own.into_iter().chain(cluster).map(String::from).collect();
+        Ok(Process { name: place.name.clone(), role, pid: 0, dir, command })
+    };
+    let stores = stores.iter().map(|at| process(at, Role::Store { sql: at.clients.clone() }));
+    let nodes = nodes.iter().map(|at| process(at, Role::Node { http: at.clients.clone() }));
+    Ok(Manifest { processes: stores.chain(nodes).collect::<Result<_>>()? })
+}
+
+/// Fails if any port is taken, so that no process is started only to be stopped again.
+pub async fn expect_free_ports(shape: &Shape) -> Result<()> {
+    for Place { name, clients, peers } in nodes(shape).into_iter().chain(stores(shape)) {
+        for address in [clients, peers] {
+            retry(PORT_PATIENCE, || TcpListener::bind(&address)).await.map_err(|error| {
+                anyhow!(
+                    "{name} cannot listen on {address}: {error}; \
+                     stop whatever holds that port, or choose others with --port"
+                )
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn nodes(shape: &Shape) -> Vec<Place> {
+    places("node", shape.nodes, shape.port, shape.port + 200)
+}
+
+fn stores(shape: &Shape) -> Vec<Place> {
+    places("store", shape.stores, shape.port + 400, shape.port + 450)
+}
+
+fn places(kind: &str, count: u16, client_port: u16, peer_port: u16) -> Vec<Place> {
+    let place = |at: u16| Place {
+        name: format!("{kind}-{}", at + 1),
+        clients: format!("127.0.0.1:{}", client_port + at),
+        peers: format!("127.0.0.1:{}", peer_port + at),
+    };
+    (0..count).map(place).collect()
+}
+
+fn members(places: &[Place]) -> String {
+    let members: Vec<_> = places.iter().map(|at| format!("{}={}", at.name, at.peers)).collect();
+    members.join(",")
+}
+
+fn text(path: &Path) -> Result<String> {
+    let text = path.to_str().map(String::from);
+    text.with_context(|| format!("{} is not UTF-8, so JSON cannot hold it", path.display()))
+}

@@ -1,0 +1,175 @@
+//! Starting and stopping a dev cluster's processes.
+//!
+//! Those to be stopped are not only our children: anyone may have restarted one, or an earlier run
+//! may have left them behind. Nor can a pid file be trusted, since the pid may be a stranger's by
+//! now, and the folder may have been emptied or put back from a copy. So they are known by their
+//! command lines, which name this cluster and a folder in this home.
+
+use std::ffi::{OsStr, OsString};
+use std::fmt;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, Signal, System, UpdateKind};
+use tokio::time::{Instant, sleep};
+
+use super::POLL_INTERVAL;
+use super::home::Home;
+use crate::manifest::Process;
+
+const TERMINATE_PATIENCE: Duration = Duration::from_secs(3);
+const KILL_PATIENCE: Duration = Duration::from_secs(60);
+const LAST_WORDS_LINES: usize = 5;
+
+/// The processes of one dev cluster.
+pub struct Children {
+    home: PathBuf,
+    cluster: String,
+    started: Vec<(String, Child)>,
+}
+
+/// The end of a process that `dev` started.
+pub struct Death {
+    name: String,
+    status: ExitStatus,
+    log: PathBuf,
+}
+
+impl Children {
+    pub fn new(home: &Home) -> Self {
+        let cluster = home.shape().cluster.clone();
+        Children { home: home.path().into(), cluster, started: Vec::new() }
+    }
+
+    /// Starts `process`, and returns its pid.
+    pub fn start(&mut self, process: &Process) -> Result<u32> {
+        let spawn = || {
+            fs::create_dir_all(self.home.join("logs"))?;
+            let log = File::options().create(true).append(true).open(self.log(&process.name))?;
+            let mut command = Command::new(&process.command[0]);
+            command.args(&process.command[1..]).stdin(Stdio::null());
+            command.stdout(log.try_clone()?).stderr(log).spawn()
+        };
+        let child = spawn().with_context(|| format!("cannot start {}", process.name))?;
+        let pid = child.id();
+        self.started.push((process.name.clone(), child));
+        Ok(pid)
+    }
+
+    /// Waits for a child to end, and reaps it.
+    pub async fn next_death(&mut self) -> Death {
+        loop {
+            // Sleeping first lets a Ctrl-C, which reaches the children too, be noticed as one.
+            sleep(POLL_INTERVAL).await;
+            if let Some(death) = self.reap() {
+                return death;
+            }
+        }
+    }
+
+    /// Stops every process of the cluster, whoever started it, and waits until all have gone.
+    pub async fn stop_all(&mut self) -> Result<()> {
+        // A paused process must be woken to hear that it is to end.
+        let politely = retry(TERMINATE_PATIENCE, || self.signal(&[Signal::Term, Signal::Continue]));
+        if politely.await.is_err() {
+            retry(KILL_PATIENCE, || self.signal(&[Signal::Kill])).await?;
+        }
+        // A dying process loses its command line before it lets go of its folder.
+        for entry in fs::read_dir(&self.home).into_iter().flatten().flatten() {
+            let dir = entry.path();
+            if let (true, Ok(folder)) = (dir.join("pid").exists(), File::open(&dir)) {
+                retry(TERMINATE_PATIENCE, || folder.try_lock_shared()).await.map_err(|_| {
+                    anyhow!("{} is still in use; stop the process in its pid file", dir.display())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends `signals` to every process that is left, and fails if there was any.
+    fn signal(&mut self, signals: &[Signal]) -> Result<()> {
+        while self.reap().is_some() {}
+        let mut system = System::new()?;
+        let commands = ProcessRefreshKind::nothing().without_tasks().with_cmd(UpdateKind::Always);
+        system.refresh_processes_specifics(ProcessesToUpdate::All, true, commands);
+
+        let mut left: Vec<_> = self.started.iter().map(|(_, child)| child.id()).collect();
+        for (pid, process) in system.processes() {
+            if left.contains(&pid.as_u32()) || self.owns(process.cmd()) {
+                signals.iter().for_each(|&signal| _ = process.kill_with(signal));
+                left.push(pid.as_u32());
+            }
+        }
+        ensure!(left.is_empty(), "cannot stop the process with pid {}", left[0]);
+        Ok(())
+    }
+
+    fn owns(&self, command: &[OsString]) -> bool {
+        let flag =
+            |name: &str| command.windows(2).find(|pair| pair[0] == name).map(|pair| &*pair[1]);
+        command.get(1).is_some_and(|verb| verb == "node" || verb == "store")
+            && flag("--cluster") == Some(OsStr::new(&self.cluster))
+            && flag("--dir").and_then(|dir| Path::new(dir).parent()) == Some(&self.home)
+    }
+
+    fn reap(&mut self) -> Option<Death> {
+        let mut children = self.started.iter_mut().enumerate();
+        let (at, status) =
+            children.find_map(|(at, (_, child))| Some((at, child.try_wait().ok()??)))?;
+        let (name, _) = self.started.remove(at);
+        Some(Death { log: self.log(&name), name, status })
+    }
+
+    fn log(&self, name: &str) -> PathBuf {
+        self.home.join("logs").join(format!("{name}.log"))
+    }
+}
+
+impl Death {
+    /// What happened, and the end of the log, which usually says why.
+    pub fn with_last_words(&self) -> String {
+        let log = fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        let last = lines[lines.len().saturating_sub(LAST_WORDS_LINES)..].join("\n  ");
+        format!("{self}, which ends:\n  {last}")
+    }
+}
+
+impl fmt::Display for Death {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} has ended ({}); see {}", self.name, self.status, self.log.display())
+    }
+}
+
+/// Repeats `attempt` until it succeeds, or returns its last error once `patience` is spent.
+pub async fn retry<T, E>(
+    patience: Duration,
+    mut attempt: impl FnMut() -> Result<T, E>,
+) -> Result<T, E> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match attempt() {
+            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_this_cluster_in_this_folder_is_ours() {
+        let children = Children { home: "/data".into(), cluster: "dev-1".into(), started: vec![] };
+        let owns = |line: &str| children.owns(&line.split(' ').map(Into::into).collect::<Vec<_>>());
+        assert!(owns("snapdex node --dir /data/node-1 --cluster dev-1"));
+        assert!(!owns("snapdex node --dir /copy/node-1 --cluster dev-1"));
+        assert!(!owns("snapdex node --dir /data/node-1 --cluster dev-2"));
+        assert!(!owns("grep -- --dir /data/node-1 --cluster dev-1"));
+    }
+}

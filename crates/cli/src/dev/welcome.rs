@@ -1,0 +1,93 @@
+//! What `dev` prints once the cluster is ready. A test runs every line that begins with `$`.
+
+use std::path::Path;
+
+use super::home::Home;
+use crate::client::{Client, split_address};
+use crate::terminal::count;
+
+const FACETED_SEARCH: &str = r#"{"size": 2,
+      "query": {"match": {"title": "vintage boots"}},
+      "aggs": {"brands": {"terms": {"field": "brand", "size": 3}}}}"#;
+
+const FIND_UNICORN: &str = r#"{"query": {"match": {"title": "unicorn"}}}"#;
+
+pub fn text(home: &Home, client: &Client, has_demo: bool) -> String {
+    let (shape, dir, node) = (home.shape(), home.path().display(), &client.nodes[0]);
+    let (nodes, stores) = (count(shape.nodes, "search node"), count(shape.stores, "store"));
+    let psql = psql(&client.stores);
+    let (first_steps, verify) = match has_demo {
+        true => (with_demo(&psql, node), "listings"),
+        false => (without_demo(&psql, node), "notes"),
+    };
+    let program = std::env::args_os().next().unwrap_or_else(|| "snapdex".into());
+    let (program, quoted_dir) = (quote(Path::new(&program)), quote(home.path()));
+    format!(
+        "Snapdex is ready, with {nodes} and {stores} in {dir}
+
+  SQL      {psql}
+  Search   http://{all_nodes}
+  Console  http://{node}/_console
+
+{first_steps}
+
+Look inside, and check the index against the table:
+
+  $ {program} status --dir {quoted_dir}
+  $ {program} verify {verify} --dir {quoted_dir}
+
+Ctrl-C stops the cluster.",
+        all_nodes = client.nodes.join("  http://"),
+    )
+}
+
+fn with_demo(psql: &str, node: &str) -> String {
+    format!(
+        "Search the catalogue, with facets:
+
+  $ curl -s '{node}/listings/_search?pretty' -H 'content-type: application/json' -d '{FACETED_SEARCH}'
+
+Edit a listing in a transaction. Your own search finds it at once, and nobody else's does:
+
+  $ {psql} -At <<'SQL'
+BEGIN;
+UPDATE listings SET title = 'hand-knitted unicorn' WHERE id = 1;
+SELECT snapdex.search('listings', '{FIND_UNICORN}');
+\\! curl -s {node}/listings/_count -H 'content-type: application/json' -d '{FIND_UNICORN}'; echo
+ROLLBACK;
+SQL"
+    )
+}
+
+fn without_demo(psql: &str, node: &str) -> String {
+    let mappings = r#"{"mappings": {"properties": {"title": {"type": "text"}}}}"#;
+    format!(
+        "Index a table, and search it (or run again with --demo 100000 for a whole catalogue):
+
+  $ {psql} -At <<'SQL'
+CREATE TABLE notes (id bigint PRIMARY KEY, title text);
+SELECT snapdex.create_index('notes', '{mappings}');
+INSERT INTO notes VALUES (1, 'Feed the unicorn');
+SELECT snapdex.search('notes', '{FIND_UNICORN}');
+SQL
+
+  $ curl -s '{node}/notes/_search?pretty'"
+    )
+}
+
+/// Names every store, so that `psql` finds whichever leads.
+fn psql(stores: &[String]) -> String {
+    let addresses = stores.iter().filter_map(|store| split_address(store).ok());
+    let (hosts, ports): (Vec<_>, Vec<_>) =
+        addresses.map(|(host, port)| (host, port.to_string())).unzip();
+    format!("psql -h {} -p {}", hosts.join(","), ports.join(","))
+}
+
+/// A path as one word of a shell's command.
+fn quote(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    if text.chars().all(|letter| letter.is_alphanumeric() || "/._-".contains(letter)) {
+        return text.into();
+    }
+    format!("'{}'", text.replace('\'', r"'\''"))
+}

@@ -1,0 +1,45 @@
+//! Finding a running cluster: by a dev cluster's folder, a configuration file, or addresses.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+
+use crate::client::Client;
+use crate::config::{Config, Entry};
+use crate::manifest::{DEFAULT_DIR, Manifest};
+
+#[derive(Args)]
+#[command(next_help_heading = "Finding the cluster")]
+pub struct Location {
+    /// The folder of a cluster that `snapdex dev` runs
+    #[arg(long, value_name = "PATH", default_value = DEFAULT_DIR)]
+    #[arg(conflicts_with_all = ["config", "http", "sql"])]
+    dir: PathBuf,
+    /// The cluster's TOML file
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["http", "sql"])]
+    config: Option<PathBuf>,
+    /// One or more search nodes
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
+    http: Vec<String>,
+    /// The stores, or at least their leader (only `verify` needs them)
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', requires = "http")]
+    sql: Vec<String>,
+}
+
+impl Location {
+    pub fn client(self) -> Result<Client> {
+        if let Some(path) = self.config {
+            let config = Config::read(&path)?;
+            let addresses = |entries: BTreeMap<String, Entry>| {
+                entries.into_values().filter_map(|entry| entry.clients).collect()
+            };
+            Client::new(addresses(config.nodes), addresses(config.stores))
+        } else if self.http.is_empty() {
+            Client::of(&Manifest::read(&self.dir)?)
+        } else {
+            Client::new(self.http, self.sql)
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! `snapdex`, the one binary.
+//!
+//! `node` and `store` are the processes of a cluster, and `dev` runs a set of them on one machine.
+//! `status` and `verify` are ordinary clients: they speak only HTTP and SQL.
+
+mod client;
+mod config;
+mod dev;
+mod locate;
+mod manifest;
+mod serve;
+mod status;
+mod terminal;
+mod verify;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The exit code of a command that could not do its work. `verify` keeps 1 for a difference.
+const TROUBLE: u8 = 2;
+
+/// Search and aggregation beside a transactional database, answered exactly as the database would
+/// answer at your transaction's snapshot.
+#[derive(Parser)]
+#[command(name = "snapdex", version, after_help = "To try it: snapdex dev --demo 100000")]
+enum Command {
+    Dev(dev::Arguments),
+    Node(serve::NodeArguments),
+    Store(serve::StoreArguments),
+    Status(status::Arguments),
+    Verify(verify::Arguments),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    tracing_subscriber::fmt()
+        .with_env_filter(
+            EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy(),
+        )
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        .log_internal_errors(false)
+        .init();
+    run(command).unwrap_or_else(|error| {
+        terminal::warn(format_args!("error: {error:#}"));
+        ExitCode::from(TROUBLE)
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let done = |()| ExitCode::SUCCESS;
+    let outcome = runtime.block_on(async {
+        match command {
+            Command::Dev(arguments) => dev::run(arguments).await.map(done),
+            Command::Node(arguments) => serve::node(arguments).await.map(done),
+            Command::Store(arguments) => serve::store(arguments).await.map(done),
+            Command::Status(arguments) => status::run(arguments).await.map(done),
+            Command::Verify(arguments) => verify::run(arguments).await,
+        }
+    });
+    // A server that has failed must say so and end, whatever its other threads are stuck in.
+    runtime.shutdown_background();
+    outcome
+}

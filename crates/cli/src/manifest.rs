@@ -1,0 +1,63 @@
+//! `cluster.json`, by which other tools find a cluster that `snapdex dev` runs. It exists only
+//! while the cluster does.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "cluster.json";
+
+/// Where `dev` keeps a cluster unless told otherwise.
+pub const DEFAULT_DIR: &str = "snapdex-data";
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub processes: Vec<Process>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Process {
+    pub name: String,
+    #[serde(flatten)]
+    pub role: Role,
+    pub pid: u32,
+    pub dir: PathBuf,
+    /// Starts it again, from any folder and whatever `dir` holds.
+    pub command: Vec<String>,
+}
+
+/// What a process does, and where its clients reach it.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(tag = "role", rename_all = "lowercase")]
+pub enum Role {
+    Store { sql: String },
+    Node { http: String },
+}
+
+impl Manifest {
+    pub fn read(dir: &Path) -> Result<Manifest> {
+        let path = dir.join(FILE);
+        let context = || format!("cannot read {}", path.display());
+        match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => bail!(
+                "no cluster is running in {dir}; start one with `snapdex dev --dir {dir}`, or say \
+                 where yours is with --dir, --config or --http",
+                dir = dir.display()
+            ),
+            bytes => serde_json::from_slice(&bytes.with_context(context)?).with_context(context),
+        }
+    }
+
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        let path = dir.join(FILE);
+        snapdex_protocol::write_atomically(&path, &serde_json::to_vec_pretty(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn remove(dir: &Path) {
+        _ = fs::remove_file(dir.join(FILE));
+    }
+}

@@ -1,0 +1,183 @@
+//! `snapdex node` and `snapdex store`: one member of a cluster, described by flags or by a file.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, bail};
+use clap::Args;
+use snapdex_protocol::{Cluster, Member};
+
+use crate::config::{Config, Entry};
+
+/// Run one search node
+///
+/// A node holds replicas of shards, and answers OpenSearch's search API. It may be killed at any
+/// moment, and started again by the same command. RUST_LOG sets how much it logs to standard error.
+#[derive(Args)]
+#[command(after_help = "Examples:
+  snapdex node --name node-1 --config snapdex.toml
+  snapdex node --name a --dir data/a --http 127.0.0.1:9200 \\
+      --cluster shop --nodes a=127.0.0.1:9400 --stores s=127.0.0.1:9650")]
+pub struct NodeArguments {
+    /// Where to serve searches
+    #[arg(long, value_name = "HOST:PORT", required_unless_present = "config")]
+    http: Option<String>,
+    #[command(flatten)]
+    member: MemberArguments,
+}
+
+/// Run one replica of the stand-in database
+///
+/// The stores elect a leader, which takes SQL sessions over PostgreSQL's protocol. A store may be
+/// killed at any moment, and started again by the same command. RUST_LOG sets how much it logs to
+/// standard error.
+#[derive(Args)]
+#[command(after_help = "Examples:
+  snapdex store --name store-1 --config snapdex.toml
+  snapdex store --name s --dir data/s --sql 127.0.0.1:9600 \\
+      --cluster shop --nodes a=127.0.0.1:9400 --stores s=127.0.0.1:9650")]
+pub struct StoreArguments {
+    /// Where to take SQL sessions
+    #[arg(long, value_name = "HOST:PORT", required_unless_present = "config")]
+    sql: Option<String>,
+    #[command(flatten)]
+    member: MemberArguments,
+}
+
+#[derive(Args)]
+struct MemberArguments {
+    /// Which member of the cluster this is
+    #[arg(long)]
+    name: String,
+    /// Its folder, which is made if need be
+    #[arg(long, value_name = "PATH", required_unless_present = "config")]
+    dir: Option<PathBuf>,
+    /// What to bind for the other members, if not the address that they are given
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// A TOML file that describes the cluster, in place of --cluster, --nodes and --stores
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "nodes", "stores"])]
+    config: Option<PathBuf>,
+    /// The cluster's name, which keeps its processes and folders from joining another's
+    #[arg(long, value_name = "NAME", required_unless_present = "config")]
+    cluster: Option<String>,
+    /// Every search node, and where the other members reach it
+    #[arg(long, value_name = "NAME=HOST:PORT,…", required_unless_present = "config")]
+    #[arg(value_delimiter = ',', value_parser = parse_member)]
+    nodes: Vec<Member>,
+    /// Every store, and where the other members reach it
+    #[arg(long, value_name = "NAME=HOST:PORT,…", required_unless_present = "config")]
+    #[arg(value_delimiter = ',', value_parser = parse_member)]
+    stores: Vec<Member>,
+}
+
+/// All that a member needs in order to start.
+#[derive(Debug)]
+struct Settings {
+    cluster: Cluster,
+    name: String,
+    dir: PathBuf,
+    clients: String,
+    listen: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+enum Role {
+    Node,
+    Store,
+}
+
+pub async fn node(arguments: NodeArguments) -> Result<()> {
+    let Settings { cluster, name, dir, clients: http, listen } =
+        arguments.member.settle(Role::Node, arguments.http)?;
+    allow_many_files();
+    snapdex_node::run(snapdex_node::Config { cluster, name, dir, http, listen }).await
+}
+
+pub async fn store(arguments: StoreArguments) -> Result<()> {
+    let Settings { cluster, name, dir, clients: sql, listen } =
+        arguments.member.settle(Role::Store, arguments.sql)?;
+    allow_many_files();
+    snapdex_store::run(snapdex_store::Config { cluster, name, dir, sql, listen }).await
+}
+
+impl MemberArguments {
+    /// Lays the flags over the file, if there is one.
+    fn settle(self, role: Role, clients: Option<String>) -> Result<Settings> {
+        let MemberArguments { name, dir, listen, config, cluster, nodes, stores } = self;
+        let (cluster, entry) = match config.as_deref().map(Config::read).transpose()? {
+            Some(config) => {
+                let entry = config.nodes.get(&name).or(config.stores.get(&name));
+                (config.cluster(), entry.cloned().unwrap_or_default())
+            }
+            None => {
+                (Cluster { name: cluster.unwrap_or_default(), nodes, stores }, Entry::default())
+            }
+        };
+        cluster.check().map_err(|reason| anyhow!(reason))?;
+
+        let (members, kind, protocol) = match role {
+            Role::Node => (&cluster.nodes, "nodes", "http"),
+            Role::Store => (&cluster.stores, "stores", "sql"),
+        };
+        let names: Vec<_> = members.iter().map(|member| member.name.as_str()).collect();
+        if !names.contains(&name.as_str()) {
+            bail!("{name} is not one of the cluster's {kind} ({}); check --name", names.join(", "));
+        }
+        let missing = |key| format!("{name} has no `{key}` in the file; add it, or give --{key}");
+        let dir = dir.or(entry.dir).with_context(|| missing("dir"))?;
+        let clients = clients.or(entry.clients).with_context(|| missing(protocol))?;
+        Ok(Settings { cluster, name, dir, clients, listen: listen.or(entry.listen) })
+    }
+}
+
+/// A shell's usual limit of 1,024 open files is soon spent on clients and segments.
+fn allow_many_files() {
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+fn parse_member(text: &str) -> Result<Member> {
+    let (name, address) = text.split_once('=').context("expected NAME=HOST:PORT")?;
+    crate::client::split_address(address)?;
+    Ok(Member { name: name.into(), address: address.into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+    use crate::Command;
+
+    const FILE: &str = r#"
+        cluster = "shop"
+        nodes.a = { address = "a:1", http = "a:2", dir = "data" }
+        nodes.b = { address = "b:1" }
+        stores.s = { address = "s:1", sql = "s:2" }"#;
+
+    fn settle_node(flags: &str) -> Result<Settings> {
+        let dir = tempfile::tempdir()?;
+        let file = dir.path().join("snapdex.toml");
+        std::fs::write(&file, FILE)?;
+        let line = format!("snapdex node --config {} {flags}", file.display());
+        let Command::Node(node) = Command::try_parse_from(line.split(' '))? else { unreachable!() };
+        node.member.settle(Role::Node, node.http)
+    }
+
+    #[test]
+    fn flags_overrule_the_file() {
+        let settings = settle_node("--name a --http 0.0.0.0:2").unwrap();
+        assert_eq!(settings.clients, "0.0.0.0:2");
+        assert!(settings.dir.is_absolute() && settings.dir.ends_with("data"));
+        assert_eq!(settings.cluster.members().count(), 3);
+    }
+
+    #[test]
+    fn what_is_missing_is_named() {
+        let refusal = |flags| settle_node(flags).unwrap_err().to_string();
+        assert!(refusal("--name s").contains("not one of the cluster's nodes (a, b)"));
+        assert!(refusal("--name b").contains("give --dir"));
+        assert!(refusal("--name b --dir x").contains("give --http"));
+    }
+}

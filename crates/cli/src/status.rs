@@ -1,0 +1,135 @@
+//! `snapdex status`: the picture that any node can put together, as tables.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use comfy_table::{Table, presets};
+use indicatif::{BinaryBytes, HumanCount, HumanDuration};
+use snapdex_protocol::status::{
+    ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, OpenSnapshot, ReplicaStatus,
+    ShardStatus,
+};
+
+use crate::locate::Location;
+use crate::terminal::{count, say};
+
+/// Show nodes, shards, leaders, lag, open snapshots, and live and dead versions
+///
+/// Lag is how many positions a replica is behind the feed. Live versions are those that a fresh
+/// snapshot sees, dead ones have ended or were aborted, and unresolved ones belong to open writers.
+#[derive(Args)]
+pub struct Arguments {
+    /// Print JSON, for scripts
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    location: Location,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let status = arguments.location.client()?.get("/_status").await?;
+    if arguments.json {
+        say(format_args!("{status:#}"));
+    } else {
+        let status = serde_json::from_value(status)
+            .context("the node's answer is not understood; is it of this release?")?;
+        say(describe(&status));
+    }
+    Ok(())
+}
+
+fn describe(status: &ClusterStatus) -> String {
+    let feed = match status.position {
+        Some(position) => format!("The feed is at position {position}."),
+        None => "The database has no leader.".into(),
+    };
+    let mut sections =
+        vec![format!("Cluster {} is {}. {feed}", status.cluster, colour(status.health))];
+    sections.push(members(status));
+    sections.extend(status.indexes.iter().map(index));
+    sections.push(snapshots(&status.snapshots));
+    sections.join("\n\n")
+}
+
+fn members(status: &ClusterStatus) -> String {
+    let row = |member: &MemberStatus, group: &str| {
+        let state = if member.up { "up" } else { "down" };
+        let part = member.group.map(|report| format!("{} of the {group}", part(report)));
+        vec![member.name.clone(), member.address.clone(), state.into(), part.unwrap_or_default()]
+    };
+    let stores = status.stores.iter().map(|store| row(store, "database"));
+    let nodes = status.nodes.iter().map(|node| row(node, "map"));
+    table("member,peer address,state,part", stores.chain(nodes))
+}
+
+fn index(index: &IndexStatus) -> String {
+    let live = |shard: &ShardStatus| {
+        let reports = shard.replicas.iter().filter_map(|replica| replica.report.as_ref());
+        reports.max_by_key(|report| report.position).map(|report| report.live_versions)
+    };
+    let rows = match index.shards.iter().map(live).sum::<Option<u64>>() {
+        Some(rows) => count(rows, "live version"),
+        None => "some with no replica up".into(),
+    };
+    let shards = count(index.shards.len() as u64, "shard");
+    let replicas = index
+        .shards
+        .iter()
+        .flat_map(|shard| shard.replicas.iter().map(move |replica| replica_row(shard, replica)));
+    let header = "shard,health,node,part,lag,live,dead,unresolved,side records,segments,disk";
+    let (name, generation) = (&index.name, index.generation);
+    format!("Index {name} (generation {generation}): {shards}, {rows}\n{}", table(header, replicas))
+}
+
+fn replica_row(shard: &ShardStatus, replica: &ReplicaStatus) -> Vec<String> {
+    let mut row = vec![shard.number.to_string(), colour(shard.health).into(), replica.node.clone()];
+    let Some(report) = &replica.report else {
+        row.push("away".into());
+        return row;
+    };
+    row.push(format!("{}{}", part(report.group), if report.ready { "" } else { ", building" }));
+    row.push(replica.lag.map_or("?".into(), |lag| HumanCount(lag).to_string()));
+    let counts = [
+        report.live_versions,
+        report.dead_versions,
+        report.unresolved_versions,
+        report.side_records,
+        report.segments,
+    ];
+    row.extend(counts.map(|count| HumanCount(count).to_string()));
+    row.push(BinaryBytes(report.disk_bytes).to_string());
+    row
+}
+
+fn snapshots(snapshots: &[OpenSnapshot]) -> String {
+    if snapshots.is_empty() {
+        return "No snapshot is open.".into();
+    }
+    let row = |snapshot: &OpenSnapshot| {
+        let age = HumanDuration(Duration::from_secs(snapshot.age_seconds));
+        vec![snapshot.position.to_string(), age.to_string(), snapshot.holder.clone()]
+    };
+    format!("Open snapshots\n{}", table("position,age,held by", snapshots.iter().map(row)))
+}
+
+fn table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> String {
+    let header = header.split(',').map(str::to_uppercase);
+    Table::new().load_style(presets::NOTHING).set_header(header).add_rows(rows).trim_fmt()
+}
+
+fn part(report: GroupReport) -> &'static str {
+    match report {
+        GroupReport { leading: true, .. } => "leader",
+        GroupReport { voting: true, .. } => "follower",
+        GroupReport { .. } => "non-voter",
+    }
+}
+
+fn colour(health: Health) -> &'static str {
+    match health {
+        Health::Green => "green",
+        Health::Yellow => "yellow",
+        Health::Red => "red",
+    }
+}

@@ -1,0 +1,46 @@
+//! Talking to the person who ran the command.
+//!
+//! A reader that has gone away, as `head` does, is no reason to panic and leave processes behind,
+//! so failed writes are ignored. Progress is drawn only on a terminal, and erased when dropped.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+/// Prints a line to standard output.
+pub fn say(line: impl Display) {
+    _ = writeln!(io::stdout(), "{line}");
+}
+
+/// Prints a line to standard error.
+pub fn warn(line: impl Display) {
+    _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Shows a wait of unknown length.
+pub fn spinner(message: &'static str) -> ProgressBar {
+    show(ProgressBar::new_spinner(), "{spinner} {msg} ({elapsed})", message)
+}
+
+/// Shows work on a known number of rows.
+pub fn row_bar(message: &'static str, rows: u64) -> ProgressBar {
+    let template = "{msg} [{bar:30}] {human_pos} of {human_len} rows, {eta} left";
+    show(ProgressBar::new(rows), template, message)
+}
+
+fn show(bar: ProgressBar, template: &str, message: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    bar.set_style(style.progress_chars("=> "));
+    bar.enable_steady_tick(Duration::from_millis(100));
+    bar.with_message(message).with_finish(ProgressFinish::AndClear)
+}
+
+/// "1 node", "3 nodes".
+pub fn count(number: impl Into<u64>, noun: &str) -> String {
+    match number.into() {
+        1 => format!("1 {noun}"),
+        number => format!("{} {noun}s", indicatif::HumanCount(number)),
+    }
+}

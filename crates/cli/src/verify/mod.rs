@@ -1,0 +1,162 @@
+//! `snapdex verify`: an index against its table, row by row.
+//!
+//! A REPEATABLE READ transaction reads the table, and lends its snapshot to the searches as a
+//! token, so writes may go on meanwhile. Both sides are read in the order of keys, a page at a
+//! time, and merged.
+
+mod cell;
+mod sides;
+
+use std::collections::VecDeque;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use serde_json::Value;
+
+use self::sides::{Hit, Sides, TableRow};
+use crate::locate::Location;
+use crate::terminal::{count, row_bar, say, warn};
+
+const DIFFERENCES_SHOWN: usize = 20;
+
+/// Compare an index with its table, row by row, at one snapshot
+///
+/// Every mapped value must be exactly the same. Writes may go on meanwhile. The exit code is 0 if
+/// the two are equal, 1 if they differ, and 2 if they could not be compared.
+#[derive(Args)]
+pub struct Arguments {
+    /// The table, whose name the index shares
+    table: String,
+    #[command(flatten)]
+    location: Location,
+}
+
+/// What has been found so far.
+#[derive(Default)]
+struct Findings {
+    table_rows: u64,
+    differences: u64,
+    first_differences: Vec<String>,
+}
+
+pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
+    let client = location.client()?;
+    let compared = async { compare(&Sides::open(&client, &table).await?).await };
+    let findings = compared.await.with_context(|| format!("cannot verify {table}"))?;
+
+    let rows = count(findings.table_rows, "row");
+    if findings.differences == 0 {
+        say(format_args!("The index and the table {table} are equal: {rows} compared."));
+        return Ok(ExitCode::SUCCESS);
+    }
+    let differences = count(findings.differences, "difference");
+    say(format_args!("The index and the table {table} differ: {differences} in {rows}."));
+    findings.first_differences.iter().for_each(|difference| say(format_args!("  {difference}")));
+    say(
+        "The table is right. To rebuild the index, call snapdex.drop_index and snapdex.create_index.",
+    );
+    Ok(ExitCode::FAILURE)
+}
+
+async fn compare(sides: &Sides<'_>) -> Result<Findings> {
+    if !sides.has_source() {
+        warn("The index keeps no _source, so only its keys can be compared.");
+    }
+    let index_rows = sides.count_index().await?;
+    let bar = row_bar("Comparing", index_rows);
+    let (mut findings, mut after) = (Findings::default(), None);
+    loop {
+        let (rows, hits) =
+            tokio::try_join!(sides.table_page(after.as_ref()), sides.index_page(after.as_ref()))?;
+        // Beyond the end of either page, nothing is known of that side yet.
+        let ends = [rows.last().map(|row| &row.key), hits.last().map(|hit| &hit.key)];
+        let Some(end) = ends.into_iter().flatten().min().cloned() else { break };
+        findings.merge(
+            sides.columns(),
+            rows.into_iter().filter(|row| row.key <= end),
+            hits.into_iter().filter(|hit| hit.key <= end).collect(),
+        );
+        bar.set_position(findings.table_rows);
+        after = Some(end);
+    }
+    // This catches a key that the index holds twice, once on each side of a page's end.
+    if index_rows != findings.table_rows {
+        findings.note(format!("the index counts {}", count(index_rows, "row")));
+    }
+    Ok(findings)
+}
+
+impl Findings {
+    /// Compares the same stretch of keys on both sides.
+    fn merge(
+        &mut self,
+        columns: &[String],
+        rows: impl Iterator<Item = TableRow>,
+        mut hits: VecDeque<Hit>,
+    ) {
+        let surplus =
+            |hit: Hit| format!("key {}: the index has a row that the table has not", hit.key);
+        for row in rows {
+            self.table_rows += 1;
+            while let Some(hit) = hits.pop_front_if(|hit| hit.key < row.key) {
+                self.note(surplus(hit));
+            }
+            match hits.pop_front_if(|hit| hit.key == row.key) {
+                Some(hit) => self.compare_values(columns, &row, &hit),
+                None => self.note(format!("key {}: the index lacks this row", row.key)),
+            }
+        }
+        hits.into_iter().for_each(|hit| self.note(surplus(hit)));
+    }
+
+    fn compare_values(&mut self, columns: &[String], row: &TableRow, hit: &Hit) {
+        for (column, cell) in columns.iter().zip(&row.cells) {
+            let found = hit.source.get(column);
+            if !found.is_some_and(|found| cell.equals(found)) {
+                let (key, found) = (&row.key, found.map_or("absent".into(), Value::to_string));
+                self.note(format!(
+                    "key {key}: {column} is {cell} in the table, {found} in the index"
+                ));
+            }
+        }
+    }
+
+    fn note(&mut self, difference: String) {
+        self.differences += 1;
+        if self.first_differences.len() < DIFFERENCES_SHOWN {
+            self.first_differences.push(difference);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use snapdex_schema::Key;
+
+    use super::cell::Cell;
+    use super::*;
+
+    #[test]
+    fn each_kind_of_difference_is_found() {
+        let row = |(key, price): (i64, i64)| TableRow {
+            key: Key::Int(key),
+            cells: vec![Cell::Plain(price.into())],
+        };
+        let hit =
+            |(key, price): (i64, i64)| Hit { key: Key::Int(key), source: json!({"price": price}) };
+        let rows = [(1, 10), (2, 20), (4, 40), (5, 50)].map(row);
+        let hits = [(1, 10), (3, 30), (4, 41), (5, 50), (5, 50)].map(hit);
+
+        let mut findings = Findings::default();
+        findings.merge(&["price".into()], rows.into_iter(), hits.into());
+        let expected = [
+            "key 2: the index lacks this row",
+            "key 3: the index has a row that the table has not",
+            "key 4: price is 40 in the table, 41 in the index",
+            "key 5: the index has a row that the table has not",
+        ];
+        assert_eq!(findings.first_differences, expected);
+    }
+}

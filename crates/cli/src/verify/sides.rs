@@ -1,0 +1,144 @@
+//! The table and the index, each read a page at a time at the same snapshot.
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use snapdex_query::limits::MAX_RESULT_WINDOW as PAGE_ROWS;
+use snapdex_schema::{Key, KeyType};
+use tokio_postgres::types::Type;
+use tokio_postgres::{Row, Statement};
+
+use super::cell::Cell;
+use crate::client::{Client, SEARCH_TIMEOUT};
+
+pub struct Sides<'a> {
+    client: &'a Client,
+    index_path: String,
+    has_source: bool,
+    columns: Vec<String>,
+    key_type: KeyType,
+    /// Its transaction holds the snapshot, and so keeps `token` open.
+    session: tokio_postgres::Client,
+    token: String,
+    first_page: Statement,
+    later_page: Statement,
+}
+
+/// A row of the table, with a cell for each of [`Sides::columns`].
+pub struct TableRow {
+    pub key: Key,
+    pub cells: Vec<Cell>,
+}
+
+/// A row of the index.
+pub struct Hit {
+    pub key: Key,
+    pub source: Value,
+}
+
+impl<'a> Sides<'a> {
+    pub async fn open(client: &'a Client, table: &str) -> Result<Self> {
+        let index_path = format!("/{}", path_segment(table));
+        let mapping = client.get(&format!("{index_path}/_mapping")).await?;
+        let mapping = &mapping[table]["mappings"];
+        let key = mapping["_meta"]["key_column"].as_str().context("the mapping names no key")?;
+        let has_source = mapping["_source"]["enabled"] != false;
+        let properties = mapping["properties"].as_object().filter(|_| has_source);
+        let columns: Vec<_> = properties.into_iter().flat_map(|all| all.keys().cloned()).collect();
+
+        let session = client.session().await?;
+        session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+        let token = session.query_one("SELECT snapdex.snapshot()", &[]).await?.try_get(0)?;
+
+        let key = identifier(key);
+        let others: String = columns.iter().map(|name| format!(", {}", identifier(name))).collect();
+        let select = format!("SELECT {key}{others} FROM {}", identifier(table));
+        let order = format!("ORDER BY {key} LIMIT {PAGE_ROWS}");
+        let first_page = session.prepare(&format!("{select} {order}")).await?;
+        let later_page = session.prepare(&format!("{select} WHERE {key} > $1 {order}")).await?;
+        let is_text = first_page.columns().first().is_some_and(|key| *key.type_() == Type::TEXT);
+        let key_type = if is_text { KeyType::Text } else { KeyType::Int };
+        Ok(Sides {
+            client,
+            index_path,
+            has_source,
+            columns,
+            key_type,
+            session,
+            token,
+            first_page,
+            later_page,
+        })
+    }
+
+    pub fn has_source(&self) -> bool {
+        self.has_source
+    }
+
+    /// The columns whose values can be compared.
+    pub fn columns(&self) -> &[String] {
+        &self.columns
+    }
+
+    pub async fn table_page(&self, after: Option<&Key>) -> Result<Vec<TableRow>> {
+        let rows = match after {
+            None => self.session.query(&self.first_page, &[]).await?,
+            Some(Key::Int(key)) => self.session.query(&self.later_page, &[key]).await?,
+            Some(Key::Text(key)) => self.session.query(&self.later_page, &[key]).await?,
+        };
+        rows.iter().map(|row| self.table_row(row)).collect()
+    }
+
+    pub async fn index_page(&self, after: Option<&Key>) -> Result<Vec<Hit>> {
+        let mut body = json!({"size": PAGE_ROWS, "sort": ["_id"]});
+        match after {
+            None => {}
+            Some(Key::Int(key)) => body["search_after"] = json!([key]),
+            Some(Key::Text(key)) => body["search_after"] = json!([key]),
+        }
+        let mut answer = self.search(body).await?;
+        let hits = answer.pointer_mut("/hits/hits").and_then(Value::as_array_mut);
+        hits.context("the answer has no hits")?.iter_mut().map(|hit| self.hit(hit)).collect()
+    }
+
+    pub async fn count_index(&self) -> Result<u64> {
+        let answer = self.search(json!({"size": 0})).await?;
+        answer["hits"]["total"]["value"].as_u64().context("the answer has no total")
+    }
+
+    async fn search(&self, mut body: Value) -> Result<Value> {
+        body["pit"] = json!({"id": self.token});
+        self.client.post(&format!("{}/_search?{SEARCH_TIMEOUT}", self.index_path), &body).await
+    }
+
+    fn table_row(&self, row: &Row) -> Result<TableRow> {
+        let key = match self.key_type {
+            KeyType::Int => Key::Int(row.try_get(0)?),
+            KeyType::Text => Key::Text(row.try_get(0)?),
+        };
+        let cells = (1..row.len()).map(|at| row.try_get(at)).collect::<Result<_, _>>()?;
+        Ok(TableRow { key, cells })
+    }
+
+    fn hit(&self, hit: &mut Value) -> Result<Hit> {
+        let id = hit["_id"].as_str().context("a hit has no _id")?;
+        let key = match self.key_type {
+            KeyType::Int => {
+                Key::Int(id.parse().with_context(|| format!("a hit has the _id {id}"))?)
+            }
+            KeyType::Text => Key::Text(id.into()),
+        };
+        Ok(Hit { key, source: hit["_source"].take() })
+    }
+}
+
+fn identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+fn path_segment(name: &str) -> String {
+    let encode = |byte: u8| match byte {
+        b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' | b'_' | b'-' => char::from(byte).to_string(),
+        _ => format!("%{byte:02X}"),
+    };
+    name.bytes().map(encode).collect()
+}
