@@ -19,10 +19,12 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The log's library warns of corruption at every restart, on meeting the unwritten end of a file.
+const LOG_FILTER: &str = "info,raft_engine=error";
 
 /// The exit code of a command that could not do its work. `verify` keeps 1 for a difference.
 const TROUBLE: u8 = 2;
@@ -42,9 +44,7 @@ enum Command {
 fn main() -> ExitCode {
     let command = Command::parse();
     tracing_subscriber::fmt()
-        .with_env_filter(
-            EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy(),
-        )
+        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| LOG_FILTER.into()))
         .with_ansi(io::stderr().is_terminal())
         .with_writer(io::stderr)
         .log_internal_errors(false)
