@@ -49,6 +49,9 @@ fn describe(status: &ClusterStatus) -> String {
     sections.push(members(status));
     sections.extend(status.indexes.iter().map(index));
     sections.push(snapshots(&status.snapshots));
+    if status.lock_waits > 0 {
+        sections.push(format!("Waiting for a lock: {}.", count(status.lock_waits, "transaction")));
+    }
     sections.join("\n\n")
 }
 

@@ -62,6 +62,7 @@ pub async fn gather(
         nodes: cluster.nodes.iter().map(node).collect(),
         indexes,
         snapshots: leader.map(|leader| leader.snapshots.clone()).unwrap_or_default(),
+        lock_waits: leader.map_or(0, |leader| leader.lock_waits),
     }
 }
 

@@ -22,6 +22,8 @@ pub struct ClusterStatus {
     pub indexes: Vec<IndexStatus>,
     /// The snapshots that the database holds open.
     pub snapshots: Vec<OpenSnapshot>,
+    /// How many of its transactions are waiting for a lock.
+    pub lock_waits: u64,
 }
 
 /// What can be lost without harm.
@@ -106,6 +108,8 @@ pub struct StoreReport {
     pub position: Position,
     /// The open snapshots, if it leads.
     pub snapshots: Vec<OpenSnapshot>,
+    /// How many transactions are waiting for a lock, if it leads.
+    pub lock_waits: u64,
 }
 
 /// What one member of a Raft group says of its part in it.

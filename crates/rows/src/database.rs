@@ -56,6 +56,11 @@ impl Database {
         self.0.register.list()
     }
 
+    /// How many transactions are waiting for a lock.
+    pub fn lock_waits(&self) -> usize {
+        self.0.locks.lock().wait_count()
+    }
+
     /// The committed table with this name.
     pub fn table(&self, name: &str) -> Option<Table> {
         self.0.catalogue.read().get(name).cloned()

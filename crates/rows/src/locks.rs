@@ -152,6 +152,10 @@ impl Drop for Queued<'_> {
 }
 
 impl LockTable {
+    pub fn wait_count(&self) -> usize {
+        self.waits.len()
+    }
+
     fn holders(&self, name: &Name) -> impl Iterator<Item = Claim> + use<'_> {
         self.holders.get(name).into_iter().flatten().copied()
     }

@@ -172,6 +172,7 @@ impl snapdex_link::Database for Store {
             group: GroupReport { leading: group.leading && self.is_leading(), ..group },
             position: Position(self.replica.state.database().position().0),
             snapshots: self.open_snapshots(),
+            lock_waits: self.leader().map_or(0, |leader| leader.database.lock_waits() as u64),
         }
     }
 }
