@@ -64,6 +64,8 @@ impl Index {
     fn new(random: &mut Random, folder: &Path) -> Index {
         let mut index = Index { mapping: Arc::new(random.mapping()), views: vec![], rows: vec![] };
         let most_docs = random.pick(&[4, 40, 40, 300, 300, 300, 1500]);
+        // Now and then, enough to fill the blocks that postings and columns are read in.
+        let most_docs = if random.chance(0.01) { 20_000 } else { most_docs };
         for number in 0..1 + random.below(9) {
             let docs = random.below(most_docs);
             index.add_part(random, docs, &folder.join(number.to_string()));

@@ -7,6 +7,9 @@ use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 
+/// How far from 1970 instants are told apart: some 126,000 years, which leaves room to add steps.
+const REACH_MICROS: i64 = 4_000_000_000_000_000_000;
+
 /// How a `date_histogram` cuts time into steps.
 #[derive(Clone, Debug)]
 pub struct DateSteps {
@@ -46,7 +49,7 @@ pub enum CalendarUnit {
 impl DateSteps {
     /// The start of the step that holds this instant.
     pub fn floor(&self, micros: i64) -> i64 {
-        let micros = clamp(micros.saturating_sub(self.offset_micros));
+        let micros = micros.saturating_sub(self.offset_micros).clamp(-REACH_MICROS, REACH_MICROS);
         let start = match self.interval {
             DateInterval::Fixed(step_micros) => self.floor_fixed(micros, step_micros),
             DateInterval::Calendar(unit) => self.floor_calendar(micros, unit),
@@ -89,7 +92,8 @@ impl DateSteps {
     }
 
     fn floor_calendar(&self, micros: i64, unit: CalendarUnit) -> i64 {
-        let date = self.zone.to_datetime(instant(micros)).date();
+        let (near, _) = bring_near(micros);
+        let date = self.zone.to_datetime(near).date();
         let first = match unit {
             CalendarUnit::Day => Ok(date),
             CalendarUnit::Week => {
@@ -101,7 +105,7 @@ impl DateSteps {
         };
         first
             .and_then(|first| self.zone.to_timestamp(first.at(0, 0, 0, 0)))
-            .map_or(micros, |start| start.as_microsecond())
+            .map_or(micros, |start| start.as_microsecond() + (micros - near.as_microsecond()))
     }
 
     fn utc_offset_micros(&self, micros: i64) -> i64 {
@@ -109,12 +113,16 @@ impl DateSteps {
     }
 }
 
-/// Brings an instant within the years that a calendar is kept for, with room to round down.
-fn clamp(micros: i64) -> i64 {
-    const FIRST: i64 = -377_000_000_000_000_000;
-    micros.clamp(FIRST, Timestamp::MAX.as_microsecond() - 1)
+/// An instant with the same day and time, and how many years earlier it is. The database knows
+/// more years than `jiff` does, but the calendar repeats every 400.
+pub(crate) fn bring_near(micros: i64) -> (Timestamp, i64) {
+    const CYCLE_MICROS: i64 = 146_097 * 86_400_000_000;
+    // Not too near, or a zone's history would be taken for its future.
+    let cycles = micros / CYCLE_MICROS - (micros / CYCLE_MICROS).clamp(-10, 10);
+    (instant(micros - cycles * CYCLE_MICROS), cycles * 400)
 }
 
 fn instant(micros: i64) -> Timestamp {
-    Timestamp::from_microsecond(micros).unwrap_or(Timestamp::MAX)
+    let nearest = if micros < 0 { Timestamp::MIN } else { Timestamp::MAX };
+    Timestamp::from_microsecond(micros).unwrap_or(nearest)
 }

@@ -26,3 +26,5 @@ pub const MAX_FIELDS: usize = 1000;
 pub const MAX_BOOST: f32 = 1e20;
 /// The names in `_source`'s `includes`, and in its `excludes`.
 pub const MAX_SOURCE_NAMES: usize = 1024;
+/// A name, a `missing` or a sub-aggregation's `meta`, which a response may repeat in every bucket.
+pub const MAX_REPEATED_BYTES: usize = 255;

@@ -7,6 +7,8 @@
 use serde_json::{Map, Value};
 use snapdex_schema::Result;
 
+use crate::limits::MAX_REPEATED_BYTES;
+
 /// An object whose members are all known.
 #[derive(Clone, Copy)]
 pub struct Options<'a> {
@@ -104,6 +106,14 @@ pub fn text<'a>(name: &str, value: &'a Value) -> Result<&'a str> {
         Value::Bool(false) => Ok("false"),
         _ => refuse!("[{name}] must be a string, a number or a boolean"),
     }
+}
+
+/// Text that a response may repeat very often, and which must therefore be short.
+pub fn repeated<'a>(name: &str, text: &'a str) -> Result<&'a str> {
+    if text.len() > MAX_REPEATED_BYTES {
+        refuse!("[{name}] has {} bytes, and the limit is {MAX_REPEATED_BYTES}", text.len());
+    }
+    Ok(text)
 }
 
 pub fn flag(name: &str, value: &Value) -> Result<bool> {

@@ -1,6 +1,6 @@
 //! Which buckets a row belongs in, and which empty ones lie between them.
 
-use snapdex_query::limits::MAX_BUCKETS;
+use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
 use snapdex_query::{AggregationKind, Composite, CompositeSource, Nulls, Scalar, Steps, Values};
 use snapdex_schema::{Error, ErrorKind, FieldType, Mapping, Result, Row};
 
@@ -22,7 +22,8 @@ pub enum Label {
 
 pub fn too_many() -> Error {
     ErrorKind::Invalid.because(format!(
-        "the aggregations have too many buckets: the limit is {MAX_BUCKETS}; page with [composite]"
+        "the response would pass the limit of {MAX_BUCKETS} buckets, or of {MAX_RESULTS} \
+         aggregations; ask for fewer, or page through them with [composite]"
     ))
 }
 

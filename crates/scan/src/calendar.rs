@@ -8,13 +8,13 @@ use jiff::civil::{Date, Weekday};
 use jiff::tz::TimeZone;
 use snapdex_query::{CalendarUnit, DateInterval, DateSteps};
 
-/// In the year −9977.
-const FIRST_MICROS: i64 = -377_000_000_000_000_000;
+const REACH_MICROS: i128 = 4 * 10_i128.pow(18);
+/// After 400 years the calendar repeats.
+const CYCLE_MICROS: i64 = 146_097 * 86_400_000_000;
 
 pub fn step_start(steps: &DateSteps, micros: i128) -> i128 {
-    let last = Timestamp::MAX.as_microsecond() - 1;
     let offset = i128::from(steps.offset_micros);
-    let micros = (micros - offset).clamp(FIRST_MICROS.into(), last.into()) as i64;
+    let micros = (micros - offset).clamp(-REACH_MICROS, REACH_MICROS) as i64;
     let start = match steps.interval {
         DateInterval::Fixed(length) => last_round_time(&steps.zone, micros, length),
         DateInterval::Calendar(unit) => first_midnight(&steps.zone, micros, unit),
@@ -38,6 +38,10 @@ fn last_round_time(zone: &TimeZone, micros: i64, length: i64) -> i64 {
 }
 
 fn first_midnight(zone: &TimeZone, micros: i64, unit: CalendarUnit) -> i64 {
+    if micros.abs() > 15 * CYCLE_MICROS {
+        let cycle = micros.signum() * CYCLE_MICROS;
+        return first_midnight(zone, micros - cycle, unit) + cycle;
+    }
     let is_first = |date: &Date| match unit {
         CalendarUnit::Day => true,
         CalendarUnit::Week => date.weekday() == Weekday::Monday,
@@ -53,5 +57,6 @@ fn first_midnight(zone: &TimeZone, micros: i64, unit: CalendarUnit) -> i64 {
 }
 
 fn instant(micros: i64) -> Timestamp {
-    Timestamp::from_microsecond(micros).unwrap_or(Timestamp::MIN)
+    let nearest = if micros < 0 { Timestamp::MIN } else { Timestamp::MAX };
+    Timestamp::from_microsecond(micros).unwrap_or(nearest)
 }

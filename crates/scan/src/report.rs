@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use snapdex_query::limits::MAX_BUCKETS;
+use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
 use snapdex_query::{
     Aggregation, AggregationKind, Composite, CompositeSource, Filters, Histogram, Metric,
     MetricKind, Nulls, Order, OrderBy, Ranges, Scalar, Terms, Values,
@@ -21,6 +21,7 @@ pub struct Report<'a> {
     mapping: &'a Mapping,
     census: &'a Census,
     buckets_left: Cell<usize>,
+    results_left: Cell<usize>,
 }
 
 /// The buckets of one aggregation, the empty ones too.
@@ -32,7 +33,12 @@ struct Buckets<'a> {
 
 impl<'a> Report<'a> {
     pub fn new(mapping: &'a Mapping, census: &'a Census) -> Self {
-        Report { mapping, census, buckets_left: Cell::new(MAX_BUCKETS) }
+        Report {
+            mapping,
+            census,
+            buckets_left: Cell::new(MAX_BUCKETS),
+            results_left: Cell::new(MAX_RESULTS),
+        }
     }
 
     /// Adds a member to `out` for each of a bucket's sub-aggregations.
@@ -43,6 +49,7 @@ impl<'a> Report<'a> {
     }
 
     fn aggregation(&self, aggregation: &Aggregation, tally: &Tally) -> Result<Object> {
+        take_one(&self.results_left)?;
         let out = Object::default().with_some("meta", aggregation.meta.as_ref());
         let all = &Buckets::new(aggregation, tally);
         match &aggregation.kind {
@@ -171,7 +178,7 @@ impl<'a> Report<'a> {
     ) -> Result<Object> {
         let (mut by_name, mut in_order) = (Object::default(), Vec::new());
         for (label, name, head) in heads {
-            self.buckets_left.set(self.buckets_left.get().checked_sub(1).ok_or_else(too_many)?);
+            take_one(&self.buckets_left)?;
             let bucket = all.get(&label);
             let printed = self.subs(head.with("doc_count", bucket.count), all.subs, bucket)?;
             if keyed {
@@ -226,6 +233,11 @@ impl<'a> Report<'a> {
     fn kind(&self, values: &Values) -> FieldType {
         self.mapping.field(values.field).kind
     }
+}
+
+fn take_one(left: &Cell<usize>) -> Result<()> {
+    left.set(left.get().checked_sub(1).ok_or_else(too_many)?);
+    Ok(())
 }
 
 impl<'a> Buckets<'a> {

@@ -238,6 +238,16 @@ fn months_follow_the_time_zone() {
 }
 
 #[test]
+fn the_calendar_goes_beyond_9999() {
+    let table = Table::new(FieldType::Date, [Value::Date(253_402_300_799_999_999)]);
+    let day = json!({"field": "f", "calendar_interval": "day", "time_zone": "+01:00"});
+    assert_eq!(
+        table.aggregate(json!({"date_histogram": day})),
+        "{buckets:[{key_as_string:+10000-01-01T00:00:00.000+01:00,key:253402297200000,doc_count:1}]}"
+    );
+}
+
+#[test]
 fn composites_page_through_every_combination() {
     let table = Table::tags(&["a b", "", "b"]);
     let page = |after: Json| {

@@ -18,6 +18,9 @@ const HOUR_MICROS: i64 = 3_600_000_000;
 /// the weeks around it.
 const CLOCK_CHANGE_MICROS: i64 = 1_792_890_000_000_000;
 
+/// A common way to write "never".
+const LAST_DAY_OF_9999_MICROS: i64 = 253_402_214_400_000_000;
+
 impl Random {
     /// A value for this column, which may be NULL.
     pub fn value(&mut self, column: &str) -> Value {
@@ -92,7 +95,7 @@ impl Random {
             "price" => Value::Decimal((rank * 35 - 70).into()),
             "sold" => Value::Bool(self.chance(0.3)),
             "listed" if extreme => {
-                Value::Date(self.pick(&[-1, 0, -30_000_000_000_000_500, 200_000_000_000_000_001]))
+                Value::Date(self.pick(&[-1, 0, -30_000_000_000_000_500, LAST_DAY_OF_9999_MICROS]))
             }
             "listed" => {
                 let (hours, side) = (rank * (1 + rank / 8), self.pick(&[1, -1]));

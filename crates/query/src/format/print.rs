@@ -2,11 +2,11 @@
 
 use std::fmt::{self, Write};
 
-use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
 
 use super::layout::{DateFormat, Layout, MONTHS, Token, WEEKDAYS};
+use crate::calendar::bring_near;
 use crate::decimal::print_trimmed;
 
 impl DateFormat {
@@ -42,24 +42,16 @@ pub(super) fn iso(micros: i64, zone: &TimeZone) -> String {
 /// An instant on a local clock.
 struct Local {
     clock: DateTime,
-    /// To be added to the clock's year. The database knows more years than `jiff` does, but the
-    /// calendar repeats every 400.
+    /// To be added to the clock's year.
     more_years: i64,
     offset_seconds: i32,
 }
 
 impl Local {
     fn new(micros: i64, zone: &TimeZone) -> Local {
-        const CYCLE_MICROS: i64 = 146_097 * 86_400_000_000;
-        let cycles = micros / (10 * CYCLE_MICROS) * 10;
-        let instant = Timestamp::from_microsecond(micros - cycles * CYCLE_MICROS)
-            .expect("within 4,000 years of 1970");
+        let (instant, more_years) = bring_near(micros);
         let offset = zone.to_offset(instant);
-        Local {
-            clock: offset.to_datetime(instant),
-            more_years: cycles * 400,
-            offset_seconds: offset.seconds(),
-        }
+        Local { clock: offset.to_datetime(instant), more_years, offset_seconds: offset.seconds() }
     }
 
     fn print(&self, tokens: &[Token]) -> String {

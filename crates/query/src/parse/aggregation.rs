@@ -5,7 +5,7 @@ use snapdex_schema::{FieldType, Result};
 
 use super::field::Context;
 use super::{composite, order, query, ranges, steps};
-use crate::options::{Options, count, object, text};
+use crate::options::{Options, count, flag, object, repeated, text};
 use crate::{
     Aggregation, AggregationKind, Bool, Filters, Metric, MetricKind, Order, OrderBy, Query, Terms,
 };
@@ -20,6 +20,9 @@ pub fn top_level(context: &Context, request: &Map<String, Value>) -> Result<Vec<
     while let Some(sub) = unchecked.pop() {
         if let AggregationKind::Composite(_) = sub.kind {
             refuse!("the [composite] aggregation [{}] must be at the top level", sub.name);
+        }
+        if let Some(meta) = &sub.meta {
+            repeated("meta", &meta.to_string())?;
         }
         unchecked.extend(&sub.subs);
     }
@@ -37,8 +40,8 @@ fn below(context: &Context, parent: &Map<String, Value>) -> Result<Vec<Aggregati
 
 fn aggregation(context: &Context, name: &str, value: &Value) -> Result<Aggregation> {
     context.aggregations.spend(1)?;
-    if name.is_empty() || name.len() > 255 || name.contains(['[', ']', '>']) {
-        refuse!("the aggregation name [{name}] must have 1 to 255 bytes, and no [, ] or >");
+    if repeated("aggregation name", name)?.is_empty() || name.contains(['[', ']', '>']) {
+        refuse!("the aggregation name [{name}] must not be empty, or have [, ] or >");
     }
     let members = object(name, value)?;
     let mut kinds =
@@ -126,7 +129,7 @@ fn filters(context: &Context, body: &Value) -> Result<Filters> {
     let mut queries = queries.collect::<Result<Vec<_>>>()?;
 
     let other_key = options.read("other_bucket_key", text)?;
-    if options.read("other_bucket", crate::options::flag)?.unwrap_or(other_key.is_some()) {
+    if options.read("other_bucket", flag)?.unwrap_or(other_key.is_some()) {
         let others =
             Bool { filter: vec![Query::All], must_not: queries.clone(), ..Bool::default() };
         queries.push(Query::Bool(others));
@@ -137,6 +140,9 @@ fn filters(context: &Context, body: &Value) -> Result<Filters> {
             }
             names.push(other_key);
         }
+    }
+    for name in names.iter().flatten() {
+        repeated("filter name", name)?;
     }
     Ok(Filters { queries, names })
 }

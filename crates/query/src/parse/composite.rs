@@ -7,7 +7,9 @@ use super::field::{Context, Field};
 use super::steps;
 use crate::format::Style;
 use crate::limits::{MAX_BUCKETS, MAX_KEYS};
-use crate::options::{Options, array, choice, count, descending, finite, object, single, text};
+use crate::options::{
+    Options, array, choice, count, descending, finite, object, repeated, single, text,
+};
 use crate::{Composite, CompositeSource, Format, Nulls, Scalar, Steps};
 
 pub fn parse(context: &Context, body: &Value) -> Result<Composite> {
@@ -46,7 +48,7 @@ fn source<'a>(context: &Context<'a>, item: &Value) -> Result<(CompositeSource, F
     let places = [("default", least), ("first", Nulls::First), ("last", Nulls::Last)];
     let nulls = options.read("missing_order", |name, value| choice(name, value, &places))?;
     let source = CompositeSource {
-        name: name.to_owned(),
+        name: repeated("source name", name)?.to_owned(),
         values,
         steps: (kind != "terms").then(|| steps::steps(kind, &field, options)).transpose()?,
         descending,

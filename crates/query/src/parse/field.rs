@@ -10,7 +10,7 @@ use crate::decimal::Units;
 use crate::definition::type_name;
 use crate::format::{DateFormat, NumberFormat, Rounding, Style, time_zone};
 use crate::limits::{MAX_AGGREGATIONS, MAX_CLAUSES};
-use crate::options::{Options, fits, flag, text};
+use crate::options::{Options, fits, flag, repeated, text};
 use crate::{Format, Scalar, Values};
 
 /// What every part of one request is read against.
@@ -147,6 +147,9 @@ impl Field<'_> {
     pub fn values(&self, missing: Option<&Value>) -> Result<Values> {
         if self.kind == FieldType::Text {
             refuse!("the text field [{}] cannot be sorted or aggregated; use a keyword", self.name);
+        }
+        if let Some(missing) = missing {
+            repeated("missing", text("missing", missing)?)?;
         }
         Ok(Values { field: self.id, missing: missing.map(|value| self.value(value)).transpose()? })
     }

@@ -9,7 +9,7 @@ use snapdex_schema::{FieldType, Result};
 use super::field::{Context, Field};
 use crate::decimal::print_trimmed;
 use crate::limits::MAX_BUCKETS;
-use crate::options::{Options, array, text};
+use crate::options::{Options, array, repeated, text};
 use crate::{Range, RangeBucket, Ranges, Scalar};
 
 pub fn parse(context: &Context, kind: &str, body: &Value) -> Result<Ranges> {
@@ -49,7 +49,7 @@ fn bucket(field: &Field, range: &Value) -> Result<RangeBucket> {
         Ok((Some(scalar), label))
     };
     let ((from, from_label), (to, to_label)) = (bound("from")?, bound("to")?);
-    let key = options.read("key", text)?.map(str::to_owned);
+    let key = options.read("key", |name, key| repeated(name, text(name, key)?))?.map(str::to_owned);
     let key = key.unwrap_or_else(|| format!("{from_label}-{to_label}"));
     Ok(RangeBucket { key, range: Range { from, to }, bounds })
 }

@@ -58,6 +58,9 @@ fn limits_are_enforced() {
     assert_refused(nested(100_000), "depth");
     assert_refused(request(&" ".repeat(MAX_BODY_BYTES + 1)), "limit");
 
+    let missing = json!({"sort": {"brand": {"missing": "x".repeat(256)}}});
+    assert_refused(request(&missing.to_string()), "[missing]");
+
     let words =
         |count| request(&json!({"query": {"match": {"title": "a ".repeat(count)}}}).to_string());
     assert!(words(1024).is_ok());
