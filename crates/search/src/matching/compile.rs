@@ -8,7 +8,7 @@ use snapdex_query::{Bool, Query, Range, Scalar};
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Result};
 use snapdex_segment::{Ordinal, Reader};
 
-use super::filter::{AnyKeyword, Filter, overlaps};
+use super::filter::{AnyKeyword, AnyNumber, Filter, overlaps};
 use super::phrase::Phrase;
 use super::postings::Cursor;
 use crate::column::{numbers_equal_to, numbers_in};
@@ -116,7 +116,7 @@ impl<'a> Compiler<'a> {
         match &ranges[..] {
             _ if bounds.is_empty() || !overlaps(&ranges, &bounds) => Filter::None,
             [only] if column.is_full() && covers(only, &bounds) => Filter::All,
-            _ => Filter::Numbers(Box::new(column), ranges),
+            _ => Filter::Numbers(Box::new(AnyNumber { column, ranges, docs: None })),
         }
     }
 

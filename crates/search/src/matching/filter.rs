@@ -17,8 +17,7 @@ pub(crate) enum Filter<'a> {
     /// The docs have been worked out already.
     Set(DocSet),
     Keywords(Box<AnyKeyword<'a>>),
-    /// A number in one of the ranges, which ascend and do not overlap.
-    Numbers(Box<Numbers<'a>>, Vec<RangeInclusive<i128>>),
+    Numbers(Box<AnyNumber<'a>>),
     /// A text that is not NULL.
     HasText(Lengths<'a>),
     /// A keyword with a value.
@@ -38,6 +37,15 @@ pub(crate) struct AnyKeyword<'a> {
     pub ordinals: Vec<RangeInclusive<u32>>,
     /// The sum of their doc counts.
     pub docs: u64,
+}
+
+/// A number in one of some ranges. They are checked on the column, and lead only if looked up.
+pub(crate) struct AnyNumber<'a> {
+    pub column: Numbers<'a>,
+    /// Ascending, and not overlapping.
+    pub ranges: Vec<RangeInclusive<i128>>,
+    /// How many docs have such a number, if that has been looked up and is worth leading with.
+    pub docs: Option<u64>,
 }
 
 /// The cost of a filter that cannot list its candidates.
@@ -83,6 +91,7 @@ impl<'a> Filter<'a> {
             Filter::Phrase(phrase) => phrase.rarest().len(),
             Filter::Set(docs) => docs.len(),
             Filter::Keywords(any) => any.docs,
+            Filter::Numbers(any) => any.docs.unwrap_or(EVERY_DOC),
             Filter::And(_) | Filter::AtLeast(..) => {
                 self.leaders().iter().map(Filter::cost).fold(0, u64::saturating_add)
             }
@@ -109,10 +118,10 @@ impl<'a> Filter<'a> {
             Filter::Phrase(phrase) => docs.retain(|&doc| phrase.frequency(doc) > 0),
             Filter::Set(set) => Doc::retain(docs, |doc| set.contains(doc)),
             Filter::Keywords(any) => Doc::retain(docs, |doc| any.matches(doc)),
-            Filter::Numbers(column, ranges) => match &ranges[..] {
-                [range] => column.retain(docs, range),
-                _ => Doc::retain(docs, |doc| {
-                    column.get(doc).is_some_and(|number| overlaps(ranges, &(number..=number)))
+            Filter::Numbers(any) => match &any.ranges[..] {
+                [range] => any.column.retain(docs, range),
+                ranges => Doc::retain(docs, |doc| {
+                    any.column.get(doc).is_some_and(|number| overlaps(ranges, &(number..=number)))
                 }),
             },
             Filter::HasText(lengths) => Doc::retain(docs, |doc| lengths.has(doc)),

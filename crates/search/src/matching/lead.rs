@@ -7,6 +7,12 @@ use super::filter::{EVERY_DOC, Filter, overlaps};
 use crate::deadline::Deadline;
 use crate::docs::{BLOCK_DOCS, BLOCK_WORDS, DocSet, push_bits};
 
+/// Looking a number up takes two binary searches that miss the cache. That is worth trying only if
+/// there would otherwise be this many candidates.
+const WORTH_A_LOOKUP: u64 = 4096;
+/// Docs that are looked up come out of order, so a scan is better if they are over one in so many.
+const SCAN_RATIO: u64 = 8;
+
 /// Visits the visible matches of one part, in ascending blocks that `each` is free to change.
 pub(crate) fn each_match(
     filter: Filter,
@@ -14,6 +20,11 @@ pub(crate) fn each_match(
     deadline: &Deadline,
     mut each: impl FnMut(&mut Vec<Doc>),
 ) -> Result<()> {
+    let filter = if filter.cost() < WORTH_A_LOOKUP {
+        filter
+    } else {
+        look_up_numbers(filter, u64::from(view.part().len()) / SCAN_RATIO, deadline)?
+    };
     match filter.cost() {
         0 => return Ok(()),
         EVERY_DOC => return scan(filter, view, deadline, each),
@@ -29,6 +40,25 @@ pub(crate) fn each_match(
         rest.retain(&mut docs);
         each(&mut docs);
         Ok(())
+    })
+}
+
+/// Lets the numbers lead that at most so many docs have, where the part lists its docs by number.
+fn look_up_numbers<'a>(filter: Filter<'a>, most: u64, deadline: &Deadline) -> Result<Filter<'a>> {
+    let in_each = |clauses: Vec<_>| -> Result<_> {
+        clauses.into_iter().map(|clause| look_up_numbers(clause, most, deadline)).collect()
+    };
+    Ok(match filter {
+        Filter::Numbers(mut any) => {
+            deadline.spend(64 * any.ranges.len())?;
+            let counts =
+                any.ranges.iter().map(|range| Some(any.column.lookup(range)?.len() as u64));
+            any.docs = counts.sum::<Option<u64>>().filter(|&docs| docs <= most);
+            Filter::Numbers(any)
+        }
+        Filter::And(clauses) => Filter::and(in_each(clauses)?),
+        Filter::AtLeast(least, clauses) => Filter::at_least(least, in_each(clauses)?),
+        filter => filter,
     })
 }
 
@@ -55,7 +85,7 @@ fn scan(
 
 fn may_match(filter: &Filter, block: u32) -> bool {
     match filter {
-        Filter::Numbers(column, ranges) => overlaps(ranges, &column.block_bounds(block)),
+        Filter::Numbers(any) => overlaps(&any.ranges, &any.column.block_bounds(block)),
         Filter::And(clauses) => clauses.iter().all(|clause| may_match(clause, block)),
         Filter::AtLeast(_, clauses) => clauses.iter().any(|clause| may_match(clause, block)),
         _ => true,
@@ -73,6 +103,11 @@ fn add_candidates(filter: &Filter, docs: &mut DocSet, deadline: &Deadline) -> Re
         }),
         Filter::Keywords(any) => (any.ordinals.iter().cloned().flatten())
             .try_for_each(|at| docs.add_postings(any.terms.postings(Ordinal(at)), deadline)),
+        Filter::Numbers(any) => {
+            let found = any.ranges.iter().filter_map(|range| any.column.lookup(range));
+            found.flatten().for_each(|doc| docs.extend(&[doc]));
+            deadline.check()
+        }
         _ => filter.leaders().iter().try_for_each(|leader| add_candidates(leader, docs, deadline)),
     }
 }
@@ -92,7 +127,7 @@ fn left_to_check(filter: Filter) -> Filter {
 
 fn all_candidates_match(filter: &Filter) -> bool {
     match filter {
-        Filter::Term(_) | Filter::Set(_) | Filter::Keywords(_) => true,
+        Filter::Term(_) | Filter::Set(_) | Filter::Keywords(_) | Filter::Numbers(_) => true,
         Filter::AtLeast(1, clauses) => clauses.iter().all(all_candidates_match),
         _ => false,
     }

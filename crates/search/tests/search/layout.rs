@@ -1,0 +1,129 @@
+//! Laying rows out over shares and parts, and searching them as a node would.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use snapdex_larkspur::Random;
+use snapdex_query::{Body, Request};
+use snapdex_schema::{Mapping, Result, Row};
+use snapdex_search::{Answer, Envelope, Gather, Partial, Step, answer, execute};
+use snapdex_segment::{Doc, Part, Tail, View, write};
+
+use crate::rows::skewed;
+
+/// An index's views, share by share.
+pub struct Layout {
+    pub mapping: Arc<Mapping>,
+    pub shares: Vec<Vec<View>>,
+}
+
+/// A response, and how many rounds it took.
+pub struct Outcome {
+    pub json: String,
+    pub rounds: usize,
+}
+
+impl Layout {
+    /// One tail for each share, with nothing hidden.
+    pub fn plain(mapping: &Arc<Mapping>, shares: &[&[Row]]) -> Layout {
+        let shares = shares.iter().map(|rows| vec![View::all(tail(mapping, rows.iter()))]);
+        Layout { mapping: mapping.clone(), shares: shares.collect() }
+    }
+
+    /// Tails and segments of unequal sizes, in which `hidden` rows lie among the visible.
+    pub fn random(
+        mapping: &Arc<Mapping>,
+        rows: &[Row],
+        hidden: &[Row],
+        random: &mut Random,
+    ) -> Layout {
+        let mut parts = vec![Vec::new(); random.within(1..=7) as usize];
+        let all = rows.iter().map(|row| (row, true)).chain(hidden.iter().map(|row| (row, false)));
+        for entry in all {
+            let part = skewed(random, parts.len() as u64) as usize;
+            let place = random.within(0..=parts[part].len() as u64) as usize;
+            parts[part].insert(place, entry);
+        }
+        let mut shares = vec![Vec::new(); random.within(1..=4) as usize];
+        for part in parts {
+            let share = random.below(shares.len() as u64) as usize;
+            shares[share].push(view(mapping, &part, random.percent(60)));
+        }
+        Layout { mapping: mapping.clone(), shares }
+    }
+
+    pub fn request(&self, body: &str) -> Result<Request> {
+        Request::parse(&Body::parse(body)?, &self.mapping, 0)
+    }
+
+    /// Searches as if one share had every view.
+    pub fn answer(&self, request: &Request) -> Result<String> {
+        let answer = answer(request, &self.mapping, &self.shares.concat(), far_off())?;
+        Ok(self.print(&answer, request))
+    }
+
+    pub fn gather(&self, request: &Request) -> Result<Outcome> {
+        self.gather_with(request, |_, partial| Some(over_the_wire(&partial)))
+    }
+
+    /// Searches in rounds. `carry` is told the round, and may change or lose a partial.
+    pub fn gather_with(
+        &self,
+        request: &Request,
+        mut carry: impl FnMut(usize, Partial) -> Option<Partial>,
+    ) -> Result<Outcome> {
+        let (mut gather, mut round) = Gather::new(request, &self.mapping, self.shares.len());
+        for rounds in 1..1000 {
+            let (sent, mut partials) = (over_the_wire(&round), Vec::new());
+            for views in &self.shares {
+                partials.extend(carry(
+                    rounds,
+                    execute(request, &self.mapping, &sent, views, far_off())?,
+                ));
+            }
+            match gather.absorb(partials)? {
+                Step::Again(next) => round = next,
+                Step::Done(answer) => {
+                    return Ok(Outcome { json: self.print(&answer, request), rounds });
+                }
+            }
+        }
+        panic!("the rounds do not end");
+    }
+
+    fn print(&self, answer: &Answer, request: &Request) -> String {
+        let envelope = Envelope { index: "things", shards: 1, took: Duration::ZERO, pit_id: None };
+        answer.to_json(request, &self.mapping, &envelope)
+    }
+}
+
+fn tail<'a>(mapping: &Arc<Mapping>, rows: impl Iterator<Item = &'a Row>) -> Part {
+    let tail = Tail::new(mapping.clone());
+    tail.extend(rows);
+    Part::Tail(Arc::new(tail))
+}
+
+fn view(mapping: &Arc<Mapping>, rows: &[(&Row, bool)], is_sealed: bool) -> View {
+    let mut part = tail(mapping, rows.iter().map(|&(row, _)| row));
+    let mut docs: Vec<_> = (0..part.len()).map(Doc).filter(|doc| rows[doc.index()].1).collect();
+    if is_sealed {
+        let dir = tempfile::tempdir().unwrap();
+        let (segment, map) =
+            write(&dir.path().join("part"), mapping, &[part], |_, _| true).unwrap();
+        docs.iter_mut().for_each(|doc| *doc = map.get(0, *doc).unwrap());
+        part = Part::Segment(Arc::new(segment));
+    }
+    let mut view = View::none(part);
+    docs.into_iter().for_each(|doc| view.show(doc));
+    view
+}
+
+fn over_the_wire<T: Serialize + DeserializeOwned>(message: &T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(message).unwrap()).unwrap()
+}
+
+fn far_off() -> Instant {
+    Instant::now() + Duration::from_secs(3600)
+}

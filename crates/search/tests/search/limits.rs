@@ -1,0 +1,87 @@
+//! Requests that ask for too much, or only seem to.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use serde_json::{Value as Json, json};
+use snapdex_larkspur::Random;
+use snapdex_query::limits::MAX_BUCKETS;
+use snapdex_schema::{ErrorKind, KeyType, Row, Value};
+
+use crate::layout::Layout;
+use crate::rows::{mapping, row_with};
+
+fn counts(counts: impl IntoIterator<Item = i64>) -> Vec<Row> {
+    counts.into_iter().map(|count| row_with(count, "count", Value::Int(count))).collect()
+}
+
+fn layout(rows: &[Row], hidden: &[Row]) -> Layout {
+    Layout::random(&Arc::new(mapping(KeyType::Int, None)), rows, hidden, &mut Random::new(3))
+}
+
+/// The aggregation's response, which must be the same in one share and in rounds.
+fn aggregate(layout: &Layout, aggregation: Json) -> Result<Json, ErrorKind> {
+    let request =
+        layout.request(&json!({"size": 0, "aggs": {"a": aggregation}}).to_string()).unwrap();
+    let response = layout.answer(&request);
+    assert_eq!(layout.gather(&request).map(|outcome| outcome.json), response);
+    let response: Json = serde_json::from_str(&response.map_err(|error| error.kind)?).unwrap();
+    Ok(response["aggregations"]["a"].clone())
+}
+
+fn buckets(layout: &Layout, aggregation: Json) -> Result<usize, ErrorKind> {
+    Ok(aggregate(layout, aggregation)?["buckets"].as_array().unwrap().len())
+}
+
+#[test]
+fn the_limit_counts_the_response_s_buckets_and_no_others() {
+    let most = MAX_BUCKETS as i64;
+    let (full, over) = (layout(&counts(0..most), &counts([-1])), layout(&counts(-1..most), &[]));
+    let terms = |size: usize| json!({"terms": {"field": "count", "size": size}});
+    let histogram = json!({"histogram": {"field": "count", "interval": 1}});
+    for all in [terms(1 << 30), histogram] {
+        assert_eq!(buckets(&full, all.clone()), Ok(MAX_BUCKETS));
+        assert_eq!(buckets(&over, all), Err(ErrorKind::Invalid));
+    }
+    assert_eq!(buckets(&over, terms(3)), Ok(3));
+}
+
+#[test]
+fn gaps_and_nesting_count_towards_the_limit() {
+    let layout = layout(&counts([0, 299, i64::MAX]), &[]);
+    let steps = json!({"histogram": {"field": "count", "interval": 1}});
+    assert_eq!(buckets(&layout, steps), Err(ErrorKind::Invalid));
+
+    let ranges: Vec<_> = (0..300).map(|from| json!({"from": from})).collect();
+    let one = json!({"range": {"field": "count", "ranges": ranges}});
+    let nest = |inner| json!({"range": one["range"], "aggs": {"inner": inner}});
+    assert_eq!(buckets(&layout, nest(nest(nest(one.clone())))), Err(ErrorKind::Invalid));
+}
+
+#[test]
+fn many_metrics_in_many_buckets_are_refused() {
+    let sums = (0..250).map(|at| (format!("s{at}"), json!({"sum": {"field": "count"}})));
+    let steps = json!({"histogram": {"field": "count", "interval": 1}, "aggs": Json::Object(sums.collect())});
+    assert_eq!(buckets(&layout(&counts([0, 60_000]), &[]), steps), Err(ErrorKind::Invalid));
+}
+
+#[test]
+fn a_composite_of_arrays_does_not_try_every_combination() {
+    let tags = Value::Texts((10..60).map(|tag| Some(tag.to_string())).collect());
+    let layout = layout(&[row_with(1, "tags", tags.clone()), row_with(2, "tags", tags)], &[]);
+    let names = || (0..16).map(|at| format!("s{at}"));
+    let sources: Vec<_> = names().map(|name| json!({name: {"terms": {"field": "tags"}}})).collect();
+    let after = Json::Object(names().map(|name| (name, "30".into())).collect());
+    let composite = json!({"composite": {"sources": sources, "after": after, "size": 2},
+        "aggs": {"n": {"value_count": {"field": "tags"}}}});
+    let last = &aggregate(&layout, composite).unwrap()["buckets"][1];
+    assert_eq!((&last["key"]["s15"], &last["n"]["value"]), (&json!("32"), &json!(100)));
+}
+
+#[test]
+fn a_search_past_its_deadline_is_unavailable() {
+    let layout = layout(&counts(0..10), &[]);
+    let (request, views) = (layout.request("{}").unwrap(), layout.shares.concat());
+    let late = snapdex_search::answer(&request, &layout.mapping, &views, Instant::now());
+    assert_eq!(late.unwrap_err().kind, ErrorKind::Unavailable);
+}

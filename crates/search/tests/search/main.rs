@@ -1,0 +1,8 @@
+//! One snapshot has one answer, however its rows are laid out.
+
+mod agreement;
+mod layout;
+mod limits;
+mod requests;
+mod rounds;
+mod rows;

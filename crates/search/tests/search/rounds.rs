@@ -1,0 +1,104 @@
+//! How many rounds a search takes, in cases worked out by hand.
+
+use std::sync::Arc;
+
+use serde_json::{Value as Json, json};
+use snapdex_schema::{ErrorKind, KeyType, Row, Value};
+use snapdex_search::Partial;
+
+use crate::layout::Layout;
+use crate::rows::{mapping, row_with};
+
+const TOP_ONE: &str = r#"{"size": 0, "aggs": {"a": {"terms": {"field": "name", "size": 1}}}}"#;
+
+/// Shares that have so many rows of each value in a field.
+fn layout(field: &str, shares: &[&[(&str, usize)]]) -> Layout {
+    let mut ids = 0..;
+    let mut rows_of = |share: &[(&str, usize)]| -> Vec<Row> {
+        let values = share.iter().flat_map(|&(value, count)| std::iter::repeat_n(value, count));
+        values.zip(&mut ids).map(|(it, id)| row_with(id, field, Value::Text(it.into()))).collect()
+    };
+    of_rows(shares.iter().map(|share| rows_of(share)).collect())
+}
+
+fn of_rows(shares: Vec<Vec<Row>>) -> Layout {
+    let shares: Vec<_> = shares.iter().map(Vec::as_slice).collect();
+    Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &shares)
+}
+
+fn search(layout: &Layout, body: &str) -> (Json, usize) {
+    let outcome = layout.gather(&layout.request(body).unwrap()).unwrap();
+    (serde_json::from_str(&outcome.json).unwrap(), outcome.rounds)
+}
+
+#[track_caller]
+fn assert_top(shares: &[&[(&str, usize)]], (key, count): (&str, u64), others: u64, rounds: usize) {
+    let (response, taken) = search(&layout("name", shares), TOP_ONE);
+    let expected = json!({"doc_count_error_upper_bound": 0, "sum_other_doc_count": others,
+        "buckets": [{"key": key, "doc_count": count}]});
+    assert_eq!((&response["aggregations"]["a"], taken), (&expected, rounds));
+}
+
+#[test]
+fn a_term_that_leads_everywhere_takes_one_round() {
+    assert_top(&[&[("a", 100), ("b", 30)], &[("a", 90), ("c", 40)]], ("a", 190), 70, 1);
+}
+
+#[test]
+fn a_term_that_one_share_left_out_is_counted_in_a_second_round() {
+    let shares: [&[_]; 2] = [&[("a", 100), ("b", 20)], &[("b", 90), ("a", 5), ("c", 15)]];
+    assert_top(&shares, ("b", 110), 120, 2);
+}
+
+#[test]
+fn the_top_term_may_be_in_no_share_s_top() {
+    let shares: [&[_]; 3] =
+        [&[("a", 100), ("z", 40)], &[("b", 100), ("z", 40)], &[("c", 100), ("z", 40)]];
+    assert_top(&shares, ("z", 120), 300, 2);
+}
+
+#[test]
+fn statistics_take_a_round_only_if_words_are_scored_on_several_shares() {
+    let red = r#""query": {"match": {"title": "red"}}"#;
+    let two = layout("title", &[&[("red coat", 2)], &[("red", 1), ("hat", 3)]]);
+    let rounds = |layout, more| search(layout, &format!("{{{red}{more}}}")).1;
+    assert_eq!(rounds(&two, ""), 2);
+    assert_eq!(rounds(&two, r#", "size": 0"#), 1);
+    assert_eq!(rounds(&two, r#", "sort": ["count"]"#), 1);
+    assert_eq!(rounds(&layout("title", &[&[("red", 1)]]), ""), 1);
+}
+
+#[test]
+fn groups_that_outgrow_a_reply_are_read_in_pages() {
+    // Forty shares and 250 aggregations leave each reply about a hundred groups.
+    let row = |share: i64, at: i64| {
+        row_with(share * 1000 + at, "count", Value::Int(at * (1 + share % 2)))
+    };
+    let layout =
+        of_rows((0..40).map(|share| (0..300).map(|at| row(share, at)).collect()).collect());
+    let distinct = |at| (format!("d{at}"), json!({"cardinality": {"field": "count"}}));
+    let mut aggs = Json::Object((0..249).map(distinct).collect());
+    aggs["rarest"] = json!({"terms": {"field": "count", "size": 2, "order": [{"_count": "asc"}, {"_key": "desc"}]}});
+    let (response, rounds) = search(&layout, &json!({"size": 0, "aggs": aggs}).to_string());
+    assert!(rounds > 2, "{rounds} rounds");
+    assert_eq!(response["aggregations"]["d248"], json!({"value": 450}));
+    let rarest = json!([{"key": 598, "doc_count": 20}, {"key": 596, "doc_count": 20}]);
+    assert_eq!(response["aggregations"]["rarest"]["buckets"], rarest);
+}
+
+#[test]
+fn a_key_that_is_seen_twice_has_one_order() {
+    let [a, b] = ["a", "b"].map(|name| row_with(7, "name", Value::Text(name.into())));
+    let first = |rows| search(&of_rows(rows), r#"{"size": 1}"#).0["hits"]["hits"][0].clone();
+    assert_eq!(first(vec![vec![a.clone(), b.clone()]]), first(vec![vec![b], vec![a]]));
+}
+
+#[test]
+fn a_partial_that_is_missing_or_empty_is_an_error() {
+    let layout = layout("name", &[&[("a", 1)], &[("b", 1)]]);
+    let request = layout.request(TOP_ONE).unwrap();
+    for partial in [None, Some(Partial::default())] {
+        let outcome = layout.gather_with(&request, |_, _| partial.clone());
+        assert_eq!(outcome.err().map(|error| error.kind), Some(ErrorKind::Unavailable));
+    }
+}
