@@ -168,7 +168,7 @@ impl<'a> Report<'a> {
         }
     }
 
-    /// Adds `buckets` to `out`. Each comes as its label, its name if `keyed`, and its first members.
+    /// Adds `buckets` to `out`, given the label, name (if `keyed`) and first members of each.
     fn buckets(
         &self,
         out: Object,
