@@ -28,6 +28,8 @@ const NARROW_WINDOW_MESSAGES: usize = 4;
 const NARROW_WINDOW_FROM_BYTES: u64 = 4 << 20;
 /// A leader that has this much waiting for a majority or for its own disk steps down.
 const BACKLOG_BYTES: u64 = 1 << 30;
+/// So does one whose write has taken this long, while its followers have gone ahead.
+const STALLED_TICKS: u64 = 100;
 /// A follower is live if it has answered within this time. A leader needs a live majority.
 const LIVE_TICKS: u32 = 30;
 /// A follower is caught up if it has what was committed between one and two such periods ago.
@@ -295,9 +297,7 @@ impl Member {
             leadership.recent_commits = [newer, newer.max(log.committed)];
         }
         let live = self.members.iter().filter(|&&id| leadership.is_live(id)).count();
-        if live < majority
-            || log.store.bytes_after(log.committed.min(log.persisted)) > BACKLOG_BYTES
-        {
+        if live < majority || self.is_overwhelmed() {
             return self.step_down();
         }
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
@@ -305,6 +305,15 @@ impl Member {
         }
         self.poll();
         self.tick_handover();
+    }
+
+    /// Followers can commit without the leader's disk, but its caller would never see the entries.
+    fn is_overwhelmed(&self) -> bool {
+        let log = &self.raft.raft_log;
+        let is_stalled =
+            self.unsynced.front().is_some_and(|write| self.ticks - write.since > STALLED_TICKS);
+        is_stalled && log.committed > log.persisted
+            || log.store.bytes_after(log.committed.min(log.persisted)) > BACKLOG_BYTES
     }
 
     fn beat(&mut self) {

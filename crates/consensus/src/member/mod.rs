@@ -87,6 +87,8 @@ struct Unsynced {
     /// The log will be durable up to here, as far as no later write replaces it.
     last: u64,
     changes_vote: bool,
+    /// The tick in which it was handed over.
+    since: u64,
     promises: Vec<(MemberId, Envelope)>,
 }
 
@@ -219,6 +221,7 @@ impl Member {
             self.unsynced.push_back(Unsynced {
                 last: log.last_index(),
                 changes_vote,
+                since: self.ticks,
                 promises: Vec::new(),
             });
             self.effects.write = Some(Write { reset: restored.is_some(), entries, hard, outline });

@@ -309,3 +309,12 @@ fn the_most_advanced_member_learns_of_a_floor_above_its_term() {
     restart(&mut world, C);
     world.recover();
 }
+
+#[test]
+fn a_leader_whose_own_disk_has_stopped_makes_way() {
+    let mut world = settled(3);
+    world.disk_speeds[A] = 0.0;
+    world.commit();
+    world.run_until(|world| world.leads(B) || world.leads(C));
+    world.recover();
+}
