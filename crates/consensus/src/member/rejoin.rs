@@ -69,8 +69,8 @@ struct Witness {
     knows_our_boot: bool,
     silent_ticks: u32,
     latest: Option<Report>,
-    /// The least advanced log that it has reported in the second round.
-    lowest: Option<Point>,
+    /// Of its reports in the second round, the one with the least advanced log.
+    lowest: Option<Report>,
 }
 
 impl Rejoin {
@@ -131,8 +131,8 @@ impl Rejoin {
     pub fn reported(&mut self, peer: MemberId, report: Report) {
         let Some(witness) = self.witness(peer) else { return };
         witness.latest = Some(report);
-        if report.fenced {
-            witness.lowest = Some(witness.lowest.map_or(report.last, |low| low.min(report.last)));
+        if report.fenced && witness.lowest.is_none_or(|lowest| report.last < lowest.last) {
+            witness.lowest = Some(report);
         }
         self.conclude();
     }
@@ -182,7 +182,7 @@ impl Inquiry {
             return None;
         }
         self.needed().try_fold((0, Point::default()), |(floor, bar), witness| {
-            Some((witness.latest?.term.max(floor), witness.lowest?.max(bar)))
+            witness.lowest.map(|report| (report.term.max(floor), report.last.max(bar)))
         })
     }
 
@@ -217,6 +217,18 @@ mod tests {
         assert!(!rejoin.may_vote(5, LAST));
         assert!(!rejoin.may_vote(6, Point { index: 9, ..LAST }));
         assert!(!rejoin.may_vote(6, Point { term: 3, index: 99 }));
+    }
+
+    #[test]
+    fn a_late_report_from_the_first_round_does_not_lower_the_floor() {
+        let mut rejoin = Rejoin::suspect((1..3).map(MemberId));
+        for (peer, fenced, term) in [(1, true, 6), (1, false, 5), (2, true, 5)] {
+            rejoin.reported(
+                MemberId(peer),
+                Report { fenced, term, last: LAST, role: Role::Follower },
+            );
+        }
+        assert_eq!(rejoin.floor(), Some(6));
     }
 
     #[test]
