@@ -8,6 +8,7 @@
 //! during its scan arrive among them, in any order. So no outcome is applied until the base is
 //! complete; then each commit is either in the base already, or applies on top of it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use snapdex_mvcc::{Change, Incarnation, Position, RolledBack, Snapshot, Stamp, Writer};
@@ -25,29 +26,13 @@ use crate::unresolved::{Address, Pending};
 type Fault = String;
 
 impl State {
-    /// Takes in the next change of the stream.
-    pub(crate) fn change(&mut self, change: Change, mapping: &Mapping) {
-        let result = match change {
-            _ if self.failure().is_some() => Ok(()),
-            // The feed overtook the stream, and has said that this writer will never commit.
-            Change::Version(stamp, _) | Change::SideRecord(stamp, _)
-                if stamp.writer.incarnation < self.progress.incarnation =>
-            {
-                Ok(())
-            }
-            Change::Version(stamp, row) => self.add_version(stamp, &row, mapping),
-            Change::SideRecord(stamp, key) => {
-                self.add_side_record(stamp, key);
-                Ok(())
-            }
-            Change::Abort(writer) => {
-                self.forget(writer);
-                Ok(())
-            }
-            Change::Base(row) => self.add_base_row(&row, mapping),
-            Change::BaseComplete(base) => self.complete_base(base),
-        };
-        self.fail_on(result);
+    /// Takes in the next changes of the stream.
+    pub(crate) fn take(&mut self, changes: impl Iterator<Item = Change>, mapping: &Mapping) {
+        if self.failure().is_none() {
+            let changes = changes.filter(|change| !self.is_too_late(change)).collect();
+            let result = self.add(changes, mapping);
+            self.fail_on(result);
+        }
     }
 
     /// Applies every outcome that no longer has to wait.
@@ -67,29 +52,60 @@ impl State {
         self.position = outcomes.applied();
     }
 
-    fn add_version(&mut self, stamp: Stamp, row: &Row, mapping: &Mapping) -> Result<(), Fault> {
-        let doc = self.push(row, mapping)?;
-        self.tail().unresolved.push(stamp, Pending::Version(doc));
+    /// Whether the feed overtook the stream, and has said that the writer will never commit.
+    fn is_too_late(&self, change: &Change) -> bool {
+        matches!(change, Change::Version(stamp, _) | Change::SideRecord(stamp, _)
+            if stamp.writer.incarnation < self.progress.incarnation)
+    }
+
+    fn add(&mut self, changes: Vec<Change>, mapping: &Mapping) -> Result<(), Fault> {
+        let mut docs = self.push_rows(&changes, mapping)?;
+        let mut next_doc = || docs.next().map(Doc).expect("each row was pushed");
+        for change in changes {
+            match change {
+                Change::Version(stamp, _) => {
+                    self.tail().unresolved.push(stamp, Pending::Version(next_doc()));
+                }
+                Change::SideRecord(stamp, key) => self.add_side_record(stamp, key),
+                Change::Abort(writer) => self.forget(writer),
+                Change::Base(_) => {
+                    self.expect_base()?;
+                    self.tail().newest.show(next_doc());
+                }
+                Change::BaseComplete(base) => {
+                    self.expect_base()?;
+                    self.progress.phase = Phase::Ready { base: Arc::new(base) };
+                }
+            }
+        }
         Ok(())
+    }
+
+    /// Appends the changes' rows to the tail, and returns their docs. They go in together because
+    /// each append waits for the searches that are reading the tail.
+    fn push_rows(&mut self, changes: &[Change], mapping: &Mapping) -> Result<Range<u32>, Fault> {
+        let rows = changes.iter().filter_map(|change| match change {
+            Change::Version(_, row) | Change::Base(row) => Some(row),
+            _ => None,
+        });
+        let rows: Vec<&Row> = rows.collect();
+        if let Some(row) = rows.iter().find(|row| !mapping.fits(row)) {
+            return Err(format!("row {} does not fit the mapping", row.key));
+        }
+        let ledger = self.tail();
+        let Part::Tail(tail) = ledger.part() else { unreachable!("the last part is the tail") };
+        if !rows.is_empty() {
+            tail.extend(rows);
+        }
+        let docs = ledger.docs..tail.len();
+        ledger.docs = docs.end;
+        Ok(docs)
     }
 
     fn add_side_record(&mut self, stamp: Stamp, key: Key) {
         let live = find(self.ledgers.len(), |place| &self.ledgers[place].newest, &key);
         let guess = live.map(|(place, doc)| Address { part: self.ledgers[place].id, doc });
         self.tail().unresolved.push(stamp, Pending::SideRecord { key, guess });
-    }
-
-    fn add_base_row(&mut self, row: &Row, mapping: &Mapping) -> Result<(), Fault> {
-        self.expect_base()?;
-        let doc = self.push(row, mapping)?;
-        self.tail().newest.show(doc);
-        Ok(())
-    }
-
-    fn complete_base(&mut self, base: Snapshot) -> Result<(), Fault> {
-        self.expect_base()?;
-        self.progress.phase = Phase::Ready { base: Arc::new(base) };
-        Ok(())
     }
 
     fn expect_base(&self) -> Result<(), Fault> {
@@ -144,17 +160,6 @@ impl State {
         if let Err(reason) = result {
             self.progress.phase = Phase::Failed { reason: reason.into() };
         }
-    }
-
-    fn push(&mut self, row: &Row, mapping: &Mapping) -> Result<Doc, Fault> {
-        if !mapping.fits(row) {
-            return Err(format!("row {} does not fit the mapping", row.key));
-        }
-        let ledger = self.tail();
-        let Part::Tail(tail) = ledger.part() else { unreachable!("the last part is the tail") };
-        let doc = tail.push(row);
-        ledger.docs += 1;
-        Ok(doc)
     }
 
     fn tail(&mut self) -> &mut Ledger {

@@ -136,9 +136,8 @@ impl Replica {
         }
         self.log_index = log_index;
         if let Some(batch) = batch {
-            for change in self.state.progress.streams.admit(batch) {
-                self.state.change(change, &self.mapping);
-            }
+            let changes = self.state.progress.streams.admit(batch);
+            self.state.take(changes, &self.mapping);
             self.state.resolve(&mut self.outcomes);
         }
     }
