@@ -10,9 +10,9 @@
 //! ```
 //!
 //! No file changes once it has its name, so a peer can be sent a checkpoint while the next is being
-//! written. Something new takes effect by one rename, after all that it needs is on disk: a manifest
-//! for a checkpoint, and a whole folder for a new or an installed replica. What a crash leaves
-//! behind is named by nothing, and is swept away.
+//! written. Something new takes effect by one rename, after all that it needs is on disk: a
+//! manifest for a checkpoint, and a whole folder for a new or an installed replica. What a crash
+//! leaves behind is named by nothing, and is deleted.
 
 use std::ffi::OsString;
 use std::fmt;
@@ -159,22 +159,30 @@ impl Folder {
         self.sync()
     }
 
-    /// Deletes every file except those `named`, and those whose id is `spared`. A file that cannot
-    /// be deleted does no harm, and is tried again by the next sweep.
-    pub fn sweep(&self, named: &[PathBuf], spared: impl Fn(FileId) -> bool) {
+    /// Every file except those `named`, and those whose id is `spared`.
+    pub fn strays(&self, named: &[PathBuf], spared: impl Fn(FileId) -> bool) -> Vec<PathBuf> {
         let id = |name: &OsString| name.to_str()?.split('.').next()?.parse().ok().map(FileId);
-        for name in list(&self.0).unwrap_or_default() {
-            let path = self.0.join(&name);
-            if !named.contains(&path) && !id(&name).is_some_and(&spared) {
-                let _ = fs::remove_file(path);
-            }
-        }
+        let names = list(&self.0).unwrap_or_default().into_iter();
+        let paths =
+            names.filter(|name| !id(name).is_some_and(&spared)).map(|name| self.0.join(name));
+        paths.filter(|path| !named.contains(path)).collect()
     }
 
     /// Makes the names of the folder's files durable.
     pub fn sync(&self) -> Result<()> {
         sync(&self.0)
     }
+}
+
+/// Deletes stray files. One that stays does no harm, and is found again after the next checkpoint.
+pub fn discard(strays: &[PathBuf]) {
+    for path in strays {
+        let _ = fs::remove_file(path);
+    }
+}
+
+pub fn is_segment(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "segment")
 }
 
 fn list(dir: &Path) -> Result<Vec<OsString>> {

@@ -1,8 +1,8 @@
 //! What each change and each outcome does to a replica's state.
 //!
 //! The stream only ever adds invisible things: versions and side records, filed under their writer.
-//! Visibility changes in one place, [`State::commit`], when the feed says so. A writer that the feed
-//! never mentions therefore never becomes visible, whatever became of its abort.
+//! Visibility changes in one place, [`State::commit`], when the feed says so. A writer that the
+//! feed never mentions therefore never becomes visible, whatever became of its abort.
 //!
 //! A build is the exception. Its rows are visible from the beginning of time, and changes made
 //! during its scan arrive among them, in any order. So no outcome is applied until the base is
@@ -11,7 +11,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use snapdex_mvcc::{Change, Incarnation, Position, RolledBack, Snapshot, Stamp, Writer};
+use snapdex_mvcc::{Change, Incarnation, Position, RolledBack, Stamp, Writer};
 use snapdex_schema::{Key, Mapping, Row};
 use snapdex_segment::{Doc, Part};
 

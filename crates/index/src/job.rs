@@ -1,15 +1,17 @@
 //! The slow work, cut loose from the replica so that any thread can do it.
 //!
-//! A job owns clones of all that it reads, and only ever creates files. So the replica carries on
-//! meanwhile, and a job that fails, or is cut short by a crash, has spoilt nothing.
+//! A job owns clones of all that it reads, and touches no file that the replica needs. So the
+//! replica carries on meanwhile, and a job that fails, or is cut short by a crash, has spoilt
+//! nothing.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use snapdex_schema::Mapping;
 
 use crate::checkpoint::Manifest;
 use crate::error::Result;
-use crate::folder::{FileId, Folder};
+use crate::folder::{FileId, Folder, discard};
 use crate::ledger::Ledger;
 use crate::rewrite::Rewrite;
 use crate::saved::{SavedLedger, write_origin};
@@ -20,14 +22,14 @@ use crate::saved::{SavedLedger, write_origin};
 pub struct Job {
     pub(crate) folder: Arc<Folder>,
     pub(crate) mapping: Arc<Mapping>,
-    /// The id of the segment to write.
-    pub(crate) output: FileId,
     pub(crate) task: Task,
 }
 
+/// `output` is the id of the segment to write.
 pub(crate) enum Task {
-    Checkpoint(Box<Capture>),
-    Merge(Vec<Arc<Ledger>>),
+    Checkpoint { output: FileId, capture: Box<Capture> },
+    Merge { output: FileId, inputs: Vec<Arc<Ledger>> },
+    Discard(Vec<PathBuf>),
 }
 
 /// A replica at the instant that a checkpoint began.
@@ -51,20 +53,27 @@ pub struct Done {
 pub(crate) enum Report {
     Checkpoint(Result<(Arc<Manifest>, Option<Rewrite>)>),
     Merge(Result<Rewrite>),
+    Discarded,
 }
 
 impl Job {
     /// Does the work. This blocks, for minutes if it is a large merge.
     pub fn run(self) -> Done {
-        let Job { folder, mapping, output, task } = self;
-        let rewrite = |inputs: &[Arc<Ledger>]| {
+        let Job { folder, mapping, task } = self;
+        let rewrite = |output, inputs: &[Arc<Ledger>]| {
             let rewrite = Rewrite::run(&folder, &mapping, output, inputs)?;
             write_origin(&folder, &rewrite.output)?;
             Ok(rewrite)
         };
         let report = match task {
-            Task::Checkpoint(capture) => Report::Checkpoint(capture.save(&folder, rewrite)),
-            Task::Merge(inputs) => Report::Merge(rewrite(&inputs)),
+            Task::Checkpoint { output, capture } => {
+                Report::Checkpoint(capture.save(&folder, |tails| rewrite(output, tails)))
+            }
+            Task::Merge { output, inputs } => Report::Merge(rewrite(output, &inputs)),
+            Task::Discard(strays) => {
+                discard(&strays);
+                Report::Discarded
+            }
         };
         Done { folder, report }
     }

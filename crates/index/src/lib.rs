@@ -20,7 +20,7 @@
 //! | what is known of a part's versions | `ledger`, `history`, `unresolved` |
 //! | what a writer's changes add up to | `replay` |
 //! | when a replica may answer, and with what | `state` |
-//! | how parts are sealed and merged while all that goes on | `replica`, `job`, `rewrite`, `policy` |
+//! | how parts are sealed and merged meanwhile | `replica`, `job`, `rewrite`, `policy` |
 //! | what is on disk | `checkpoint`, `saved`, `folder` |
 //!
 //! There are no threads or clocks here. The node calls a [`Replica`], publishes its [`State`] to

@@ -2,7 +2,8 @@
 //!
 //! The feed and the stream travel by different roads, so a follower may hear of a commit before it
 //! has the writer's changes. The commit then waits here, and so does everything behind it: a later
-//! commit may end a version that this one begins, and a later incarnation would discard its changes.
+//! commit may end a version that this one begins, and a later incarnation would discard its
+//! changes.
 
 use std::collections::VecDeque;
 

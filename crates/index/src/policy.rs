@@ -3,8 +3,8 @@
 //! Every part costs each search a little, and every merge costs a rewrite of its versions. A merge
 //! is good value when its inputs are of like size, because each version then lands in a much larger
 //! segment and will not move again for long. So the policy looks for the run of neighbours with the
-//! least *skew*, which is the largest one's share of the whole. It merges an even run whenever there
-//! is one, and an uneven one only when there are too many segments.
+//! least *skew*, which is the largest one's share of the whole. It merges an even run whenever
+//! there is one, and an uneven one only when there are too many segments.
 
 use std::ops::Range;
 

@@ -2,7 +2,8 @@
 //!
 //! A commit and a writer's view of itself ask the same question: starting from these views, and
 //! counting these commands, which versions begin and which end? They differ only in the views (the
-//! newest, or the snapshot's) and the commands (all that were not rolled back, or only the earlier).
+//! newest, or the snapshot's) and the commands (all that were not rolled back, or only the
+//! earlier).
 //!
 //! A side record ends the writer's own latest version of its key if there is one, and otherwise the
 //! committed one. Reading the changes backwards makes that simple, because each side record is then

@@ -11,7 +11,7 @@
 //! rewrites only tails and a merge only segments. A merge becomes durable with the next checkpoint,
 //! and its inputs' files stay until then.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use snapdex_mvcc::{Batch, FeedBatch, Incarnation, Position, Serial, ShardId};
@@ -20,7 +20,7 @@ use snapdex_segment::{Part, Tail, View};
 
 use crate::checkpoint::{Checkpoint, Manifest};
 use crate::error::{Gap, Result};
-use crate::folder::{FileId, Folder};
+use crate::folder::{FileId, Folder, discard, is_segment};
 use crate::job::{Capture, Done, Job, Report, Task};
 use crate::ledger::Ledger;
 use crate::outcomes::Outcomes;
@@ -43,6 +43,8 @@ pub struct Replica {
     checkpointing: bool,
     /// The segment that a merge is writing.
     merging: Option<FileId>,
+    /// Segments that were merged away, and that no checkpoint needs any more.
+    spent: Vec<PathBuf>,
 }
 
 impl Replica {
@@ -69,9 +71,9 @@ impl Replica {
         Ok(Replica::resume(folder, manifest, state, mapping))
     }
 
-    /// Replaces whatever is in `dir` with a peer's checkpoint, whose files are in `fetched`. If they
-    /// are damaged, or there is a crash, `dir` is as it was. After success the replica that was open
-    /// there must be dropped, though its states can still be searched.
+    /// Replaces whatever is in `dir` with a peer's checkpoint, whose files are in `fetched`. If
+    /// they are damaged, or there is a crash, `dir` is as it was. After success the replica that
+    /// was open there must be dropped, though its states can still be searched.
     pub fn install(
         dir: &Path,
         fetched: &Path,
@@ -97,8 +99,9 @@ impl Replica {
             durable: Arc::new(manifest),
             checkpointing: false,
             merging: None,
+            spent: Vec::new(),
         };
-        replica.sweep();
+        discard(&replica.strays());
         replica.start_tail();
         replica
     }
@@ -192,11 +195,16 @@ impl Replica {
             previous: self.durable.clone(),
             manifest_docs: self.limits.manifest_docs,
         };
-        Some(self.job(output, Task::Checkpoint(Box::new(capture))))
+        Some(self.job(Task::Checkpoint { output, capture: Box::new(capture) }))
     }
 
-    /// Starts a merge, if one is worth doing and none is running. Ask after every `finish`.
+    /// Starts a merge, if one is worth doing and none is running, or deletes the inputs of an
+    /// earlier one. Ask after every `finish`.
     pub fn start_merge(&mut self) -> Option<Job> {
+        if !self.spent.is_empty() {
+            let spent = std::mem::take(&mut self.spent);
+            return Some(self.job(Task::Discard(spent)));
+        }
         if self.merging.is_some() {
             return None;
         }
@@ -205,7 +213,7 @@ impl Replica {
         let inputs = self.state.ledgers[choose_merge(&sizes, self.limits.segment_docs)?].to_vec();
         let output = self.next_id();
         self.merging = Some(output);
-        Some(self.job(output, Task::Merge(inputs)))
+        Some(self.job(Task::Merge { output, inputs }))
     }
 
     /// Takes in what a job did. If it failed, nothing is lost and the work can be started again. A
@@ -226,8 +234,14 @@ impl Replica {
                     sealed.replace_inputs(&mut self.state.ledgers);
                 }
                 self.durable = manifest;
-                self.sweep();
+                // Deleting a large file can take a tenth of a second, which searches would wait
+                // for.
+                let (segments, small): (_, Vec<_>) =
+                    self.strays().into_iter().partition(|path| is_segment(path));
+                self.spent = segments;
+                discard(&small);
             }
+            Report::Discarded => {}
         }
         Ok(())
     }
@@ -240,13 +254,12 @@ impl Replica {
             && self.before_tail().iter().map(|ledger| ledger.id).eq(saved)
     }
 
-    /// Deletes the files that neither the last checkpoint nor a later one needs. No checkpoint may
-    /// be running.
-    fn sweep(&self) {
+    /// The files that neither the last checkpoint nor a later one needs. None may be running.
+    fn strays(&self) -> Vec<PathBuf> {
         let in_use = |id| self.state.ledgers.iter().any(|ledger| ledger.id == id);
         let unsaved =
             |id| self.merging == Some(id) || (in_use(id) && self.durable.ledger(id).is_none());
-        self.folder.sweep(&self.checkpoint().files, unsaved);
+        self.folder.strays(&self.checkpoint().files, unsaved)
     }
 
     fn start_tail(&mut self) {
@@ -272,7 +285,7 @@ impl Replica {
         self.last_id
     }
 
-    fn job(&self, output: FileId, task: Task) -> Job {
-        Job { folder: self.folder.clone(), mapping: self.mapping.clone(), output, task }
+    fn job(&self, task: Task) -> Job {
+        Job { folder: self.folder.clone(), mapping: self.mapping.clone(), task }
     }
 }

@@ -237,6 +237,25 @@ fn a_long_history_takes_few_files() {
 }
 
 #[test]
+fn a_merges_inputs_go_only_after_the_next_checkpoint() {
+    let (mut replica, dir) = built();
+    for _ in 0..3 {
+        update(&mut replica, 0..ROWS);
+        checkpoint(&mut replica);
+    }
+    let merge = replica.start_merge().unwrap();
+    replica.finish(merge.run()).unwrap();
+    assert!(replica.start_merge().is_none());
+    assert!(files(&replica).is_subset(&list(&folder(&replica))));
+
+    checkpoint(&mut replica);
+    let discard = replica.start_merge().unwrap();
+    replica.finish(discard.run()).unwrap();
+    assert_eq!(list(&folder(&replica)), files(&replica));
+    assert_eq!(open(dir.path(), Position(0)).unwrap().state().stats().segments, 1);
+}
+
+#[test]
 fn a_slow_seal_pushes_back() {
     let (replica, _dir) = built();
     let mut replica = replica.with_limits(Limits {

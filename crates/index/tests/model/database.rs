@@ -3,7 +3,8 @@
 //! It keeps every version for ever, and a side record goes straight onto the version that it ends.
 //! So its answers come from [`Snapshot::sees`] alone, and owe nothing to keys, order or bitmaps.
 //!
-//! Like PostgreSQL, it logs a commit first and makes it visible later, and reuses ids after a crash.
+//! Like PostgreSQL, it logs a commit first and makes it visible later, and reuses ids after a
+//! crash.
 
 use std::collections::HashMap;
 use std::sync::Arc;

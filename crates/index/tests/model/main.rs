@@ -41,7 +41,7 @@ const CORNERS: [&str; 9] = [
     "answers that skip a commit",
     "refusals as behind",
     "refusals as closed",
-    "merges",
+    "merges and discards",
     "crashes",
     "installs",
 ];

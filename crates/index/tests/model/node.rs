@@ -43,7 +43,9 @@ impl Node {
             }
             3..25 => self.started.extend(self.replica.start_checkpoint()),
             25..40 => {
-                self.started.extend(self.replica.start_merge().inspect(|_| tally.count("merges")));
+                self.started.extend(
+                    self.replica.start_merge().inspect(|_| tally.count("merges and discards")),
+                );
             }
             40..75 => self.done.extend(take_any(&mut self.started, rng).map(Job::run)),
             75..110 => {

@@ -1,8 +1,8 @@
 //! Readable scenarios, one behaviour to a file in `scripts/`.
 //!
 //! A script plays the database, and one real replica listens. Writers are named `t1`, `t2` and so
-//! on, each write is one command, and rows are written `key=label`. Commits take the positions 1, 2,
-//! 3. Changes and commits reach the replica at once, unless the stream or the feed is held.
+//! on, each write is one command, and rows are written `key=label`. Commits take the positions 1,
+//! 2, 3. Changes and commits reach the replica at once, unless the stream or the feed is held.
 //!
 //! `UPDATE_GOLDENFILES=1` rewrites the expected output.
 
@@ -35,7 +35,8 @@ enum Step {
     /// Crashes the database, and starts its next incarnation.
     Restart,
 
-    /// Names a snapshot of all commits so far, but for those of the writers that it holds as running.
+    /// Names a snapshot of all commits so far, but for those of the writers that it holds as
+    /// running.
     Snapshot {
         name: String,
         /// Listed one by one, as in PostgreSQL's `xip`.
