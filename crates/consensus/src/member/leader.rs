@@ -42,17 +42,26 @@ const HANDOVER_RETRY_TICKS: u32 = 200;
 pub struct Proposal {
     pub data: Bytes,
     pub in_term: Option<u64>,
-    pub reply: oneshot::Sender<Result<u64, ProposeError>>,
+    pub reply: Outcome,
 }
 
+type Outcome = oneshot::Sender<Result<u64, ProposeError>>;
 pub type Confirmation = oneshot::Sender<Result<Confirmed, NotLeader>>;
+
+/// Those who are turned away. They are told at the flush, when the driver has published the status
+/// that explains it: told sooner, they could look, and find this member still leading.
+#[derive(Default)]
+pub struct Refusals {
+    proposals: Vec<(Outcome, ProposeError)>,
+    confirmations: Vec<Confirmation>,
+}
 
 pub struct Leadership {
     term: u64,
     followers: Vec<Follower>,
     queued: Vec<Proposal>,
     /// Proposals in the log, by index.
-    logged: VecDeque<(u64, oneshot::Sender<Result<u64, ProposeError>>)>,
+    logged: VecDeque<(u64, Outcome)>,
     unpolled: Vec<Confirmation>,
     rounds: VecDeque<Round>,
     last_round: u64,
@@ -180,14 +189,14 @@ impl Member {
             Some(leadership) if proposal.in_term.is_none_or(|term| term == leadership.term) => {
                 leadership.queued.push(proposal);
             }
-            _ => drop(proposal.reply.send(Err(ProposeError::NotLeader { hint }))),
+            _ => self.refusals.proposals.push((proposal.reply, ProposeError::NotLeader { hint })),
         }
     }
 
     pub fn confirm(&mut self, reply: Confirmation) {
         match &mut self.leadership {
             Some(leadership) => leadership.unpolled.push(reply),
-            None => drop(reply.send(Err(NotLeader { hint: self.leader() }))),
+            None => self.refusals.confirmations.push(reply),
         }
     }
 
@@ -209,14 +218,22 @@ impl Member {
         let Some(mut leadership) = self.leadership.take() else { return };
         let hint = self.leader();
         leadership.settle(&self.raft);
-        for (_, reply) in leadership.logged {
-            let _ = reply.send(Err(ProposeError::Unknown));
+        let Refusals { proposals, confirmations } = &mut self.refusals;
+        proposals
+            .extend(leadership.logged.into_iter().map(|(_, reply)| (reply, ProposeError::Unknown)));
+        proposals.extend(
+            leadership.queued.into_iter().map(|p| (p.reply, ProposeError::NotLeader { hint })),
+        );
+        confirmations.extend(leadership.rounds.into_iter().flat_map(|round| round.waiting));
+        confirmations.extend(leadership.unpolled);
+    }
+
+    pub(super) fn flush_refusals(&mut self) {
+        let hint = self.leader();
+        for (reply, error) in self.refusals.proposals.drain(..) {
+            let _ = reply.send(Err(error));
         }
-        for proposal in leadership.queued {
-            let _ = proposal.reply.send(Err(ProposeError::NotLeader { hint }));
-        }
-        let polled = leadership.rounds.into_iter().flat_map(|round| round.waiting);
-        for reply in polled.chain(leadership.unpolled) {
+        for reply in self.refusals.confirmations.drain(..) {
             let _ = reply.send(Err(NotLeader { hint }));
         }
     }

@@ -31,8 +31,8 @@ use snapdex_protocol::MemberId;
 use self::applied::Applied;
 pub use self::applied::Need;
 use self::election::Election;
-use self::leader::Leadership;
 pub use self::leader::{Confirmation, Proposal};
+use self::leader::{Leadership, Refusals};
 pub use self::log::{Archive, Hard, Log, Outline, Stored, Write};
 use self::rejoin::Rejoin;
 use self::session::Session;
@@ -75,6 +75,7 @@ pub struct Member {
     election: Election,
     /// Present while this member leads.
     leadership: Option<Leadership>,
+    refusals: Refusals,
     applied: Applied,
     unsynced: VecDeque<Unsynced>,
     effects: Effects,
@@ -121,6 +122,7 @@ impl Member {
             options,
             rejoin,
             leadership: None,
+            refusals: Refusals::default(),
             applied: Applied::new(applied),
             unsynced: VecDeque::new(),
             effects: Effects::default(),
@@ -169,6 +171,7 @@ impl Member {
 
     /// Ends a turn.
     pub fn flush(&mut self) -> Effects {
+        self.flush_refusals();
         self.flush_leader();
         self.flush_log();
         for message in std::mem::take(&mut self.raft.msgs) {
