@@ -62,6 +62,15 @@ impl<'a> NumberColumn<'a> {
         self.numbers.get(doc).map(|number| self.normal(number)).or(self.missing)
     }
 
+    /// Replaces `numbers` with those of `docs`, if all are plain integers of 64 bits.
+    pub fn gather(&self, docs: &[Doc], numbers: &mut Vec<i64>) -> bool {
+        let is_plain = self.numbers.is_full() && self.numbers.is_narrow() && !self.is_double;
+        if is_plain {
+            self.numbers.gather(docs, numbers);
+        }
+        is_plain
+    }
+
     /// Visits the docs that have a value, with their places in `docs`.
     #[inline]
     pub fn each(&self, docs: &[Doc], mut each: impl FnMut(usize, i128)) {

@@ -12,7 +12,7 @@ use snapdex_segment::{Doc, KeyRef, Keys, Reader, View};
 
 use crate::column::Column;
 use crate::deadline::Deadline;
-use crate::label::{Label, number_of_double};
+use crate::label::{Label, number_of_double, numbers_between};
 use crate::round::{Hit, Hits, malformed};
 use crate::text::source_json;
 
@@ -156,11 +156,8 @@ impl<'a> Collector<'a> {
     }
 
     fn narrow_reach(&mut self) {
-        let mut ends = [&self.after, &self.worst].map(|end| end.as_ref()?.first_number());
-        if self.request.sort[0].descending {
-            ends.reverse();
-        }
-        self.reach = ends[0].unwrap_or(i128::MIN)..=ends[1].unwrap_or(i128::MAX);
+        let descending = self.request.sort[0].descending;
+        self.reach = numbers_between(self.after.as_ref(), self.worst.as_ref(), descending);
     }
 
     pub fn finish(mut self, mapping: &Mapping, deadline: &Deadline) -> Result<Hits> {

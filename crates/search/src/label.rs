@@ -13,6 +13,8 @@
 //! A descending value is inverted. No value's bytes are a prefix of another's, so lists compare
 //! value by value.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use snapdex_query::{Nulls, Scalar};
@@ -69,7 +71,9 @@ impl Label {
     pub fn push_text(&mut self, text: &[u8], descending: bool) {
         let (tag, mask) = if descending { (TEXT_DESCENDING, 0xff) } else { (TEXT, 0) };
         self.0.push(tag);
-        self.0.extend(text.iter().map(|byte| byte.wrapping_add(1) ^ mask));
+        let start = self.0.len();
+        self.0.extend_from_slice(text);
+        self.0[start..].iter_mut().for_each(|byte| *byte = byte.wrapping_add(1) ^ mask);
         self.0.push(mask);
     }
 
@@ -112,6 +116,24 @@ impl Label {
         let mut rest = self.bytes();
         (0..count).all(|_| read(&mut rest).is_some()) && rest.is_empty()
     }
+}
+
+impl From<&Label> for Label {
+    #[inline]
+    fn from(label: &Label) -> Self {
+        Label(SmallVec::from_slice(&label.0))
+    }
+}
+
+/// The numbers that the first value of a label can be, if it lies from one label to another.
+pub(crate) fn numbers_between(
+    first: Option<&Label>,
+    last: Option<&Label>,
+    descending: bool,
+) -> RangeInclusive<i128> {
+    let (least, most) = if descending { (last, first) } else { (first, last) };
+    let number = |end: Option<&Label>| end?.first_number();
+    number(least).unwrap_or(i128::MIN)..=number(most).unwrap_or(i128::MAX)
 }
 
 /// The number that a column would hold for a value that is not text.

@@ -1,6 +1,7 @@
 //! How many rows each group has, and which of the groups to send.
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashMap;
 
 use crate::label::Label;
 use crate::round::{Group, Page, Top};
@@ -17,22 +18,18 @@ pub(super) struct Window {
 }
 
 impl Window {
-    /// Whether every label that starts so comes before the window.
-    pub fn is_after(&self, start: &Label) -> bool {
-        let is_later = |first: &Label| start < first && !first.bytes().starts_with(start.bytes());
-        self.first.as_ref().is_some_and(is_later)
-    }
-
-    /// Whether every label that starts so comes after the window.
+    /// Whether no label that starts so is inside.
     #[inline]
-    pub fn is_before(&self, start: &Label) -> bool {
+    pub fn excludes(&self, start: &Label) -> bool {
+        let is_before = |first: &Label| start < first && !first.bytes().starts_with(start.bytes());
         self.last.as_ref().is_some_and(|last| start > last)
+            || self.first.as_ref().is_some_and(is_before)
     }
 }
 
 /// Counts by label: of every group, or of the first so many after some label.
 pub(super) struct Counts {
-    groups: HashMap<Label, u64>,
+    groups: HashMap<Label, u64, RandomState>,
     window: Window,
     limit: usize,
     total: u64,
@@ -54,15 +51,24 @@ impl Counts {
     }
 
     #[inline]
-    pub fn add(&mut self, label: Label, count: u64) {
+    pub fn add(&mut self, label: &Label, count: u64) {
         self.total += count;
-        let is_later = self.window.first.as_ref().is_none_or(|after| label > *after);
-        if is_later && !self.window.is_before(&label) {
-            *self.groups.entry(label).or_default() += count;
+        if !self.window.excludes(label) && self.window.first.as_ref() != Some(label) {
+            *self.groups.entry_ref(label).or_default() += count;
             if self.groups.len() / 2 > self.limit {
                 self.close_window();
             }
         }
+    }
+
+    /// Counts rows whose groups are known to be outside the window.
+    pub fn add_outside(&mut self, count: u64) {
+        self.total += count;
+    }
+
+    /// Makes room for a part's groups, of which some will be new.
+    pub fn reserve(&mut self, groups: usize) {
+        self.groups.reserve((2 * groups).min(self.limit).saturating_sub(self.groups.len()));
     }
 
     /// Forgets the groups beyond the limit. They can never come back within it.

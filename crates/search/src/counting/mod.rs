@@ -5,10 +5,13 @@
 //! that the gatherer names are gone into, so memory follows the number of rows and the depth of the
 //! request, never the product of the numbers of groups.
 
+mod combinations;
 mod counts;
 mod fixed;
 mod grouping;
 mod metrics;
+mod ordinals;
+mod source;
 mod walk;
 
 pub(crate) use walk::reply_to;

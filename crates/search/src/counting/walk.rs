@@ -9,15 +9,13 @@ use snapdex_segment::View;
 
 use super::counts::Counts;
 use super::fixed::{count_ranges, in_range, matching};
-use super::grouping::{Grouping, Scratch};
+use super::grouping::Grouping;
 use super::metrics::figures;
+use super::ordinals::OrdinalCounts;
 use crate::deadline::Deadline;
 use crate::docs::Rows;
 use crate::label::Label;
 use crate::round::{Ask, Asks, Group, Page, Reply, malformed};
-
-/// How many docs may be held for buckets at once, beyond one for each row.
-const SPARE_DOCS: u64 = 1 << 22;
 
 /// One share's replies, where `matches` are the rows that the query matches in `views`.
 pub(crate) fn reply_to(
@@ -35,7 +33,7 @@ pub(crate) fn reply_to(
         asks: asks.list.iter(),
         allowance: asks.allowance,
         replies: Vec::new(),
-        scratch: Scratch::default(),
+        ordinals: OrdinalCounts::default(),
         all_labels: HashMap::default(),
     };
     walk.level(aggregations, matches)?;
@@ -49,7 +47,7 @@ struct Walk<'a> {
     asks: slice::Iter<'a, Ask>,
     allowance: usize,
     replies: Vec<Reply>,
-    scratch: Scratch,
+    ordinals: OrdinalCounts,
     /// For each `terms` that wants empty buckets, the labels of all visible rows, in order.
     all_labels: HashMap<*const Aggregation, Vec<Label>>,
 }
@@ -90,8 +88,8 @@ impl Walk<'_> {
     }
 
     fn count(&mut self, of: &Aggregation, rows: &Rows, mut counts: Counts) -> Result<Counts> {
-        let mut grouping = Grouping::new(&of.kind, self.mapping, self.deadline)?;
-        grouping.count(rows, &mut counts, &mut self.scratch)?;
+        let grouping = Grouping::new(&of.kind, self.mapping, self.deadline)?;
+        grouping.count(rows, &mut counts, &mut self.ordinals)?;
         Ok(counts)
     }
 
@@ -108,7 +106,7 @@ impl Walk<'_> {
             let first = labels.partition_point(|label| Some(label) <= after.as_ref());
             // More than fit, so that the page knows whether it is the last.
             let labels = labels[first..].iter().take(limit.saturating_add(2));
-            labels.for_each(|label| counts.add(label.clone(), 0));
+            labels.for_each(|label| counts.add(label, 0));
         }
         Ok(counts.into_page(self.allowance))
     }
@@ -127,8 +125,8 @@ impl Walk<'_> {
     }
 
     fn within(&mut self, aggregation: &Aggregation, rows: &Rows, labels: &[Label]) -> Result<()> {
-        let mut grouping = Grouping::new(&aggregation.kind, self.mapping, self.deadline)?;
-        match grouping.split(rows, labels, rows.len() + SPARE_DOCS)? {
+        let grouping = Grouping::new(&aggregation.kind, self.mapping, self.deadline)?;
+        match grouping.split(rows, labels)? {
             Some(groups) => {
                 groups.into_iter().try_for_each(|rows| self.level(&aggregation.subs, &rows))
             }
