@@ -79,6 +79,7 @@ impl Outcome {
                 rolled_back: commit.rolled_back.clone(),
             },
             Event::Incarnation(incarnation) => Outcome::Incarnation(*incarnation),
+            Event::Horizon(_) => return None,
         })
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Marks, Position, RolledBack, Writer};
+use crate::{Horizon, Incarnation, Marks, Position, RolledBack, Writer};
 
 /// One record of the feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub enum Event {
     /// A new incarnation began, so earlier writers that have not committed never will. This
     /// concerns every shard.
     Incarnation(Incarnation),
+    /// Only these snapshots will be asked about from now on. This concerns every shard.
+    Horizon(Horizon),
 }
 
 /// What the database logs with a commit, for the cluster's sake.

@@ -16,11 +16,13 @@
 //! Nothing here does I/O, and nothing here knows which database is speaking.
 
 mod feed;
+mod horizon;
 mod ids;
 mod snapshot;
 mod stream;
 
 pub use feed::{Commit, Event, FeedBatch, FeedRecord};
+pub use horizon::Horizon;
 pub use ids::{Command, Generation, Incarnation, Position, Serial, ShardId, Stamp, Writer};
 pub use snapshot::{Outcome, Own, RolledBack, Running, Snapshot};
 pub use stream::{Batch, Change, Mark, Marks};

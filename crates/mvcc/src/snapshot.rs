@@ -5,7 +5,7 @@
 //! own and earlier, or committed within the snapshot. A version is visible if the stamp that
 //! created it counts, and the stamp of none of its side records does.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +105,11 @@ impl Snapshot {
             _ => false,
         };
         self.settled() >= earlier.position || (self.position >= earlier.position && no_more_running)
+    }
+
+    /// The positions that cleanup must keep for it. With running writers it is not a point.
+    pub fn span(&self) -> RangeInclusive<Position> {
+        self.settled()..=self.position
     }
 
     /// The position up to which every commit is included.

@@ -70,7 +70,7 @@ impl Feed {
                         }
                     }
                 }
-                Event::Incarnation(_) => {
+                Event::Incarnation(_) | Event::Horizon(_) => {
                     subscribers.values_mut().for_each(|each| each.records.push(record.clone()));
                 }
             }

@@ -1,0 +1,106 @@
+//! Which snapshots can still be asked about, and so which versions must stay.
+//!
+//! ```text
+//!   positions ──────●───────────[═══]──────────────┃━━━━━━━━━━━━━━━━━━►
+//!                 a pin     a snapshot with     the horizon: every later snapshot is kept
+//!                           running writers
+//!   a version    ├──────┤  ├┤         ├────────┤
+//!                 stays    goes         goes
+//! ```
+//!
+//! The database works this out in one step with opening snapshots, and sends it through the feed.
+//! A version that lies wholly in a gap can go, so a long report keeps what it sees and no more.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Position, Snapshot};
+
+/// The positions that an open or a future snapshot may look at. The default keeps them all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    /// No snapshot that is opened from now on, except as a copy of an open one, looks before this.
+    position: Position,
+    /// What open snapshots look at before it: in order, and with a gap after each.
+    open: Vec<RangeInclusive<Position>>,
+}
+
+impl Horizon {
+    /// Keeps everything from `position` on, and the spans of the `open` snapshots.
+    pub fn new(
+        mut position: Position,
+        open: impl IntoIterator<Item = RangeInclusive<Position>>,
+    ) -> Self {
+        let mut spans: Vec<_> = open.into_iter().filter(|span| !span.is_empty()).collect();
+        spans.sort_by_key(|span| *span.start());
+        let reaches =
+            |span: &RangeInclusive<Position>, at: Position| span.end().0.saturating_add(1) >= at.0;
+        spans.dedup_by(|later, earlier| {
+            let joins = reaches(earlier, *later.start());
+            if joins {
+                *earlier = *earlier.start()..=*earlier.end().max(later.end());
+            }
+            joins
+        });
+        while let Some(span) = spans.pop_if(|span| reaches(span, position)) {
+            position = position.min(*span.start());
+        }
+        Horizon { position, open: spans }
+    }
+
+    /// Everything from here on is kept.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The spans that are kept before [`Horizon::position`], in order.
+    pub fn open(&self) -> &[RangeInclusive<Position>] {
+        &self.open
+    }
+
+    /// Whether a replica that has cleaned up to this horizon can still answer at `snapshot`.
+    pub fn keeps(&self, snapshot: &Snapshot) -> bool {
+        let span = snapshot.span();
+        *span.start() >= self.position
+            || self
+                .first_reaching(*span.start())
+                .is_some_and(|open| open.start() <= span.start() && span.end() <= open.end())
+    }
+
+    /// Whether a kept snapshot may see a version that commits at these positions began and ended.
+    /// A base row began at position 0.
+    pub fn needs(&self, began: Position, ended: Position) -> bool {
+        ended > self.position
+            || self.first_reaching(began).is_some_and(|open| *open.start() < ended)
+    }
+
+    /// The first open span that does not end before `position`.
+    fn first_reaching(&self, position: Position) -> Option<&RangeInclusive<Position>> {
+        self.open.get(self.open.partition_point(|span| *span.end() < position))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every horizon over a few positions, against the set of positions that it stands for.
+    #[test]
+    fn a_version_is_needed_just_if_a_kept_position_sees_it() {
+        const END: u64 = 8;
+        for (from, pins) in (0..END).flat_map(|from| (0..1 << END).map(move |pins| (from, pins))) {
+            let is_pinned = |at: &u64| pins >> at & 1 == 1;
+            let is_kept = |at: u64| at >= from || is_pinned(&at);
+            let open = (0..END).rev().filter(is_pinned).map(|at| Position(at)..=Position(at));
+            let horizon = Horizon::new(Position(from), open);
+            for began in 0..END {
+                assert_eq!(horizon.keeps(&Snapshot::at(Position(began))), is_kept(began));
+                for ended in began + 1..=END {
+                    let needs = horizon.needs(Position(began), Position(ended));
+                    assert_eq!(needs, (began..ended).any(is_kept), "{horizon:?} {began}..{ended}");
+                }
+            }
+        }
+    }
+}
