@@ -61,6 +61,11 @@ impl Database {
         self.0.locks.lock().wait_count()
     }
 
+    /// The transactions whose locks `waiter` is waiting for, as `pg_blocking_pids` tells.
+    pub fn blockers(&self, waiter: Owner) -> Vec<Owner> {
+        self.0.locks.lock().awaited(waiter)
+    }
+
     /// The committed table with this name.
     pub fn table(&self, name: &str) -> Option<Table> {
         self.0.catalogue.read().get(name).cloned()

@@ -38,6 +38,7 @@ pub use checkpoint::Checkpoint;
 pub use database::Database;
 pub use datum::{ColumnType, Datum, Digits};
 pub use error::{Error, Result, SqlState};
+pub use locks::Owner;
 pub use overlay::{Change, ChangeKind, Command};
 pub use record::Record;
 pub use row::{Row, Version};

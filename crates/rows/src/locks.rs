@@ -38,8 +38,9 @@ pub(crate) enum Mode {
     Exclusive,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct Owner(pub u64);
+/// A transaction, as the holder of locks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Owner(pub(crate) u64);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Claim {
@@ -51,6 +52,10 @@ struct Wait {
     name: Name,
     claim: Claim,
     wake: Arc<Notify>,
+    /// How often the lock has changed hands during the wait.
+    handovers: u64,
+    /// How many of those the waiter knew of when it last chose to go on waiting.
+    considered: Option<u64>,
 }
 
 #[derive(Default)]
@@ -86,6 +91,10 @@ impl Locks {
         Locks { table, owner, held: Vec::new() }
     }
 
+    pub fn owner(&self) -> Owner {
+        self.owner
+    }
+
     /// How many are held: a point that [`Locks::release_from`] can return to.
     pub fn count(&self) -> usize {
         self.held.len()
@@ -113,10 +122,12 @@ impl Locks {
         };
         if let Some(wake) = wake {
             let queued = Queued { table: &self.table, name: &name, claim };
-            while self.table.lock().waits.contains_key(&self.owner) {
+            let handovers = || self.table.lock().waits.get(&self.owner).map(|wait| wait.handovers);
+            while let Some(handovers) = handovers() {
                 if !wanted() {
                     return Ok(false);
                 }
+                self.table.lock().keep_waiting(self.owner, handovers);
                 wake.notified().await;
             }
             std::mem::forget(queued);
@@ -179,7 +190,9 @@ impl LockTable {
         }
         let wake = Arc::new(Notify::new());
         self.queues.entry(name.clone()).or_default().push(claim);
-        self.waits.insert(claim.owner, Wait { name: name.clone(), claim, wake: wake.clone() });
+        let wait =
+            Wait { name: name.clone(), claim, wake: wake.clone(), handovers: 0, considered: None };
+        self.waits.insert(claim.owner, wait);
         self.break_circles(claim.owner)?;
         Ok(Some(wake))
     }
@@ -196,14 +209,32 @@ impl LockTable {
         {
             self.grant(next.owner);
         }
-        let queue = self.queues.get(name).into_iter().flatten();
-        for wait in queue.filter_map(|claim| self.waits.get(&claim.owner)) {
-            wait.wake.notify_one();
+        for claim in self.queues.get(name).into_iter().flatten() {
+            if let Some(wait) = self.waits.get_mut(&claim.owner) {
+                wait.handovers += 1;
+                wait.wake.notify_one();
+            }
+        }
+    }
+
+    fn keep_waiting(&mut self, waiter: Owner, handovers: u64) {
+        if let Some(wait) = self.waits.get_mut(&waiter) {
+            wait.considered = Some(handovers);
+        }
+    }
+
+    /// Whom `waiter` is sure to be waiting for. One that has just been woken may be about to leave.
+    pub fn awaited(&self, waiter: Owner) -> Vec<Owner> {
+        let is_asleep = |wait: &Wait| wait.considered == Some(wait.handovers);
+        if self.waits.get(&waiter).is_some_and(is_asleep) {
+            self.blockers(waiter)
+        } else {
+            Vec::new()
         }
     }
 
     fn grant(&mut self, waiter: Owner) {
-        if let Some(Wait { name, claim, wake }) = self.dequeue(waiter) {
+        if let Some(Wait { name, claim, wake, .. }) = self.dequeue(waiter) {
             self.holders.entry(name).or_default().push(claim);
             wake.notify_one();
         }

@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 
 pub use self::writes::{Insertion, Locked, OnConflict};
 use crate::catalogue::Definition;
-use crate::locks::Locks;
+use crate::locks::{Locks, Owner};
 use crate::overlay::Overlay;
 use crate::record::{Recorder, Step};
 use crate::{
@@ -73,6 +73,11 @@ impl Transaction {
             writes: BTreeMap::new(),
             locks: database.new_locks(),
         }
+    }
+
+    /// What [`Database::blockers`] calls it.
+    pub fn lock_owner(&self) -> Owner {
+        self.locks.owner()
     }
 
     /// Its isolation level.
