@@ -1,15 +1,32 @@
 //! The stand-in database's SQL, sessions and PostgreSQL wire protocol.
+//!
+//! ```text
+//!   wire ──► session ──► syntax ──► bind ──► plan ──► execute ──► snapdex_rows
+//!   bytes    protocol,   text to    names             scans, locks,
+//!            blocks      a tree     and types         writes ──────► Host
+//! ```
+//!
+//! A statement is parsed and bound once, and its plan runs any number of times. Each session is one
+//! task, which yields during long work and can be interrupted wherever it waits. The process around
+//! it is a [`Host`], which adds replication and search. `docs/sql.md` is the reference for users.
 
+mod backends;
+mod bind;
+mod error;
+mod execute;
+mod expr;
+mod function;
 mod host;
-
-use std::sync::Arc;
+mod memory;
+mod plan;
+mod server;
+mod session;
+mod settings;
+mod syntax;
+mod value;
+mod wire;
+mod work;
 
 pub use host::{Call, Escort, Host, Notices, Purpose, Tenure};
-use tokio::net::TcpListener;
-
-/// Serves clients until the future is dropped, which ends their sessions.
-pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) {
-    loop {
-        let _ = (listener.accept().await, host.admit().await);
-    }
-}
+pub use memory::MemoryHost;
+pub use server::serve;

@@ -1,0 +1,91 @@
+//! The sessions of one server, as they know one another: by a number that stands in for
+//! PostgreSQL's process id. It lets one connection cancel another's statement, or see whom that
+//! is waiting for.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use snapdex_rows::{Database, Owner};
+use tokio::sync::watch;
+
+use crate::error::{Result, SqlState};
+
+pub(crate) const MAX_SESSIONS: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Backends(Mutex<Register>);
+
+#[derive(Default)]
+struct Register {
+    last_pid: i32,
+    entries: HashMap<i32, Arc<Entry>>,
+}
+
+struct Entry {
+    secret: i32,
+    cancel: watch::Sender<()>,
+    /// Its latest transaction.
+    owner: Mutex<Option<Owner>>,
+}
+
+/// One session's place in the register, until it is dropped.
+pub(crate) struct Backend {
+    pub pid: i32,
+    entry: Arc<Entry>,
+    all: Arc<Backends>,
+}
+
+impl Backends {
+    pub fn join(self: &Arc<Self>) -> Result<Backend> {
+        let mut register = self.0.lock();
+        if register.entries.len() >= MAX_SESSIONS {
+            return Err(SqlState::TOO_MANY_CONNECTIONS.because("sorry, too many clients already"));
+        }
+        let mut pid = register.last_pid % i32::MAX + 1;
+        while register.entries.contains_key(&pid) {
+            pid = pid % i32::MAX + 1;
+        }
+        let (secret, cancel) = (rand::random(), watch::Sender::new(()));
+        let entry = Arc::new(Entry { secret, cancel, owner: Mutex::default() });
+        register.last_pid = pid;
+        register.entries.insert(pid, entry.clone());
+        Ok(Backend { pid, entry, all: self.clone() })
+    }
+
+    pub fn cancel(&self, pid: i32, secret: i32) {
+        if let Some(entry) = self.0.lock().entries.get(&pid).filter(|it| it.secret == secret) {
+            entry.cancel.send_replace(());
+        }
+    }
+}
+
+impl Backend {
+    pub fn secret(&self) -> i32 {
+        self.entry.secret
+    }
+
+    /// Changes with each request to cancel.
+    pub fn cancellations(&self) -> watch::Receiver<()> {
+        self.entry.cancel.subscribe()
+    }
+
+    pub fn begins(&self, transaction: Owner) {
+        *self.entry.owner.lock() = Some(transaction);
+    }
+
+    /// The sessions that hold what session `pid` is waiting for.
+    pub fn blocking_pids(&self, pid: i32, database: &Database) -> Vec<i32> {
+        let entries = &self.all.0.lock().entries;
+        let waiter = entries.get(&pid).and_then(|entry| *entry.owner.lock());
+        let blockers = waiter.map(|waiter| database.blockers(waiter)).unwrap_or_default();
+        let blocks = |entry: &Entry| entry.owner.lock().is_some_and(|it| blockers.contains(&it));
+        entries.iter().filter(|(_, entry)| blocks(entry)).map(|(pid, _)| *pid).collect()
+    }
+}
+
+impl Drop for Backend {
+    fn drop(&mut self) {
+        self.all.0.lock().entries.remove(&self.pid);
+    }
+}

@@ -1,0 +1,216 @@
+//! Calls: of aggregates, of the conditional forms, of the session's services and of plain functions.
+
+use std::cmp::Ordering;
+
+use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use super::Binder;
+use super::expr::without_aggregate;
+use super::scope::Scope;
+use crate::error::{self, Error, Result, SqlState};
+use crate::expr::{Aggregate, Comparison, Expr, Fold, Op};
+use crate::function;
+use crate::plan::{Hoisted, Reduction, Service};
+use crate::syntax::qualified_name;
+use crate::value::{Type, Value};
+
+const SERVICES: [(&str, Service, &[Type]); 9] = [
+    ("snapdex.create_index", Service::CreateIndex, &[Type::Text, Type::Text]),
+    ("snapdex.drop_index", Service::DropIndex, &[Type::Text]),
+    ("snapdex.search", Service::Search, &[Type::Text, Type::Text]),
+    ("snapdex.scan", Service::Scan, &[Type::Text, Type::Text]),
+    ("snapdex.snapshot", Service::Snapshot, &[]),
+    ("pg_sleep", Service::Sleep, &[Type::Float8]),
+    ("current_setting", Service::Setting, &[Type::Text]),
+    ("pg_backend_pid", Service::BackendPid, &[]),
+    ("pg_blocking_pids", Service::BlockingPids, &[Type::Int4]),
+];
+
+impl Service {
+    pub(super) fn returns(self) -> Type {
+        match self {
+            Service::CreateIndex | Service::DropIndex | Service::Sleep => Type::Void,
+            Service::Search | Service::Scan => Type::Json,
+            Service::Snapshot | Service::Setting => Type::Text,
+            Service::BackendPid => Type::Int4,
+            Service::BlockingPids => Type::Array(&Type::Int4),
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn function(&mut self, call: &ast::Function, scope: &Scope) -> Result<Expr> {
+        let name = function_name(&call.name);
+        let (args, is_distinct, has_clauses) = match &call.args {
+            FunctionArguments::None => (&[][..], false, false),
+            FunctionArguments::List(list) => (
+                &list.args[..],
+                list.duplicate_treatment == Some(DuplicateTreatment::Distinct),
+                !list.clauses.is_empty(),
+            ),
+            FunctionArguments::Subquery(query) if name == "array" => {
+                return self.subquery(query, Reduction::Array);
+            }
+            FunctionArguments::Subquery(_) => {
+                return Err(error::syntax("a subquery needs brackets"));
+            }
+        };
+        error::refuse([
+            (call.over.is_some() || call.null_treatment.is_some(), "a window function"),
+            (has_clauses || !call.within_group.is_empty(), "an ordered aggregate"),
+            (matches!(&*name, "generate_series" | "unnest"), "a set of rows outside FROM"),
+        ])?;
+        let args = match args {
+            [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" => {
+                vec![Expr::constant(true, Type::Bool)]
+            }
+            _ => self.arguments(args, scope)?,
+        };
+        if let Some(fold) = fold(&name) {
+            let filter = match &call.filter {
+                Some(filter) => self.condition(filter, scope, "FILTER")?,
+                None => Expr::constant(true, Type::Bool),
+            };
+            return self.aggregate(&name, Aggregate { fold, is_distinct }, args, filter);
+        }
+        if is_distinct || call.filter.is_some() {
+            return Err(
+                SqlState::WRONG_OBJECT_TYPE.because(format!("{name} is not an aggregate function"))
+            );
+        }
+        self.scalar_call(&name, args)
+    }
+
+    pub(super) fn arguments(&mut self, args: &[FunctionArg], scope: &Scope) -> Result<Vec<Expr>> {
+        let argument = |arg: &FunctionArg| match arg {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => self.expr(expr, scope),
+            _ => Err(error::unsupported("a named or * argument")),
+        };
+        args.iter().map(argument).collect()
+    }
+
+    fn scalar_call(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
+        if let Some((_, service, parameters)) = SERVICES.iter().find(|(known, ..)| *known == name) {
+            return self.service(name, *service, parameters, args);
+        }
+        let op = match (name, args.len()) {
+            ("coalesce", 1..) => Op::Coalesce,
+            ("greatest", 1..) => Op::Extreme(Ordering::Greater),
+            ("least", 1..) => Op::Extreme(Ordering::Less),
+            ("nullif", 2) => return self.null_if(args.remove(0), args.remove(0)),
+            ("mod", 2) => {
+                return self.binary(&ast::BinaryOperator::Modulo, args.remove(0), args.remove(0));
+            }
+            ("pg_typeof", 1) => return Ok(Expr::constant(args[0].kind.to_string(), Type::Text)),
+            ("date_part", _) => {
+                return self.apply("extract", args).and_then(|it| self.convert(it, Type::Float8));
+            }
+            ("current_user" | "session_user", 0) => return self.setting("session_authorization"),
+            ("current_database", 0) => return self.setting("database"),
+            ("current_timestamp" | "transaction_timestamp", _) => return self.apply("now", args),
+            ("char_length" | "character_length", _) => return self.apply("length", args),
+            ("ceiling", _) => return self.apply("ceil", args),
+            _ => return self.apply(name, args),
+        };
+        let (args, kind) = self.unify(args, &name.to_uppercase())?;
+        Ok(self.node(op, args, kind))
+    }
+
+    /// Calls a function or operator from the table of them.
+    pub(super) fn apply(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+        let kinds: Vec<Type> = args.iter().map(|arg| arg.kind).collect();
+        let resolved = function::resolve(name, &kinds).ok_or_else(|| undefined(name, &args))?;
+        let args = args.into_iter().zip(resolved.parameters).map(|(arg, to)| self.convert(arg, to));
+        let args = args.collect::<Result<_>>()?;
+        Ok(self.node(Op::Call(resolved.function), args, resolved.returns))
+    }
+
+    fn null_if(&mut self, value: Expr, unwanted: Expr) -> Result<Expr> {
+        let value = self.settle(value, unwanted.kind)?;
+        let value = self.settle(value, Type::Text)?;
+        let (copy, kind) = (self.copy(&value)?, value.kind);
+        let test = self.compare(Op::Compare(Comparison::Equal), copy, unwanted)?;
+        Ok(self.node(Op::Case, vec![test, Expr::constant(Value::Null, kind), value], kind))
+    }
+
+    fn setting(&mut self, name: &str) -> Result<Expr> {
+        self.scalar_call("current_setting", vec![Expr::constant(name, Type::Text)])
+    }
+
+    fn service(
+        &mut self,
+        name: &str,
+        service: Service,
+        parameters: &[Type],
+        args: Vec<Expr>,
+    ) -> Result<Expr> {
+        // A driver may well send a request's body as JSON.
+        let fits = |(arg, to): (&Expr, &Type)| {
+            arg.kind.widens_to(*to)
+                || (matches!(arg.kind, Type::Json | Type::Jsonb) && to.is_string())
+        };
+        if args.len() != parameters.len() || !args.iter().zip(parameters).all(fits) {
+            return Err(undefined(name, &args));
+        }
+        if !args.iter().all(Expr::is_fixed) {
+            return Err(error::unsupported(format!("calling {name} for each row")));
+        }
+        let args = args.into_iter().zip(parameters).map(|(arg, to)| self.convert(arg, *to));
+        let args = args.collect::<Result<_>>()?;
+        Ok(self.hoist(Hoisted::Call(service, args), service.returns()))
+    }
+
+    fn aggregate(
+        &mut self,
+        name: &str,
+        aggregate: Aggregate,
+        mut args: Vec<Expr>,
+        filter: Expr,
+    ) -> Result<Expr> {
+        let [Expr { kind: argument, .. }] = args[..] else { return Err(undefined(name, &args)) };
+        let kind = match (aggregate.fold, argument) {
+            (_, kind) if aggregate.is_distinct && !kind.is_ordered() => None,
+            (Fold::Count, _) => Some(Type::Int8),
+            (Fold::Sum, Type::Int2 | Type::Int4) => Some(Type::Int8),
+            (Fold::Sum, Type::Float4) => Some(Type::Float4),
+            (Fold::Sum | Fold::Mean, kind) if kind.is_float() => Some(Type::Float8),
+            (Fold::Sum | Fold::Mean, kind) => kind.is_number().then_some(Type::Numeric),
+            (Fold::Extreme(_), kind) if name.starts_with("bool") != (kind == Type::Bool) => None,
+            (Fold::Extreme(_), Type::Unknown | Type::Varchar) => Some(Type::Text),
+            (Fold::Extreme(_), kind) => kind.is_ordered().then_some(kind),
+        };
+        let kind = kind.ok_or_else(|| undefined(name, &args))?;
+        let argument = self.settle(args.remove(0), Type::Text)?;
+        let args = vec![
+            without_aggregate(argument, "an aggregate")?,
+            without_aggregate(filter, "FILTER")?,
+        ];
+        Ok(Expr { op: Op::Aggregate(aggregate), args, kind })
+    }
+}
+
+pub(super) fn function_name(name: &ast::ObjectName) -> String {
+    let name = qualified_name(name).join(".");
+    name.strip_prefix("pg_catalog.").map(str::to_owned).unwrap_or(name)
+}
+
+fn fold(name: &str) -> Option<Fold> {
+    Some(match name {
+        "count" => Fold::Count,
+        "sum" => Fold::Sum,
+        "avg" => Fold::Mean,
+        "min" | "bool_and" => Fold::Extreme(Ordering::Less),
+        "max" | "bool_or" => Fold::Extreme(Ordering::Greater),
+        _ => return None,
+    })
+}
+
+pub(super) fn undefined(name: &str, args: &[Expr]) -> Error {
+    let kinds: Vec<String> = args.iter().map(|arg| arg.kind.to_string()).collect();
+    SqlState::UNDEFINED_FUNCTION.because(match &kinds[..] {
+        [left, right] if !name.starts_with(char::is_alphabetic) => {
+            format!("operator does not exist: {left} {name} {right}")
+        }
+        _ => format!("function {name}({}) does not exist", kinds.join(", ")),
+    })
+}

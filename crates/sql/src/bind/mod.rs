@@ -1,0 +1,175 @@
+//! From a syntax tree to a plan: resolving names, checking types, and inferring those of parameters.
+//!
+//! Types flow upwards from columns and literals. A quoted literal or an undeclared parameter starts
+//! as [`Type::Unknown`], and takes the type that the first thing to use it asks for.
+//!
+//! The parser knows many dialects. Whatever it accepts that we do not carry out is refused here:
+//! no clause is silently ignored.
+
+mod call;
+mod coerce;
+mod define;
+mod expr;
+mod group;
+mod operator;
+mod scope;
+mod select;
+mod source;
+mod write;
+
+use jiff::tz::TimeZone;
+use snapdex_rows::{SqlState, Table, TableId, Transaction};
+use sqlparser::ast;
+
+use crate::error::{self, Result};
+use crate::expr::{Env, Expr, Op};
+use crate::function::Context;
+use crate::plan::{Action, Hoisted, Plan, Query, Source};
+use crate::syntax::Statement;
+use crate::value::Type;
+
+/// Binding and evaluation recurse, on the ordinary stack.
+const MAX_DEPTH: usize = 128;
+
+/// `BETWEEN` and its kin use an operand twice, so nesting them could double a plan at each level.
+const MAX_COPIED_NODES: usize = 1 << 20;
+
+/// What a statement says of its parameters.
+#[derive(Clone, Copy)]
+pub(crate) enum Parameters<'a> {
+    /// It can have none.
+    None,
+    /// The types of the first few, any of which may be unknown.
+    Declared(&'a [Type]),
+}
+
+struct Binder<'a> {
+    transaction: &'a Transaction,
+    /// For working out constants.
+    env: Env,
+    parameters: Option<Vec<Type>>,
+    tables: Vec<(String, TableId)>,
+    hoisted: Vec<Hoisted>,
+    depth: usize,
+    copied_nodes: usize,
+}
+
+/// Binds a statement, other than a command, to the tables that `transaction` sees.
+pub(crate) fn bind(
+    statement: &Statement,
+    parameters: Parameters,
+    transaction: &Transaction,
+    zone: &TimeZone,
+) -> Result<Plan> {
+    let context = Context { zone: zone.clone(), began_micros: 0 };
+    let mut binder = Binder {
+        transaction,
+        env: Env { parameters: Vec::new(), hoisted: Vec::new(), context },
+        parameters: match parameters {
+            Parameters::None => None,
+            Parameters::Declared(types) => Some(types.to_vec()),
+        },
+        tables: Vec::new(),
+        hoisted: Vec::new(),
+        depth: 0,
+        copied_nodes: 0,
+    };
+    let action = match statement {
+        Statement::Tree(tree) => binder.statement(tree)?,
+        Statement::CopyIn(copy) => Action::CopyIn(binder.copy_in(copy)?),
+        Statement::Command(_) => return Err(error::unsupported("planning a command")),
+    };
+    binder.finish(action)
+}
+
+impl Binder<'_> {
+    fn statement(&mut self, statement: &ast::Statement) -> Result<Action> {
+        use ast::Statement::{CreateIndex, CreateTable, Delete, Drop, Insert, Query, Update};
+        Ok(match statement {
+            Query(query) => Action::Query(self.query(query, &[])?),
+            Insert(insert) => Action::Write(self.insert(insert)?),
+            Update(update) => Action::Write(self.update(update)?),
+            Delete(delete) => Action::Write(self.delete(delete)?),
+            CreateTable(create) => Action::Define(self.create_table(create)?),
+            CreateIndex(create) => Action::Define(self.create_index(create)?),
+            Drop { object_type: ast::ObjectType::Table, names, if_exists, .. } => {
+                Action::Define(define::drop_tables(names, *if_exists)?)
+            }
+            _ => return Err(error::unsupported("this kind of statement")),
+        })
+    }
+
+    fn finish(self, action: Action) -> Result<Plan> {
+        let has_effect = |hoisted: &Hoisted| matches!(hoisted, Hoisted::Call(service, _) if service.returns() == Type::Void);
+        // A hoisted call runs exactly once, which is right for these only if nothing is conditional.
+        let effects = self.hoisted.iter().filter(|hoisted| has_effect(hoisted)).count();
+        if effects > 0 && effects != unconditional_effects(&action) {
+            return Err(error::unsupported(
+                "calling this function but as a column of a bare SELECT",
+            ));
+        }
+        let settled = |kind| if kind == Type::Unknown { Type::Text } else { kind };
+        let parameters = self.parameters.into_iter().flatten().map(settled).collect();
+        Ok(Plan { action, parameters, tables: self.tables, hoisted: self.hoisted })
+    }
+
+    /// The table with this name, and its place in the plan.
+    fn table(&mut self, name: &[String]) -> Result<(Table, usize)> {
+        let table = table_name(name).ok().and_then(|name| self.transaction.table(name));
+        let table = table.ok_or_else(|| {
+            let name = name.join(".");
+            SqlState::UNDEFINED_TABLE.because(format!("relation \"{name}\" does not exist"))
+        })?;
+        self.tables.push((table.schema().name.clone(), table.id()));
+        Ok((table, self.tables.len() - 1))
+    }
+
+    fn hoist(&mut self, hoisted: Hoisted, kind: Type) -> Expr {
+        self.hoisted.push(hoisted);
+        Expr::leaf(Op::Hoisted(self.hoisted.len() - 1), kind)
+    }
+
+    fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth == MAX_DEPTH {
+            return Err(error::too_complex());
+        }
+        self.depth += 1;
+        let bound = bind(self);
+        self.depth -= 1;
+        bound
+    }
+
+    fn copy(&mut self, expr: &Expr) -> Result<Expr> {
+        self.copied_nodes += expr.nodes().count();
+        if self.copied_nodes > MAX_COPIED_NODES {
+            return Err(error::too_complex());
+        }
+        Ok(expr.clone())
+    }
+}
+
+/// How many functions that return nothing are plain columns of a SELECT with no other clause.
+fn unconditional_effects(action: &Action) -> usize {
+    let Action::Query(Query {
+        source: Source::Values(rows),
+        filter: None,
+        limit: None,
+        outputs,
+        ..
+    }) = action
+    else {
+        return 0;
+    };
+    let is_effect = |expr: &&Expr| expr.kind == Type::Void && matches!(expr.op, Op::Hoisted(_));
+    if rows.len() == 1 { outputs.iter().filter(is_effect).count() } else { 0 }
+}
+
+/// All tables are in the schema `public`.
+fn table_name(parts: &[String]) -> Result<&str> {
+    match parts {
+        [name] => Ok(name),
+        [schema, name] if schema == "public" => Ok(name),
+        _ => Err(SqlState::INVALID_SCHEMA_NAME
+            .because(format!("\"{}\" is not in public, the only schema", parts.join(".")))),
+    }
+}

@@ -1,0 +1,196 @@
+//! Operators: comparisons, membership, arithmetic and the connectives.
+
+use sqlparser::ast::{self, BinaryOperator, InTarget, UnaryOperator};
+
+use super::Binder;
+use super::scope::Scope;
+use crate::error::{self, Error, Result, SqlState};
+use crate::expr::{Comparison, Expr, Op};
+use crate::function::Arithmetic;
+use crate::plan::{Hoisted, Reduction};
+use crate::value::{Type, Value};
+
+impl Binder<'_> {
+    pub(super) fn unary(&mut self, op: UnaryOperator, operand: Expr) -> Result<Expr> {
+        match op {
+            UnaryOperator::Not => {
+                let operand = self.boolean(operand, "NOT")?;
+                Ok(self.negate_if(true, operand))
+            }
+            UnaryOperator::Plus if operand.kind.is_number() => Ok(operand),
+            _ => self.apply(&op.to_string(), vec![operand]),
+        }
+    }
+
+    pub(super) fn binary(&mut self, op: &BinaryOperator, left: Expr, right: Expr) -> Result<Expr> {
+        use BinaryOperator::{Divide, Minus, Modulo, Multiply, PGExp, Plus, StringConcat};
+        if let Some(comparison) = comparison(op) {
+            return self.compare(Op::Compare(comparison), left, right);
+        }
+        let arithmetic = match op {
+            Plus => Arithmetic::Add,
+            Minus => Arithmetic::Subtract,
+            Multiply => Arithmetic::Multiply,
+            Divide => Arithmetic::Divide,
+            Modulo => Arithmetic::Remainder,
+            StringConcat => return self.concatenate(left, right),
+            PGExp => return self.apply("power", vec![left, right]),
+            _ => return self.apply(&op.to_string(), vec![left, right]),
+        };
+        match operand_type(left.kind, right.kind).filter(|kind| kind.is_number()) {
+            Some(kind) if !(kind.is_float() && arithmetic == Arithmetic::Remainder) => {
+                let args = vec![self.align(left, kind)?, self.align(right, kind)?];
+                Ok(self.node(Op::Arithmetic(arithmetic), args, kind))
+            }
+            _ => self.apply(&op.to_string(), vec![left, right]),
+        }
+    }
+
+    /// A chain of ANDs or ORs becomes one node, so its length costs no depth.
+    pub(super) fn connective(&mut self, mut chain: &ast::Expr, scope: &Scope) -> Result<Expr> {
+        let is_and = matches!(chain, ast::Expr::BinaryOp { op: BinaryOperator::And, .. });
+        let (link, op, word) = match is_and {
+            true => (BinaryOperator::And, Op::And, "AND"),
+            false => (BinaryOperator::Or, Op::Or, "OR"),
+        };
+        let mut terms = Vec::new();
+        while let ast::Expr::BinaryOp { left, op, right } = chain
+            && *op == link
+        {
+            terms.push(&**right);
+            chain = left;
+        }
+        terms.push(chain);
+        let terms = terms.into_iter().rev().map(|term| self.condition(term, scope, word));
+        let terms = terms.collect::<Result<_>>()?;
+        Ok(self.node(op, terms, Type::Bool))
+    }
+
+    pub(super) fn negate_if(&self, is_negated: bool, test: Expr) -> Expr {
+        if is_negated { self.node(Op::Not, vec![test], Type::Bool) } else { test }
+    }
+
+    pub(super) fn compare(&mut self, op: Op, left: Expr, right: Expr) -> Result<Expr> {
+        let kind = comparable(left.kind, right.kind)?;
+        let args = vec![self.align(left, kind)?, self.align(right, kind)?];
+        Ok(self.node(op, args, Type::Bool))
+    }
+
+    /// Like [`convert`](Self::convert), but adds no node where values need no change.
+    fn align(&mut self, expr: Expr, kind: Type) -> Result<Expr> {
+        if expr.kind.is_held_as(kind) { Ok(expr) } else { self.convert(expr, kind) }
+    }
+
+    pub(super) fn between(&mut self, value: Expr, low: Expr, high: Expr) -> Result<Expr> {
+        let copy = self.copy(&value)?;
+        let above = self.compare(Op::Compare(Comparison::AtLeast), copy, low)?;
+        let below = self.compare(Op::Compare(Comparison::AtMost), value, high)?;
+        Ok(self.node(Op::And, vec![above, below], Type::Bool))
+    }
+
+    pub(super) fn within(&mut self, value: Expr, among: &InTarget, scope: &Scope) -> Result<Expr> {
+        let array = match among {
+            InTarget::Subquery(query) => self.subquery(query, Reduction::Array)?,
+            InTarget::List(items) => {
+                let items = self.exprs(items, scope)?;
+                let mut kinds = items.iter().map(|item| item.kind).filter(|k| *k != Type::Unknown);
+                let kind = kinds.try_fold(value.kind, comparable)?;
+                let kind = comparable(kind, kind)?;
+                let items = items.into_iter().map(|item| self.convert(item, kind));
+                let items = items.collect::<Result<_>>()?;
+                self.array(items)?
+            }
+            _ => return Err(error::unsupported("this form of IN")),
+        };
+        self.any(Comparison::Equal, value, array)
+    }
+
+    /// `ANY`, or else `ALL`, which is true if no comparison is false.
+    pub(super) fn quantified(
+        &mut self,
+        is_all: bool,
+        [left, right]: [&ast::Expr; 2],
+        op: &BinaryOperator,
+        scope: &Scope,
+    ) -> Result<Expr> {
+        let test = comparison(op).ok_or_else(|| error::unsupported(format!("{op} with ANY")))?;
+        let value = self.expr(left, scope)?;
+        let array = match right {
+            ast::Expr::Subquery(query) => self.subquery(query, Reduction::Array)?,
+            _ => self.expr(right, scope)?,
+        };
+        let any = self.any(if is_all { test.negated() } else { test }, value, array)?;
+        Ok(self.negate_if(is_all, any))
+    }
+
+    fn any(&mut self, comparison: Comparison, value: Expr, array: Expr) -> Result<Expr> {
+        let no_array = || {
+            SqlState::WRONG_OBJECT_TYPE.because("op ANY/ALL (array) requires array on right side")
+        };
+        let element = array.kind.element().or((array.kind == Type::Unknown).then_some(array.kind));
+        let kind = comparable(value.kind, element.ok_or_else(no_array)?)?;
+        let value = self.align(value, kind)?;
+        let array = self.align(array, kind.array().ok_or_else(no_array)?)?;
+        if comparison != Comparison::Equal || !array.is_fixed() {
+            return Ok(self.node(Op::Any(comparison), vec![value, array], Type::Bool));
+        }
+        let kind = array.kind;
+        let sorted = match self.node(Op::Sorted, vec![array], kind) {
+            constant @ Expr { op: Op::Constant(_), .. } => constant,
+            sorted => self.hoist(Hoisted::Value(sorted), kind),
+        };
+        Ok(self.node(Op::Member, vec![value, sorted], Type::Bool))
+    }
+
+    /// `IS NULL`, or with a truth value, `IS TRUE` and `IS FALSE`.
+    pub(super) fn is(&mut self, operand: Expr, truth: Option<bool>, is_not: bool) -> Result<Expr> {
+        let operand = if truth.is_some() { self.boolean(operand, "IS")? } else { operand };
+        let wanted = Expr::constant(Value::from(truth), operand.kind);
+        Ok(self.negate_if(is_not, self.node(Op::Same, vec![operand, wanted], Type::Bool)))
+    }
+
+    /// Text joins with any single value, which it turns into text first.
+    fn concatenate(&mut self, left: Expr, right: Expr) -> Result<Expr> {
+        let kinds = [left.kind, right.kind];
+        let has_text = kinds.iter().any(|kind| kind.is_string() || *kind == Type::Unknown);
+        if !has_text || kinds.iter().any(|kind| kind.element().is_some()) {
+            return self.apply("||", vec![left, right]);
+        }
+        let args = vec![self.convert(left, Type::Text)?, self.convert(right, Type::Text)?];
+        self.apply("||", args)
+    }
+}
+
+fn comparison(op: &BinaryOperator) -> Option<Comparison> {
+    Some(match op {
+        BinaryOperator::Eq => Comparison::Equal,
+        BinaryOperator::NotEq => Comparison::Unequal,
+        BinaryOperator::Lt => Comparison::Less,
+        BinaryOperator::LtEq => Comparison::AtMost,
+        BinaryOperator::Gt => Comparison::Greater,
+        BinaryOperator::GtEq => Comparison::AtLeast,
+        _ => return None,
+    })
+}
+
+/// The type in which an operator works. A `real` stays one only beside another.
+fn operand_type(left: Type, right: Type) -> Option<Type> {
+    let is_real = |kind| matches!(kind, Type::Float4 | Type::Unknown);
+    match left.common(right)? {
+        Type::Float4 if !is_real(left) || !is_real(right) => Some(Type::Float8),
+        Type::Unknown | Type::Varchar => Some(Type::Text),
+        kind => Some(kind),
+    }
+}
+
+fn comparable(left: Type, right: Type) -> Result<Type> {
+    operand_type(left, right).filter(|kind| kind.is_ordered()).ok_or_else(|| {
+        SqlState::UNDEFINED_FUNCTION
+            .because(format!("operator does not exist: {left} cannot be compared with {right}"))
+    })
+}
+
+pub(super) fn unordered(kind: Type) -> Error {
+    SqlState::UNDEFINED_FUNCTION
+        .because(format!("values of type {kind} cannot be sorted or grouped; cast them to text"))
+}

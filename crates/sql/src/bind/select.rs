@@ -1,0 +1,311 @@
+//! SELECT: its list of columns, and the clauses that refer to them.
+
+use sqlparser::ast::{
+    self, GroupByExpr, LimitClause, OrderByKind, OrderBySort, SelectItem, SetExpr,
+};
+
+use super::Binder;
+use super::coerce::named_type;
+use super::expr::{trim_function, without_aggregate};
+use super::group::group;
+use super::operator::unordered;
+use super::scope::Scope;
+use crate::error::{self, Result, SqlState};
+use crate::expr::{Expr, Op};
+use crate::plan::{Contention, Field, Query, SortKey, Source};
+use crate::syntax::{name, qualified_name};
+use crate::value::{Modifier, Type};
+
+/// As in PostgreSQL.
+const MAX_COLUMNS: usize = 1664;
+
+impl Binder<'_> {
+    /// A column that has no type of its own takes that of its place in `hints`, or else is text.
+    pub(super) fn query(&mut self, query: &ast::Query, hints: &[Field]) -> Result<Query> {
+        let is_foreign = query.for_clause.is_some() || query.settings.is_some();
+        error::refuse([(query.with.is_some(), "WITH"), (is_foreign, "this clause of SELECT")])?;
+        let (source, fields) = match &*query.body {
+            SetExpr::Select(select) => return self.select(select, query, hints),
+            SetExpr::Values(values) => self.values(values)?,
+            SetExpr::Query(inner) => {
+                let inner = self.inner_query(inner, hints)?;
+                let fields = inner.fields.clone();
+                (Source::Query(Box::new(inner)), fields)
+            }
+            _ => return Err(error::unsupported("UNION, INTERSECT or EXCEPT")),
+        };
+        let scope = Scope::of(String::new(), fields.clone());
+        let mut bound = Query::all_of(source, fields);
+        self.last_clauses(&mut bound, query, &scope)?;
+        Ok(bound)
+    }
+
+    pub(super) fn inner_query(&mut self, query: &ast::Query, hints: &[Field]) -> Result<Query> {
+        error::refuse([(!query.locks.is_empty(), "FOR UPDATE in a subquery")])?;
+        self.nested(|binder| binder.query(query, hints))
+    }
+
+    fn select(
+        &mut self,
+        select: &ast::Select,
+        query: &ast::Query,
+        hints: &[Field],
+    ) -> Result<Query> {
+        let keys = group_keys(select)?;
+        let (source, scope) = self.from(&select.from)?;
+        let (outputs, fields) = self.columns(&select.projection, &scope, hints)?;
+        let mut bound = Query {
+            outputs,
+            fields,
+            filter: self.filter(select.selection.as_ref(), &scope)?,
+            is_distinct: matches!(select.distinct, Some(ast::Distinct::Distinct)),
+            ..Query::all_of(source, Vec::new())
+        };
+        let having = select.having.as_ref().map(|test| self.condition(test, &scope, "HAVING"));
+        let having = having.transpose()?;
+        self.last_clauses(&mut bound, query, &scope)?;
+        let keys = keys.iter().map(|key| self.group_key(key, &bound, &scope));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        if !keys.is_empty() || having.is_some() || bound.outputs.iter().any(Expr::has_aggregate) {
+            bound.grouping = Some(group(keys, &mut bound.outputs, having, &scope)?);
+        }
+        check(&bound).map(|()| bound)
+    }
+
+    /// The list after SELECT or RETURNING.
+    pub(super) fn columns(
+        &mut self,
+        items: &[SelectItem],
+        scope: &Scope,
+        hints: &[Field],
+    ) -> Result<(Vec<Expr>, Vec<Field>)> {
+        use ast::SelectItemQualifiedWildcardKind::ObjectName;
+        let mut columns = Vec::new();
+        for item in items {
+            let all = |relation| -> Result<Vec<_>> {
+                Ok(scope.columns(relation)?.map(|(expr, field)| (expr, field.clone())).collect())
+            };
+            let hint = hints.get(columns.len()).map_or(Type::Text, |hint| hint.kind);
+            match item {
+                SelectItem::UnnamedExpr(expr) => {
+                    columns.push(self.column(expr, None, scope, hint)?);
+                }
+                SelectItem::ExprWithAlias { expr, alias } => {
+                    columns.push(self.column(expr, Some(name(alias)), scope, hint)?);
+                }
+                SelectItem::Wildcard(_) if scope.field(0).is_none() => {
+                    return Err(error::syntax("SELECT * with no tables specified is not valid"));
+                }
+                SelectItem::Wildcard(_) => columns.extend(all(None)?),
+                SelectItem::QualifiedWildcard(ObjectName(relation), _) => {
+                    columns.extend(all(qualified_name(relation).last().map(String::as_str))?);
+                }
+                _ => return Err(error::unsupported("this kind of column")),
+            }
+            check_width(columns.len())?;
+        }
+        Ok(columns.into_iter().unzip())
+    }
+
+    fn column(
+        &mut self,
+        written: &ast::Expr,
+        alias: Option<String>,
+        scope: &Scope,
+        hint: Type,
+    ) -> Result<(Expr, Field)> {
+        let expr = self.expr(written, scope).and_then(|expr| self.settle(expr, hint))?;
+        let modifier = match expr.op {
+            Op::Column(place) => scope.field(place).map_or(Modifier::None, |field| field.modifier),
+            Op::Cast(modifier) => modifier,
+            _ => Modifier::None,
+        };
+        let name = alias.unwrap_or_else(|| column_name(written));
+        let field = Field { name, kind: expr.kind, modifier };
+        Ok((expr, field))
+    }
+
+    /// ORDER BY, LIMIT and FOR UPDATE.
+    fn last_clauses(&mut self, bound: &mut Query, query: &ast::Query, scope: &Scope) -> Result<()> {
+        match query.order_by.as_ref().map(|order| &order.kind) {
+            Some(OrderByKind::Expressions(keys)) => {
+                keys.iter().try_for_each(|key| self.sort_key(key, bound, scope))?;
+            }
+            Some(OrderByKind::All(_)) => return Err(error::unsupported("ORDER BY ALL")),
+            None => {}
+        }
+        let (mut limit, offset) = match &query.limit_clause {
+            None => (None, None),
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(_) => return Err(error::syntax("write LIMIT count OFFSET start")),
+        };
+        if let Some(fetch) = &query.fetch {
+            error::refuse([(fetch.with_ties || fetch.percent, "this form of FETCH")])?;
+            limit = fetch.quantity.as_ref();
+            bound.limit = Some(Expr::constant(1, Type::Int8));
+        }
+        bound.limit = self.row_count(limit, "LIMIT")?.or(bound.limit.take());
+        bound.offset = self.row_count(offset, "OFFSET")?;
+        bound.locking = query.locks.iter().try_fold(None, |_, lock| contention(lock).map(Some))?;
+        Ok(())
+    }
+
+    fn row_count(&mut self, count: Option<&ast::Expr>, clause: &str) -> Result<Option<Expr>> {
+        let Some(count) = count else { return Ok(None) };
+        let count = self.scalar(count, &Scope::default(), clause)?;
+        self.require(count, Type::Int8, || format!("argument of {clause}")).map(Some)
+    }
+
+    fn sort_key(&mut self, key: &ast::OrderByExpr, bound: &mut Query, scope: &Scope) -> Result<()> {
+        error::refuse([(matches!(key.options.sort, Some(OrderBySort::Using(_))), "USING")])?;
+        let output = match named_output(&key.expr, bound, "ORDER BY")? {
+            Some(output) => output,
+            None => {
+                let expr =
+                    self.expr(&key.expr, scope).and_then(|it| self.settle(it, Type::Text))?;
+                bound.outputs.iter().position(|output| *output == expr).unwrap_or_else(|| {
+                    bound.outputs.push(expr);
+                    bound.outputs.len() - 1
+                })
+            }
+        };
+        let is_descending = matches!(key.options.sort, Some(OrderBySort::Desc));
+        let nulls_first = key.options.nulls_first.unwrap_or(is_descending);
+        bound.order.push(SortKey { output, is_descending, nulls_first });
+        check_width(bound.order.len())
+    }
+
+    /// Unlike ORDER BY, GROUP BY takes a name for an input column before an output column.
+    fn group_key(&mut self, key: &ast::Expr, bound: &Query, scope: &Scope) -> Result<Expr> {
+        let is_input = matches!(key, ast::Expr::Identifier(_)) && self.expr(key, scope).is_ok();
+        let key = match if is_input { None } else { named_output(key, bound, "GROUP BY")? } {
+            Some(output) => self.copy(&bound.outputs[output])?,
+            None => self.expr(key, scope).and_then(|key| self.settle(key, Type::Text))?,
+        };
+        without_aggregate(key, "GROUP BY")
+    }
+}
+
+/// Refuses the clauses that are not carried out, and returns what follows GROUP BY.
+fn group_keys(select: &ast::Select) -> Result<&[ast::Expr]> {
+    let is_foreign = select.top.is_some()
+        || select.qualify.is_some()
+        || select.prewhere.is_some()
+        || !(select.lateral_views.is_empty() && select.connect_by.is_empty())
+        || !(select.cluster_by.is_empty() && select.distribute_by.is_empty())
+        || !select.sort_by.is_empty();
+    error::refuse([
+        (matches!(select.distinct, Some(ast::Distinct::On(_))), "DISTINCT ON"),
+        (select.into.is_some(), "SELECT INTO"),
+        (is_foreign, "this clause of SELECT"),
+    ])?;
+    match &select.group_by {
+        GroupByExpr::Expressions(keys, modifiers) if modifiers.is_empty() => {
+            check_width(keys.len()).map(|()| &keys[..])
+        }
+        _ => Err(error::unsupported("this form of GROUP BY")),
+    }
+}
+
+fn contention(lock: &ast::LockClause) -> Result<Contention> {
+    error::refuse([(lock.lock_type != ast::LockType::Update, "FOR SHARE")])?;
+    Ok(match lock.nonblock {
+        None => Contention::Wait,
+        Some(ast::NonBlock::Nowait) => Contention::Fail,
+        Some(ast::NonBlock::SkipLocked) => Contention::Skip,
+    })
+}
+
+fn check_width(columns: usize) -> Result<()> {
+    if columns > MAX_COLUMNS {
+        return Err(SqlState::TOO_MANY_COLUMNS
+            .because(format!("target lists can have at most {MAX_COLUMNS} entries")));
+    }
+    Ok(())
+}
+
+fn check(query: &Query) -> Result<()> {
+    if query.is_distinct && query.outputs.len() > query.fields.len() {
+        return Err(SqlState::INVALID_COLUMN_REFERENCE
+            .because("for SELECT DISTINCT, ORDER BY expressions must appear in select list"));
+    }
+    let sorted = query.order.iter().map(|key| &query.outputs[key.output]);
+    let mut compared = sorted.chain(query.outputs.iter().filter(|_| query.is_distinct));
+    if let Some(expr) = compared.find(|expr| !expr.kind.is_ordered()) {
+        return Err(unordered(expr.kind));
+    }
+    let merges_rows = query.is_distinct || query.grouping.is_some();
+    let reads_query = matches!(query.source, Source::Query(_));
+    let is_unlockable = query.locking.is_some() && (merges_rows || reads_query);
+    error::refuse([(is_unlockable, "FOR UPDATE with DISTINCT, grouping or a subquery")])
+}
+
+/// The output that `key` names by its number or its bare name, if it does.
+fn named_output(key: &ast::Expr, query: &Query, clause: &str) -> Result<Option<usize>> {
+    match key {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => {
+            let place = digits.parse::<usize>().ok().and_then(|number| number.checked_sub(1));
+            place.filter(|place| *place < query.fields.len()).map(Some).ok_or_else(|| {
+                SqlState::INVALID_COLUMN_REFERENCE
+                    .because(format!("{clause} position {digits} is not in select list"))
+            })
+        }
+        ast::Expr::Identifier(ident) => {
+            let wanted = name(ident);
+            let mut found = (0..query.fields.len()).filter(|at| query.fields[*at].name == wanted);
+            let Some(first) = found.next() else { return Ok(None) };
+            if found.any(|other| query.outputs[other] != query.outputs[first]) {
+                return Err(SqlState::AMBIGUOUS_COLUMN
+                    .because(format!("{clause} \"{wanted}\" is ambiguous")));
+            }
+            Ok(Some(first))
+        }
+        _ => Ok(None),
+    }
+}
+
+/// What PostgreSQL calls a column that has no alias: the column or function that it comes from,
+/// or failing that, its outermost cast or CASE.
+fn column_name(mut expr: &ast::Expr) -> String {
+    use ast::Expr as Sql;
+    let type_name = |name| named_type(name).ok().map(|(kind, _)| kind.catalogue_name());
+    let mut fallback = None;
+    loop {
+        let (inner, own): (Option<&Sql>, _) = match expr {
+            Sql::Identifier(ident) => return name(ident),
+            Sql::CompoundIdentifier(parts) => return parts.last().map(name).unwrap_or_default(),
+            Sql::Function(call) => return qualified_name(&call.name).pop().unwrap_or_default(),
+            Sql::Floor { .. } => return "floor".into(),
+            Sql::Ceil { .. } => return "ceil".into(),
+            Sql::Position { .. } => return "position".into(),
+            Sql::AtTimeZone { .. } => return "timezone".into(),
+            Sql::Extract { .. } => return "extract".into(),
+            Sql::Substring { shorthand: true, .. } => return "substr".into(),
+            Sql::Substring { .. } => return "substring".into(),
+            Sql::Trim { trim_where, .. } => return trim_function(trim_where).into(),
+            Sql::Array(_) => return "array".into(),
+            Sql::Exists { negated: false, .. } => return "exists".into(),
+            Sql::Subquery(query) => match query.body.as_select().and_then(|s| s.projection.first())
+            {
+                Some(SelectItem::ExprWithAlias { alias, .. }) => return name(alias),
+                Some(SelectItem::UnnamedExpr(inner)) => (Some(inner), None),
+                _ => (None, None),
+            },
+            Sql::Nested(inner)
+            | Sql::Collate { expr: inner, .. }
+            | Sql::CompoundFieldAccess { root: inner, .. } => (Some(inner), None),
+            Sql::Cast { expr, data_type, .. } => (Some(expr), type_name(data_type)),
+            Sql::TypedString(typed) => (None, type_name(&typed.data_type)),
+            Sql::Interval(_) => (None, Some("interval")),
+            Sql::Case { else_result, .. } => (else_result.as_deref(), Some("case")),
+            _ => (None, None),
+        };
+        fallback = fallback.or(own);
+        match inner {
+            Some(inner) => expr = inner,
+            None => return fallback.unwrap_or("?column?").into(),
+        }
+    }
+}

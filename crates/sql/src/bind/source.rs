@@ -1,0 +1,111 @@
+//! What a query reads from: a table, a list of values, a series, an array or another query.
+
+use sqlparser::ast::{self, TableFactor};
+
+use super::Binder;
+use super::call::{function_name, undefined};
+use super::scope::{self, Scope};
+use crate::error::{self, Result, SqlState};
+use crate::expr::Expr;
+use crate::plan::{Field, Source};
+use crate::syntax::{name, qualified_name};
+use crate::value::Type;
+
+impl Binder<'_> {
+    pub(super) fn from(&mut self, from: &[ast::TableWithJoins]) -> Result<(Source, Scope)> {
+        let relation = match from {
+            [] => return Ok((Source::Values(vec![Vec::new()]), Scope::default())),
+            [only] if only.joins.is_empty() => &only.relation,
+            _ => return Err(error::unsupported("a join")),
+        };
+        match relation {
+            TableFactor::Table { name, alias, args: None, sample: None, .. } => {
+                let (table, place) = self.table(&qualified_name(name))?;
+                let schema = table.schema();
+                let mut scope = aliased(&schema.name, scope::fields(schema), alias)?;
+                scope.key = Some(schema.key);
+                Ok((Source::Table(place), scope))
+            }
+            TableFactor::Table {
+                name, alias, args: Some(args), with_ordinality: false, ..
+            } => {
+                let args = self.arguments(&args.args, &Scope::default())?;
+                self.row_function(&function_name(name), args, alias)
+            }
+            TableFactor::UNNEST { alias, array_exprs, with_ordinality: false, .. } => {
+                let args = self.exprs(array_exprs, &Scope::default())?;
+                self.row_function("unnest", args, alias)
+            }
+            TableFactor::Derived { subquery, alias, sample: None, .. } => {
+                let query = self.inner_query(subquery, &[])?;
+                let scope = aliased("", query.fields.clone(), alias)?;
+                Ok((Source::Query(Box::new(query)), scope))
+            }
+            _ => Err(error::unsupported("this kind of FROM")),
+        }
+    }
+
+    fn row_function(
+        &mut self,
+        function: &str,
+        mut args: Vec<Expr>,
+        alias: &Option<ast::TableAlias>,
+    ) -> Result<(Source, Scope)> {
+        let integer = args.iter().try_fold(Type::Int4, |kind, arg| kind.common(arg.kind));
+        let element = args.first().and_then(|array| array.kind.element());
+        let (source, kind) = match (function, args.len(), integer, element) {
+            ("generate_series", 2 | 3, Some(kind @ (Type::Int4 | Type::Int8)), _) => {
+                args.resize(3, Expr::constant(1, kind));
+                let args = args.into_iter().map(|arg| self.convert(arg, kind));
+                (Source::Series(args.collect::<Result<_>>()?), kind)
+            }
+            ("unnest", 1, _, Some(kind)) => (Source::Unnest(args.remove(0)), kind),
+            ("generate_series" | "unnest", ..) => return Err(undefined(function, &args)),
+            _ => return Err(error::unsupported(format!("{function} in FROM"))),
+        };
+        let column = alias.as_ref().map_or(function.into(), |alias| name(&alias.name));
+        Ok((source, aliased(function, vec![Field::new(column, kind)], alias)?))
+    }
+
+    /// A VALUES list whose columns take their types from their own values.
+    pub(super) fn values(&mut self, values: &ast::Values) -> Result<(Source, Vec<Field>)> {
+        let mut rows = vec![Vec::new(); values.rows.len()];
+        let mut fields = Vec::new();
+        for place in 0..width(values)? {
+            let column = values.rows.iter().map(|row| &row.content[place]);
+            let column = column.map(|value| self.scalar(value, &Scope::default(), "VALUES"));
+            let column = column.collect::<Result<_>>()?;
+            let (column, kind) = self.unify(column, "VALUES")?;
+            rows.iter_mut().zip(column).for_each(|(row, value)| row.push(value));
+            fields.push(Field::new(format!("column{}", place + 1), kind));
+        }
+        Ok((Source::Values(rows), fields))
+    }
+}
+
+pub(super) fn width(values: &ast::Values) -> Result<usize> {
+    let width = values.rows.first().map_or(0, |row| row.content.len());
+    if values.rows.iter().any(|row| row.content.len() != width) {
+        return Err(error::syntax("VALUES lists must all be the same length"));
+    }
+    Ok(width)
+}
+
+fn aliased(
+    own_name: &str,
+    mut fields: Vec<Field>,
+    alias: &Option<ast::TableAlias>,
+) -> Result<Scope> {
+    let Some(alias) = alias else { return Ok(Scope::of(own_name.into(), fields)) };
+    if alias.columns.len() > fields.len() {
+        return Err(SqlState::INVALID_COLUMN_REFERENCE.because(format!(
+            "\"{}\" has only {} columns",
+            alias.name,
+            fields.len()
+        )));
+    }
+    for (field, column) in fields.iter_mut().zip(&alias.columns) {
+        field.name = name(&column.name);
+    }
+    Ok(Scope::of(name(&alias.name), fields))
+}

@@ -1,0 +1,128 @@
+//! GROUP BY, by hashing. Groups come out in the order that their first rows came in.
+
+use foldhash::HashSet;
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
+use snapdex_rows::BigDecimal;
+
+use super::budget::Memory;
+use crate::error::Result;
+use crate::expr::{Env, Fold, extreme};
+use crate::function::Arithmetic;
+use crate::plan::{Aggregation, Grouping};
+use crate::value::{Type, Value};
+
+pub(super) struct Groups {
+    groups: IndexMap<Vec<Value>, Vec<Accumulator>, RandomState>,
+    /// The present row's key, kept to spare an allocation.
+    key: Vec<Value>,
+    memory: Memory,
+}
+
+/// The groups, once all their rows are in.
+pub(super) struct Totals(indexmap::map::IntoIter<Vec<Value>, Vec<Accumulator>>);
+
+#[derive(Clone, Default)]
+struct Accumulator {
+    count: i64,
+    /// The sum of integers, which no number of rows can overflow.
+    integers: i128,
+    /// Any other sum, or the extreme so far.
+    value: Value,
+    seen: Option<Box<Seen>>,
+}
+
+#[derive(Clone, Default)]
+struct Seen(HashSet<Value>);
+
+impl Groups {
+    pub fn new(grouping: &Grouping) -> Groups {
+        let mut groups = IndexMap::default();
+        if grouping.keys.is_empty() {
+            groups.insert(Vec::new(), vec![Accumulator::default(); grouping.aggregates.len()]);
+        }
+        Groups { groups, key: Vec::new(), memory: Memory::default() }
+    }
+
+    pub fn add(&mut self, grouping: &Grouping, row: &[Value], env: &Env) -> Result<()> {
+        self.key.clear();
+        for key in &grouping.keys {
+            self.key.push(key.eval(row, env)?);
+        }
+        let place = match self.groups.get_index_of(&self.key) {
+            Some(place) => place,
+            None => {
+                let fresh = vec![Accumulator::default(); grouping.aggregates.len()];
+                self.memory.hold(&self.key)?;
+                self.memory.hold_bytes(size_of_val(&fresh[..]))?;
+                self.groups.insert_full(self.key.clone(), fresh).0
+            }
+        };
+        for (accumulator, aggregation) in self.groups[place].iter_mut().zip(&grouping.aggregates) {
+            if aggregation.filter.holds(row, env)? {
+                let value = aggregation.argument.eval(row, env)?;
+                accumulator.add(aggregation, value, &mut self.memory)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Totals {
+        Totals(self.groups.into_iter())
+    }
+}
+
+impl Totals {
+    /// The next group's keys and aggregates.
+    pub fn next(&mut self, grouping: &Grouping) -> Result<Option<Vec<Value>>> {
+        let Some((mut row, accumulators)) = self.0.next() else { return Ok(None) };
+        for (accumulator, aggregation) in accumulators.into_iter().zip(&grouping.aggregates) {
+            row.push(accumulator.finish(aggregation)?);
+        }
+        Ok(Some(row))
+    }
+}
+
+impl Accumulator {
+    fn add(&mut self, aggregation: &Aggregation, value: Value, memory: &mut Memory) -> Result<()> {
+        if value.is_null() {
+            return Ok(());
+        }
+        if aggregation.aggregate.is_distinct {
+            if !self.seen.get_or_insert_default().0.insert(value.clone()) {
+                return Ok(());
+            }
+            memory.hold_bytes(value.size_bytes())?;
+        }
+        self.count += 1;
+        self.value = match (aggregation.aggregate.fold, std::mem::take(&mut self.value), value) {
+            (Fold::Count, ..) => Value::Null,
+            (Fold::Extreme(side), best, value) => extreme(side, best, value),
+            (_, _, Value::Int(value)) => {
+                self.integers += i128::from(value);
+                Value::Null
+            }
+            (_, Value::Null, first) => first,
+            (_, sum, value) => Arithmetic::Add.apply(&sum, &value, aggregation.kind)?,
+        };
+        Ok(())
+    }
+
+    fn finish(self, aggregation: &Aggregation) -> Result<Value> {
+        let Aggregation { aggregate, argument, kind, .. } = aggregation;
+        let sum = match (aggregate.fold, kind) {
+            (Fold::Count, _) => return Ok(self.count.into()),
+            (Fold::Extreme(_), _) => return Ok(self.value),
+            _ if self.count == 0 => return Ok(Value::Null),
+            (_, Type::Int8) => Value::integer(self.integers.try_into().ok(), *kind)?,
+            _ if argument.kind.is_integer() => BigDecimal::from(self.integers).into(),
+            _ => self.value,
+        };
+        let count = match (aggregate.fold, kind) {
+            (Fold::Mean, Type::Numeric) => BigDecimal::from(self.count).into(),
+            (Fold::Mean, _) => Value::Float(self.count as f64),
+            _ => return Ok(sum),
+        };
+        Arithmetic::Divide.apply(&sum, &count, *kind)
+    }
+}

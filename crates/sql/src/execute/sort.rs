@@ -1,0 +1,77 @@
+//! ORDER BY. Under a LIMIT, only the rows that could still come first are kept.
+
+use std::cmp::Ordering;
+
+use super::budget::Memory;
+use crate::error::{Result, SqlState};
+use crate::plan::SortKey;
+use crate::value::Value;
+
+/// A longer sort than this would hold up the other sessions on its thread.
+const INLINE_ROWS: usize = 4096;
+
+/// Sorts rows, each with something that it carries along. Ties stay in the order they came.
+pub(super) struct Sorter<T> {
+    order: Vec<SortKey>,
+    rows: Vec<(Vec<Value>, T)>,
+    wanted: usize,
+    /// The last of the rows that were kept, once some have been let go.
+    cutoff: Option<Vec<Value>>,
+    memory: Memory,
+}
+
+impl<T: Send + 'static> Sorter<T> {
+    pub fn new(order: &[SortKey], wanted: u64) -> Sorter<T> {
+        let wanted = usize::try_from(wanted).unwrap_or(usize::MAX);
+        let memory = Memory::default();
+        Sorter { order: order.to_vec(), rows: Vec::new(), wanted, cutoff: None, memory }
+    }
+
+    pub async fn push(&mut self, row: Vec<Value>, carried: T) -> Result<()> {
+        if self.cutoff.as_ref().is_some_and(|cutoff| compare(&self.order, &row, cutoff).is_ge()) {
+            return Ok(());
+        }
+        self.memory.hold(&row)?;
+        self.rows.push((row, carried));
+        if self.rows.len() / 2 > self.wanted {
+            self.sort().await?;
+            self.cutoff = self.rows.last().map(|(row, _)| row.clone());
+            self.memory = Memory::default();
+            self.rows.iter().try_for_each(|(row, _)| self.memory.hold(row))?;
+        }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<std::vec::IntoIter<(Vec<Value>, T)>> {
+        self.sort().await.map(|()| self.rows.into_iter())
+    }
+
+    async fn sort(&mut self) -> Result<()> {
+        let (mut rows, order, wanted) =
+            (std::mem::take(&mut self.rows), self.order.clone(), self.wanted);
+        let is_short = rows.len() <= INLINE_ROWS;
+        let sort = move || {
+            rows.sort_by(|a, b| compare(&order, &a.0, &b.0));
+            rows.truncate(wanted);
+            rows
+        };
+        let failed = |_| SqlState::INTERNAL_ERROR.because("a sort did not finish");
+        self.rows = if is_short {
+            sort()
+        } else {
+            tokio::task::spawn_blocking(sort).await.map_err(failed)?
+        };
+        Ok(())
+    }
+}
+
+fn compare(order: &[SortKey], a: &[Value], b: &[Value]) -> Ordering {
+    let by = |key: &SortKey| {
+        let (a, b) = (&a[key.output], &b[key.output]);
+        // Values themselves put NULL last.
+        let is_reversed =
+            if a.is_null() || b.is_null() { key.nulls_first } else { key.is_descending };
+        if is_reversed { b.cmp(a) } else { a.cmp(b) }
+    };
+    order.iter().map(by).find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+}

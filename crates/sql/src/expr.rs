@@ -1,0 +1,274 @@
+//! Typed expressions, and their evaluation.
+//!
+//! Binding has already resolved every name, chosen every function and spelt out every conversion.
+//! So evaluation is a plain walk of the tree, and all nodes have one shape, which makes any other
+//! walk a few lines. Binding also bounds the depth.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+
+use crate::error::{self, Result, SqlState};
+use crate::function::{Arithmetic, Context, Function, Volatility};
+use crate::value::{Modifier, Type, Value};
+
+const MAX_ROW_BYTES: usize = 256 << 20;
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct Expr {
+    pub op: Op,
+    pub args: Vec<Expr>,
+    pub kind: Type,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum Op {
+    Constant(Value),
+    Column(usize),
+    Parameter(usize),
+    /// A value that was worked out before the statement read any row.
+    Hoisted(usize),
+    Cast(Modifier),
+    Arithmetic(Arithmetic),
+    Compare(Comparison),
+    /// Compares a value with each item of an array, and is true if any comparison is.
+    Any(Comparison),
+    /// `= ANY` of an array that is [`Op::Sorted`].
+    Member,
+    /// An array's items in order, each once.
+    Sorted,
+    /// `IS NOT DISTINCT FROM`, of which `IS NULL` and `IS TRUE` are cases.
+    Same,
+    And,
+    Or,
+    Not,
+    /// Conditions and results in turn, and then the result if none holds.
+    Case,
+    Coalesce,
+    /// `greatest` or `least`.
+    Extreme(Ordering),
+    Array,
+    Call(&'static Function),
+    /// Of an argument and a filter. Grouping replaces it with a column before anything runs.
+    Aggregate(Aggregate),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Comparison {
+    Equal,
+    Unequal,
+    Less,
+    AtMost,
+    Greater,
+    AtLeast,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Aggregate {
+    pub fold: Fold,
+    pub is_distinct: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fold {
+    Count,
+    Sum,
+    Mean,
+    Extreme(Ordering),
+}
+
+/// All that expressions refer to, apart from a row.
+pub(crate) struct Env {
+    pub parameters: Vec<Value>,
+    pub hoisted: Vec<Value>,
+    pub context: Context,
+}
+
+impl Comparison {
+    fn test(self, a: &Value, b: &Value) -> Option<bool> {
+        let order = (!a.is_null() && !b.is_null()).then(|| a.cmp(b))?;
+        Some(match self {
+            Self::Equal => order.is_eq(),
+            Self::Unequal => order.is_ne(),
+            Self::Less => order.is_lt(),
+            Self::AtMost => order.is_le(),
+            Self::Greater => order.is_gt(),
+            Self::AtLeast => order.is_ge(),
+        })
+    }
+
+    pub fn negated(self) -> Comparison {
+        match self {
+            Self::Equal => Self::Unequal,
+            Self::Unequal => Self::Equal,
+            Self::Less => Self::AtLeast,
+            Self::AtMost => Self::Greater,
+            Self::Greater => Self::AtMost,
+            Self::AtLeast => Self::Less,
+        }
+    }
+
+    /// The same comparison, with its operands swapped.
+    pub fn mirrored(self) -> Comparison {
+        match self {
+            Self::Equal | Self::Unequal => self,
+            Self::Less => Self::Greater,
+            Self::AtMost => Self::AtLeast,
+            Self::Greater => Self::Less,
+            Self::AtLeast => Self::AtMost,
+        }
+    }
+}
+
+impl Expr {
+    pub fn leaf(op: Op, kind: Type) -> Expr {
+        Expr { op, args: Vec::new(), kind }
+    }
+
+    pub fn constant(value: impl Into<Value>, kind: Type) -> Expr {
+        Expr::leaf(Op::Constant(value.into()), kind)
+    }
+
+    /// Every node, this one first.
+    pub fn nodes(&self) -> impl Iterator<Item = &Expr> {
+        let (mut next, mut rest) = (Some(self), Vec::new());
+        std::iter::from_fn(move || {
+            let node = next.take().or_else(|| rest.pop())?;
+            rest.extend(&node.args);
+            Some(node)
+        })
+    }
+
+    pub fn has_aggregate(&self) -> bool {
+        self.nodes().any(|node| matches!(node.op, Op::Aggregate(_)))
+    }
+
+    /// That of this node alone, given its arguments' values.
+    pub fn volatility(&self) -> Volatility {
+        let is_zoned = |kind: Type| kind.element().unwrap_or(kind) == Type::Timestamptz;
+        match self.op {
+            Op::Call(function) => function.volatility,
+            Op::Column(_) | Op::Aggregate(_) => Volatility::Volatile,
+            Op::Parameter(_) | Op::Hoisted(_) => Volatility::Stable,
+            Op::Cast(_) if is_zoned(self.kind) || is_zoned(self.args[0].kind) => Volatility::Stable,
+            _ => Volatility::Immutable,
+        }
+    }
+
+    /// Whether it has one value for all the rows of a statement.
+    pub fn is_fixed(&self) -> bool {
+        self.nodes().all(|node| node.volatility() != Volatility::Volatile)
+    }
+
+    /// Whether it is true: neither false nor NULL.
+    pub fn holds(&self, row: &[Value], env: &Env) -> Result<bool> {
+        Ok(self.eval(row, env)?.truth() == Some(true))
+    }
+
+    /// Like [`eval`](Self::eval), but does not copy a value that is at hand.
+    fn operand<'a>(&'a self, row: &'a [Value], env: &'a Env) -> Result<Cow<'a, Value>> {
+        Ok(Cow::Borrowed(match &self.op {
+            Op::Constant(value) => value,
+            Op::Column(place) => &row[*place],
+            Op::Parameter(place) => &env.parameters[*place],
+            Op::Hoisted(place) => &env.hoisted[*place],
+            _ => return self.eval(row, env).map(Cow::Owned),
+        }))
+    }
+
+    pub fn eval(&self, row: &[Value], env: &Env) -> Result<Value> {
+        let arg = |place: usize| self.args[place].operand(row, env);
+        let args = || self.args.iter().map(|arg| arg.eval(row, env));
+        Ok(match &self.op {
+            Op::Constant(_) | Op::Column(_) | Op::Parameter(_) | Op::Hoisted(_) => {
+                self.operand(row, env)?.into_owned()
+            }
+            Op::Cast(modifier) => {
+                let from = self.args[0].kind;
+                arg(0)?.into_owned().cast(from, self.kind, &env.context.zone)?.fit(*modifier)?
+            }
+            Op::Arithmetic(operator) => operator.apply(&*arg(0)?, &*arg(1)?, self.kind)?,
+            Op::Compare(comparison) => comparison.test(&*arg(0)?, &*arg(1)?).into(),
+            Op::Any(comparison) => any(*comparison, &*arg(0)?, &*arg(1)?)?,
+            Op::Member => member(&*arg(0)?, &*arg(1)?).into(),
+            Op::Sorted => sorted(&*arg(0)?),
+            Op::Same => (arg(0)? == arg(1)?).into(),
+            Op::And => connect(false, args())?,
+            Op::Or => connect(true, args())?,
+            Op::Not => arg(0)?.truth().map(|truth| !truth).into(),
+            Op::Case => case(&self.args, row, env)?,
+            Op::Coalesce => args().find(|arg| !matches!(arg, Ok(Value::Null))).transpose()?.into(),
+            Op::Extreme(side) => args()
+                .try_fold(Value::Null, |best, arg| arg.map(|arg| extreme(*side, best, arg)))?,
+            Op::Array => eval_all(&self.args, row, env)?.into(),
+            Op::Call(function) => match eval_all(&self.args, row, env)? {
+                args if function.is_strict && args.iter().any(Value::is_null) => Value::Null,
+                args => (function.body)(&args, &env.context)?,
+            },
+            Op::Aggregate(_) => return Err(error::unsupported("an aggregate in this place")),
+        })
+    }
+}
+
+pub(crate) fn eval_all(exprs: &[Expr], row: &[Value], env: &Env) -> Result<Vec<Value>> {
+    let (mut values, mut bytes) = (Vec::with_capacity(exprs.len()), 0);
+    for expr in exprs {
+        let value = expr.eval(row, env)?;
+        bytes += value.size_bytes();
+        if bytes > MAX_ROW_BYTES {
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+                .because(format!("a row or an array may take at most {MAX_ROW_BYTES} bytes")));
+        }
+        values.push(value);
+    }
+    Ok(values)
+}
+
+/// Whichever lies further to `side`, of those that are not NULL.
+pub(crate) fn extreme(side: Ordering, best: Value, next: Value) -> Value {
+    if best.is_null() || (!next.is_null() && next.cmp(&best) == side) { next } else { best }
+}
+
+/// AND or OR: `decisive` if any term is, or else NULL if any term is.
+fn connect(decisive: bool, terms: impl Iterator<Item = Result<Value>>) -> Result<Value> {
+    let mut result = Value::Bool(!decisive);
+    for term in terms {
+        match term?.truth() {
+            Some(truth) if truth == decisive => return Ok(decisive.into()),
+            Some(_) => {}
+            None => result = Value::Null,
+        }
+    }
+    Ok(result)
+}
+
+fn any(comparison: Comparison, value: &Value, array: &Value) -> Result<Value> {
+    let tests = array.items().iter().map(|item| Ok(comparison.test(value, item).into()));
+    if array.is_null() { Ok(Value::Null) } else { connect(true, tests) }
+}
+
+fn member(value: &Value, sorted: &Value) -> Option<bool> {
+    match sorted.items() {
+        [] => (!sorted.is_null()).then_some(false),
+        _ if value.is_null() => None,
+        items if items.binary_search(value).is_ok() => Some(true),
+        [.., last] => (!last.is_null()).then_some(false),
+    }
+}
+
+fn sorted(array: &Value) -> Value {
+    let mut items = array.items().to_vec();
+    items.sort_unstable();
+    items.dedup();
+    (!array.is_null()).then_some(items).into()
+}
+
+fn case(args: &[Expr], row: &[Value], env: &Env) -> Result<Value> {
+    for arm in args.chunks(2) {
+        match arm {
+            [condition, _] if !condition.holds(row, env)? => {}
+            [.., result] => return result.eval(row, env),
+            [] => {}
+        }
+    }
+    Ok(Value::Null)
+}

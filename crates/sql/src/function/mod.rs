@@ -1,0 +1,122 @@
+//! Scalar functions, and the operators that are functions in all but spelling.
+//!
+//! Each is a row in a table: a name, the types that it takes and gives, and what it does. A name
+//! may have many rows, and [`resolve`] picks among them much as PostgreSQL does.
+
+mod collections;
+mod numbers;
+mod strings;
+mod times;
+
+use jiff::tz::TimeZone;
+
+pub(crate) use numbers::Arithmetic;
+
+use crate::error::Result;
+use crate::value::{Type, Value};
+
+/// In a function's row, any one type; and the array of that type.
+const ELEMENT: Type = Type::Unknown;
+const ARRAY: Type = Type::Array(&ELEMENT);
+
+/// What a function may know beyond its arguments.
+#[derive(Clone)]
+pub(crate) struct Context {
+    pub zone: TimeZone,
+    /// When the transaction began.
+    pub began_micros: i64,
+}
+
+type Body = fn(&[Value], &Context) -> Result<Value>;
+
+pub(crate) struct Function {
+    name: &'static str,
+    parameters: &'static [Type],
+    returns: Type,
+    pub volatility: Volatility,
+    /// Whether any NULL argument makes the result NULL, without a call.
+    pub is_strict: bool,
+    pub body: Body,
+}
+
+/// For how long the same arguments give the same result.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Volatility {
+    /// For ever.
+    Immutable,
+    /// For one statement.
+    Stable,
+    Volatile,
+}
+
+/// A function, with the types that it takes and gives in one call.
+pub(crate) struct Resolved {
+    pub function: &'static Function,
+    pub parameters: Vec<Type>,
+    pub returns: Type,
+}
+
+const fn function(
+    name: &'static str,
+    parameters: &'static [Type],
+    returns: Type,
+    body: Body,
+) -> Function {
+    Function { name, parameters, returns, volatility: Volatility::Immutable, is_strict: true, body }
+}
+
+impl Function {
+    const fn stable(self) -> Function {
+        Function { volatility: Volatility::Stable, ..self }
+    }
+
+    const fn volatile(self) -> Function {
+        Function { volatility: Volatility::Volatile, ..self }
+    }
+
+    const fn taking_nulls(self) -> Function {
+        Function { is_strict: false, ..self }
+    }
+
+    fn instantiate(&'static self, arguments: &[Type]) -> Option<Resolved> {
+        let mut element = Type::Unknown;
+        for (parameter, argument) in self.parameters.iter().zip(arguments) {
+            element = match *parameter {
+                ELEMENT => element.common(*argument)?,
+                ARRAY if *argument != Type::Unknown => element.common(argument.element()?)?,
+                _ => element,
+            };
+        }
+        let element = if element == Type::Unknown { Type::Text } else { element };
+        let actual = |kind: &Type| match *kind {
+            ELEMENT => Some(element),
+            ARRAY => element.array(),
+            kind => Some(kind),
+        };
+        let parameters: Vec<Type> = self.parameters.iter().map(actual).collect::<Option<_>>()?;
+        let fits = arguments.iter().zip(&parameters).all(|(from, to)| from.widens_to(*to));
+        fits.then_some(Resolved { function: self, parameters, returns: actual(&self.returns)? })
+    }
+}
+
+impl PartialEq for Function {
+    fn eq(&self, other: &Function) -> bool {
+        std::ptr::eq(self, other)
+    }
+}
+
+/// The function of this name that needs its arguments changed least; of equals, the first.
+pub(crate) fn resolve(name: &str, arguments: &[Type]) -> Option<Resolved> {
+    let cost = |(from, to): (&Type, &Type)| match (*from, *to) {
+        _ if from == to => 0,
+        (Type::Unknown, _) if arguments.contains(to) => 0,
+        (_, Type::Text | Type::Float8) => 1,
+        _ => 2,
+    };
+    [numbers::FUNCTIONS, strings::FUNCTIONS, times::FUNCTIONS, collections::FUNCTIONS]
+        .into_iter()
+        .flatten()
+        .filter(|function| function.name == name && function.parameters.len() == arguments.len())
+        .filter_map(|function| function.instantiate(arguments))
+        .min_by_key(|resolved| arguments.iter().zip(&resolved.parameters).map(cost).sum::<u32>())
+}

@@ -1,0 +1,178 @@
+//! The extended protocol's messages. The empty name is that of the unnamed statement or portal,
+//! which the next one simply replaces.
+
+use std::sync::Arc;
+
+use pgwire::messages::data::ParameterDescription;
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
+    PortalSuspended,
+};
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+
+use super::portal::{Portal, Prepared};
+use super::{Session, read};
+use crate::bind::Parameters;
+use crate::error::{self, Error, Result, SqlState};
+use crate::value::{Format, Type, Value};
+
+/// The most prepared statements, and the most portals, of one session.
+const MAX_NAMED: usize = 10_000;
+
+const STATEMENT: u8 = b'S';
+const PORTAL: u8 = b'P';
+
+impl Session<'_> {
+    pub(super) async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let name = parse.name.unwrap_or_default();
+        if name.is_empty() {
+            self.statements.remove("");
+        }
+        let mut statements = read(parse.query).await?;
+        if statements.len() > 1 {
+            return Err(error::syntax("cannot insert multiple commands into a prepared statement"));
+        }
+        let declared = parse.type_oids.iter().map(|oid| {
+            Type::from_oid(*oid)
+                .ok_or_else(|| error::unsupported(format!("the type with OID {oid}")))
+        });
+        let declared = declared.collect::<Result<Vec<_>>>()?;
+        let prepared = self.prepare(statements.pop(), Parameters::Declared(&declared))?;
+        if self.statements.contains_key(&name) {
+            return Err(SqlState::DUPLICATE_PREPARED_STATEMENT
+                .because(format!("prepared statement \"{name}\" already exists")));
+        }
+        check_room(self.statements.len(), "prepared statements")?;
+        self.statements.insert(name, Arc::new(prepared));
+        self.client.connection.send(ParseComplete::new());
+        Ok(())
+    }
+
+    pub(super) fn bind(&mut self, bind: Bind) -> Result<()> {
+        let prepared = self.statement(bind.statement_name.as_deref().unwrap_or_default())?.clone();
+        let (given, needed) = (bind.parameters.len(), prepared.parameters.len());
+        if given != needed {
+            return Err(SqlState::PROTOCOL_VIOLATION.because(format!(
+                "bind message supplies {given} parameters, but the statement requires {needed}"
+            )));
+        }
+        self.check_usable(&prepared)?;
+        let name = bind.portal_name.unwrap_or_default();
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(
+                SqlState::DUPLICATE_CURSOR.because(format!("cursor \"{name}\" already exists"))
+            );
+        }
+        check_room(self.portals.len(), "portals")?;
+        let (sent, zone) =
+            (formats(&bind.parameter_format_codes, needed)?, &self.block.settings.now().zone);
+        let mut parameters = Vec::with_capacity(needed);
+        for (place, (bytes, kind)) in bind.parameters.iter().zip(&prepared.parameters).enumerate() {
+            let decode = |bytes| Value::decode(bytes, *kind, Format::at(&sent, place), zone);
+            parameters.push(bytes.as_deref().map_or(Ok(Value::Null), decode)?);
+        }
+        let wanted = match &prepared.fields {
+            Some(fields) => formats(&bind.result_column_format_codes, fields.len())?,
+            None => Vec::new(),
+        };
+        self.portals.insert(name, Portal::new(prepared, parameters, wanted, self.block.depth()));
+        self.client.connection.send(BindComplete::new());
+        Ok(())
+    }
+
+    pub(super) fn describe(&mut self, describe: Describe) -> Result<()> {
+        let name = describe.name.unwrap_or_default();
+        let (prepared, formats) = match describe.target_type {
+            STATEMENT => (self.statement(&name)?.clone(), &[][..]),
+            PORTAL => {
+                let portal = self.portals.get(&name).ok_or_else(|| no_portal(&name))?;
+                (portal.prepared.clone(), &portal.formats[..])
+            }
+            other => return Err(no_target(other)),
+        };
+        if prepared.fields.is_some() {
+            self.block.check()?;
+        }
+        if describe.target_type == STATEMENT {
+            let oids = prepared.parameters.iter().map(|kind| kind.oid());
+            self.client.connection.send(ParameterDescription::new(oids.collect()));
+        }
+        self.client.connection.describe(prepared.fields.as_deref(), formats);
+        Ok(())
+    }
+
+    pub(super) async fn execute(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let Some(mut portal) = self.portals.remove(&name) else {
+            return self.block.check().and(Err(no_portal(&name)));
+        };
+        if portal.prepared.is_empty() {
+            self.client.connection.send(EmptyQueryResponse::new());
+            return Ok(());
+        }
+        self.check_usable(&portal.prepared)?;
+        let limit = u64::try_from(execute.max_rows).ok().filter(|limit| *limit > 0);
+        let is_alone = self.client.connection.is_at_sync();
+        match self.run_portal(&mut portal, limit, is_alone).await? {
+            Some(tag) => self.client.connection.send(CommandComplete::new(tag)),
+            None => self.client.connection.send(PortalSuspended::new()),
+        }
+        if !portal.prepared.ends_failure() {
+            self.portals.insert(name, portal);
+        }
+        Ok(())
+    }
+
+    pub(super) fn close(&mut self, close: Close) -> Result<()> {
+        let name = close.name.unwrap_or_default();
+        match close.target_type {
+            STATEMENT => drop(self.statements.remove(&name)),
+            PORTAL => drop(self.portals.remove(&name)),
+            other => return Err(no_target(other)),
+        }
+        self.client.connection.send(CloseComplete::new());
+        Ok(())
+    }
+
+    pub(super) fn statement(&self, name: &str) -> Result<&Arc<Prepared>> {
+        self.statements.get(name).ok_or_else(|| {
+            SqlState::INVALID_SQL_STATEMENT_NAME
+                .because(format!("prepared statement \"{name}\" does not exist"))
+        })
+    }
+
+    fn check_usable(&self, prepared: &Prepared) -> Result<()> {
+        if prepared.ends_failure() { Ok(()) } else { self.block.check() }
+    }
+}
+
+fn formats(codes: &[i16], values: usize) -> Result<Vec<Format>> {
+    if codes.len() > 1 && codes.len() != values {
+        return Err(SqlState::PROTOCOL_VIOLATION
+            .because(format!("bind message has {} formats for {values} values", codes.len())));
+    }
+    let format =
+        |code: &i16| match code {
+            0 => Ok(Format::Text),
+            1 => Ok(Format::Binary),
+            _ => Err(SqlState::INVALID_PARAMETER_VALUE
+                .because(format!("unsupported format code: {code}"))),
+        };
+    codes.iter().map(format).collect()
+}
+
+fn check_room(count: usize, what: &str) -> Result<()> {
+    if count >= MAX_NAMED {
+        return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+            .because(format!("a session may have at most {MAX_NAMED} {what}; close some")));
+    }
+    Ok(())
+}
+
+fn no_portal(name: &str) -> Error {
+    SqlState::INVALID_CURSOR_NAME.because(format!("portal \"{name}\" does not exist"))
+}
+
+fn no_target(kind: u8) -> Error {
+    SqlState::PROTOCOL_VIOLATION.because(format!("invalid message subtype {kind}"))
+}

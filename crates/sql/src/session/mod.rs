@@ -1,0 +1,181 @@
+//! One client's session: which message does what, and what an error undoes.
+//!
+//! The simple protocol is the extended one with the steps run together: each statement is prepared,
+//! bound to a portal and executed. In both, a transaction that no BEGIN opened lasts until the
+//! server next says that it is ready.
+
+mod block;
+mod command;
+mod extended;
+mod portal;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use pgwire::messages::PgWireFrontendMessage as Message;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
+use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
+
+use crate::backends::Backend;
+use crate::bind::Parameters;
+use crate::error::{Error, Result, SqlState};
+use crate::settings::{Settings, Values};
+use crate::syntax::{self, Statement};
+use crate::wire::{Client, Connection, Received, Severity};
+use crate::{Notices, Tenure};
+use block::Block;
+use portal::{Portal, Prepared};
+
+/// Parsing more text than this would hold up the other sessions on its thread.
+const INLINE_PARSE_BYTES: usize = 32 << 10;
+
+pub(crate) struct Session<'a> {
+    /// First, so that its locks are the first thing to go.
+    block: Block,
+    client: Client<'a>,
+    tenure: Arc<dyn Tenure>,
+    backend: Backend,
+    notices: Notices,
+    /// The settings as the client last heard of them.
+    reported: Option<Arc<Values>>,
+    statements: HashMap<String, Arc<Prepared>>,
+    portals: HashMap<String, Portal>,
+    /// After an error in the extended protocol, all is ignored until the next Sync.
+    is_skipping: bool,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(
+        connection: &'a mut Connection,
+        tenure: Arc<dyn Tenure>,
+        backend: Backend,
+        settings: Settings,
+    ) -> Session<'a> {
+        let (client, notices) = Client::new(connection, tenure.clone(), backend.cancellations());
+        Session {
+            block: Block::new(settings, format!("session {}", backend.pid).into()),
+            client,
+            tenure,
+            backend,
+            notices,
+            reported: None,
+            statements: HashMap::new(),
+            portals: HashMap::new(),
+            is_skipping: false,
+        }
+    }
+
+    /// Runs until the client leaves, or returns why the session was cut short.
+    pub async fn run(mut self) -> Result<()> {
+        let key = BackendKeyData::new(self.backend.pid, SecretKey::I32(self.backend.secret()));
+        self.client.connection.send(Authentication::Ok);
+        self.report_settings();
+        self.client.connection.send(key);
+        self.ready().await?;
+        loop {
+            let Received { kind, message } = self.client.receive(self.block.idle_timeout()).await?;
+            match kind {
+                b'X' => return Ok(()),
+                b'S' => self.is_skipping = false,
+                // What is left of a COPY that failed.
+                b'c' | b'd' | b'f' => continue,
+                _ if self.is_skipping => continue,
+                _ => {}
+            }
+            let ends_exchange = matches!(kind, b'Q' | b'S');
+            if let Err(error) = self.handle(message).await {
+                self.fail(&error)?;
+                self.is_skipping = !ends_exchange;
+            }
+            match (ends_exchange, self.is_skipping) {
+                (true, _) => self.ready().await?,
+                (false, true) => self.client.flush().await?,
+                (false, false) => self.client.flush_if_full().await?,
+            }
+        }
+    }
+
+    async fn handle(&mut self, message: Result<Message>) -> Result<()> {
+        match message? {
+            Message::Query(query) => self.query(query.query).await,
+            Message::Parse(parse) => self.parse(parse).await,
+            Message::Bind(bind) => self.bind(bind),
+            Message::Describe(describe) => self.describe(describe),
+            Message::Execute(execute) => self.execute(execute).await,
+            Message::Close(close) => self.close(close),
+            Message::Flush(_) => self.client.flush().await,
+            Message::Sync(_) => self.commit_implicit().await,
+            _ => Err(SqlState::PROTOCOL_VIOLATION.because("unexpected message")),
+        }
+    }
+
+    async fn query(&mut self, text: String) -> Result<()> {
+        self.statements.remove("");
+        self.portals.remove("");
+        let statements = read(text).await?;
+        let count = statements.len();
+        if count == 0 {
+            self.client.connection.send(EmptyQueryResponse::new());
+            return self.commit_implicit().await;
+        }
+        for (place, statement) in statements.into_iter().enumerate() {
+            let prepared = Arc::new(self.prepare(Some(statement), Parameters::None)?);
+            if let Some(fields) = &prepared.fields {
+                self.client.connection.describe(Some(fields), &[]);
+            }
+            let mut portal = Portal::new(prepared, Vec::new(), Vec::new(), 0);
+            let tag = self.run_portal(&mut portal, None, count == 1).await?;
+            drop(portal);
+            // The client must not hear that its last statement succeeded if the commit then fails.
+            if place + 1 == count {
+                self.commit_implicit().await?;
+            }
+            self.client.connection.send(CommandComplete::new(tag.unwrap_or_default()));
+            self.client.flush_if_full().await?;
+        }
+        Ok(())
+    }
+
+    async fn commit_implicit(&mut self) -> Result<()> {
+        if self.block.is_explicit() { Ok(()) } else { self.commit().await }
+    }
+
+    async fn commit(&mut self) -> Result<()> {
+        self.portals.clear();
+        self.block.commit().await
+    }
+
+    /// Undoes what an error undoes and tells the client, unless the session itself is over.
+    fn fail(&mut self, error: &Error) -> Result<()> {
+        self.client.check()?;
+        let depth = self.block.fail();
+        self.portals.retain(|_, portal| portal.depth < depth);
+        self.client.connection.report(Severity::Error, error);
+        Ok(())
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        self.report_settings();
+        self.client.connection.send(ReadyForQuery::new(self.block.status()));
+        self.client.flush().await
+    }
+
+    fn report_settings(&mut self) {
+        let now = self.block.settings.now();
+        if self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(reported, now)) {
+            return;
+        }
+        for (name, value) in now.news(self.reported.as_deref()) {
+            self.client.connection.send(ParameterStatus::new(name.into(), value.into()));
+        }
+        self.reported = Some(now.clone());
+    }
+}
+
+async fn read(text: String) -> Result<Vec<Statement>> {
+    if text.len() <= INLINE_PARSE_BYTES {
+        return syntax::parse(&text);
+    }
+    let parsed = tokio::task::spawn_blocking(move || syntax::parse(&text)).await;
+    parsed.unwrap_or_else(|_| Err(SqlState::INTERNAL_ERROR.because("the parser did not finish")))
+}

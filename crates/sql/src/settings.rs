@@ -1,0 +1,224 @@
+//! What SET changes and SHOW shows.
+//!
+//! Settings are transactional. [`Settings`] is two shared pointers, so a transaction or savepoint
+//! simply keeps a copy to go back to.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::tz::TimeZone;
+
+use crate::error::{self, Error, Result, SqlState};
+use crate::value::{parse_bool, time};
+
+const MAX_SETTINGS: usize = 1000;
+const MAX_VALUE_BYTES: usize = 1 << 16;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Fixed,
+    /// Can be set, but only to a value that begins as the default does.
+    Pinned,
+    Text,
+    Switch,
+    Timeout,
+    Zone,
+    Isolation,
+    Encoding,
+}
+
+/// Names and defaults. Clients are told whenever one of the first [`REPORTED`] changes.
+const KNOWN: [(&str, &str, Kind); 33] = [
+    ("application_name", "", Kind::Text),
+    ("client_encoding", "UTF8", Kind::Encoding),
+    ("DateStyle", "ISO, MDY", Kind::Pinned),
+    ("default_transaction_read_only", "off", Kind::Switch),
+    ("in_hot_standby", "off", Kind::Fixed),
+    ("integer_datetimes", "on", Kind::Fixed),
+    ("IntervalStyle", "postgres", Kind::Pinned),
+    ("is_superuser", "on", Kind::Fixed),
+    ("server_encoding", "UTF8", Kind::Fixed),
+    ("server_version", "15.0 (Snapdex)", Kind::Fixed),
+    ("session_authorization", "", Kind::Fixed),
+    ("standard_conforming_strings", "on", Kind::Pinned),
+    ("TimeZone", "UTC", Kind::Zone),
+    ("database", "", Kind::Fixed),
+    ("default_transaction_isolation", "read committed", Kind::Isolation),
+    ("idle_in_transaction_session_timeout", "0", Kind::Timeout),
+    ("lc_collate", "C", Kind::Fixed),
+    ("lock_timeout", "0", Kind::Timeout),
+    ("max_identifier_length", "63", Kind::Fixed),
+    ("server_version_num", "150000", Kind::Fixed),
+    ("statement_timeout", "0", Kind::Timeout),
+    // Drivers and scripts set these, and they change nothing here.
+    ("client_min_messages", "notice", Kind::Text),
+    ("deadlock_timeout", "1s", Kind::Timeout),
+    ("default_transaction_deferrable", "off", Kind::Switch),
+    ("enable_seqscan", "on", Kind::Switch),
+    ("extra_float_digits", "1", Kind::Text),
+    ("jit", "off", Kind::Switch),
+    ("maintenance_work_mem", "64MB", Kind::Text),
+    ("max_parallel_workers_per_gather", "0", Kind::Text),
+    ("search_path", "\"$user\", public", Kind::Text),
+    ("synchronous_commit", "on", Kind::Text),
+    ("transaction_deferrable", "off", Kind::Switch),
+    ("work_mem", "4MB", Kind::Text),
+];
+const REPORTED: usize = 13;
+
+const UNITS: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+#[derive(Clone)]
+pub(crate) struct Settings {
+    now: Arc<Values>,
+    /// Without what SET LOCAL has done.
+    lasting: Arc<Values>,
+    /// What RESET goes back to.
+    initial: Arc<Values>,
+}
+
+/// Every setting's text, and in a handier form those that each statement needs.
+#[derive(Clone)]
+pub(crate) struct Values {
+    texts: BTreeMap<String, String>,
+    pub zone: TimeZone,
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
+}
+
+impl Settings {
+    pub fn new(user: &str, database: &str, given: &[(String, String)]) -> Result<Settings> {
+        let texts =
+            KNOWN.iter().map(|(name, default, _)| (name.to_lowercase(), default.to_string()));
+        let mut values = Values {
+            texts: texts.collect(),
+            zone: TimeZone::UTC,
+            statement_timeout: None,
+            lock_timeout: None,
+            idle_timeout: None,
+        };
+        values.texts.insert("session_authorization".into(), user.into());
+        values.texts.insert("database".into(), database.into());
+        given.iter().try_for_each(|(name, value)| values.set(&name.to_lowercase(), value))?;
+        let values = Arc::new(values);
+        Ok(Settings { now: values.clone(), lasting: values.clone(), initial: values })
+    }
+
+    pub fn now(&self) -> &Arc<Values> {
+        &self.now
+    }
+
+    pub fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        let initial = self.initial.clone();
+        let value = value.unwrap_or_else(|| initial.get(name).unwrap_or_default());
+        Arc::make_mut(&mut self.now).set(name, value)?;
+        if is_local { Ok(()) } else { Arc::make_mut(&mut self.lasting).set(name, value) }
+    }
+
+    pub fn reset_all(&mut self) {
+        (self.now, self.lasting) = (self.initial.clone(), self.initial.clone());
+    }
+
+    pub fn commit(&mut self) {
+        self.now = self.lasting.clone();
+    }
+}
+
+impl Values {
+    pub fn get(&self, name: &str) -> Result<&str> {
+        self.texts.get(name).map(String::as_str).ok_or_else(|| unknown(name))
+    }
+
+    /// What a client that knows the `earlier` values must be told.
+    pub fn news(&self, earlier: Option<&Values>) -> impl Iterator<Item = (&'static str, &str)> {
+        KNOWN[..REPORTED].iter().filter_map(move |(name, ..)| {
+            let key = name.to_lowercase();
+            let value = self.texts.get(&key)?;
+            (earlier.and_then(|it| it.texts.get(&key)) != Some(value)).then_some((*name, &**value))
+        })
+    }
+
+    fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let known = KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name));
+        let is_custom = name.contains('.') && self.texts.len() < MAX_SETTINGS;
+        let custom = is_custom.then_some(&("", "", Kind::Text));
+        let (_, default, kind) = known.or(custom).ok_or_else(|| unknown(name))?;
+        let text = canonical(name, value, default, *kind)?;
+        let timeout = || millis(&text).filter(|millis| *millis > 0).map(Duration::from_millis);
+        match name {
+            "timezone" => self.zone = time::zone(&text)?,
+            "statement_timeout" => self.statement_timeout = timeout(),
+            "lock_timeout" => self.lock_timeout = timeout(),
+            "idle_in_transaction_session_timeout" => self.idle_timeout = timeout(),
+            _ => {}
+        }
+        self.texts.insert(name.into(), text);
+        Ok(())
+    }
+}
+
+/// A setting's name as a column's heading.
+pub(crate) fn heading(name: &str) -> &str {
+    KNOWN.iter().map(|known| known.0).find(|known| known.eq_ignore_ascii_case(name)).unwrap_or(name)
+}
+
+pub(crate) fn switch(name: &str, value: &str) -> Result<bool> {
+    parse_bool(value).ok_or_else(|| invalid(name, value))
+}
+
+pub(crate) fn isolation(name: &str, value: &str) -> Result<&'static str> {
+    error::refuse([(value.eq_ignore_ascii_case("serializable"), "SERIALIZABLE")])?;
+    let levels = ["read uncommitted", "read committed", "repeatable read"];
+    levels.into_iter().find(|it| it.eq_ignore_ascii_case(value)).ok_or_else(|| invalid(name, value))
+}
+
+/// The value as SHOW spells it.
+fn canonical(name: &str, value: &str, default: &str, kind: Kind) -> Result<String> {
+    let first_word = |text: &str| text.split(',').next().unwrap_or_default().trim().to_lowercase();
+    Ok(match kind {
+        Kind::Fixed => {
+            return Err(SqlState::CANT_CHANGE_RUNTIME_PARAM
+                .because(format!("parameter \"{name}\" cannot be changed")));
+        }
+        _ if value.len() > MAX_VALUE_BYTES => return Err(invalid(name, "…")),
+        Kind::Pinned if first_word(value) == first_word(default) => default.into(),
+        Kind::Pinned => return Err(error::unsupported(format!("{name} = {value}"))),
+        Kind::Text => value.into(),
+        Kind::Switch => if switch(name, value)? { "on" } else { "off" }.into(),
+        Kind::Isolation => isolation(name, value)?.into(),
+        Kind::Timeout => {
+            let millis = millis(value).ok_or_else(|| invalid(name, value))?;
+            let unit = UNITS.iter().find(|(_, size)| millis > 0 && millis % size == 0);
+            unit.map_or("0".into(), |(unit, size)| format!("{}{unit}", millis / size))
+        }
+        // A bare number counts hours eastwards, although an offset in a zone's name counts west.
+        Kind::Zone => match value.parse::<i8>() {
+            Ok(hours) => format!("<{hours:+03}>{:+03}", -i16::from(hours)),
+            Err(_) => time::zone(value)?.iana_name().unwrap_or(value).into(),
+        },
+        Kind::Encoding => match &*value.to_uppercase().replace('-', "") {
+            "UTF8" | "UNICODE" => "UTF8".into(),
+            "SQL_ASCII" => "SQL_ASCII".into(),
+            _ => return Err(error::unsupported(format!("the encoding {value}"))),
+        },
+    })
+}
+
+fn millis(text: &str) -> Option<u64> {
+    let (count, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let size = if unit.is_empty() { 1 } else { UNITS.iter().find(|it| it.0 == unit.trim())?.1 };
+    let millis = count.trim().parse::<f64>().ok()? * size as f64;
+    (0.0..=i32::MAX.into()).contains(&millis).then_some(millis.round() as u64)
+}
+
+fn unknown(name: &str) -> Error {
+    SqlState::UNDEFINED_OBJECT.because(format!("unrecognized configuration parameter \"{name}\""))
+}
+
+fn invalid(name: &str, value: &str) -> Error {
+    SqlState::INVALID_PARAMETER_VALUE
+        .because(format!("invalid value for parameter \"{name}\": \"{value}\""))
+}

@@ -1,0 +1,144 @@
+//! `COPY … FROM STDIN` and its options, in both the present spelling and the old one.
+
+use sqlparser::tokenizer::Token;
+
+use super::words::{Words, unexpected};
+use crate::error::{self, Result, SqlState};
+use crate::value::parse_bool;
+
+pub(crate) struct CopyIn {
+    pub table: Vec<String>,
+    /// None means all.
+    pub columns: Vec<String>,
+    pub format: CopyFormat,
+}
+
+/// How rows are written down.
+#[derive(Clone)]
+pub(crate) struct CopyFormat {
+    pub delimiter: u8,
+    pub null: String,
+    pub has_header: bool,
+    /// Without this, the format is PostgreSQL's text.
+    pub csv: Option<Csv>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Csv {
+    pub quote: u8,
+    pub escape: u8,
+}
+
+const OPTIONS: [&str; 8] =
+    ["format", "delimiter", "null", "header", "quote", "escape", "encoding", "freeze"];
+
+/// Options as they were given.
+struct Options(Vec<(String, String)>);
+
+impl CopyIn {
+    /// Reads what follows the word COPY.
+    pub(super) fn read(words: &mut Words) -> Result<CopyIn> {
+        error::refuse([(words.peek() == &Token::LParen, "COPY TO")])?;
+        let table = words.list(&Token::Period, Words::name)?;
+        let mut columns = Vec::new();
+        if words.eat_token(&Token::LParen) {
+            columns = words.list(&Token::Comma, Words::name)?;
+            words.expect(&Token::RParen)?;
+        }
+        if !words.eat("from stdin") {
+            error::refuse([(words.eat("to"), "COPY TO"), (words.eat("from"), "COPY from a file")])?;
+            return Err(unexpected(words.peek()));
+        }
+        let _ = words.eat("with");
+        let options = Options::read(words)?;
+        error::refuse([(words.eat("where"), "COPY with WHERE")])?;
+        Ok(CopyIn { table, columns, format: options.format()? })
+    }
+}
+
+impl Options {
+    fn read(words: &mut Words) -> Result<Options> {
+        let mut options = Vec::new();
+        if words.eat_token(&Token::LParen) {
+            options = words.list(&Token::Comma, |words| {
+                let name = Self::name(words)?;
+                let is_bare = matches!(words.peek(), Token::Comma | Token::RParen);
+                Ok((name, if is_bare { "true".into() } else { words.value()? }))
+            })?;
+            words.expect(&Token::RParen)?;
+            return Ok(Options(options));
+        }
+        while words.peek() != &Token::EOF {
+            if let Some(format) = ["csv", "binary"].into_iter().find(|format| words.eat(format)) {
+                options.push(("format".into(), format.into()));
+                continue;
+            }
+            let name = Self::name(words)?;
+            let _ = words.eat("as");
+            let is_bare = matches!(&*name, "header" | "freeze");
+            options.push((name, if is_bare { "true".into() } else { words.value()? }));
+        }
+        Ok(Options(options))
+    }
+
+    fn name(words: &mut Words) -> Result<String> {
+        match words.name()? {
+            name if OPTIONS.contains(&&*name) => Ok(name),
+            name if name.starts_with("force") || name == "where" => {
+                Err(error::unsupported(format!("COPY with {}", name.to_uppercase())))
+            }
+            name => Err(error::syntax(format!("option \"{name}\" not recognized"))),
+        }
+    }
+
+    fn get(&self, name: &str) -> Result<Option<&str>> {
+        let mut values = self.0.iter().filter(|option| option.0 == name);
+        match (values.next(), values.next()) {
+            (first, None) => Ok(first.map(|(_, value)| value.as_str())),
+            _ => Err(error::syntax("conflicting or redundant options")),
+        }
+    }
+
+    fn byte(&self, name: &str) -> Result<Option<u8>> {
+        match self.get(name)?.map(str::as_bytes) {
+            None => Ok(None),
+            Some([b'\n' | b'\r']) => Err(SqlState::INVALID_PARAMETER_VALUE
+                .because(format!("COPY {name} cannot be newline or carriage return"))),
+            Some([byte]) => Ok(Some(*byte)),
+            Some(_) => Err(SqlState::FEATURE_NOT_SUPPORTED
+                .because(format!("COPY {name} must be a single one-byte character"))),
+        }
+    }
+
+    fn format(&self) -> Result<CopyFormat> {
+        let invalid = |message: &str| Err(SqlState::INVALID_PARAMETER_VALUE.because(message));
+        let (quote, escape) = (self.byte("quote")?, self.byte("escape")?);
+        let csv = match self.get("format")?.unwrap_or("text") {
+            "csv" => {
+                let quote = quote.unwrap_or(b'"');
+                Some(Csv { quote, escape: escape.unwrap_or(quote) })
+            }
+            "text" if quote.or(escape).is_none() => None,
+            "text" => return Err(error::unsupported("a quote or escape outside CSV mode")),
+            "binary" => return Err(error::unsupported("COPY in binary format")),
+            other => return invalid(&format!("COPY format \"{other}\" not recognized")),
+        };
+        let is_utf8 = |name: &str| name.replace('-', "").eq_ignore_ascii_case("utf8");
+        let header = self.get("header")?.unwrap_or("false");
+        error::refuse([
+            (!self.get("encoding")?.is_none_or(is_utf8), "an encoding other than UTF8"),
+            (header == "match", "HEADER MATCH"),
+        ])?;
+        let delimiter = self.byte("delimiter")?.unwrap_or(if csv.is_some() { b',' } else { b'\t' });
+        if delimiter == csv.map_or(b'\\', |csv| csv.quote) {
+            return invalid("COPY delimiter cannot be the character that quotes or escapes");
+        }
+        Ok(CopyFormat {
+            delimiter,
+            null: self.get("null")?.unwrap_or(if csv.is_some() { "" } else { "\\N" }).into(),
+            has_header: parse_bool(header)
+                .ok_or_else(|| error::syntax("header requires a Boolean value"))?,
+            csv,
+        })
+    }
+}

@@ -1,0 +1,91 @@
+//! From text to statements.
+//!
+//! `sqlparser` reads queries, writes and definitions. The short statements that steer a session,
+//! and COPY, are read here from its tokens, because it takes only some of PostgreSQL's spellings
+//! of them.
+
+mod command;
+mod copy;
+mod depth;
+mod words;
+
+use sqlparser::ast;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+
+pub(crate) use command::{Assignment, Command};
+pub(crate) use copy::{CopyFormat, CopyIn, Csv};
+pub(crate) use depth::Tree;
+pub(crate) use words::{name, qualified_name};
+
+use crate::error::{self, Result, SqlState};
+use words::Words;
+
+/// Tokens and trees take up to a few hundred times the space of their text.
+const MAX_TEXT_BYTES: usize = 16 << 20;
+const MAX_TOKENS: usize = 4_000_000;
+
+/// Statements of PostgreSQL's that are refused by their first word.
+const UNSUPPORTED: &str = "alter call close cluster comment declare do execute explain fetch grant \
+    listen load lock merge move notify prepare refresh reindex revoke table truncate unlisten";
+
+pub(crate) enum Statement {
+    Command(Command),
+    CopyIn(CopyIn),
+    Tree(Box<Tree<ast::Statement>>),
+}
+
+/// Reads any number of statements. If one is malformed, none is returned.
+pub(crate) fn parse(text: &str) -> Result<Vec<Statement>> {
+    let mut statements = Vec::new();
+    let mut tokens = tokenize(text)?.into_iter();
+    while tokens.len() > 0 {
+        let one: Vec<_> = tokens.by_ref().take_while(|t| t.token != Token::SemiColon).collect();
+        if !one.is_empty() {
+            statements.push(statement(one)?);
+        }
+    }
+    Ok(statements)
+}
+
+/// Reads one expression, such as a column's default.
+pub(crate) fn parse_expression(text: &str) -> Result<Tree<ast::Expr>> {
+    Tree::parse(tokenize(text)?, Parser::parse_expr)
+}
+
+fn statement(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
+    let mut words = Words::new(&tokens);
+    if let Some(first) = UNSUPPORTED.split(' ').find(|first| words.eat(first)) {
+        return Err(error::unsupported(first.to_uppercase()));
+    }
+    let statement = if words.eat("copy") {
+        Statement::CopyIn(CopyIn::read(&mut words)?)
+    } else if let Some(command) = Command::read(&mut words)? {
+        Statement::Command(command)
+    } else {
+        return Ok(Statement::Tree(Box::new(Tree::parse(tokens, Parser::parse_statement)?)));
+    };
+    words.expect_end().map(|()| statement)
+}
+
+fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let too_long = || {
+        SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(
+            "a query may have at most {MAX_TEXT_BYTES} bytes and {MAX_TOKENS} tokens; \
+             send the data as parameters, or with COPY"
+        ))
+    };
+    if text.len() > MAX_TEXT_BYTES {
+        return Err(too_long());
+    }
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+    let mut tokens = tokens.map_err(|error| depth::malformed(error.into()))?;
+    // The tokenizer takes the lines after `COPY … FROM STDIN;` for rows, as psql does in a script.
+    let is_blank = |token: &Token| match token {
+        Token::CopyData { data, .. } => data.trim().is_empty(),
+        token => matches!(token, Token::Whitespace(_)),
+    };
+    tokens.retain(|token| !is_blank(&token.token));
+    if tokens.len() > MAX_TOKENS { Err(too_long()) } else { Ok(tokens) }
+}

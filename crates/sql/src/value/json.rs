@@ -1,0 +1,67 @@
+//! Just enough `json` and `jsonb` to pass a request in and pick a response apart. Both are kept as
+//! text; `jsonb`'s is in PostgreSQL's normal form.
+
+use std::collections::HashMap;
+
+use serde_json::Value as Json;
+use serde_json::value::RawValue;
+
+use super::Value;
+use crate::error::{Error, Result, SqlState};
+
+pub(super) fn check(text: &str) -> Result<()> {
+    serde_json::from_str::<&RawValue>(text).map(drop).map_err(malformed)
+}
+
+pub(super) fn normalise(text: &str) -> Result<String> {
+    Ok(normal_form(&serde_json::from_str(text).map_err(malformed)?))
+}
+
+/// The parser has bounded the depth.
+fn normal_form(json: &Json) -> String {
+    match json {
+        Json::Array(items) => {
+            format!("[{}]", items.iter().map(normal_form).collect::<Vec<_>>().join(", "))
+        }
+        Json::Object(members) => {
+            let mut members: Vec<_> = members.iter().collect();
+            members.sort_by_key(|(name, _)| (name.len(), *name));
+            let member = |(name, value): (&String, _)| {
+                format!("{}: {}", Json::from(name.as_str()), normal_form(value))
+            };
+            format!("{{{}}}", members.into_iter().map(member).collect::<Vec<_>>().join(", "))
+        }
+        scalar => scalar.to_string(),
+    }
+}
+
+/// An object's member or an array's element, as JSON. Negative places count from the end.
+pub(crate) fn child<'a>(json: &'a str, step: &Value) -> Option<&'a str> {
+    let child = match step {
+        Value::Int(place) => {
+            let items: Vec<&RawValue> = serde_json::from_str(json).ok()?;
+            let place = if *place < 0 { place + items.len() as i64 } else { *place };
+            *items.get(usize::try_from(place).ok()?)?
+        }
+        _ => *serde_json::from_str::<HashMap<String, &RawValue>>(json).ok()?.get(step.text())?,
+    };
+    Some(child.get())
+}
+
+/// Follows a path of text, in which a number is a place wherever it meets an array.
+pub(crate) fn descendant<'a>(json: &'a str, path: &[Value]) -> Option<&'a str> {
+    path.iter().try_fold(json, |json, step| match step.text().parse() {
+        Ok(place) if json.trim_start().starts_with('[') => child(json, &Value::Int(place)),
+        _ => child(json, step),
+    })
+}
+
+/// A string without its quotes, NULL for `null`, and anything else as it stands.
+pub(crate) fn unquote(json: &str) -> Value {
+    serde_json::from_str::<Option<String>>(json).map_or_else(|_| json.into(), Value::from)
+}
+
+fn malformed(error: serde_json::Error) -> Error {
+    SqlState::INVALID_TEXT_REPRESENTATION
+        .because(format!("invalid input syntax for type json: {error}"))
+}

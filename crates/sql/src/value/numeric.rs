@@ -1,0 +1,172 @@
+//! `numeric`: exact decimals that keep the digits PostgreSQL would show.
+//!
+//! A decimal's scale is part of its text (1.50 is not printed as 1.5), so every operation sets the
+//! scale of its result on purpose. It is never negative. NaN and the infinities are left out.
+
+use bytes::{BufMut, BytesMut};
+use snapdex_rows::bigdecimal::num_bigint::{BigInt, Sign};
+use snapdex_rows::bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive, Zero};
+
+use super::take;
+use crate::error::{self, Error, Result, SqlState};
+
+/// The most digits on either side of the point.
+const MAX_DIGITS: i64 = 1000;
+/// The significant digits that a quotient gets at least.
+const QUOTIENT_DIGITS: i64 = 16;
+/// The wire format, and the rule for a quotient's scale, count in groups of this many digits.
+const GROUP_DIGITS: i64 = 4;
+const NEGATIVE: u16 = 0x4000;
+
+pub(crate) fn parse(text: &str) -> Result<BigDecimal> {
+    let trimmed = text.trim_ascii();
+    let unsigned = trimmed.strip_prefix(['+', '-']).unwrap_or(trimmed);
+    if ["nan", "inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {
+        return Err(not_finite());
+    }
+    let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = [whole, fraction].concat();
+    let is_number = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
+    let (true, Ok(exponent)) = (is_number, exponent.parse::<i32>()) else {
+        return Err(error::invalid_text("numeric", text));
+    };
+    let scale = fraction.len() as i64 - i64::from(exponent);
+    if digits.len() as i64 > 2 * MAX_DIGITS || scale.abs() > MAX_DIGITS {
+        return Err(overflow());
+    }
+    let units: BigInt = digits.parse().map_err(|_| error::invalid_text("numeric", text))?;
+    bounded(BigDecimal::new(if trimmed.starts_with('-') { -units } else { units }, scale))
+}
+
+/// Converts a float, keeping as many significant `digits` as its type is sure of.
+pub(crate) fn from_float(float: f64, digits: usize) -> Result<BigDecimal> {
+    bounded(parse(&format!("{float:.*e}", digits - 1))?.normalized())
+}
+
+pub(crate) fn to_float(number: &BigDecimal) -> Result<f64> {
+    let (units, scale) = number.as_bigint_and_scale();
+    let float = format!("{units}e{}", -scale).parse::<f64>().ok();
+    float.filter(|float| float.is_finite()).ok_or_else(|| error::out_of_range("double precision"))
+}
+
+pub(crate) fn to_integer(number: &BigDecimal) -> Option<i64> {
+    round(number, 0, RoundingMode::HalfUp).to_i64()
+}
+
+pub(crate) fn add(a: &BigDecimal, b: &BigDecimal) -> BigDecimal {
+    let (a, b, scale) = aligned(a, b);
+    BigDecimal::new(a + b, scale)
+}
+
+pub(crate) fn multiply(a: &BigDecimal, b: &BigDecimal) -> Result<BigDecimal> {
+    let ((a, a_scale), (b, b_scale)) = (a.as_bigint_and_scale(), b.as_bigint_and_scale());
+    bounded(BigDecimal::new(a.as_ref() * b.as_ref(), a_scale + b_scale))
+}
+
+pub(crate) fn divide(a: &BigDecimal, b: &BigDecimal) -> Result<BigDecimal> {
+    if b.is_zero() {
+        return Err(error::division_by_zero());
+    }
+    let ((a_weight, a_groups), (b_weight, b_groups)) = (groups(a), groups(b));
+    let weight = a_weight - b_weight - i64::from(a_groups.first() <= b_groups.first());
+    let (dividend, divisor, shown) = aligned(a, b);
+    let scale = (QUOTIENT_DIGITS - weight * GROUP_DIGITS).max(shown).min(MAX_DIGITS);
+    let quotient = dividend * BigInt::from(10).pow(scale as u32 + 1) / divisor;
+    bounded(round(&BigDecimal::new(quotient, scale + 1), scale, RoundingMode::HalfUp))
+}
+
+pub(crate) fn remainder(a: &BigDecimal, b: &BigDecimal) -> Result<BigDecimal> {
+    if b.is_zero() {
+        return Err(error::division_by_zero());
+    }
+    let (a, b, scale) = aligned(a, b);
+    Ok(BigDecimal::new(a % b, scale))
+}
+
+/// Rounds to `scale` digits after the point, or before it if `scale` is negative.
+pub(crate) fn round(number: &BigDecimal, scale: i64, mode: RoundingMode) -> BigDecimal {
+    let scale = scale.clamp(-MAX_DIGITS, MAX_DIGITS);
+    number.with_scale_round(scale, mode).with_scale(scale.max(0))
+}
+
+/// The number as `numeric(precision, scale)` holds it.
+pub(crate) fn fit(number: &BigDecimal, precision: u16, scale: u16) -> Result<BigDecimal> {
+    let rounded = round(number, scale.into(), RoundingMode::HalfUp);
+    if rounded.digits() > precision.into() {
+        return Err(SqlState::NUMERIC_VALUE_OUT_OF_RANGE.because(format!(
+            "numeric field overflow: numeric({precision},{scale}) holds less than 10^{}",
+            precision.saturating_sub(scale)
+        )));
+    }
+    Ok(rounded)
+}
+
+/// Both numbers in units of the same, last, digit.
+fn aligned(a: &BigDecimal, b: &BigDecimal) -> (BigInt, BigInt, i64) {
+    let scale = a.fractional_digit_count().max(b.fractional_digit_count());
+    let units = |number: &BigDecimal| number.with_scale(scale).into_bigint_and_scale().0;
+    (units(a), units(b), scale)
+}
+
+fn bounded(number: BigDecimal) -> Result<BigDecimal> {
+    let scale = number.fractional_digit_count();
+    match scale {
+        _ if number.digits() as i64 - scale > MAX_DIGITS => Err(overflow()),
+        0..=MAX_DIGITS => Ok(number),
+        _ => Ok(round(&number, scale.max(0), RoundingMode::HalfUp)),
+    }
+}
+
+/// The digits in base 10,000 without zeros at either end, and the power of the first.
+fn groups(number: &BigDecimal) -> (i64, Vec<u16>) {
+    let fraction_groups = (number.fractional_digit_count() + GROUP_DIGITS - 1) / GROUP_DIGITS;
+    let (units, _) = number.with_scale(fraction_groups * GROUP_DIGITS).into_bigint_and_scale();
+    if units.is_zero() {
+        return (0, Vec::new());
+    }
+    let (_, digits) = units.to_radix_be(10);
+    let group = |digits: &[u8]| digits.iter().fold(0, |sum, digit| sum * 10 + u16::from(*digit));
+    let mut groups: Vec<u16> = digits.rchunks(GROUP_DIGITS as usize).rev().map(group).collect();
+    let weight = groups.len() as i64 - fraction_groups - 1;
+    while groups.pop_if(|group| *group == 0).is_some() {}
+    (weight, groups)
+}
+
+pub(crate) fn write_binary(number: &BigDecimal, out: &mut BytesMut) {
+    let (weight, groups) = groups(number);
+    out.put_u16(groups.len() as u16);
+    out.put_i16(weight as i16);
+    out.put_u16(if number.is_negative() { NEGATIVE } else { 0 });
+    out.put_u16(number.fractional_digit_count() as u16);
+    groups.into_iter().for_each(|group| out.put_u16(group));
+}
+
+pub(crate) fn read_binary(bytes: &mut &[u8]) -> Result<BigDecimal> {
+    let (count, weight) =
+        (i64::from(u16::from_be_bytes(take(bytes)?)), i64::from(i16::from_be_bytes(take(bytes)?)));
+    let sign = match u16::from_be_bytes(take(bytes)?) {
+        0 => Sign::Plus,
+        NEGATIVE => Sign::Minus,
+        _ => return Err(not_finite()),
+    };
+    let scale = i64::from(u16::from_be_bytes(take(bytes)?));
+    if count.max(weight.abs()).max(scale) > MAX_DIGITS {
+        return Err(overflow());
+    }
+    let mut units = BigInt::zero();
+    for _ in 0..count {
+        units = units * 10_000 + u16::from_be_bytes(take(bytes)?);
+    }
+    let units = if sign == Sign::Minus { -units } else { units };
+    bounded(BigDecimal::new(units, (count - weight - 1) * GROUP_DIGITS).with_scale(scale))
+}
+
+fn overflow() -> Error {
+    SqlState::NUMERIC_VALUE_OUT_OF_RANGE
+        .because(format!("value overflows numeric's {MAX_DIGITS} digits"))
+}
+
+fn not_finite() -> Error {
+    error::unsupported("NaN or infinity as a numeric")
+}

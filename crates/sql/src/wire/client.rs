@@ -1,0 +1,155 @@
+//! A session's client, and everything that can interrupt a session.
+//!
+//! Work is interrupted by dropping its future, so nothing below needs to check for cancellation.
+//! Some interruptions end only the statement: a request to cancel, or a timeout. Others end the
+//! session: the client's death, or the end of the host's tenure. One of those is remembered, and
+//! every later wait fails with it at once.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
+
+use super::connection::Received;
+use super::{Connection, Severity};
+use crate::error::{Error, Result, SqlState};
+use crate::{Notices, Tenure};
+
+const MAX_WAITING_NOTICES: usize = 64;
+/// Replies gather up to this size before they are sent unasked.
+const FLUSH_BYTES: usize = 64 << 10;
+/// A client may shut its sending half and still listen, so short statements are let finish.
+const CLOSE_GRACE: Duration = Duration::from_millis(50);
+
+pub(crate) struct Client<'a> {
+    pub connection: &'a mut Connection,
+    tenure_ended: Pin<Box<dyn Future<Output = Error> + Send>>,
+    cancellations: watch::Receiver<()>,
+    notices: mpsc::Receiver<String>,
+    deadline: Option<Instant>,
+    /// When the client was first found to have stopped sending.
+    closed_at: Option<Instant>,
+    fatal: Option<Error>,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(
+        connection: &'a mut Connection,
+        tenure: Arc<dyn Tenure>,
+        cancellations: watch::Receiver<()>,
+    ) -> (Client<'a>, Notices) {
+        let (sender, notices) = mpsc::channel(MAX_WAITING_NOTICES);
+        let client = Client {
+            connection,
+            tenure_ended: Box::pin(async move { tenure.ended().await }),
+            cancellations,
+            notices,
+            deadline: None,
+            closed_at: None,
+            fatal: None,
+        };
+        (client, Notices(sender))
+    }
+
+    /// Fails if the session must end.
+    pub fn check(&self) -> Result<()> {
+        self.fatal.clone().map_or(Ok(()), Err)
+    }
+
+    fn end(&mut self, error: Error) -> Error {
+        self.fatal.get_or_insert(error).clone()
+    }
+
+    /// Waits for the next message. Any error ends the session.
+    pub async fn receive(&mut self, idle_timeout: Option<Duration>) -> Result<Received> {
+        self.check()?;
+        loop {
+            if let Some(received) = self.connection.take().map_err(|error| self.end(error))? {
+                return Ok(received);
+            }
+            let read = tokio::select! {
+                biased;
+                error = &mut self.tenure_ended => Err(error),
+                read = self.connection.read() => read,
+                () = until(idle_timeout.map(|timeout| Instant::now() + timeout)) => {
+                    Err(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT
+                        .because("terminating connection due to idle-in-transaction timeout"))
+                }
+            };
+            read.map_err(|error| self.end(error))?;
+        }
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        self.check()?;
+        let flushed = tokio::select! {
+            biased;
+            flushed = self.connection.flush() => flushed,
+            error = &mut self.tenure_ended => Err(error),
+        };
+        flushed.map_err(|error| self.end(error))
+    }
+
+    pub async fn flush_if_full(&mut self) -> Result<()> {
+        if self.connection.output.len() < FLUSH_BYTES { Ok(()) } else { self.flush().await }
+    }
+
+    /// Starts the clock, and forgets requests to cancel whatever came before.
+    pub fn begin_statement(&mut self, timeout: Option<Duration>) {
+        self.deadline = timeout.map(|timeout| Instant::now() + timeout);
+        self.cancellations.mark_unchanged();
+    }
+
+    /// Runs part of a statement, unless something interrupts it, and passes on its notices.
+    pub async fn attend<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.check()?;
+        let cancelled =
+            |cause| SqlState::QUERY_CANCELED.because(format!("canceling statement due to {cause}"));
+        let mut work = pin!(work);
+        loop {
+            if self.cancellations.has_changed().unwrap_or(false) {
+                return Err(cancelled("user request"));
+            }
+            if self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+                return Err(cancelled("statement timeout"));
+            }
+            tokio::select! {
+                biased;
+                result = &mut work => {
+                    self.pass_on_notices(None);
+                    return result;
+                }
+                error = &mut self.tenure_ended => return Err(self.end(error)),
+                Ok(()) = self.cancellations.changed() => self.cancellations.mark_changed(),
+                () = until(self.deadline) => {}
+                notice = self.notices.recv() => {
+                    self.pass_on_notices(notice);
+                    self.flush().await?;
+                }
+                error = death(self.connection, &mut self.closed_at) => return Err(self.end(error)),
+            }
+        }
+    }
+
+    fn pass_on_notices(&mut self, mut first: Option<String>) {
+        while let Some(message) = first.take().or_else(|| self.notices.try_recv().ok()) {
+            let notice = SqlState::SUCCESSFUL_COMPLETION.because(message);
+            self.connection.report(Severity::Notice, &notice);
+        }
+    }
+}
+
+async fn until(deadline: Option<Instant>) {
+    match deadline {
+        Some(deadline) => tokio::time::sleep_until(deadline).await,
+        None => std::future::pending().await,
+    }
+}
+
+async fn death(connection: &mut Connection, closed_at: &mut Option<Instant>) -> Error {
+    let error = connection.closed().await;
+    tokio::time::sleep_until(*closed_at.get_or_insert_with(Instant::now) + CLOSE_GRACE).await;
+    error
+}

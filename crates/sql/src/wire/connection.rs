@@ -1,0 +1,148 @@
+//! One socket and its two buffers. Every wait here may be abandoned without losing a byte.
+
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::error::{Error, Result, SqlState};
+use crate::value::utf8;
+
+const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// A longer message than this is not even PostgreSQL's: it is garbage.
+const MAX_PLAUSIBLE_BYTES: usize = 1 << 30;
+/// How much is read ahead of a running statement, to see whether the client has gone.
+const READ_AHEAD_BYTES: usize = 1 << 20;
+const BUFFER_BYTES: usize = 8 << 10;
+/// A type, and a length that counts itself.
+const HEADER_BYTES: usize = 5;
+const MESSAGE_TYPES: &[u8] = b"BCDEHPQSXcdf";
+
+/// A client whose machine has vanished holds its locks until the probes go unanswered.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5));
+
+pub(crate) struct Connection {
+    stream: TcpStream,
+    pub(super) input: BytesMut,
+    pub(super) output: BytesMut,
+    /// What is still to be discarded of a message that was too long.
+    excess_bytes: usize,
+}
+
+/// A message with its type. One that is framed soundly but cannot be used fails only itself.
+pub(crate) struct Received {
+    pub kind: u8,
+    pub message: Result<PgWireFrontendMessage>,
+}
+
+impl Connection {
+    pub fn new(stream: TcpStream) -> Connection {
+        // Either fails only if the client has gone, which the first read will show.
+        let _ = stream.set_nodelay(true);
+        let _ = SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE);
+        Connection { stream, input: BytesMut::new(), output: BytesMut::new(), excess_bytes: 0 }
+    }
+
+    /// The next message, if all of it has arrived. An error means that the framing is lost.
+    pub(super) fn take(&mut self) -> Result<Option<Received>> {
+        let discarded = self.excess_bytes.min(self.input.len());
+        self.input.advance(discarded);
+        self.excess_bytes -= discarded;
+        let Some(&[kind, a, b, c, d]) = self.input.first_chunk() else { return Ok(None) };
+        let size = 1 + u32::from_be_bytes([a, b, c, d]) as usize;
+        if !MESSAGE_TYPES.contains(&kind) || !(HEADER_BYTES..=MAX_PLAUSIBLE_BYTES).contains(&size) {
+            return Err(SqlState::PROTOCOL_VIOLATION
+                .because(format!("invalid message of type {kind} and length {}", size - 1)));
+        }
+        if size > MAX_MESSAGE_BYTES {
+            self.excess_bytes = size;
+            let message = Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+                .because(format!("a message may have at most {MAX_MESSAGE_BYTES} bytes")));
+            return Ok(Some(Received { kind, message }));
+        }
+        let frame = (self.input.len() >= size).then(|| self.input.split_to(size));
+        Ok(frame.map(|frame| Received { kind, message: decode(kind, frame) }))
+    }
+
+    /// Whether the next message is a Sync, and has arrived.
+    pub fn is_at_sync(&self) -> bool {
+        self.input.first() == Some(&b'S')
+    }
+
+    pub(super) async fn read(&mut self) -> Result<()> {
+        if self.input.is_empty() && self.input.try_reclaim(READ_AHEAD_BYTES) {
+            self.input = BytesMut::new();
+        }
+        self.input.reserve(BUFFER_BYTES);
+        match self.stream.read_buf(&mut self.input).await {
+            Ok(1..) => Ok(()),
+            _ => Err(gone()),
+        }
+    }
+
+    /// Resolves if the client stops sending for good.
+    pub(super) async fn closed(&mut self) -> Error {
+        while self.input.len() < READ_AHEAD_BYTES {
+            if let Err(error) = self.read().await {
+                return error;
+            }
+        }
+        std::future::pending().await
+    }
+
+    pub fn send(&mut self, message: impl Message) {
+        let start = self.output.len();
+        if let Err(error) = message.encode(&mut self.output) {
+            tracing::error!(%error, "cannot encode a reply to a SQL client");
+            self.output.truncate(start);
+        }
+    }
+
+    pub(super) async fn flush(&mut self) -> Result<()> {
+        let is_large = self.output.len() > READ_AHEAD_BYTES;
+        self.stream.write_all_buf(&mut self.output).await.map_err(|_| gone())?;
+        if is_large {
+            self.output = BytesMut::new();
+        }
+        Ok(())
+    }
+
+    /// Closing with input unread would reset the connection, and could lose our last words.
+    pub(super) async fn drain(&mut self) {
+        let _ = self.stream.shutdown().await;
+        while self.read().await.is_ok() {
+            self.input.clear();
+        }
+    }
+}
+
+fn decode(kind: u8, mut frame: BytesMut) -> Result<PgWireFrontendMessage> {
+    // The decoder would quietly mend a statement's bad UTF-8, and overlook a missing terminator.
+    let strings = match kind {
+        b'Q' => 1,
+        b'P' => 2,
+        _ => 0,
+    };
+    let mut body = &frame[HEADER_BYTES..];
+    for _ in 0..strings {
+        let end = memchr::memchr(0, body).ok_or_else(|| malformed("a string has no end"))?;
+        utf8(&body[..end])?;
+        body = &body[end + 1..];
+    }
+    let mut context = DecodeContext::default();
+    (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
+    let message = PgWireFrontendMessage::decode(&mut frame, &context).map_err(malformed)?;
+    message.ok_or_else(|| malformed("it is too short"))
+}
+
+pub(super) fn malformed(reason: impl std::fmt::Display) -> Error {
+    SqlState::PROTOCOL_VIOLATION.because(format!("invalid message format: {reason}"))
+}
+
+fn gone() -> Error {
+    SqlState::CONNECTION_FAILURE.because("connection to client lost")
+}

@@ -1,0 +1,12 @@
+//! PostgreSQL's wire protocol, version 3.0, as bytes and messages. `pgwire` encodes and decodes the
+//! messages; what they mean is up to the session.
+
+mod client;
+mod connection;
+mod greeting;
+mod reply;
+
+pub(crate) use client::Client;
+pub(crate) use connection::{Connection, Received};
+pub(crate) use greeting::Greeting;
+pub(crate) use reply::{Severity, data_row};

@@ -1,0 +1,71 @@
+//! A transaction as a session holds it: its rows, its host's state, and its modes.
+
+use std::sync::Arc;
+
+use snapdex_rows::{Isolation, Savepoint, Transaction};
+
+use crate::error::{Result, SqlState};
+use crate::settings::{self, Values};
+use crate::value::time;
+use crate::{Escort, Tenure};
+
+pub(crate) struct Work {
+    /// Before the transaction, so that it is dropped while the locks are still held.
+    pub escort: Box<dyn Escort>,
+    pub transaction: Transaction,
+    pub began_micros: i64,
+    pub is_read_only: bool,
+}
+
+impl Work {
+    pub fn begin(tenure: &dyn Tenure, owner: Arc<str>, defaults: &Values) -> Result<Work> {
+        let mut work = Work {
+            escort: tenure.escort(),
+            transaction: Transaction::begin(tenure.database(), owner),
+            began_micros: time::now(),
+            is_read_only: defaults.get("default_transaction_read_only")? == "on",
+        };
+        work.set_isolation(defaults.get("default_transaction_isolation")?)?;
+        Ok(work)
+    }
+
+    pub fn has_run_statements(&self) -> bool {
+        self.transaction.command().0 > 0
+    }
+
+    pub fn set_isolation(&mut self, level: &str) -> Result<()> {
+        self.transaction.set_isolation(match settings::isolation("transaction_isolation", level)? {
+            "repeatable read" => Isolation::RepeatableRead,
+            _ => Isolation::ReadCommitted,
+        })
+    }
+
+    pub fn set_read_only(&mut self, is_read_only: bool) -> Result<()> {
+        if self.is_read_only && !is_read_only && self.has_run_statements() {
+            return Err(SqlState::ACTIVE_SQL_TRANSACTION
+                .because("transaction read-write mode must be set before any query"));
+        }
+        self.is_read_only = is_read_only;
+        Ok(())
+    }
+
+    /// One of the transaction's modes, or else one of the session's settings.
+    pub fn setting<'a>(&self, name: &str, session: &'a Values) -> Result<&'a str> {
+        Ok(match (name, self.transaction.isolation()) {
+            ("transaction_isolation", Isolation::ReadCommitted) => "read committed",
+            ("transaction_isolation", Isolation::RepeatableRead) => "repeatable read",
+            ("transaction_read_only", _) if self.is_read_only => "on",
+            ("transaction_read_only", _) => "off",
+            _ => session.get(name)?,
+        })
+    }
+
+    pub fn roll_back_to(&mut self, savepoint: Savepoint) {
+        self.transaction.roll_back_to(savepoint);
+        self.escort.rolled_back(&self.transaction, savepoint);
+    }
+
+    pub async fn commit(self) -> Result<()> {
+        if self.has_run_statements() { self.escort.commit(self.transaction).await } else { Ok(()) }
+    }
+}
