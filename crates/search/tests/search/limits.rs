@@ -79,6 +79,19 @@ fn a_composite_of_arrays_does_not_try_every_combination() {
 }
 
 #[test]
+fn buckets_that_hold_millions_of_rows_between_them_are_entered_a_few_at_a_time() {
+    let tags = Value::Texts((0..8).map(|tag| Some(tag.to_string())).collect());
+    let rows: Vec<_> = (0..9000).map(|id| row_with(id, "tags", tags.clone())).collect();
+    let layout = Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &[&rows]);
+    let sources = ["x", "y", "z"].map(|name| json!({name: {"terms": {"field": "tags"}}}));
+    let composite = json!({"composite": {"sources": sources, "size": 512},
+        "aggs": {"n": {"value_count": {"field": "count", "missing": 0}}}});
+    let response = aggregate(&layout, composite).unwrap();
+    let counts = response["buckets"].as_array().unwrap().iter().map(|bucket| &bucket["n"]["value"]);
+    assert!(counts.eq([&json!(9000); 512]));
+}
+
+#[test]
 fn a_search_past_its_deadline_is_unavailable() {
     let layout = layout(&counts(0..10), &[]);
     let (request, views) = (layout.request("{}").unwrap(), layout.shares.concat());

@@ -1,7 +1,10 @@
 //! How many rounds a search takes, in cases worked out by hand.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
+use proptest::prelude::*;
+use proptest::sample::select;
 use serde_json::{Value as Json, json};
 use snapdex_schema::{ErrorKind, KeyType, Row, Value};
 use snapdex_search::Partial;
@@ -55,6 +58,43 @@ fn the_top_term_may_be_in_no_share_s_top() {
     let shares: [&[_]; 3] =
         [&[("a", 100), ("z", 40)], &[("b", 100), ("z", 40)], &[("c", 100), ("z", 40)]];
     assert_top(&shares, ("z", 120), 300, 2);
+}
+
+proptest! {
+    /// The counts are large and uneven enough for shares to leave terms out, and they often tie.
+    #[test]
+    fn the_top_is_true_however_the_shares_disagree(
+        counts in prop::collection::vec([(); 8].map(|()| select(vec![0, 1, 9, 10, 20, 40, 60])), 2..5),
+        size in 1..4usize,
+        min_doc_count in select(vec![1, 70, 120]),
+        by_key in select(vec!["asc", "desc"]),
+    ) {
+        let names = ["a", "b", "c", "d", "e", "f", "g", "h"];
+        let shares: Vec<Vec<_>> =
+            counts.iter().map(|&counts| names.into_iter().zip(counts).collect()).collect();
+        let layout = layout("name", &shares.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        let terms = json!({"field": "name", "size": size, "min_doc_count": min_doc_count,
+            "order": [{"_count": "desc"}, {"_key": by_key}]});
+        let response = search(&layout, &json!({"aggs": {"a": {"terms": terms}}}).to_string()).0;
+
+        let total = |at: usize| counts.iter().map(|share| share[at]).sum::<usize>();
+        let mut best: Vec<_> = (0..8).filter(|&at| total(at) >= min_doc_count).collect();
+        best.sort_by_key(|&at| (Reverse(total(at)), if by_key == "asc" { at } else { 8 - at }));
+        let bucket = |&at: &usize| json!({"key": names[at], "doc_count": total(at)});
+        let expected: Json = best.iter().take(size).map(bucket).collect();
+        prop_assert_eq!(&response["aggregations"]["a"]["buckets"], &expected);
+    }
+}
+
+#[test]
+fn terms_too_long_for_one_reply_are_read_in_pages() {
+    let long = ["a", "b", "c", "d"].map(|letter| letter.repeat(5 << 20));
+    let share: Vec<_> = long.iter().map(String::as_str).zip([1, 1, 1, 2]).collect();
+    let body = r#"{"size": 0, "aggs": {"a": {"terms": {"field": "name", "size": 3}}}}"#;
+    let (response, rounds) = search(&layout("name", &[&share, &share]), body);
+    let buckets = response["aggregations"]["a"]["buckets"].as_array().unwrap();
+    let initials = buckets.iter().map(|bucket| &bucket["key"].as_str().unwrap()[..1]);
+    assert_eq!((initials.collect::<String>().as_str(), rounds), ("dab", 5));
 }
 
 #[test]
