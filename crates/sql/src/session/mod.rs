@@ -22,7 +22,7 @@ use crate::error::{Error, Result, SqlState};
 use crate::settings::{Settings, Values};
 use crate::syntax::{self, Statement};
 use crate::wire::{Client, Connection, Received, Severity};
-use crate::{Notices, Tenure};
+use crate::{Notices, Purpose, Tenure};
 use block::Block;
 use portal::{Portal, Prepared};
 
@@ -84,7 +84,7 @@ impl<'a> Session<'a> {
             }
             let ends_exchange = matches!(kind, b'Q' | b'S');
             if let Err(error) = self.handle(message).await {
-                self.fail(&error)?;
+                self.fail(&error).await?;
                 self.is_skipping = !ends_exchange;
             }
             match (ends_exchange, self.is_skipping) {
@@ -146,10 +146,14 @@ impl<'a> Session<'a> {
     }
 
     /// Undoes what an error undoes and tells the client, unless the session itself is over.
-    fn fail(&mut self, error: &Error) -> Result<()> {
+    async fn fail(&mut self, error: &Error) -> Result<()> {
         self.client.check()?;
         let depth = self.block.fail();
         self.portals.retain(|_, portal| portal.depth < depth);
+        // These classes tell of rows and tables, which a lone write or the binder saw unconfirmed.
+        if ["21", "22", "23", "42"].iter().any(|class| error.state.0.starts_with(class)) {
+            self.tenure.escort().confirm(Purpose::Read).await?;
+        }
         self.client.connection.report(Severity::Error, error);
         Ok(())
     }
