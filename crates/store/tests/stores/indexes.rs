@@ -1,0 +1,90 @@
+//! Building and dropping indexes around open transactions.
+
+use std::cell::Cell;
+
+use super::*;
+
+const SEARCH: &str = "SELECT snapdex.search('t', '{}')";
+
+#[tokio::test]
+async fn a_build_waits_for_no_writer_and_misses_none() {
+    let (rig, builder) = Rig::with_rows().await;
+    let (searching, silent) = (rig.connect().await, rig.connect().await);
+    searching.run("BEGIN; UPDATE t SET n = 11 WHERE id = 1; SAVEPOINT s").await;
+    searching.run("INSERT INTO t VALUES (3, 30)").await;
+    silent.run("BEGIN; UPDATE t SET id = 4 WHERE id = 2").await;
+
+    builder.run(INDEX).await;
+    assert_eq!(searching.search().await, [(1, 11), (2, 20), (3, 30)]);
+    searching.run("ROLLBACK TO s; INSERT INTO t VALUES (5, 50)").await;
+    assert_eq!(builder.search().await, [(1, 10), (2, 20)]);
+    silent.run("COMMIT").await;
+    searching.run("COMMIT").await;
+    assert_eq!(builder.search().await, [(1, 11), (4, 20), (5, 50)]);
+}
+
+#[tokio::test]
+async fn an_index_is_its_builders_alone_until_the_commit() {
+    let (rig, builder) = Rig::with_rows().await;
+    let (other, early) = (rig.connect().await, rig.connect().await);
+    early.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+    builder.run("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM t WHERE id = 1").await;
+    other.run("CREATE TABLE unrelated (id bigint PRIMARY KEY)").await;
+
+    builder.run(&format!("SAVEPOINT s; {INDEX}; ROLLBACK TO s")).await;
+    assert_eq!(builder.refusal(SEARCH).await, "42P01");
+    builder.run(&format!("ROLLBACK TO s; {INDEX}")).await;
+    assert_eq!(builder.search().await, [(2, 20)]);
+    assert_eq!(other.refusal(SEARCH).await, "42P01");
+    other.run("INSERT INTO t VALUES (3, 30)").await;
+
+    builder.run("COMMIT").await;
+    assert_eq!(other.search().await, [(2, 20), (3, 30)]);
+    assert_eq!(early.refusal(SEARCH).await, "42P01");
+    assert_eq!(other.refusal(INDEX).await, "42P07");
+}
+
+#[tokio::test]
+async fn a_dropped_index_holds_up_no_writer_and_a_drop_can_be_undone() {
+    let (rig, session) = Rig::with_rows().await;
+    let writer = rig.connect().await;
+    session.run(INDEX).await;
+    session
+        .run("BEGIN; SAVEPOINT s; DROP TABLE t; ROLLBACK TO s; DELETE FROM t WHERE id = 2")
+        .await;
+    session.run("COMMIT").await;
+    writer.run("BEGIN; UPDATE t SET n = 11").await;
+    assert_eq!(writer.search().await, [(1, 11)]);
+
+    session.run("SELECT snapdex.drop_index('t')").await;
+    assert_eq!(session.refusal(SEARCH).await, "42P01");
+    session.run(INDEX).await;
+    writer.run("COMMIT").await;
+    assert_eq!(session.search().await, [(1, 11)]);
+}
+
+#[tokio::test]
+async fn builds_that_race_with_commits_lose_none() {
+    let (rig, builder) = Rig::with_rows().await;
+    let is_building = Cell::new(true);
+    let write = async |writer: i64| {
+        let (session, mut step) = (rig.connect().await, 0);
+        while is_building.get() {
+            // Keys are revisited slowly, so that a lost change is not mended before it is seen.
+            step += 1;
+            let (id, gone) = (writer * 1000 + step % 1000, writer * 1000 + (step + 500) % 1000);
+            let changes =
+                format!("INSERT INTO t VALUES ({id}, {step}); DELETE FROM t WHERE id = {gone}");
+            session.run(&changes).await;
+        }
+    };
+    let build = async {
+        for _ in 0..8 {
+            builder.run(INDEX).await;
+            builder.search().await;
+            builder.run("SELECT snapdex.drop_index('t')").await;
+        }
+        is_building.set(false);
+    };
+    tokio::join!(build, futures::future::join_all((1..=8).map(write)));
+}

@@ -1,0 +1,204 @@
+//! Three stores and a search node in one process, each on a runtime of its own, driven over SQL.
+
+mod indexes;
+mod replication;
+mod tokens;
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use snapdex_protocol::to_database::Refusal;
+use snapdex_protocol::{Cluster, Member, Network, Request};
+use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+const STORES: usize = 3;
+
+/// How long anything may take before the test gives up.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+const TABLE: &str = "CREATE TABLE t (id bigint PRIMARY KEY, n bigint, note text)";
+const INDEX: &str = r#"SELECT snapdex.create_index('t', '{
+    "settings": {"number_of_shards": 3, "routing_column": "n"},
+    "mappings": {"properties": {"n": {"type": "long"}}}}')"#;
+
+/// Something that runs until it is dropped.
+struct Process(Option<Runtime>);
+
+struct Rig {
+    stores: [Option<Process>; STORES],
+    _node: Process,
+    cluster: Cluster,
+    sql: [String; STORES],
+    dir: TempDir,
+}
+
+struct Session(Client);
+
+impl Process {
+    fn start(run: impl Future<Output = anyhow::Result<()>> + Send + 'static) -> Process {
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        runtime.spawn(async { eprintln!("a process has ended: {:?}", run.await) });
+        Process(Some(runtime))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let runtime = self.0.take();
+        let _ = std::thread::spawn(|| drop(runtime)).join();
+    }
+}
+
+/// An address that is free, on a loopback host that no other test is likely to be using.
+fn address() -> String {
+    let [a, b, c, _] = getrandom::u32().unwrap().to_le_bytes();
+    let listener = TcpListener::bind(format!("127.{}.{b}.{}:0", a.max(1), c.clamp(1, 254)));
+    listener
+        .or_else(|_| TcpListener::bind("127.0.0.1:0"))
+        .unwrap()
+        .local_addr()
+        .unwrap()
+        .to_string()
+}
+
+async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let attempts = async {
+        loop {
+            match attempt().await {
+                Some(found) => return found,
+                None => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    };
+    tokio::time::timeout(PATIENCE, attempts).await.unwrap_or_else(|_| panic!("{what}: not in time"))
+}
+
+impl Rig {
+    fn start() -> Rig {
+        let member = |name: String| Member { name, address: address() };
+        let stores = (0..STORES).map(|at| member(format!("store-{at}"))).collect();
+        let cluster = Cluster { name: "test".into(), nodes: vec![member("node".into())], stores };
+        let dir = TempDir::new().unwrap();
+        let _node = Process::start(snapdex_node::run(snapdex_node::Config {
+            cluster: cluster.clone(),
+            name: "node".into(),
+            dir: dir.path().join("node"),
+            http: address(),
+            listen: None,
+        }));
+        let sql = [(); STORES].map(|()| address());
+        let mut rig = Rig { stores: Default::default(), _node, cluster, sql, dir };
+        (0..STORES).for_each(|at| rig.start_store(at));
+        rig
+    }
+
+    /// A rig whose table `t` has the rows (1, 10) and (2, 20), and a session on it.
+    async fn with_rows() -> (Rig, Session) {
+        let rig = Rig::start();
+        rig.whole().await;
+        let session = rig.connect().await;
+        session.run(&format!("{TABLE}; INSERT INTO t VALUES (1, 10), (2, 20)")).await;
+        (rig, session)
+    }
+
+    fn store_dir(&self, at: usize) -> PathBuf {
+        self.dir.path().join(&self.cluster.stores[at].name)
+    }
+
+    fn start_store(&mut self, at: usize) {
+        self.stores[at] = Some(Process::start(snapdex_store::run(snapdex_store::Config {
+            cluster: self.cluster.clone(),
+            name: self.cluster.stores[at].name.clone(),
+            dir: self.store_dir(at),
+            sql: self.sql[at].clone(),
+            listen: None,
+        })));
+    }
+
+    async fn connect_to(&self, at: usize) -> Result<Session, tokio_postgres::Error> {
+        let url = format!("postgres://anyone@{}", self.sql[at]);
+        let (client, connection) = tokio_postgres::connect(&url, NoTls).await?;
+        tokio::spawn(connection);
+        Ok(Session(client))
+    }
+
+    async fn leader(&self) -> (usize, Session) {
+        let mut at = 0;
+        eventually("a leader", async || {
+            at = (at + 1) % STORES;
+            Some((at, self.connect_to(at).await.ok()?))
+        })
+        .await
+    }
+
+    async fn connect(&self) -> Session {
+        self.leader().await.1
+    }
+
+    /// Waits until every store is caught up and voting.
+    async fn whole(&self) {
+        let (network, describe) =
+            (Network::new(&self.cluster), snapdex_protocol::to_database::Describe);
+        eventually("all stores voting", async || {
+            let reports = network.survey(&self.cluster.stores, &describe, PATIENCE).await;
+            let voters = reports.values().filter(|report| report.group.voting).count();
+            (voters == STORES && reports.values().any(|report| report.group.whole)).then_some(())
+        })
+        .await;
+    }
+
+    /// Asks the leader as a node would. An error is its SQLSTATE.
+    async fn ask<T>(&self, request: impl Request<Reply = Result<T, Refusal>>) -> Result<T, &str> {
+        let (network, leader) = (Network::new(&self.cluster), self.leader().await.0);
+        match network.call(self.cluster.stores[leader].id(), &request).await.unwrap() {
+            Ok(reply) => Ok(reply),
+            Err(Refusal::Failed(error)) => Err(error.kind.sqlstate()),
+            Err(Refusal::NotLeading) => panic!("the leader changed"),
+        }
+    }
+}
+
+impl Session {
+    /// The first value of the last row, or the SQLSTATE.
+    async fn attempt(&self, sql: &str) -> Result<String, String> {
+        let state =
+            |error: tokio_postgres::Error| error.code().map_or("closed", |c| c.code()).to_owned();
+        let messages = self.0.simple_query(sql).await.map_err(state)?;
+        let value = messages.iter().rev().find_map(|message| match message {
+            SimpleQueryMessage::Row(row) => row.get(0),
+            _ => None,
+        });
+        Ok(value.unwrap_or_default().into())
+    }
+
+    async fn run(&self, sql: &str) -> String {
+        self.attempt(sql).await.unwrap_or_else(|state| panic!("{state} from {sql:.200}"))
+    }
+
+    async fn refusal(&self, sql: &str) -> String {
+        self.attempt(sql).await.expect_err("it should have failed")
+    }
+
+    /// The `(id, n)` of every row in the index, having checked that the scan agrees.
+    async fn search(&self) -> Vec<(i64, i64)> {
+        let body = r#"'{"size": 10000, "sort": ["_id"]}'"#;
+        let sql = format!("SELECT snapdex.search('t', {body}), snapdex.scan('t', {body})");
+        let messages = self.0.simple_query(&sql).await.unwrap();
+        let SimpleQueryMessage::Row(row) = &messages[1] else { panic!("no row") };
+        let [found, scanned] = [0, 1].map(|column| {
+            let response: serde_json::Value = row.get(column).unwrap().parse().unwrap();
+            let pair = |hit: &serde_json::Value| {
+                (
+                    hit["_id"].as_str().unwrap().parse().unwrap(),
+                    hit["_source"]["n"].as_i64().unwrap(),
+                )
+            };
+            response["hits"]["hits"].as_array().unwrap().iter().map(pair).collect::<Vec<_>>()
+        });
+        assert_eq!(found, scanned);
+        found
+    }
+}

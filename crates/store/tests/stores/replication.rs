@@ -1,0 +1,88 @@
+//! Losing stores, and getting them back.
+
+use snapdex_protocol::to_database::{Pin, Resolve, Unpin};
+
+use super::*;
+
+const SUM: &str = "SELECT sum(n) FROM t";
+
+fn import(token: &str) -> String {
+    format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{token}'")
+}
+
+#[tokio::test]
+async fn a_new_leader_has_every_commit_and_no_open_transaction() {
+    let (mut rig, session) = Rig::with_rows().await;
+    session.run(INDEX).await;
+    let leader = rig.leader().await.0;
+    let refused = rig.connect_to((leader + 1) % STORES).await.err().unwrap();
+    assert_eq!(refused.code().unwrap().code(), "57P03");
+
+    session.run("UPDATE t SET n = 11 WHERE id = 1").await;
+    session.run("BEGIN; UPDATE t SET n = 21 WHERE id = 2").await;
+    let token = session.run("SELECT snapdex.snapshot()").await;
+    assert_eq!(session.search().await, [(1, 11), (2, 21)]);
+    rig.stores[leader] = None;
+
+    let successor = rig.connect().await;
+    assert_eq!(successor.search().await, [(1, 11), (2, 20)]);
+    successor.run("UPDATE t SET n = 22 WHERE id = 2").await;
+    assert_eq!(successor.search().await, [(1, 11), (2, 22)]);
+    assert_eq!(successor.refusal(&import(&token)).await, "72000");
+}
+
+#[tokio::test]
+async fn a_leader_without_a_majority_neither_reads_nor_acknowledges() {
+    let (mut rig, reader) = Rig::with_rows().await;
+    let (leader, writer) = rig.leader().await;
+    let (empty, clashing) = (rig.connect().await, rig.connect().await);
+    for follower in (0..STORES).filter(|at| *at != leader) {
+        rig.stores[follower] = None;
+    }
+    let outcomes = tokio::join!(
+        reader.refusal(SUM),
+        writer.refusal("UPDATE t SET n = 0 WHERE id = 2"),
+        empty.refusal("UPDATE t SET n = 0 WHERE id = 3"),
+        clashing.refusal("INSERT INTO t VALUES (1, 0)"),
+    );
+    for state in <[String; 4]>::from(outcomes) {
+        assert!(["closed", "57P01", "08007"].contains(&state.as_str()), "{state}");
+    }
+}
+
+#[tokio::test]
+async fn an_emptied_store_copies_a_checkpoint_and_pins_outlive_everything() {
+    let (mut rig, session) = Rig::with_rows().await;
+    session.run(INDEX).await;
+    let pin = Pin { index: "t".into(), keep_alive: Duration::from_secs(3600) };
+    let token = rig.ask(pin).await.unwrap();
+    let emptied = (rig.leader().await.0 + 1) % STORES;
+    rig.stores[emptied] = None;
+    std::fs::remove_dir_all(rig.store_dir(emptied)).unwrap();
+
+    // Each commit is of several pieces, and together they are far more than the log keeps.
+    let note = "x".repeat(1 << 20);
+    session.run(&format!("UPDATE t SET note = '{note}'")).await;
+    for _ in 0..50 {
+        session.run("UPDATE t SET n = n + 1").await;
+    }
+    rig.start_store(emptied);
+    rig.whole().await;
+
+    // The others start again with nothing, so what follows comes from the store that was emptied.
+    rig.stores = Default::default();
+    for other in (0..STORES).filter(|at| *at != emptied) {
+        std::fs::remove_dir_all(rig.store_dir(other)).unwrap();
+    }
+    (0..STORES).for_each(|at| rig.start_store(at));
+    rig.whole().await;
+    let session = rig.connect().await;
+    assert_eq!(session.search().await, [(1, 60), (2, 70)]);
+    session.run(&import(&token)).await;
+    assert_eq!(session.search().await, [(1, 10), (2, 20)]);
+
+    let tokens = vec![token.clone(), token.clone(), "forged".into()];
+    assert_eq!(rig.ask(Unpin { tokens }).await, Ok(vec![true, false, false]));
+    assert_eq!(rig.ask(Resolve { token, keep_alive: None }).await.unwrap_err(), "72000");
+    assert_eq!(session.run(SUM).await, "30");
+}

@@ -1,0 +1,53 @@
+//! When tokens are open.
+
+use snapdex_protocol::to_database::{Pin, Resolve};
+
+use super::*;
+
+const SNAPSHOT: &str = "SELECT snapdex.snapshot()";
+
+async fn is_open(rig: &Rig, token: &str) -> bool {
+    rig.ask(Resolve { token: token.into(), keep_alive: None }).await.is_ok()
+}
+
+#[tokio::test]
+async fn a_token_closes_with_a_change_that_it_includes_or_with_its_transaction() {
+    let (rig, session) = Rig::with_rows().await;
+    session.run("BEGIN; DELETE FROM t WHERE id = 1; SAVEPOINT s; SELECT * FROM t").await;
+    let before = session.run(SNAPSHOT).await;
+    assert_eq!(session.run(SNAPSHOT).await, before);
+    session.run("DELETE FROM t").await;
+    let after = session.run(SNAPSHOT).await;
+    assert!(is_open(&rig, &after).await);
+
+    session.run("ROLLBACK TO s").await;
+    assert!(!is_open(&rig, &after).await);
+    assert!(is_open(&rig, &before).await);
+    session.run("COMMIT").await;
+    assert!(!is_open(&rig, &before).await);
+}
+
+#[tokio::test]
+async fn an_importer_gets_the_snapshot_without_its_makers_writes() {
+    let (rig, maker) = Rig::with_rows().await;
+    let importer = rig.connect().await;
+    maker.run(INDEX).await;
+    let token = maker.run(&format!("BEGIN; DELETE FROM t WHERE id = 1; {SNAPSHOT}")).await;
+    importer.run("INSERT INTO t VALUES (3, 30)").await;
+    importer.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    importer.run(&format!("SET TRANSACTION SNAPSHOT '{token}'")).await;
+    maker.run("COMMIT").await;
+    assert_eq!(importer.search().await, [(1, 10), (2, 20)]);
+}
+
+#[tokio::test]
+async fn a_pin_needs_an_index_and_expires() {
+    let (rig, session) = Rig::with_rows().await;
+    let pin = || Pin { index: "t".into(), keep_alive: Duration::from_millis(100) };
+    assert_eq!(rig.ask(pin()).await, Err("42P01"));
+    session.run(INDEX).await;
+    let token = rig.ask(pin()).await.unwrap();
+    eventually("expiry", async || (!is_open(&rig, &token).await).then_some(())).await;
+    let revival = Resolve { token, keep_alive: Some(Duration::from_secs(60)) };
+    assert_eq!(rig.ask(revival).await.unwrap_err(), "72000");
+}
