@@ -8,7 +8,7 @@
 //!   └───────── doc 0 ──────────┴───────── doc 1 ──────────┘
 //! ```
 //!
-//! so that counting five fields of a match misses the cache once and not five times.
+//! so that counting five fields of a match misses the cache once or twice, and not five times.
 
 use std::ops::Range;
 

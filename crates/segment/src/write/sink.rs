@@ -11,9 +11,9 @@ use crate::segment::layout::{
 /// The file is written a whole huge page at a time, so that the kernel can cache it in those.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// How wide the lanes that lie among each other may be together. Wider records would too often
-/// straddle two cache lines, and would slow the scanning of any one lane.
-const RECORD_BITS: u16 = 128;
+/// How wide the lanes that lie among each other may be together. Wider records bring fields that
+/// nobody counts into the cache, and slow the scanning of any one lane: see `journal/segment-format.md`.
+const RECORD_BITS: u16 = 64;
 
 /// Lanes wider than this lie alone. They are ids and measurements, and seldom what is counted.
 const SHARED_LANE_BITS: u8 = 32;
