@@ -77,10 +77,7 @@ fn same_double(value: f64, text: &str) -> bool {
 }
 
 fn date(postgres_micros: i64) -> String {
-    snapdex_query::iso_8601(match postgres_micros {
-        infinity @ i64::MIN => infinity,
-        micros => micros.saturating_add(POSTGRES_EPOCH_MICROS),
-    })
+    snapdex_query::iso_8601(postgres_micros.saturating_add(POSTGRES_EPOCH_MICROS))
 }
 
 /// Spells out a binary `numeric`: a header, then groups of four digits, of which the first stands
