@@ -294,8 +294,10 @@ impl Running {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.running().kill();
-        // A test's output is shown only if it fails, and one that returns an error does not panic.
-        if std::thread::panicking() || std::thread::current().name() != Some("main") {
+        // A test that returns an error does not panic. But it has a thread named after it, whose
+        // output is shown only if it fails.
+        let is_test = std::thread::current().name().is_some_and(|name| name.contains("::"));
+        if is_test || std::thread::panicking() {
             eprintln!("{}", self.logs());
         }
         // A process that is still dying could add a file to the folder as it is being deleted.

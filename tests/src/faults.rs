@@ -50,7 +50,17 @@ impl Cluster {
 
     /// Freezes a process. Its connections stay open.
     pub fn pause(&self, name: &str) -> Result<()> {
-        self.process(name)?.signal(Signal::SIGSTOP)
+        let process = self.process(name)?;
+        process.signal(Signal::SIGSTOP)?;
+        // On a busy machine its other threads run on until the one that got the signal has a turn.
+        let threads = format!("/proc/{}/task", process.pid()?);
+        wait_for("every thread to stop", || {
+            for thread in fs::read_dir(&threads).into_iter().flatten() {
+                let status = fs::read_to_string(thread?.path().join("status"))?;
+                ensure!(status.contains("(stopped)"), "{name} is still running");
+            }
+            Ok(())
+        })
     }
 
     /// Lets a paused process go on.
