@@ -1,0 +1,167 @@
+//! One script's sessions and tokens, and what each command does with them.
+//!
+//! No search is taken on trust: through SQL, it is paired with `snapdex.scan` in one statement.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
+
+use anyhow::{Context as _, Result, anyhow, bail};
+use goldenscript::{Argument, Context};
+use serde_json::Value;
+use snapdex_tests::{Sql, sqlstate};
+
+use crate::command::{Command, Fault, TABLE, index_body};
+use crate::requests::Token;
+use crate::session::Session;
+use crate::stage::Stage;
+use crate::summary;
+
+/// The session of the commands that have no prefix.
+const SHARED: &str = "";
+
+pub struct Scenario {
+    sessions: BTreeMap<String, Session>,
+    tokens: BTreeMap<String, Token>,
+    indexed_tables: BTreeSet<String>,
+    stage: Stage,
+}
+
+impl goldenscript::Runner for Scenario {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, context: &Context) -> Result<String, Box<dyn Error>> {
+        self.execute(command, context).or_else(|error| match sqlstate(&error) {
+            Some(code) if !context.silent => Ok(format!("ERROR {code}")),
+            _ => Err(format!("{error:#}").into()),
+        })
+    }
+}
+
+impl Scenario {
+    pub fn start() -> Result<Scenario> {
+        let (sessions, tokens, indexed_tables) = Default::default();
+        Ok(Scenario { sessions, tokens, indexed_tables, stage: Stage::start()? })
+    }
+
+    pub fn logs(&self) -> String {
+        self.stage.cluster.logs()
+    }
+
+    fn execute(&mut self, command: &Command, context: &Context) -> Result<String> {
+        let (who, tags) = (context.prefix.as_deref().unwrap_or(SHARED), &context.tags);
+        match command {
+            Command::Other(words) if words.name.starts_with(char::is_uppercase) => {
+                return self.sql(who, self.statement(words)?, tags);
+            }
+            Command::Await => return Ok(self.session(who)?.finish()? + "done"),
+            Command::Search { body, table, at } => {
+                let (table, body) = (table.as_deref().unwrap_or(TABLE), body.as_deref());
+                return self.search(who, table, body.unwrap_or("{}"), at.as_deref(), tags);
+            }
+            Command::Count => return self.stage.count(),
+            Command::Release(name) => return self.stage.release(self.token(name)?),
+            Command::Pin(name, keep_alive) => {
+                match self.stage.pin(keep_alive.as_deref().unwrap_or("1h"))? {
+                    Ok(token) => self.keep(name, token),
+                    Err(refusal) => return Ok(refusal),
+                }
+            }
+            Command::Index { table, shards, replicas, routing, fields } => {
+                let body = index_body(*shards, *replicas, routing.as_deref(), fields);
+                self.create_index(who, table.as_deref().unwrap_or(TABLE), &body)?;
+            }
+            Command::Snapshot(name) => self.snapshot(who).map(|token| self.keep(name, token))?,
+            Command::Forge(name, from) => self.keep(name, self.token(from)?.forge()),
+            Command::AwaitClosed(name) => self.stage.await_closed(self.token(name)?)?,
+            Command::Disconnect => drop(self.sessions.remove(who)),
+            Command::Other(words) => {
+                self.sessions.remove(SHARED);
+                self.stage.inflict(&Fault::try_from(words).map_err(|error| anyhow!("{error}"))?)?;
+            }
+        }
+        Ok(String::new())
+    }
+
+    fn session(&mut self, who: &str) -> Result<&mut Session> {
+        if !self.sessions.contains_key(who) {
+            self.sessions.insert(who.into(), Session::new(self.stage.cluster.sql()?));
+        }
+        self.sessions.get_mut(who).context("no such session")
+    }
+
+    fn token(&self, name: &str) -> Result<&Token> {
+        self.tokens.get(name).with_context(|| format!("no token is called {name}"))
+    }
+
+    fn keep(&mut self, name: &str, token: Token) {
+        self.tokens.insert(name.into(), token);
+    }
+
+    /// The statement's text, with each `$name` replaced.
+    fn statement(&self, words: &goldenscript::Command) -> Result<String> {
+        let mut text = words.name.clone();
+        for word in &words.args {
+            let Argument::Positional(word) = word else { bail!("begin this statement with >") };
+            text += &format!(" {word}");
+        }
+        let both = format!("snapdex.search('{TABLE}', '{{}}'), snapdex.scan('{TABLE}', '{{}}')");
+        Ok(self.tokens.iter().fold(text.replace("$search", &both), |text, (name, token)| {
+            text.replace(&format!("'${name}'"), &format!("'{}'", token.text))
+        }))
+    }
+
+    fn sql(&mut self, who: &str, statement: String, tags: &BTreeSet<String>) -> Result<String> {
+        let job = move |sql: &mut Sql| summary::rows(&sql.run(&statement)?);
+        if tags.contains("waits") {
+            self.session(who)?.start(job)?;
+            // Only once it is in the queue is the order of events fixed.
+            let busy = self.sessions.values().filter(|session| session.is_busy()).count();
+            self.stage.await_lock_waits(busy)?;
+            return Ok("waits".into());
+        }
+        match self.session(who)?.run(job) {
+            Err(error) if tags.contains("fails") && error.is::<postgres::Error>() => {
+                Ok("failed".into())
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn search(
+        &mut self,
+        who: &str,
+        table: &str,
+        body: &str,
+        at: Option<&str>,
+        tags: &BTreeSet<String>,
+    ) -> Result<String> {
+        let with_scores = tags.contains("scores");
+        if who == SHARED {
+            let token = at.map(|name| self.token(name)).transpose()?;
+            return self.stage.search(table, body, token, with_scores);
+        }
+        let (table, body) = (table.to_owned(), body.to_owned());
+        let answer =
+            self.session(who)?.run(move |sql: &mut Sql| sql.checked_search(&table, &body))?;
+        Ok(summary::answer(&answer, with_scores))
+    }
+
+    fn create_index(&mut self, who: &str, table: &str, body: &Value) -> Result<()> {
+        let statement = format!("SELECT snapdex.create_index('{table}', '{body}')");
+        self.session(who)?.run(move |sql: &mut Sql| sql.run(&statement))?;
+        self.indexed_tables.insert(table.into());
+        Ok(())
+    }
+
+    fn snapshot(&mut self, who: &str) -> Result<Token> {
+        let scans =
+            self.indexed_tables.iter().map(|table| format!(", snapdex.scan('{table}', '{{}}')"));
+        let query = format!("SELECT snapdex.snapshot(){}", scans.collect::<String>());
+        let rows = self.session(who)?.run(move |sql: &mut Sql| sql.run(&query))?;
+        let mut cells = rows.into_iter().flatten().flatten();
+        let text = cells.next().context("no token came")?;
+        let scans = self.indexed_tables.iter().zip(cells);
+        let scans = scans.map(|(table, scan)| Ok((table.clone(), scan.parse()?)));
+        Ok(Token { text, scans: Some(scans.collect::<Result<_>>()?) })
+    }
+}

@@ -1,0 +1,56 @@
+//! A script's SQL session. It has a thread of its own, so that the script can go on while a
+//! statement waits for a lock, and can fail if one never ends.
+
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use snapdex_tests::{PATIENCE, Sql};
+
+/// Work for a session's thread.
+pub trait Job<T>: FnOnce(&mut Sql) -> Result<T> + Send + 'static {}
+
+impl<T, F: FnOnce(&mut Sql) -> Result<T> + Send + 'static> Job<T> for F {}
+
+/// Dropping it closes the connection, whatever transaction is open.
+pub struct Session {
+    jobs: Sender<Box<dyn Job<()>>>,
+    unfinished: Option<Receiver<Result<String>>>,
+}
+
+impl Session {
+    pub fn new(mut sql: Sql) -> Session {
+        let (jobs, inbox) = mpsc::channel::<Box<dyn Job<()>>>();
+        thread::spawn(move || inbox.iter().try_for_each(|job| job(&mut sql)));
+        Session { jobs, unfinished: None }
+    }
+
+    pub fn run<T: Send + 'static>(&self, job: impl Job<T>) -> Result<T> {
+        outcome(self.send(job)?)
+    }
+
+    pub fn start(&mut self, job: impl Job<String>) -> Result<()> {
+        self.unfinished = Some(self.send(job)?);
+        Ok(())
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
+    pub fn finish(&mut self) -> Result<String> {
+        outcome(self.unfinished.take().context("the session has no statement to await")?)
+    }
+
+    fn send<T: Send + 'static>(&self, job: impl Job<T>) -> Result<Receiver<Result<T>>> {
+        ensure!(!self.is_busy(), "the session's last statement has not been awaited");
+        let (sender, receiver) = mpsc::channel();
+        let job = move |sql: &mut Sql| sender.send(job(sql)).ok().context("nobody is waiting");
+        self.jobs.send(Box::new(job)).ok().context("the session's thread has ended")?;
+        Ok(receiver)
+    }
+}
+
+fn outcome<T>(receiver: Receiver<Result<T>>) -> Result<T> {
+    receiver.recv_timeout(PATIENCE).context("the statement did not finish")?
+}

@@ -1,0 +1,83 @@
+//! A script's cluster, and the faults that it is under.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use anyhow::{Context, Result};
+use snapdex_tests::{Cluster, Http};
+
+use crate::command::Fault;
+
+pub struct Stage {
+    pub cluster: Cluster,
+    killed: BTreeSet<String>,
+    paused: BTreeSet<String>,
+    /// The store that led when the faults began.
+    leader: Option<String>,
+}
+
+impl Stage {
+    pub fn start() -> Result<Stage> {
+        let (killed, paused) = Default::default();
+        Ok(Stage { cluster: Cluster::start()?, killed, paused, leader: None })
+    }
+
+    /// The nodes that are up.
+    pub fn nodes(&self) -> Vec<Http> {
+        let is_up = |name| !self.killed.contains(name) && !self.paused.contains(name);
+        let nodes = self.cluster.nodes().into_iter().filter(|node| is_up(&node.name));
+        nodes.map(|node| Http::new(&node.address)).collect()
+    }
+
+    pub fn inflict(&mut self, fault: &Fault) -> Result<()> {
+        match fault {
+            Fault::Kill(victims) => self.victims(victims)?.into_iter().try_for_each(|name| {
+                self.killed.insert(name.clone());
+                self.cluster.kill(&name)
+            }),
+            Fault::Pause(victims) => self.victims(victims)?.into_iter().try_for_each(|name| {
+                self.paused.insert(name.clone());
+                self.cluster.pause(&name)
+            }),
+            Fault::Wipe(victims) => {
+                self.victims(victims)?.iter().try_for_each(|name| self.cluster.wipe(name))
+            }
+            Fault::Heal => {
+                take(&mut self.paused).iter().try_for_each(|name| self.cluster.resume(name))?;
+                take(&mut self.killed).iter().try_for_each(|name| self.cluster.restart(name))?;
+                self.leader = None;
+                self.cluster.wait_for_green()
+            }
+            Fault::Crash => self.cluster.kill_all().and_then(|()| self.cluster.restart_all()),
+        }
+    }
+
+    /// The processes that `word` means.
+    fn victims(&mut self, word: &str) -> Result<Vec<String>> {
+        let leader = match &self.leader {
+            Some(leader) => leader.clone(),
+            None => self.leader.insert(self.cluster.store_leader()?).clone(),
+        };
+        let stores = self.cluster.stores().into_iter().map(|store| store.name.clone());
+        Ok(match word {
+            "leader" => vec![leader],
+            "followers" => stores.filter(|name| *name != leader).collect(),
+            "bystander" => vec![self.bystander()?],
+            name => vec![name.into()],
+        })
+    }
+
+    /// A node that holds a shard, and no version.
+    fn bystander(&self) -> Result<String> {
+        let status = self.cluster.status()?;
+        let shards = status["indexes"][0]["shards"].as_array().context("there is no index")?;
+        let mut versions = BTreeMap::<_, u64>::new();
+        for replica in shards.iter().filter_map(|shard| shard["replicas"].as_array()).flatten() {
+            let kinds = ["live_versions", "dead_versions", "unresolved_versions"];
+            let held = kinds.iter().filter_map(|&kind| replica["report"][kind].as_u64());
+            *versions.entry(replica["node"].as_str()).or_default() += held.sum::<u64>();
+        }
+        let node = versions.into_iter().find_map(|(node, held)| node.filter(|_| held == 0));
+        Ok(node.context("every node holds a version")?.into())
+    }
+}
