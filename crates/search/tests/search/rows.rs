@@ -90,6 +90,7 @@ impl Table {
             "price" if is_extreme => Value::Decimal(pick(random, &[1, -1]) * (10i128.pow(38) - 1)),
             "price" => Value::Decimal((around_zero * 25).into()),
             "sold" => Value::Bool(random.percent(30)),
+            _ if is_extreme => Value::Date(pick(random, &[i64::MIN, -1, 300 << 50, i64::MAX])),
             _ => {
                 let minutes = around_zero * pick(random, &[17, 3000]);
                 Value::Date((SPRING_MILLIS + minutes * 60_000) * 1000 + pick(random, &[0, 0, 250]))
