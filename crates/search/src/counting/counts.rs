@@ -108,7 +108,8 @@ impl Counts {
         let by_rank = |a: &Group, b: &Group| a.rank().cmp(&b.rank());
         let mut sent = size.clamp(1, allowance.max(1));
         if sent < groups.len() && spare > 0 {
-            sent = groups.len().min(sent + spare.min(size / 2 + 10));
+            let close = close_to(groups.select_nth_unstable_by(sent - 1, by_rank).1.count);
+            sent += groups[sent..].iter().filter(|group| group.count >= close).take(spare).count();
         }
         if sent < groups.len() {
             groups.select_nth_unstable_by(sent, by_rank);
@@ -122,6 +123,12 @@ impl Counts {
         let best_of_rest = if sent < groups.len() { groups.pop() } else { None };
         Top { groups, best_of_rest, total }
     }
+}
+
+/// The least count here of a group that may well match, over all shares, one with `count`. If rows
+/// are spread by chance, a group's counts differ between shares by about their square root.
+fn close_to(count: u64) -> u64 {
+    count.saturating_sub(4 * count.isqrt()).min(count / 2)
 }
 
 /// How many of the first groups are within an allowance. One always is.
