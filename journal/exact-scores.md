@@ -43,9 +43,9 @@ also costs a message to each share and back, which is not measured here. A node 
 
 ## What we learnt
 
-We expected the walk along the postings to be the price of exactness. It is a third of the round; cache misses in the
-dictionaries are the rest, and for two words that round is over half of the search. Fewer and larger parts, or
-remembering where a word is, would do more than any cleverness about counting.
+The walk along the postings is only a third of the round. The rest goes on finding the word in every part, and for
+two words that round is over half of the search. Fewer and larger parts, or remembering where a word is, would do
+more than any cleverness about counting.
 
 ## Options not built
 

@@ -63,13 +63,13 @@ of what complete lists take.
 
 Sub-aggregations wait until their buckets are chosen. That bounds memory and makes the limit on buckets depend on
 the answer alone, but each level takes a round. Exact `cardinality` reads all values in pages. CPU on one core at
-10 M rows, in single runs:
+10 M rows, in two runs:
 
 | request | 1 share | 3 shares, added up |
 |---|---|---|
-| the finance report, 3 rounds | 2.5 s | 1.7 s, 3.5 MB |
-| distinct `listed_at`, nearly one a row | 6.6 s | 13.6 s, 10 rounds, 96 MB |
+| the finance report, 3 rounds | 2.3 and 2.5 s | 1.7 and 2.6 s, 3.5 MB |
+| distinct `listed_at`, nearly one a row | 6.6 and 7.8 s | 13.6 and 15.3 s, 10 rounds, 96 MB |
 
-The figures for one share are from before 1d762df, and from a busier moment.
+One of the two runs on one share is from before 1d762df. The second row is near the default timeout, and wants work.
 
 Not measured: an index routed by the counted column, where each term is on one share. Expect recounts there.
