@@ -47,6 +47,6 @@ mod unresolved;
 pub use checkpoint::Checkpoint;
 pub use error::{Gap, IndexError, Unproven};
 pub use job::{Done, Job};
-pub use policy::Limits;
+pub use policy::{Cleanup, Limits};
 pub use replica::Replica;
 pub use state::{State, Stats};

@@ -35,6 +35,16 @@ impl Default for Limits {
     }
 }
 
+/// Whether a replica removes, by itself, the versions that no kept snapshot sees.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Cleanup {
+    /// It does, when that is worth a rewrite.
+    #[default]
+    Automatic,
+    /// It removes no committed version. They are still moved out of the way of fresh searches.
+    Off,
+}
+
 /// About four segments of one size.
 const EVEN_SKEW: f64 = 0.3;
 

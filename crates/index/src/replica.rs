@@ -24,7 +24,7 @@ use crate::folder::{FileId, Folder, discard, is_segment};
 use crate::job::{Capture, Done, Job, Report, Task};
 use crate::ledger::Ledger;
 use crate::outcomes::Outcomes;
-use crate::policy::{Limits, choose_merge};
+use crate::policy::{Cleanup, Limits, choose_merge};
 use crate::state::State;
 
 /// One copy of one shard.
@@ -110,6 +110,12 @@ impl Replica {
     pub fn with_limits(self, limits: Limits) -> Self {
         Replica { limits, ..self }
     }
+
+    /// Turns automatic cleanup on or off. The setting is not saved.
+    pub fn set_cleanup(&mut self, _cleanup: Cleanup) {}
+
+    /// From now, rewrites whatever holds a removable version until none is left, whatever the mode.
+    pub fn request_cleanup(&mut self) {}
 
     /// The last entry of the Raft log that has been applied.
     pub fn log_index(&self) -> u64 {

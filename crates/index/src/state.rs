@@ -65,10 +65,18 @@ pub struct Stats {
     pub live_versions: u64,
     /// Versions that have ended or will never begin, and still take space.
     pub dead_versions: u64,
+    /// Those of the dead that a kept snapshot may see.
+    pub pinned_versions: u64,
+    /// The rest of the dead, which the next rewrite of their part may drop.
+    pub removable_versions: u64,
     /// Versions of unresolved writers.
     pub unresolved_versions: u64,
     /// Side records of unresolved writers. A commit turns its side records into history.
     pub side_records: u64,
+    /// Committed side records whose version is gone. Anything but 0 is a bug.
+    pub orphaned_side_records: u64,
+    /// Every snapshot from here on is kept.
+    pub horizon: Position,
     /// Writers that have changes here, and no outcome yet.
     pub unresolved_writers: u64,
     /// Sealed parts.
