@@ -8,6 +8,7 @@ use crate::values::{self, Ranked};
 
 pub struct Hits<'a> {
     request: &'a Request,
+    mapping: &'a Mapping,
     after: Option<Vec<Ranked>>,
     total: u64,
     max_score: Option<f32>,
@@ -22,11 +23,11 @@ struct Hit {
 }
 
 impl<'a> Hits<'a> {
-    pub fn new(request: &'a Request) -> Self {
+    pub fn new(request: &'a Request, mapping: &'a Mapping) -> Self {
         let after = request.search_after.as_ref().map(|values| {
             request.sort.iter().zip(values).map(|(key, value)| ranked(key, value.clone())).collect()
         });
-        Hits { request, after, total: 0, max_score: None, best: Vec::new() }
+        Hits { request, mapping, after, total: 0, max_score: None, best: Vec::new() }
     }
 
     pub fn add(&mut self, row: Row, score: f32) {
@@ -50,30 +51,43 @@ impl<'a> Hits<'a> {
     }
 
     fn trim(&mut self) {
-        self.best.sort_by(|a, b| (&a.rank, &a.row.key).cmp(&(&b.rank, &b.row.key)));
+        // Only a snapshot that sees one key twice gets as far as comparing `_source`.
+        let source = |hit: &Hit| hit.source(self.request, self.mapping).map(|s| s.to_string());
+        self.best.sort_by(|a, b| {
+            (&a.rank, &a.row.key)
+                .cmp(&(&b.rank, &b.row.key))
+                .then_with(|| source(a).cmp(&source(b)))
+                .then(a.score.total_cmp(&b.score))
+        });
         self.best.truncate(self.request.from + self.request.size);
     }
 
-    pub fn print(mut self, mapping: &Mapping, index_name: &str) -> Object {
+    pub fn print(mut self, index_name: &str) -> Object {
         self.trim();
         let max_score = self.max_score.filter(|_| self.request.max_score);
         let page = self.best.iter().skip(self.request.from);
         Object::default()
             .with("total", Object::default().with("value", self.total).with("relation", "\"eq\""))
             .with("max_score", print_score(max_score))
-            .with("hits", json::array(page.map(|hit| hit.print(self.request, mapping, index_name))))
+            .with(
+                "hits",
+                json::array(page.map(|hit| hit.print(self.request, self.mapping, index_name))),
+            )
     }
 }
 
 impl Hit {
-    fn print(&self, request: &Request, mapping: &Mapping, index_name: &str) -> Object {
-        let id = json::string(&self.row.key.to_string());
-        let source = request.source.as_ref().map(|fields| {
+    fn source(&self, request: &Request, mapping: &Mapping) -> Option<Object> {
+        request.source.as_ref().map(|fields| {
             fields.iter().fold(Object::default(), |source, &id| {
                 let field = mapping.field(id);
                 source.with(&field.name, print_stored(&self.row.values[id.index()], field.kind))
             })
-        });
+        })
+    }
+
+    fn print(&self, request: &Request, mapping: &Mapping, index_name: &str) -> Object {
+        let id = json::string(&self.row.key.to_string());
         let sort_value = |(key, rank): (&SortKey, &Ranked)| match &key.by {
             SortBy::Score => print_score(Some(self.score)),
             SortBy::Id => id.clone(),
@@ -87,7 +101,7 @@ impl Hit {
             .with("_index", json::string(index_name))
             .with("_id", &id)
             .with("_score", print_score(request.scores.then_some(self.score)))
-            .with_some("_source", source)
+            .with_some("_source", self.source(request, mapping))
             .with_some("sort", request.sort_values.then(|| json::array(sort)))
     }
 }

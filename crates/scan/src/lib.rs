@@ -71,7 +71,7 @@ pub fn scan(
     }
 
     let counter = Counter::new(mapping);
-    let start = || (Hits::new(request), Bucket::new(&request.aggregations));
+    let start = || (Hits::new(request, mapping), Bucket::new(&request.aggregations));
     let add = |(hits, all): &mut (Hits, Bucket), row| {
         let candidate = Candidate::new(&row, mapping);
         let Some(score) = candidate.score(&request.query, &census) else { return Ok(()) };
@@ -90,7 +90,7 @@ pub fn scan(
         .with("took", 0)
         .with("timed_out", false)
         .with("_shards", r#"{"total":1,"successful":1,"skipped":0,"failed":0}"#)
-        .with("hits", hits.print(mapping, index_name));
+        .with("hits", hits.print(index_name));
     if !request.aggregations.is_empty() {
         let report = Report::new(mapping, &census);
         let aggregations = report.subs(Object::default(), &request.aggregations, &all)?;

@@ -132,6 +132,15 @@ fn sorts_put_missing_last_and_page_through_it() {
 }
 
 #[test]
+fn one_key_seen_twice_has_one_order() {
+    for names in [["pear", "apple"], ["apple", "pear"]] {
+        let mut table = Table::texts(&names);
+        table.1[1].key = Key::Int(1);
+        assert_eq!(table.hits(json!({}), "_source"), "1={f:apple} 1={f:pear}");
+    }
+}
+
+#[test]
 fn sums_are_exact() {
     let sum = |kind, values: Vec<Value>| {
         Table::new(kind, values).aggregate(json!({"sum": {"field": "f"}}))
