@@ -15,6 +15,7 @@ mod verify;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
@@ -57,6 +58,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     let runtime = tokio::runtime::Runtime::new()?;
+    runtime.spawn(return_free_memory());
     let done = |()| ExitCode::SUCCESS;
     let outcome = runtime.block_on(async {
         match command {
@@ -70,4 +72,13 @@ fn run(command: Command) -> Result<ExitCode> {
     // A server that has failed must say so and end, whatever its other threads are stuck in.
     runtime.shutdown_background();
     outcome
+}
+
+/// The allocator gives memory back only while it is busy, so a store that fell idle after a large
+/// load would stay at its peak.
+async fn return_free_memory() {
+    loop {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let _ = tokio::task::spawn_blocking(|| mimalloc::collect(false)).await;
+    }
 }
