@@ -50,19 +50,11 @@ impl Build {
     ) -> Result<Build> {
         let projection = Projection::new(table.schema(), &definition)?;
         let index = leader.link.create_generation(definition).await?;
-        let capture =
-            Arc::new(Capture { table: table.id(), index, projection, since: u64::MAX.into() });
+        let capture = Arc::new(Capture { table: table.id(), index, projection });
         leader.captures.start(capture.clone(), Keeper::Builder);
         let (base, same_since) = Default::default();
         let mut build = Build { leader: leader.clone(), capture, command, base, same_since };
 
-        let mut since = 0;
-        leader.writing.send_modify(|_| {
-            since = leader.new_writer();
-            build.capture.since.store(since, Ordering::SeqCst);
-        });
-        let _ =
-            leader.writing.subscribe().wait_for(|open| open.range(..since).next().is_none()).await;
         leader.queue.push(Operation::Barrier).await?;
         let snapshot = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
         build.base = snapshot.position();

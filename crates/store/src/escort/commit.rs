@@ -67,7 +67,6 @@ async fn decide(
             break applied;
         }
     };
-    let _writing = relay.writing.take();
     relay.hand_over();
     applied.await.map_err(|Deposed| {
         leader.end();

@@ -18,30 +18,15 @@ const CHUNK: usize = 256;
 /// One transaction's dealings with the link. Dropping it tells the shards that it aborted.
 pub struct Relay {
     writer: u64,
-    pub writing: Option<Writing>,
     link: link::Transaction,
     /// How many of its table's changes each generation has been sent.
     cursors: BTreeMap<Generation, (TableId, usize)>,
 }
 
-/// A place among the open writers.
-pub struct Writing(u64, tokio::sync::watch::Sender<std::collections::BTreeSet<u64>>);
-
-impl Drop for Writing {
-    fn drop(&mut self) {
-        self.1.send_modify(|open| _ = open.remove(&self.0));
-    }
-}
-
 impl Relay {
     pub fn new(leader: &Leader) -> Relay {
         let writer = leader.new_writer();
-        Relay {
-            writer,
-            writing: None,
-            link: leader.link.transaction(writer),
-            cursors: BTreeMap::new(),
-        }
+        Relay { writer, link: leader.link.transaction(writer), cursors: BTreeMap::new() }
     }
 
     pub fn writer(&self) -> u64 {
@@ -50,20 +35,11 @@ impl Relay {
 
     /// Whether `capture` has yet to hear of some change.
     pub fn owes(&self, transaction: &Transaction, capture: &Capture) -> bool {
-        let since = capture.since.load(std::sync::atomic::Ordering::SeqCst);
-        self.writing.as_ref().is_some_and(|writing| writing.0 > since)
-            && self.sent(capture) < transaction.change_count(capture.table)
+        self.sent(capture) < transaction.change_count(capture.table)
     }
 
     /// Sends every generation all that it is owed.
     pub async fn catch_up(&mut self, leader: &Leader, transaction: &Transaction) -> Result<()> {
-        if self.writing.is_none() && transaction.written_tables().next().is_some() {
-            leader.writing.send_modify(|open| {
-                let number = leader.new_writer();
-                open.insert(number);
-                self.writing = Some(Writing(number, leader.writing.clone()));
-            });
-        }
         while let Some(capture) = leader.captures.find(|capture| self.owes(transaction, capture)) {
             for change in transaction.changes(capture.table, self.sent(&capture), CHUNK) {
                 self.send(&capture, change).await?;

@@ -20,8 +20,6 @@ pub struct Capture {
     pub table: TableId,
     pub index: Index,
     pub projection: Projection,
-    /// Writers that began before this are waited out, and send it nothing.
-    pub since: std::sync::atomic::AtomicU64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

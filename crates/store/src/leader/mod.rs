@@ -41,8 +41,6 @@ pub struct Leader {
     pub captures: Captures,
     /// The tokens of open transactions.
     pub exports: Mutex<HashMap<Token, Export>>,
-    /// The open transactions that have changed something, numbered by when they first did.
-    pub writing: tokio::sync::watch::Sender<std::collections::BTreeSet<u64>>,
     replica: Replica,
     term: u64,
     deadlines: Deadlines,
@@ -80,7 +78,6 @@ impl Leader {
             queue: Queue::new(),
             captures: Captures::default(),
             exports: Mutex::default(),
-            writing: Default::default(),
             deadlines: Deadlines::restart(&replica.state),
             replica,
             term,
@@ -91,7 +88,7 @@ impl Leader {
             let index = leader.link.index(generation).expect("the link was started with it");
             let projection = Projection::new(table.schema(), &definition);
             let projection = projection.expect("it was checked when the index was created");
-            let capture = Capture { table: table.id(), index, projection, since: 0.into() };
+            let capture = Capture { table: table.id(), index, projection };
             leader.captures.start(Arc::new(capture), Keeper::Table);
         }
         tracing::info!("leading, as incarnation {incarnation}");
