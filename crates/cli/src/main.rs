@@ -25,7 +25,7 @@ use tracing_subscriber::EnvFilter;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The log's library warns of corruption at every restart, on meeting the unwritten end of a file.
-const LOG_FILTER: &str = "info,raft_engine=error";
+const LOG_FILTER: &str = "info,raft_engine=error,tokio_postgres=warn";
 
 /// The exit code of a command that could not do its work. `verify` keeps 1 for a difference.
 const TROUBLE: u8 = 2;

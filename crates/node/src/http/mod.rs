@@ -10,7 +10,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::Request;
 use axum::http::StatusCode;
-use axum::response::Response;
+use axum::response::{Html, Response};
 use axum::routing::{delete, get, post};
 use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
@@ -33,6 +33,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> std::io::Result<()
         .route("/_cluster/health", get(cluster::health))
         .route("/_status", get(cluster::status))
         .route("/metrics", get(cluster::metrics))
+        .route("/_console", get(Html(include_str!("console.html"))))
         .fallback(async |request| no_handler(StatusCode::BAD_REQUEST, request))
         .method_not_allowed_fallback(async |request| {
             no_handler(StatusCode::METHOD_NOT_ALLOWED, request)
