@@ -3,6 +3,7 @@
 //! A paused process accepts a connection and then says nothing, so waiting for each member in turn
 //! could take for ever. Instead the next is asked too when the last has failed or been slow.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -27,6 +28,8 @@ pub struct Client {
     pub nodes: Vec<String>,
     /// Where the stores take sessions.
     pub stores: Vec<String>,
+    /// The node that last answered, which is asked first.
+    favourite: AtomicUsize,
 }
 
 impl Client {
@@ -37,7 +40,12 @@ impl Client {
             .timeout(RESPONSE_TIMEOUT)
             .build()?;
         let bare = |node: &String| node.trim_start_matches("http://").trim_end_matches('/').into();
-        Ok(Client { http, nodes: nodes.iter().map(bare).collect(), stores })
+        Ok(Client {
+            http,
+            nodes: nodes.iter().map(bare).collect(),
+            stores,
+            favourite: AtomicUsize::new(0),
+        })
     }
 
     pub fn of(manifest: &Manifest) -> Result<Client> {
@@ -62,14 +70,18 @@ impl Client {
     /// A session on the leading store.
     pub async fn session(&self) -> Result<tokio_postgres::Client> {
         ensure!(!self.stores.is_empty(), "no store's address is known; give --sql");
-        first_success(&self.stores, connect).await.context("no store takes a session")
+        let session = first_success(&self.stores, 0, connect).await;
+        Ok(session.context("no store takes a session")?.1)
     }
 
     async fn ask_any(&self, method: Method, path: &str, body: &str) -> Result<Value> {
         ensure!(!self.nodes.is_empty(), "no node's address is known; give --http");
-        first_success(&self.nodes, |node| self.ask(node, method.clone(), path, body))
-            .await
-            .context("no node answers; is the cluster running?")?
+        let ask = |node| self.ask(node, method.clone(), path, body);
+        let answered =
+            first_success(&self.nodes, self.favourite.load(Ordering::Relaxed), ask).await;
+        let (node, answer) = answered.context("no node answers; is the cluster running?")?;
+        self.favourite.store(node, Ordering::Relaxed);
+        answer
     }
 
     /// The outer error is this node's own trouble, and the inner is what any node would say.
@@ -113,15 +125,18 @@ pub fn split_address(address: &str) -> Result<(&str, u16)> {
     parts.with_context(|| format!("{address} is not of the form HOST:PORT"))
 }
 
+/// The first answer from any of `addresses`, beginning at `first`, and the place of its giver.
 async fn first_success<'a, T, F: Future<Output = Result<T>>>(
     addresses: &'a [String],
+    first: usize,
     attempt: impl Fn(&'a str) -> F,
-) -> Result<T> {
-    let start = async |address: &'a String| {
-        attempt(address).await.map_err(|error| format!("{address}: {}", error.root_cause()))
+) -> Result<(usize, T)> {
+    let start = async |at: usize| match attempt(&addresses[at]).await {
+        Ok(answer) => Ok((at, answer)),
+        Err(error) => Err(format!("{}: {}", addresses[at], error.root_cause())),
     };
-    let (mut untried, mut running) = (addresses.iter(), FuturesUnordered::new());
-    let mut failures = Vec::new();
+    let mut untried = (first..addresses.len()).chain(0..first);
+    let (mut running, mut failures) = (FuturesUnordered::new(), Vec::new());
     loop {
         running.extend(untried.next().map(&start));
         tokio::select! {
@@ -147,8 +162,8 @@ mod tests {
             _ => Ok(address.len()),
         };
         let members = ["dead", "silent", "alive"].map(String::from);
-        assert_eq!(first_success(&members, attempt).await.unwrap(), 5);
-        let error = first_success(&members[..1], attempt).await.unwrap_err();
+        assert_eq!(first_success(&members, 0, attempt).await.unwrap(), (2, 5));
+        let error = first_success(&members[..1], 0, attempt).await.unwrap_err();
         assert_eq!(error.to_string(), "dead: refused");
     }
 }

@@ -24,7 +24,8 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The log's library warns of corruption at every restart, on meeting the unwritten end of a file.
+/// Two libraries are hushed. One warns of corruption at every restart, on meeting the unwritten end
+/// of its file, and the other repeats the database's notices.
 const LOG_FILTER: &str = "info,raft_engine=error,tokio_postgres=warn";
 
 /// The exit code of a command that could not do its work. `verify` keeps 1 for a difference.
