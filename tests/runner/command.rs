@@ -43,6 +43,7 @@ pub enum Fault {
     Kill(String),
     Pause(String),
     Wipe(String),
+    Revive,
     Heal,
     Crash,
 }

@@ -42,11 +42,14 @@ impl Stage {
             Fault::Wipe(victims) => {
                 self.victims(victims)?.iter().try_for_each(|name| self.cluster.wipe(name))
             }
-            Fault::Heal => {
+            Fault::Revive => {
                 take(&mut self.paused).iter().try_for_each(|name| self.cluster.resume(name))?;
                 take(&mut self.killed).iter().try_for_each(|name| self.cluster.restart(name))?;
                 self.leader = None;
-                self.cluster.wait_for_green()
+                Ok(())
+            }
+            Fault::Heal => {
+                self.inflict(&Fault::Revive).and_then(|()| self.cluster.wait_for_green())
             }
             Fault::Crash => self.cluster.kill_all().and_then(|()| self.cluster.restart_all()),
         }
