@@ -23,4 +23,4 @@ pub mod table;
 
 pub use listing::{Catalogue, Listing};
 pub use random::{Random, Zipf};
-pub use searches::{FINANCE_REPORT, Search, SearchKind};
+pub use searches::{FINANCE_REPORT, Search, SearchKind, sale_search};

@@ -33,6 +33,12 @@ const IN_STOCK: &str = r#"{"range":{"stock":{"gt":0}}}"#;
 const CHEAPEST: &str = r#""sort":[{"price":"asc"}]"#;
 const NEWEST: &str = r#""sort":[{"listed_at":"desc"}]"#;
 
+/// What a seller asks after an edit: the listings with this tag, newest first, with five facets.
+pub fn sale_search(tag: &str) -> String {
+    let query = format!(r#""query":{{"term":{{"tags":"{tag}"}}}}"#);
+    format!(r#"{{"size":20,"track_total_hits":true,{query},{NEWEST},"aggs":{{{FIVE_FACETS}}}}}"#)
+}
+
 /// One search of the mix.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Search {

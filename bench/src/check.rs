@@ -1,0 +1,167 @@
+//! Whether the answers were right.
+//!
+//! The database works an answer out by reading the whole table, which takes seconds of every core
+//! that it has. So under load the driver only keeps answers, each with a pin of its snapshot, and
+//! the scans come afterwards. What the driver can judge by itself, it judges at once.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use snapdex_tests::expect_same_answer;
+
+use crate::system::{Pin, System};
+
+const WRONG_ANSWERS_SHOWN: u64 = 5;
+
+/// The ways in which an answer comes to be checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// A search with no token, sent while no commit was under way, against a scan.
+    Fresh,
+    /// A search at a pin that was taken among the commits, against a scan.
+    Pinned,
+    /// The finance report, against a scan.
+    Report,
+    /// A seller's search, against a scan in the same statement.
+    Seller,
+    /// The total of a seller's search, against the number of rows edited.
+    SellerTotal,
+    /// A fresh search for a commit that was just acknowledged.
+    Probe,
+}
+
+/// Answers to one request at one snapshot.
+pub struct Sample {
+    pub kind: Kind,
+    pub pin: Pin,
+    pub body: String,
+    pub answers: Vec<Bytes>,
+}
+
+/// The answers that wait for a scan, and the verdicts so far.
+#[derive(Default)]
+pub struct Evidence {
+    waiting: Mutex<BTreeMap<Kind, Vec<Sample>>>,
+    verdicts: Mutex<BTreeMap<Kind, Verdicts>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Verdicts {
+    checked: u64,
+    wrong: u64,
+}
+
+impl Evidence {
+    /// Keeps a sample for [`Self::judge`].
+    pub fn keep(&self, sample: Sample) {
+        self.waiting.lock().entry(sample.kind).or_default().push(sample);
+    }
+
+    /// Counts one answer as checked, and as wrong if `verdict` says why.
+    pub fn record(&self, kind: Kind, verdict: Result<()>) {
+        let mut verdicts = self.verdicts.lock();
+        let verdicts = verdicts.entry(kind).or_default();
+        verdicts.checked += 1;
+        if let Err(error) = verdict {
+            verdicts.wrong += 1;
+            if verdicts.wrong <= WRONG_ANSWERS_SHOWN {
+                eprintln!("WRONG ANSWER ({}): {:.4000}", kind.name(), format!("{error:#}"));
+            }
+        }
+    }
+
+    /// Scans for one sample of each kind in turn, the latest first, until there are none left or
+    /// `allowance` has passed.
+    pub async fn judge(&self, system: &dyn System, allowance: Duration) -> Result<Value> {
+        println!("checking answers against the database");
+        let began = Instant::now();
+        let mut waiting = std::mem::take(&mut *self.waiting.lock());
+        loop {
+            for Sample { kind, pin, body, answers } in waiting.values_mut().filter_map(Vec::pop) {
+                let expected = system.scan(&pin, &body).await.context("cannot scan")?;
+                for answer in answers {
+                    self.record(kind, compare(&body, &answer, &expected));
+                }
+            }
+            waiting.retain(|_, samples| !samples.is_empty());
+            if waiting.is_empty() || began.elapsed() > allowance {
+                return Ok(self.figures());
+            }
+        }
+    }
+
+    fn figures(&self) -> Value {
+        let verdicts = self.verdicts.lock();
+        let each = |figure: fn(&Verdicts) -> u64| -> Value {
+            verdicts.iter().map(|(kind, verdicts)| (kind.name(), figure(verdicts))).collect()
+        };
+        let scanned = verdicts.iter().filter(|(kind, _)| kind.is_scanned());
+        json!({
+            "checks": each(|verdicts| verdicts.checked),
+            "checks_failed": each(|verdicts| verdicts.wrong),
+            "checked": scanned.map(|(_, verdicts)| verdicts.checked).sum::<u64>(),
+            "wrong": verdicts.values().map(|verdicts| verdicts.wrong).sum::<u64>(),
+        })
+    }
+}
+
+impl Kind {
+    fn name(self) -> &'static str {
+        match self {
+            Kind::Fresh => "fresh_searches",
+            Kind::Pinned => "pinned_searches",
+            Kind::Report => "reports",
+            Kind::Seller => "seller_searches",
+            Kind::SellerTotal => "seller_totals",
+            Kind::Probe => "freshness_probes",
+        }
+    }
+
+    fn is_scanned(self) -> bool {
+        !matches!(self, Kind::SellerTotal | Kind::Probe)
+    }
+}
+
+/// Fails unless two responses to `body` have the same total, hits, scores and facets.
+pub fn compare(body: &str, answer: &[u8], expected: &[u8]) -> Result<()> {
+    let (answer, expected) = (serde_json::from_slice(answer)?, serde_json::from_slice(expected)?);
+    expect_same_answer(&answer, &expected).with_context(|| format!("searching for {body}"))
+}
+
+/// The number of matches that a response states. It is found without parsing the rest, which
+/// would cost the driver more than the search cost the node.
+pub fn total(answer: &[u8]) -> Result<u64> {
+    const BEFORE: &[u8] = br#""hits":{"total":{"value":"#;
+    let at = answer.windows(BEFORE.len()).position(|window| window == BEFORE);
+    let rest = &answer[at.context("the response has no total")? + BEFORE.len()..];
+    let digits = rest.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    Ok(str::from_utf8(&rest[..digits])?.parse()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ANSWER: &str = r#"{"took":3,"hits":{"total":{"value":42,"relation":"eq"},
+        "hits":[{"_id":"7","_score":1.25,"_source":{"price":100}}]},
+        "aggregations":{"brands":{"buckets":[{"key":"Birchwood","doc_count":9}]}}}"#;
+
+    #[test]
+    fn any_difference_but_the_time_taken_is_wrong() {
+        let with = |old, new| compare("", ANSWER.replace(old, new).as_bytes(), ANSWER.as_bytes());
+        with(":3,", ":4,").unwrap();
+        for (old, new) in [("42", "43"), ("7", "8"), ("25", "26"), ("100", "101"), ("9", "10")] {
+            assert!(with(old, new).is_err(), "{new} passed for {old}");
+        }
+    }
+
+    #[test]
+    fn the_total_is_found() {
+        assert_eq!(total(ANSWER.as_bytes()).unwrap(), 42);
+        assert!(total(b"{}").is_err());
+    }
+}

@@ -1,0 +1,99 @@
+//! Who runs on which cores.
+//!
+//! The headline is a rate for each core of the search nodes, so nothing else may use those cores,
+//! and the nodes may use no others. A process inherits the cores of the thread that starts it, and
+//! so sizes its pools to them.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use anyhow::Result;
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
+
+const CORES_A_NODE: usize = 4;
+const THIS_THREAD: Pid = Pid::from_raw(0);
+
+/// The machine's cores, shared out.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Cores {
+    pub nodes: Vec<Vec<usize>>,
+    pub stores: Vec<usize>,
+    pub driver: Vec<usize>,
+}
+
+impl Cores {
+    /// Gives each node four cores, or fewer if that would leave the stores and the driver less than
+    /// a quarter of the machine. If there is not one each, everybody shares them all.
+    pub fn share_out(all: &[usize], nodes: usize) -> Cores {
+        let spare = all.len().saturating_sub((all.len() / 4).max(2));
+        let each = (spare / nodes).min(CORES_A_NODE);
+        if each == 0 {
+            return Cores {
+                nodes: vec![all.into(); nodes],
+                stores: all.into(),
+                driver: all.into(),
+            };
+        }
+        let (rest, of_nodes) = all.split_at(all.len() - each * nodes);
+        let (driver, stores) = rest.split_at(rest.len().div_ceil(3));
+        let nodes = of_nodes.chunks(each).map(Vec::from).collect();
+        Cores { nodes, stores: stores.into(), driver: driver.into() }
+    }
+
+    /// How many cores the nodes have among them.
+    pub fn of_nodes(&self) -> usize {
+        self.nodes.iter().flatten().collect::<BTreeSet<_>>().len()
+    }
+
+    /// Whether the nodes have their cores to themselves.
+    pub fn are_separate(&self) -> bool {
+        self.stores != self.driver
+    }
+}
+
+impl fmt::Display for Cores {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Cores { nodes, stores, driver } = self;
+        if self.are_separate() {
+            write!(f, "cores: nodes {nodes:?}, stores {stores:?}, driver {driver:?}")
+        } else {
+            write!(f, "cores: too few to share out, so everything runs on {driver:?}")
+        }
+    }
+}
+
+/// The cores that this thread may run on.
+pub fn allowed() -> Result<Vec<usize>> {
+    let set = sched_getaffinity(THIS_THREAD)?;
+    Ok((0..CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true)).collect())
+}
+
+/// Confines this thread, and the threads and processes that it starts from now on.
+pub fn pin_this_thread(cores: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().try_for_each(|&core| set.set(core))?;
+    Ok(sched_setaffinity(THIS_THREAD, &set)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_smaller_machine_gives_each_node_less() {
+        for (machine, of_nodes) in [(64, 12), (16, 12), (12, 9), (8, 6), (5, 3)] {
+            let all: Vec<_> = (0..machine).collect();
+            let cores = Cores::share_out(&all, 3);
+            assert_eq!((cores.of_nodes(), cores.are_separate()), (of_nodes, true));
+            assert!(!cores.stores.is_empty() && !cores.driver.is_empty());
+            assert_eq!([cores.driver, cores.stores, cores.nodes.concat()].concat(), all);
+        }
+    }
+
+    #[test]
+    fn on_a_tiny_machine_every_core_counts_as_the_nodes() {
+        let cores = Cores::share_out(&[0, 1, 2, 3], 3);
+        assert_eq!((cores.of_nodes(), cores.are_separate()), (4, false));
+    }
+}

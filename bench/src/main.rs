@@ -1,0 +1,22 @@
+//! The driver's command line. It exits with 1 on a wrong answer, and with 2 if it could not run.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use snapdex_bench::Options;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    match snapdex_bench::run(&Options::parse()) {
+        Ok(report) => {
+            println!("{report}");
+            ExitCode::from(report.exit_code())
+        }
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What a run is asked to do.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Parser, ValueEnum, value_parser};
+
+use crate::scenarios::Scenario;
+
+/// Run one scenario of the Larkspur benchmark on this machine
+///
+/// The last line of output is one JSON object. The exit code is 1 if any answer was wrong, and 2 if
+/// the scenario could not be run.
+#[derive(Debug, Parser)]
+#[command(name = "bench/run", bin_name = "bench/run")]
+pub struct Options {
+    pub(crate) scenario: Scenario,
+    /// What to measure
+    #[arg(long, default_value = "snapdex")]
+    pub(crate) system: SystemName,
+    /// How many listings to load
+    #[arg(long, value_name = "N", default_value_t = 10_000_000)]
+    #[arg(value_parser = value_parser!(u64).range(20_000..=1 << 40))]
+    pub(crate) rows: u64,
+    /// Turn off whatever the system keeps of earlier results
+    #[arg(long)]
+    pub(crate) no_result_cache: bool,
+    /// Repeat the data and traffic of an earlier run [default: a new seed]
+    #[arg(long, value_name = "N")]
+    pub(crate) seed: Option<u64>,
+    /// How long a rate must be held. Every other period scales with it; only 60 gives a result
+    #[arg(long, value_name = "N", default_value_t = 60)]
+    #[arg(value_parser = value_parser!(u64).range(1..=3600))]
+    pub(crate) hold_seconds: u64,
+    /// Shards in the index [default: as the scenario says]
+    #[arg(long, value_name = "N")]
+    pub(crate) shards: Option<u16>,
+    /// Where to put the system's folder, which is deleted afterwards
+    #[arg(long, value_name = "PATH", env = "SNAPDEX_BENCH_DIR")]
+    #[arg(default_value_os_t = std::env::temp_dir())]
+    pub(crate) dir: PathBuf,
+}
+
+/// The systems that the benchmark compares.
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum SystemName {
+    /// Snapdex, beside its stand-in database
+    Snapdex,
+    /// Not yet
+    Opensearch,
+    /// Not yet
+    Postgres,
+}
+
+impl Options {
+    pub(crate) fn hold(&self) -> Duration {
+        Duration::from_secs(self.hold_seconds)
+    }
+}
+
+impl fmt::Display for SystemName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+    }
+}

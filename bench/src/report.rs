@@ -1,0 +1,51 @@
+//! What a run found: one set of named figures, printed for people and then as a line of JSON.
+
+use std::fmt;
+
+use serde_json::{Map, Value};
+
+/// The figures of a run.
+#[derive(Debug, Default)]
+pub struct Report(Map<String, Value>);
+
+impl Report {
+    /// Adds the members of a JSON object.
+    pub(crate) fn add(&mut self, mut figures: Value) {
+        round(&mut figures);
+        self.0.extend(figures.as_object().cloned().unwrap_or_default());
+    }
+
+    /// 0 if every answer was right, and 1 otherwise.
+    pub fn exit_code(&self) -> u8 {
+        u8::from(self.0.get("wrong").is_none_or(|wrong| wrong != 0))
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f)?;
+        list(f, &self.0, 0)?;
+        write!(f, "\n{}", Value::Object(self.0.clone()))
+    }
+}
+
+fn list(f: &mut fmt::Formatter, figures: &Map<String, Value>, indent: usize) -> fmt::Result {
+    figures.iter().try_for_each(|(name, value)| {
+        let name = format!("{:indent$}{}", "", name.replace('_', " "));
+        match value {
+            Value::Object(more) => writeln!(f, "{name}").and_then(|()| list(f, more, indent + 2)),
+            Value::String(text) => writeln!(f, "{name:44} {text}"),
+            value => writeln!(f, "{name:44} {value}"),
+        }
+    })
+}
+
+fn round(value: &mut Value) {
+    match value {
+        Value::Object(members) => members.values_mut().for_each(round),
+        Value::Number(number) if number.is_f64() => {
+            *value = number.as_f64().map(|exact| (exact * 1000.0).round() / 1000.0).into();
+        }
+        _ => {}
+    }
+}

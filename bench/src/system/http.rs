@@ -1,0 +1,66 @@
+//! An HTTP client that spreads its requests over several nodes.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::header::CONTENT_TYPE;
+use hyper::{Method, Request};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use tokio::sync::Semaphore;
+
+/// Far more than it takes to keep a node busy. A request that waits for one is late all the same.
+const CONNECTIONS_A_NODE: usize = 256;
+
+pub struct Http {
+    client: Client<HttpConnector, Full<Bytes>>,
+    nodes: Vec<Node>,
+    turn: AtomicUsize,
+}
+
+struct Node {
+    address: String,
+    connections: Semaphore,
+}
+
+impl Http {
+    pub fn new(addresses: impl Iterator<Item = String>) -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let node = |address| Node { address, connections: Semaphore::new(CONNECTIONS_A_NODE) };
+        Http {
+            client: Client::builder(TokioExecutor::new()).build(connector),
+            nodes: addresses.map(node).collect(),
+            turn: AtomicUsize::new(0),
+        }
+    }
+
+    /// The body of a successful response from the next node in turn.
+    pub async fn post(&self, path: &str, body: String) -> Result<Bytes> {
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed);
+        self.send(&self.nodes[turn % self.nodes.len()], Method::POST, path, body).await
+    }
+
+    /// The body of a successful response from every node.
+    pub async fn get_from_all(&self, path: &str) -> Result<Vec<Bytes>> {
+        let get = |node| self.send(node, Method::GET, path, String::new());
+        futures::future::try_join_all(self.nodes.iter().map(get)).await
+    }
+
+    async fn send(&self, node: &Node, method: Method, path: &str, body: String) -> Result<Bytes> {
+        let _connection = node.connections.acquire().await?;
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("http://{}{path}", node.address))
+            .header(CONTENT_TYPE, "application/json")
+            .body(Full::from(body))?;
+        let response = self.client.request(request).await?;
+        let status = response.status();
+        let body = response.into_body().collect().await?.to_bytes();
+        ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body));
+        Ok(body)
+    }
+}

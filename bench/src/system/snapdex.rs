@@ -1,0 +1,147 @@
+//! Snapdex beside its stand-in database, as `snapdex dev` runs them.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde_json::{Value, json};
+use snapdex_larkspur::{Catalogue, table};
+use snapdex_tests::{Cluster, Process};
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use super::http::Http;
+use super::table::{connect, fill};
+use super::{Counters, Pin, Processes, Shape, System};
+use crate::cores::{Cores, pin_this_thread};
+use crate::options::Options;
+
+pub struct Snapdex {
+    cluster: Cluster,
+    shape: Shape,
+    http: Http,
+}
+
+impl Snapdex {
+    /// Starts a cluster on the stores' cores, and then starts each node again on its own.
+    pub fn start(options: &Options, shape: Shape, cores: &Cores) -> Result<Self> {
+        if options.no_result_cache {
+            println!("--no-result-cache changes nothing: Snapdex has no result cache yet");
+        }
+        pin_this_thread(&cores.stores)?;
+        let cluster = Cluster::options().nodes(shape.nodes).stores(shape.stores);
+        let cluster = cluster.under(&options.dir).start()?;
+        for (node, cores) in cluster.nodes().into_iter().zip(&cores.nodes) {
+            cluster.kill(&node.name)?;
+            pin_this_thread(cores)?;
+            cluster.restart(&node.name)?;
+            cluster.wait_for_green()?;
+        }
+        let http = Http::new(cluster.nodes().into_iter().map(|node| node.address.clone()));
+        Ok(Snapdex { cluster, shape, http })
+    }
+
+    async fn wait_for_green(&self) -> Result<()> {
+        self.http.get_from_all("/_cluster/health?wait_for_status=green&timeout=10m").await.map(drop)
+    }
+}
+
+#[async_trait]
+impl System for Snapdex {
+    async fn load(&self, catalogue: &Catalogue) -> Result<Value> {
+        let began = Instant::now();
+        fill(&self.cluster.connection_string(), catalogue).await?;
+        let load_seconds = began.elapsed().as_secs_f64();
+        println!("loaded the table in {load_seconds:.1} s");
+
+        let create = table::create_index(self.shape.shards, self.shape.copies - 1);
+        self.session().await?.batch_execute(&create).await?;
+        self.wait_for_green().await?;
+        let build_seconds = began.elapsed().as_secs_f64() - load_seconds;
+        println!("built the index in {build_seconds:.1} s");
+        Ok(json!({
+            "result_cache": "none: Snapdex has no result cache yet",
+            "load_seconds": load_seconds,
+            "build_seconds": build_seconds,
+        }))
+    }
+
+    async fn session(&self) -> Result<Client> {
+        connect(&self.cluster.connection_string()).await
+    }
+
+    async fn search(&self, body: &str, pin: Option<&Pin>) -> Result<Bytes> {
+        let body = match pin {
+            Some(Pin(token)) => body.replacen('{', &format!(r#"{{"pit":{{"id":"{token}"}},"#), 1),
+            None => body.into(),
+        };
+        self.http.post("/listings/_search", body).await
+    }
+
+    async fn search_within(&self, session: &Client, body: &str) -> Result<Bytes> {
+        let [answer] = call(session, ["search"], body).await?;
+        Ok(answer)
+    }
+
+    async fn pin(&self) -> Result<Pin> {
+        let path = "/listings/_search/point_in_time?keep_alive=24h";
+        let pinned: Value = serde_json::from_slice(&self.http.post(path, String::new()).await?)?;
+        Ok(Pin(pinned["pit_id"].as_str().context("the response has no pit_id")?.into()))
+    }
+
+    async fn scan(&self, Pin(token): &Pin, body: &str) -> Result<Bytes> {
+        let session = self.session().await?;
+        session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+        session.batch_execute(&format!("SET TRANSACTION SNAPSHOT '{token}'")).await?;
+        let [answer] = call(&session, ["scan"], body).await?;
+        Ok(answer)
+    }
+
+    async fn search_and_scan_within(&self, session: &Client, body: &str) -> Result<[Bytes; 2]> {
+        call(session, ["search", "scan"], body).await
+    }
+
+    async fn counters(&self) -> Result<Counters> {
+        let text = String::from_utf8(self.http.get_from_all("/metrics").await?.concat())?;
+        let sum = |name: &str| {
+            let lines = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+            let values = lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
+            values.reduce(|a, b| a + b).with_context(|| format!("/metrics has no {name}"))
+        };
+        Ok(Counters {
+            feed_messages: sum("snapdex_feed_batches_total")?,
+            feed_bytes: sum("snapdex_feed_bytes_total")?,
+            index_bytes: sum("snapdex_disk_bytes")?,
+            live_versions: sum("snapdex_live_versions")?,
+            dead_versions: sum("snapdex_dead_versions")?,
+        })
+    }
+
+    fn processes(&self) -> Result<Processes> {
+        let pids = |processes: Vec<&Process>| -> Result<Vec<u32>> {
+            processes.into_iter().map(|process| Ok(process.pid()? as u32)).collect()
+        };
+        Ok(Processes { nodes: pids(self.cluster.nodes())?, stores: pids(self.cluster.stores())? })
+    }
+
+    fn logs(&self) -> String {
+        self.cluster.logs()
+    }
+}
+
+/// Calls `snapdex.*` functions in one statement, and so at one snapshot.
+async fn call<const N: usize>(
+    session: &Client,
+    functions: [&str; N],
+    body: &str,
+) -> Result<[Bytes; N]> {
+    let body = body.replace('\'', "''");
+    let calls = functions.map(|name| format!("snapdex.{name}('{}', '{body}')", table::NAME));
+    let messages = session.simple_query(&format!("SELECT {}", calls.join(", "))).await?;
+    let row = messages.iter().find_map(|message| match message {
+        SimpleQueryMessage::Row(row) => Some(row),
+        _ => None,
+    });
+    let row = row.context("the database returned no row")?;
+    Ok(std::array::from_fn(|at| row.get(at).unwrap_or_default().to_owned().into()))
+}

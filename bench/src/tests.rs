@@ -1,0 +1,113 @@
+//! Whole runs, as small and short as they can be. None of them says anything about speed.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use clap::Parser;
+use serde_json::Value;
+use tokio::sync::OnceCell;
+use tokio_postgres::Client;
+
+use super::*;
+use crate::system::{Counters, Pin, Processes};
+
+const CHECKS: [&str; 6] = [
+    "fresh_searches",
+    "pinned_searches",
+    "reports",
+    "seller_searches",
+    "seller_totals",
+    "freshness_probes",
+];
+
+fn options(arguments: &str) -> Options {
+    Options::parse_from(format!("run {arguments} --rows 20000 --hold-seconds 3").split(' '))
+}
+
+fn last_line(report: &Report) -> Value {
+    serde_json::from_str(report.to_string().lines().last().unwrap()).unwrap()
+}
+
+fn expect_right_answers(arguments: &str, headline: &str) {
+    let report = run(&options(arguments)).unwrap();
+    let figures = last_line(&report);
+    assert!(report.exit_code() == 0 && figures["wrong"] == 0, "{report}");
+    assert!(figures[headline].is_number() && figures["checked"].as_u64() > Some(0), "{report}");
+    assert!(CHECKS.iter().all(|kind| figures["checks"][kind].as_u64() > Some(0)), "{report}");
+}
+
+#[test]
+fn slice_runs() {
+    expect_right_answers("slice --no-result-cache", "searches_per_second_per_core");
+}
+
+#[test]
+fn writes_runs() {
+    expect_right_answers("writes", "commits_per_second");
+}
+
+#[test]
+fn what_is_not_there_yet_is_refused() {
+    for arguments in ["dead", "slice --system opensearch"] {
+        assert!(run(&options(arguments)).unwrap_err().to_string().contains("yet"));
+    }
+}
+
+#[test]
+fn every_check_catches_a_system_that_ignores_snapshots() {
+    let wrap = |inner| Arc::new(Careless { inner, first: OnceCell::new() }) as Arc<dyn System>;
+    let report = run_through(&options("slice"), wrap).unwrap();
+    let failed = &last_line(&report)["checks_failed"];
+    assert_eq!(report.exit_code(), 1);
+    assert!(CHECKS.iter().all(|kind| failed[kind].as_u64() > Some(0)), "{report}");
+}
+
+/// Answers the report at a fresh snapshot, and everything else at the first that it saw.
+struct Careless {
+    inner: Arc<dyn System>,
+    first: OnceCell<Pin>,
+}
+
+#[async_trait]
+impl System for Careless {
+    async fn search(&self, body: &str, _: Option<&Pin>) -> Result<Bytes> {
+        let first = self.first.get_or_try_init(|| self.inner.pin()).await?;
+        self.inner.search(body, (body != snapdex_larkspur::FINANCE_REPORT).then_some(first)).await
+    }
+
+    async fn search_within(&self, _: &Client, body: &str) -> Result<Bytes> {
+        self.search(body, None).await
+    }
+
+    async fn search_and_scan_within(&self, session: &Client, body: &str) -> Result<[Bytes; 2]> {
+        let [_, scanned] = self.inner.search_and_scan_within(session, body).await?;
+        Ok([self.search(body, None).await?, scanned])
+    }
+
+    async fn load(&self, catalogue: &Catalogue) -> Result<Value> {
+        self.inner.load(catalogue).await
+    }
+
+    async fn session(&self) -> Result<Client> {
+        self.inner.session().await
+    }
+
+    async fn pin(&self) -> Result<Pin> {
+        self.inner.pin().await
+    }
+
+    async fn scan(&self, pin: &Pin, body: &str) -> Result<Bytes> {
+        self.inner.scan(pin, body).await
+    }
+
+    async fn counters(&self) -> Result<Counters> {
+        self.inner.counters().await
+    }
+
+    fn processes(&self) -> Result<Processes> {
+        self.inner.processes()
+    }
+
+    fn logs(&self) -> String {
+        self.inner.logs()
+    }
+}

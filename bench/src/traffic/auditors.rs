@@ -1,0 +1,120 @@
+//! The traffic that is there to be checked: the finance report, sampled searches and probes.
+//!
+//! A fresh search does not say which snapshot it was given, and among thousands of commits a second
+//! no pin is sure to be the same one. So fresh searches are sampled in *still moments*: new writes
+//! wait, those under way finish, and the searches go out the instant that the last is acknowledged.
+//! Only one snapshot is then correct, and a replica that lags is as likely to show as it ever is.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use serde_json::Value;
+use snapdex_larkspur::FINANCE_REPORT;
+use tokio::time::{Instant, sleep};
+use tokio_postgres::Client;
+
+use super::market::Market;
+use crate::check::{Kind, Sample};
+use crate::series::millis;
+use crate::system::Pin;
+
+const REPORTS_A_MINUTE: u32 = 6;
+const PINNED_SAMPLES_A_MINUTE: u32 = 12;
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const STILL_MOMENTS: u32 = 6;
+const SEARCHES_A_STILL_MOMENT: usize = 6;
+/// No rank leads to this row, so only probes write to it.
+const PROBE_ID: i64 = 0;
+
+/// Starts the auditors that go on for the whole run.
+pub async fn start(market: &Arc<Market>) -> Result<()> {
+    let row = market.catalogue.listing(PROBE_ID).sql_values();
+    let session = market.system.session().await?;
+    session.batch_execute(&format!("INSERT INTO listings VALUES {row}")).await?;
+    market.tasks.spawn(keep_reporting(market.clone(), market.system.pin().await?));
+    market.tasks.spawn(keep_sampling_pins(market.clone()));
+    market.tasks.spawn(keep_probing(market.clone(), session));
+    Ok(())
+}
+
+/// Every answer is at one snapshot, so one scan checks them all.
+async fn keep_reporting(market: Arc<Market>, pin: Pin) {
+    let (mut due, mut answers) = (Instant::now(), Vec::new());
+    while market.is_open_at(due).await {
+        if let Some(answer) = market.attempt(market.system.search(FINANCE_REPORT, Some(&pin))).await
+        {
+            market.notes.lock().report_millis.push(millis(due.elapsed()));
+            answers.push(answer);
+        }
+        due += market.minute / REPORTS_A_MINUTE;
+    }
+    market.evidence.keep(Sample { kind: Kind::Report, pin, body: FINANCE_REPORT.into(), answers });
+}
+
+async fn keep_sampling_pins(market: Arc<Market>) {
+    let mut random = market.random();
+    while market.is_open_at(Instant::now() + market.minute / PINNED_SAMPLES_A_MINUTE).await {
+        let body = market.catalogue.search(&mut random).body;
+        let sample = async {
+            let pin = market.system.pin().await?;
+            let answers = vec![market.system.search(&body, Some(&pin)).await?];
+            market.evidence.keep(Sample { kind: Kind::Pinned, pin, body, answers });
+            Ok(())
+        };
+        market.attempt(sample).await;
+    }
+}
+
+/// Keeps the answers to fresh searches in several still moments.
+pub async fn sample_fresh_searches(market: &Market) -> Result<()> {
+    let mut random = market.random();
+    for _ in 0..STILL_MOMENTS {
+        sleep(market.minute / 200).await;
+        let bodies = [(); SEARCHES_A_STILL_MOMENT].map(|()| market.catalogue.search(&mut random));
+        let _still = market.gate.write().await;
+        let search = |body| market.attempt(market.system.search(body, None));
+        let answers = join_all(bodies.iter().map(|each| search(&each.body))).await;
+        let pin = market.system.pin().await?;
+        for (search, answer) in bodies.into_iter().zip(answers) {
+            let (pin, answers) = (pin.clone(), Vec::from_iter(answer));
+            market.evidence.keep(Sample { kind: Kind::Fresh, pin, body: search.body, answers });
+        }
+    }
+    Ok(())
+}
+
+async fn keep_probing(market: Arc<Market>, mut session: Client) {
+    let mut price = 0;
+    while market.is_open_at(Instant::now() + PROBE_INTERVAL).await {
+        if *market.write_rate.borrow() > 0.0 {
+            price += 1;
+            market.attempt(probe(&market, &mut session, price)).await;
+        }
+    }
+}
+
+/// Commits a price, and at once expects a fresh search to show it, and only it.
+async fn probe(market: &Market, session: &mut Client, price: i64) -> Result<()> {
+    if session.is_closed() {
+        *session = market.system.session().await?;
+    }
+    let update = format!("UPDATE listings SET price = {price} WHERE id = {PROBE_ID}");
+    let gate = market.gate.read().await;
+    session.batch_execute(&update).await?;
+    drop(gate);
+    let body = format!(r#"{{"query":{{"ids":{{"values":["{PROBE_ID}"]}}}}}}"#);
+    let answer = market.system.search(&body, None).await?;
+    market.evidence.record(Kind::Probe, expect_price(&answer, price));
+    Ok(())
+}
+
+fn expect_price(answer: &[u8], price: i64) -> Result<()> {
+    let hits = &serde_json::from_slice::<Value>(answer)?["hits"];
+    ensure!(
+        hits["total"]["value"] == 1 && hits["hits"][0]["_source"]["price"] == price,
+        "a price of {price} was acknowledged, and then a search found {hits}"
+    );
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! What all the kinds of traffic share.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use snapdex_larkspur::{Catalogue, Random};
+use tokio::sync::{RwLock, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::ranks::Ranks;
+use super::writes::Sessions;
+use crate::check::Evidence;
+use crate::system::System;
+
+/// A request that takes longer than this has failed.
+const PATIENCE: Duration = Duration::from_secs(30);
+const FAILURES_SHOWN: u64 = 10;
+
+pub struct Market {
+    pub system: Arc<dyn System>,
+    pub catalogue: Catalogue,
+    /// How long a seller takes. The report's period scales with it.
+    pub minute: Duration,
+    pub ranks: Mutex<Ranks>,
+    pub sessions: Sessions,
+    /// Whoever may commit holds this shared, so the table stands still for one who holds it alone.
+    pub gate: RwLock<()>,
+    /// The short transactions a second of the present step, or of the last.
+    pub write_rate: watch::Sender<f64>,
+    pub evidence: Evidence,
+    pub notes: Mutex<Notes>,
+    /// The traffic that outlasts steps, and the signal for it to end.
+    pub tasks: TaskTracker,
+    pub closing: CancellationToken,
+    root: Random,
+    forks: AtomicU64,
+}
+
+/// What is measured over the whole run.
+#[derive(Default)]
+pub struct Notes {
+    pub report_millis: Vec<f64>,
+    pub seller_search_millis: Vec<f64>,
+    pub failures: u64,
+    /// The hash of every search that has been sent.
+    pub searches_sent: HashSet<u64, foldhash::fast::FixedState>,
+}
+
+impl Market {
+    pub async fn open(
+        system: Arc<dyn System>,
+        catalogue: Catalogue,
+        seed: u64,
+        minute: Duration,
+    ) -> Result<Market> {
+        Ok(Market {
+            sessions: Sessions::open(system.clone()).await?,
+            ranks: Mutex::new(Ranks::new(catalogue.clone())),
+            system,
+            catalogue,
+            minute,
+            gate: RwLock::default(),
+            write_rate: watch::Sender::new(0.0),
+            evidence: Evidence::default(),
+            notes: Mutex::default(),
+            tasks: TaskTracker::new(),
+            closing: CancellationToken::new(),
+            // The catalogue has the sequences of the seed itself.
+            root: Random::new(!seed),
+            forks: AtomicU64::new(0),
+        })
+    }
+
+    /// A random sequence that nobody else has had.
+    pub fn random(&self) -> Random {
+        self.root.fork(self.forks.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Waits for `instant`, and says whether the run is still going.
+    pub async fn is_open_at(&self, instant: Instant) -> bool {
+        self.closing.run_until_cancelled(sleep_until(instant)).await.is_some()
+    }
+
+    /// What `request` returns, unless it fails or hangs.
+    pub async fn attempt<T>(&self, request: impl Future<Output = Result<T>>) -> Option<T> {
+        self.tolerate(timeout(PATIENCE, request).await.context("no answer came").flatten())
+    }
+
+    /// Counts a failure. It is not a wrong answer, and overload causes some.
+    pub fn tolerate<T>(&self, outcome: Result<T>) -> Option<T> {
+        let count = |error: &anyhow::Error| {
+            let mut notes = self.notes.lock();
+            notes.failures += 1;
+            if notes.failures <= FAILURES_SHOWN {
+                eprintln!("a request failed: {error:#}");
+            }
+        };
+        outcome.inspect_err(count).ok()
+    }
+}

@@ -1,0 +1,103 @@
+//! Everybody who uses Larkspur: shoppers, writers, sellers and the finance department.
+//!
+//! Searches and short writes come in *steps*, each at fixed rates, and a step ends only when all
+//! its requests have. Sellers and the report outlast steps, and go on beside them. How many sellers
+//! there are follows the rate of writes.
+
+mod arrivals;
+mod auditors;
+mod market;
+mod ranks;
+mod sellers;
+mod step;
+mod writes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use snapdex_larkspur::Catalogue;
+
+use self::market::Market;
+pub use self::sellers::Timing;
+pub use self::step::{Goal, Rates, Step};
+use crate::check::Evidence;
+use crate::series::Series;
+use crate::system::System;
+
+/// The traffic of one run.
+pub struct Traffic(Arc<Market>);
+
+impl Traffic {
+    /// Opens the sessions and pins the report's snapshot. `minute` is how long a seller takes.
+    pub async fn start(
+        system: Arc<dyn System>,
+        catalogue: Catalogue,
+        seed: u64,
+        minute: Duration,
+    ) -> Result<Traffic> {
+        let market = Arc::new(Market::open(system, catalogue, seed, minute).await?);
+        auditors::start(&market).await?;
+        market.tasks.spawn(sellers::follow_the_write_rate(market.clone()));
+        Ok(Traffic(market))
+    }
+
+    /// Searches and writes at `rates` for `length`, or until it is sure to miss `goal`.
+    pub async fn step(&self, rates: Rates, length: Duration, goal: Goal) -> Result<Step> {
+        step::run(&self.0, rates, length, goal).await
+    }
+
+    /// Goes on at `rates` until `work` is done.
+    pub async fn during<T>(
+        &self,
+        rates: Rates,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        step::run_during(&self.0, rates, work).await
+    }
+
+    /// Keeps the answers to some fresh searches. It holds up commits, so it is not for use in a
+    /// step that is measured.
+    pub async fn sample_fresh_searches(&self) -> Result<()> {
+        auditors::sample_fresh_searches(&self.0).await
+    }
+
+    /// Checks sellers' searches by scan, which is not for use in a step that is measured either.
+    pub async fn check_seller_searches(&self) -> Result<()> {
+        sellers::check_by_scan(&self.0).await
+    }
+
+    /// Times `count` transactions, spread over `length`, that each edit `rows` rows and search.
+    pub async fn time_edits(&self, rows: u64, count: u32, length: Duration) -> Result<Vec<Timing>> {
+        sellers::time_edits(&self.0, rows, count, length).await
+    }
+
+    /// Ends the sellers and the report, and returns their figures for the whole run.
+    pub async fn stop(&self) -> Value {
+        let market = &self.0;
+        market.write_rate.send_replace(0.0);
+        market.closing.cancel();
+        market.tasks.close();
+        market.tasks.wait().await;
+        let notes = market.notes.lock();
+        let summary = |millis: &[f64]| {
+            let series: Series = millis.iter().copied().collect();
+            let (median, worst) = (series.percentile(50), series.percentile(100));
+            json!({"count": series.len(), "p50_ms": median, "worst_ms": worst})
+        };
+        json!({"whole_run": {
+            "reports": summary(&notes.report_millis),
+            "searches_of_slow_sellers": summary(&notes.seller_search_millis),
+            "failed_requests": notes.failures,
+        }})
+    }
+
+    pub fn system(&self) -> &dyn System {
+        &*self.0.system
+    }
+
+    pub fn evidence(&self) -> &Evidence {
+        &self.0.evidence
+    }
+}

@@ -1,0 +1,170 @@
+//! Sellers, who edit thousands of rows in one transaction and search as they go.
+//!
+//! A seller puts listings into a sale, a thousand at a step: each gets a new price and the sale's
+//! tag. After each step the seller searches for that tag. Nobody else has it, so the total must be
+//! exactly the number of rows edited so far, and every such search is checked for that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use snapdex_larkspur::{Random, sale_search};
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_postgres::Client;
+
+use super::market::Market;
+use super::ranks::{Claim, Use};
+use crate::check::{self, Kind};
+use crate::series::millis;
+
+const WRITES_A_SELLER: f64 = 1_000.0;
+const ROWS_A_STEP: u64 = 1_000;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+/// How long the parts of a seller's transaction took.
+pub struct Timing {
+    pub edit: Duration,
+    pub search: Duration,
+    /// Absent if it rolled back.
+    pub commit: Option<Duration>,
+}
+
+/// Keeps one seller at work for each 1,000 transactions a second, rounded up.
+pub async fn follow_the_write_rate(market: Arc<Market>) {
+    let mut rate = market.write_rate.subscribe();
+    for place in 0.. {
+        let wanted = rate.wait_for(|&rate| has_room(rate, place));
+        if market.closing.run_until_cancelled(wanted).await.is_none() {
+            return;
+        }
+        market.tasks.spawn(keep_selling(market.clone(), place));
+    }
+}
+
+fn has_room(write_rate: f64, place: u32) -> bool {
+    write_rate > f64::from(place) * WRITES_A_SELLER
+}
+
+async fn keep_selling(market: Arc<Market>, place: u32) {
+    let mut rate = market.write_rate.subscribe();
+    loop {
+        let wanted = rate.wait_for(|&rate| has_room(rate, place));
+        if market.closing.run_until_cancelled(wanted).await.is_none() {
+            return;
+        }
+        if market.tolerate(sell_slowly(&market, place).await).is_none() {
+            sleep(PAUSE_AFTER_FAILURE).await;
+        }
+    }
+}
+
+/// One transaction of a minute. It ends early if the rate of writes leaves no room for it.
+async fn sell_slowly(market: &Market, place: u32) -> Result<()> {
+    let (began, mut rate) = (Instant::now(), market.write_rate.subscribe());
+    let mut lasts_until = async |share_of_minute: f64| {
+        tokio::select! {
+            biased;
+            _ = rate.wait_for(|&rate| !has_room(rate, place)) => false,
+            () = sleep_until(began + market.minute.mul_f64(share_of_minute)) => true,
+        }
+    };
+    let mut sale = Sale::begin(market).await?;
+    let (rows, phase) = (sale.random.within(1_000..=5_000), sale.random.fraction());
+    let steps = rows.div_ceil(ROWS_A_STEP);
+    for step in 0..steps {
+        if !lasts_until((step as f64 + phase) / steps as f64).await {
+            break;
+        }
+        sale.edit(ROWS_A_STEP.min(rows - step * ROWS_A_STEP)).await?;
+        let took = sale.search().await?;
+        market.notes.lock().seller_search_millis.push(millis(took));
+    }
+    lasts_until(1.0).await;
+    let rolls_back = sale.random.below(3) == 0;
+    sale.end(rolls_back).await.map(drop)
+}
+
+/// Times `count` transactions of one step each, begun at even intervals over `length`.
+pub async fn time_edits(
+    market: &Market,
+    rows: u64,
+    count: u32,
+    length: Duration,
+) -> Result<Vec<Timing>> {
+    let one = async |number: u32| {
+        sleep(length * number / count).await;
+        let mut sale = Sale::begin(market).await?;
+        let (edit, search) = (sale.edit(rows).await?, sale.search().await?);
+        let rolls_back = number % 3 == 2;
+        let end = sale.end(rolls_back).await?;
+        Ok(Timing { edit, search, commit: (!rolls_back).then_some(end) })
+    };
+    try_join_all((0..count).map(one)).await
+}
+
+/// One transaction of two steps, with a scan beside each search.
+pub async fn check_by_scan(market: &Market) -> Result<()> {
+    let mut sale = Sale::begin(market).await?;
+    for _ in 0..2 {
+        sale.edit(ROWS_A_STEP).await?;
+        let body = sale_search(&sale.tag);
+        let [answer, expected] = market.system.search_and_scan_within(&sale.session, &body).await?;
+        market.evidence.record(Kind::Seller, check::compare(&body, &answer, &expected));
+    }
+    sale.end(false).await.map(drop)
+}
+
+/// A seller's open transaction. Each of its methods returns how long the system took.
+struct Sale<'a> {
+    market: &'a Market,
+    session: Client,
+    random: Random,
+    tag: String,
+    claims: Vec<Claim>,
+    edited: u64,
+}
+
+impl<'a> Sale<'a> {
+    async fn begin(market: &'a Market) -> Result<Self> {
+        let (session, mut random) = (market.system.session().await?, market.random());
+        session.batch_execute("BEGIN").await?;
+        let tag = format!("sale-{:x}", random.bits());
+        Ok(Sale { market, session, random, tag, claims: Vec::new(), edited: 0 })
+    }
+
+    async fn edit(&mut self, rows: u64) -> Result<Duration> {
+        const EDIT: &str = "UPDATE listings SET price = price + 1, tags = $2 WHERE id = ANY($1)";
+        let claims = self.market.ranks.lock().claim(rows, Use::Sole, &mut self.random);
+        let ids: Vec<i64> = claims.iter().map(|claim| claim.id).collect();
+        self.claims.extend(claims);
+        let began = Instant::now();
+        self.edited += self.session.execute(EDIT, &[&ids, &vec![&self.tag]]).await?;
+        Ok(began.elapsed())
+    }
+
+    async fn search(&self) -> Result<Duration> {
+        let (began, body) = (Instant::now(), sale_search(&self.tag));
+        let answer = self.market.system.search_within(&self.session, &body).await?;
+        let took = began.elapsed();
+        let verdict = check::total(&answer).and_then(|total| {
+            ensure!(total == self.edited, "a seller edited {} rows and found {total}", self.edited);
+            Ok(())
+        });
+        self.market.evidence.record(Kind::SellerTotal, verdict);
+        Ok(took)
+    }
+
+    async fn end(self, rolls_back: bool) -> Result<Duration> {
+        let _gate = self.market.gate.read().await;
+        let began = Instant::now();
+        self.session.batch_execute(if rolls_back { "ROLLBACK" } else { "COMMIT" }).await?;
+        Ok(began.elapsed())
+    }
+}
+
+impl Drop for Sale<'_> {
+    fn drop(&mut self) {
+        self.market.ranks.lock().release(&self.claims);
+    }
+}

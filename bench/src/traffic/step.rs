@@ -1,0 +1,294 @@
+//! One step: searches and short writes at fixed rates, and all that was measured meanwhile.
+
+use std::fmt;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use snapdex_larkspur::Random;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::arrivals;
+use super::market::Market;
+use super::writes::{Outcome, Write};
+use crate::peak::Attempt;
+use crate::series::{Series, millis};
+use crate::system::{Counters, System};
+use crate::{check, usage};
+
+const SEARCH_LIMIT_MILLIS: f64 = 100.0;
+const COMMIT_LIMIT_MILLIS: f64 = 25.0;
+/// A step is given up once this many seconds of its arrivals are unanswered.
+const BACKLOG_SECONDS: f64 = 5.0;
+
+/// Arrivals a second.
+#[derive(Clone, Copy, Debug)]
+pub struct Rates {
+    pub searches: f64,
+    pub writes: f64,
+}
+
+/// Whose p99 must stay within its limit. Under any goal, no request may fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    Searches,
+    Commits,
+    None,
+}
+
+/// What a step measured.
+pub struct Step {
+    pub rates: Rates,
+    goal: Goal,
+    /// Whether arrivals went on for as long as they were meant to.
+    is_whole: bool,
+    /// From the first arrival to the last answer.
+    pub seconds: f64,
+    pub search_millis: Series,
+    pub matches: Series,
+    /// The searches that had been sent before in this run.
+    pub repeats: usize,
+    /// Of the transactions that committed a change.
+    pub commit_millis: Series,
+    pub failures: u64,
+    /// How long after they were due the driver got round to requests.
+    pub lateness_millis: Series,
+    pub used: Meters,
+}
+
+/// Running totals, or the difference between two readings of them.
+#[derive(Clone, Copy)]
+pub struct Meters {
+    pub node_cpu_seconds: f64,
+    pub store_cpu_seconds: f64,
+    pub driver_cpu_seconds: f64,
+    /// These two are for the average node.
+    pub feed_messages: f64,
+    pub feed_bytes: f64,
+}
+
+/// A step in progress.
+struct Progress {
+    market: Arc<Market>,
+    rates: Rates,
+    goal: Goal,
+    /// With more slow requests than this, p99 is sure to be over its limit.
+    most_slow: f64,
+    tally: Mutex<Tally>,
+    requests: TaskTracker,
+    given_up: CancellationToken,
+}
+
+#[derive(Default)]
+struct Tally {
+    search_millis: Vec<f64>,
+    matches: Vec<f64>,
+    hashes: Vec<u64>,
+    commit_millis: Vec<f64>,
+    lateness_millis: Vec<f64>,
+    slow: u64,
+    failures: u64,
+}
+
+/// Runs a step, and prints a line about it.
+pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goal) -> Result<Step> {
+    let progress = Progress::new(market, rates, length, goal);
+    let before = Meters::read(&*market.system).await?;
+    let began = Instant::now();
+    progress.send(length).await?;
+    let seconds = began.elapsed().as_secs_f64();
+    let used = Meters::read(&*market.system).await?.since(before);
+
+    let tally = std::mem::take(&mut *progress.tally.lock());
+    let sent = &mut market.notes.lock().searches_sent;
+    let step = Step {
+        rates,
+        goal,
+        is_whole: !progress.given_up.is_cancelled(),
+        seconds,
+        search_millis: Series::from_iter(tally.search_millis),
+        matches: Series::from_iter(tally.matches),
+        repeats: tally.hashes.into_iter().filter(|&hash| !sent.insert(hash)).count(),
+        commit_millis: Series::from_iter(tally.commit_millis),
+        failures: tally.failures,
+        lateness_millis: Series::from_iter(tally.lateness_millis),
+        used,
+    };
+    println!("{step}");
+    Ok(step)
+}
+
+/// Sends traffic that is not measured, until `work` is done.
+pub async fn run_during<T>(
+    market: &Arc<Market>,
+    rates: Rates,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let progress = Progress::new(market, rates, Duration::MAX, Goal::None);
+    let (sent, done) = tokio::join!(progress.send(Duration::MAX), async {
+        let done = work.await;
+        if progress.given_up.is_cancelled() {
+            println!("the traffic fell too far behind, and was stopped for the rest of this part");
+        }
+        progress.given_up.cancel();
+        done
+    });
+    sent.and(done)
+}
+
+impl Progress {
+    fn new(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goal) -> Arc<Self> {
+        let rate = if goal == Goal::Commits { rates.writes } else { rates.searches };
+        Arc::new(Progress {
+            market: market.clone(),
+            rates,
+            goal,
+            most_slow: rate * length.as_secs_f64() / 100.0,
+            tally: Mutex::default(),
+            requests: TaskTracker::new(),
+            given_up: CancellationToken::new(),
+        })
+    }
+
+    /// Sends requests for `length`, and waits for their answers.
+    async fn send(self: &Arc<Self>, length: Duration) -> Result<()> {
+        // If the run is interrupted, this is what ends the threads.
+        let interrupted = self.given_up.clone().drop_guard();
+        self.market.write_rate.send_replace(self.rates.writes);
+        tokio::try_join!(
+            self.pace(self.rates.searches, length, Self::search),
+            self.pace(self.rates.writes, length, Self::write),
+        )?;
+        self.requests.close();
+        self.requests.wait().await;
+        interrupted.disarm();
+        Ok(())
+    }
+
+    async fn pace<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        rate: f64,
+        length: Duration,
+        request: fn(Arc<Self>, Instant, Random) -> F,
+    ) -> Result<()> {
+        let (this, runtime) = (self.clone(), Handle::current());
+        let times = arrivals::times(rate, self.market.random()).take_while(move |&at| at < length);
+        let most_waiting = (self.rates.searches + self.rates.writes) * BACKLOG_SECONDS;
+        let mut random = self.market.random();
+        let arrive = move |due| {
+            let request = request(this.clone(), due, Random::new(random.bits()));
+            this.requests.spawn_on(request, &runtime);
+            if this.requests.len() as f64 > most_waiting {
+                this.given_up.cancel();
+            }
+            !this.given_up.is_cancelled()
+        };
+        Ok(spawn_blocking(move || arrivals::pace(times, arrive)).await?)
+    }
+
+    async fn search(self: Arc<Self>, due: Instant, mut random: Random) {
+        let market = &self.market;
+        let body = market.catalogue.search(&mut random).body;
+        let lateness = due.elapsed();
+        let search = async { check::total(&market.system.search(&body, None).await?) };
+        let total = market.attempt(search).await;
+        let took = millis(due.elapsed());
+
+        let mut tally = self.tally.lock();
+        tally.hashes.push(foldhash::quality::FixedState::default().hash_one(&body));
+        if let Some(total) = total {
+            tally.search_millis.push(took);
+            tally.matches.push(total as f64);
+        }
+        let is_slow = self.goal == Goal::Searches && took > SEARCH_LIMIT_MILLIS;
+        self.count(&mut tally, lateness, is_slow, total.is_none());
+    }
+
+    async fn write(self: Arc<Self>, due: Instant, mut random: Random) {
+        let Market { catalogue, ranks, sessions, gate, .. } = &*self.market;
+        let write = Write::draw(catalogue, &mut ranks.lock(), &mut random);
+        let lateness = due.elapsed();
+        let _gate = gate.read().await;
+        let outcome = self.market.attempt(sessions.run(&write, catalogue)).await;
+        let took = millis(due.elapsed());
+        write.finish(&mut ranks.lock(), outcome.unwrap_or(Outcome::Unchanged));
+
+        let mut tally = self.tally.lock();
+        let counts = outcome == Some(Outcome::Changed);
+        tally.commit_millis.extend(counts.then_some(took));
+        let is_slow = self.goal == Goal::Commits && counts && took > COMMIT_LIMIT_MILLIS;
+        self.count(&mut tally, lateness, is_slow, outcome.is_none());
+    }
+
+    fn count(&self, tally: &mut Tally, lateness: Duration, is_slow: bool, has_failed: bool) {
+        tally.lateness_millis.push(millis(lateness));
+        tally.slow += u64::from(is_slow);
+        tally.failures += u64::from(has_failed);
+        if self.goal != Goal::None && (has_failed || tally.slow as f64 > self.most_slow) {
+            self.given_up.cancel();
+        }
+    }
+}
+
+impl Meters {
+    async fn read(system: &dyn System) -> Result<Meters> {
+        let Counters { feed_messages, feed_bytes, .. } = system.counters().await?;
+        let processes = system.processes()?;
+        let cpu = |pids: &[u32]| pids.iter().copied().map(usage::cpu_seconds).sum::<Result<f64>>();
+        Ok(Meters {
+            node_cpu_seconds: cpu(&processes.nodes)?,
+            store_cpu_seconds: cpu(&processes.stores)?,
+            driver_cpu_seconds: cpu(&[std::process::id()])?,
+            feed_messages: feed_messages / processes.nodes.len() as f64,
+            feed_bytes: feed_bytes / processes.nodes.len() as f64,
+        })
+    }
+
+    fn since(self, before: Meters) -> Meters {
+        Meters {
+            node_cpu_seconds: self.node_cpu_seconds - before.node_cpu_seconds,
+            store_cpu_seconds: self.store_cpu_seconds - before.store_cpu_seconds,
+            driver_cpu_seconds: self.driver_cpu_seconds - before.driver_cpu_seconds,
+            feed_messages: self.feed_messages - before.feed_messages,
+            feed_bytes: self.feed_bytes - before.feed_bytes,
+        }
+    }
+}
+
+impl Attempt for Step {
+    fn passed(&self) -> bool {
+        let is_within_limit = match self.goal {
+            Goal::Searches => self.search_millis.percentile(99) <= SEARCH_LIMIT_MILLIS,
+            Goal::Commits => self.commit_millis.percentile(99) <= COMMIT_LIMIT_MILLIS,
+            Goal::None => true,
+        };
+        self.is_whole && self.failures == 0 && is_within_limit
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Step { rates, seconds, used, .. } = self;
+        write!(f, "{seconds:4.1} s")?;
+        for (rate, name, millis) in [
+            (rates.searches, "searches", &self.search_millis),
+            (rates.writes, "writes", &self.commit_millis),
+        ] {
+            let (median, p99) = (millis.percentile(50), millis.percentile(99));
+            write!(f, " | {rate:5.0} {name}/s, p50 {median:5.1} p99 {p99:6.1} ms")?;
+        }
+        let [nodes, stores, driver] =
+            [used.node_cpu_seconds, used.store_cpu_seconds, used.driver_cpu_seconds]
+                .map(|cpu| cpu / seconds);
+        write!(f, " | cores: nodes {nodes:4.1} stores {stores:.1} driver {driver:.1} | ")?;
+        match self.failures {
+            0 => f.write_str(if self.passed() { "ok" } else { "broke" }),
+            failures => write!(f, "{failures} failed"),
+        }
+    }
+}

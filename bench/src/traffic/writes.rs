@@ -1,0 +1,184 @@
+//! Short transactions, as an application sends them: prepared statements on a pool of sessions.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use snapdex_larkspur::{Catalogue, Random};
+use tokio::sync::Semaphore;
+use tokio_postgres::{Client, Statement};
+
+use super::ranks::{Claim, Ranks, Use};
+use crate::system::System;
+
+/// Enough for 25,000 transactions a second that take 20 ms each.
+const SESSIONS: usize = 500;
+const ROLLBACK_PERCENT: u64 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Stock,
+    Price,
+    Checkout,
+    Insert,
+    Delete,
+    Title,
+}
+
+/// One short transaction.
+pub struct Write {
+    kind: Kind,
+    rolls_back: bool,
+    claims: Vec<Claim>,
+    /// The id of the row to insert, or of the listing to take new values from.
+    source_id: i64,
+    stock_change: i32,
+}
+
+/// How a transaction ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    Changed,
+    /// It rolled back, or its rows had gone.
+    Unchanged,
+}
+
+impl Write {
+    /// The next transaction of the mix. Its rows are claimed until [`Self::finish`].
+    pub fn draw(catalogue: &Catalogue, ranks: &mut Ranks, random: &mut Random) -> Write {
+        let (kind, rows, wanted) = match random.below(100) {
+            0..35 => (Kind::Stock, 1, Use::Shared),
+            35..70 => (Kind::Price, 1, Use::Shared),
+            70..85 => (Kind::Checkout, random.within(2..=4), Use::Shared),
+            85..92 => (Kind::Insert, 0, Use::Shared),
+            92..99 => (Kind::Delete, 1, Use::Sole),
+            _ => (Kind::Title, 1, Use::Shared),
+        };
+        Write {
+            kind,
+            rolls_back: random.percent(ROLLBACK_PERCENT),
+            claims: ranks.claim(rows, wanted, random),
+            source_id: match kind {
+                Kind::Insert => ranks.new_id(),
+                _ => random.within(1..=catalogue.rows()) as i64,
+            },
+            stock_change: random.within(1..=9) as i32,
+        }
+    }
+
+    /// Tells `ranks` what became of the rows. A transaction that failed counts as unchanged.
+    pub fn finish(self, ranks: &mut Ranks, outcome: Outcome) {
+        match (self.kind, outcome) {
+            (Kind::Insert, Outcome::Changed) => ranks.take_over(self.source_id),
+            (Kind::Delete, Outcome::Changed) => ranks.vacate(self.claims[0]),
+            _ => ranks.release(&self.claims),
+        }
+    }
+}
+
+/// The pool.
+pub struct Sessions {
+    system: Arc<dyn System>,
+    idle: Mutex<Vec<Session>>,
+    places: Semaphore,
+}
+
+impl Sessions {
+    pub async fn open(system: Arc<dyn System>) -> Result<Sessions> {
+        let opening = stream::iter(0..SESSIONS).map(|_| Session::open(&*system));
+        let idle = Mutex::new(opening.buffer_unordered(16).try_collect().await?);
+        Ok(Sessions { system, idle, places: Semaphore::new(SESSIONS) })
+    }
+
+    /// Runs a transaction as soon as a session is free. A session that fails is not used again.
+    pub async fn run(&self, write: &Write, catalogue: &Catalogue) -> Result<Outcome> {
+        let _place = self.places.acquire().await?;
+        let idle = self.idle.lock().pop();
+        let session = match idle {
+            Some(session) => session,
+            None => Session::open(&*self.system).await?,
+        };
+        let outcome = session.run(write, catalogue).await?;
+        self.idle.lock().push(session);
+        Ok(outcome)
+    }
+}
+
+struct Session {
+    client: Client,
+    stock: Statement,
+    price: Statement,
+    title: Statement,
+    delete: Statement,
+}
+
+impl Session {
+    async fn open(system: &dyn System) -> Result<Session> {
+        let client = system.session().await?;
+        let (stock, price, title, delete) = tokio::try_join!(
+            // Stock wraps round, so that it stays spread from 0 to 9 however long the run.
+            client.prepare("UPDATE listings SET stock = (stock + $2) % 10 WHERE id = $1"),
+            client.prepare("UPDATE listings SET price = $2 WHERE id = $1"),
+            client.prepare("UPDATE listings SET title = $2 WHERE id = $1"),
+            client.prepare("DELETE FROM listings WHERE id = $1"),
+        )?;
+        Ok(Session { client, stock, price, title, delete })
+    }
+
+    async fn run(&self, write: &Write, catalogue: &Catalogue) -> Result<Outcome> {
+        let needs_block = write.rolls_back || write.kind == Kind::Checkout;
+        if needs_block {
+            self.client.batch_execute("BEGIN").await?;
+        }
+        let changed = self.change(write, catalogue).await?;
+        if needs_block {
+            self.client.batch_execute(if write.rolls_back { "ROLLBACK" } else { "COMMIT" }).await?;
+        }
+        Ok(if changed > 0 && !write.rolls_back { Outcome::Changed } else { Outcome::Unchanged })
+    }
+
+    async fn change(&self, write: &Write, catalogue: &Catalogue) -> Result<u64> {
+        let Session { client, stock, price, title, delete } = self;
+        let source = || catalogue.listing(write.source_id);
+        if write.kind == Kind::Insert {
+            let insert = format!("INSERT INTO listings VALUES {}", source().sql_values());
+            client.batch_execute(&insert).await?;
+            return Ok(1);
+        }
+        let mut changed = 0;
+        for Claim { id, .. } in &write.claims {
+            changed += match write.kind {
+                Kind::Stock => client.execute(stock, &[id, &write.stock_change]).await?,
+                Kind::Checkout => client.execute(stock, &[id, &9i32]).await?,
+                Kind::Price => client.execute(price, &[id, &source().price_cents]).await?,
+                Kind::Title => client.execute(title, &[id, &source().title()]).await?,
+                Kind::Delete => client.execute(delete, &[id]).await?,
+                Kind::Insert => 0,
+            };
+        }
+        Ok(changed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_mix_has_its_shares() {
+        let (catalogue, random) = (Catalogue::new(1, 1_000_000), &mut Random::new(1));
+        let ranks = &mut Ranks::new(catalogue.clone());
+        let writes: Vec<_> = (0..100_000).map(|_| Write::draw(&catalogue, ranks, random)).collect();
+        let assert_share = |percent: f64, test: &dyn Fn(&Write) -> bool| {
+            let found = writes.iter().filter(|write| test(write)).count() as f64 / 1000.0;
+            assert!((found - percent).abs() < 0.4, "{found}% instead of {percent}%");
+        };
+        assert_share(70.0, &|write| matches!(write.kind, Kind::Stock | Kind::Price));
+        assert_share(15.0, &|write| (2..=4).contains(&write.claims.len()));
+        assert_share(7.0, &|write| write.kind == Kind::Insert);
+        assert_share(7.0, &|write| write.kind == Kind::Delete);
+        assert_share(1.0, &|write| write.kind == Kind::Title);
+        assert_share(2.0, &|write| write.rolls_back);
+    }
+}
