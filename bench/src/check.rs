@@ -16,6 +16,8 @@ use snapdex_tests::expect_same_answer;
 use crate::system::{Pin, System};
 
 const WRONG_ANSWERS_SHOWN: u64 = 5;
+/// This many samples of each kind are checked, however long scans take.
+const FEWEST_TURNS: u32 = 3;
 
 /// The ways in which an answer comes to be checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,7 +82,7 @@ impl Evidence {
         println!("checking answers against the database");
         let began = Instant::now();
         let mut waiting = std::mem::take(&mut *self.waiting.lock());
-        loop {
+        for turn in 1.. {
             for Sample { kind, pin, body, answers } in waiting.values_mut().filter_map(Vec::pop) {
                 let expected = system.scan(&pin, &body).await.context("cannot scan")?;
                 for answer in answers {
@@ -88,10 +90,11 @@ impl Evidence {
                 }
             }
             waiting.retain(|_, samples| !samples.is_empty());
-            if waiting.is_empty() || began.elapsed() > allowance {
-                return Ok(self.figures());
+            if waiting.is_empty() || (turn >= FEWEST_TURNS && began.elapsed() > allowance) {
+                break;
             }
         }
+        Ok(self.figures())
     }
 
     fn figures(&self) -> Value {

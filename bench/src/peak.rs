@@ -2,8 +2,8 @@
 //!
 //! Short trials double the rate until p99 breaks, and then halve the gap between the last rate that
 //! passed and the first that broke. A trial is too short to meet every merge and checkpoint, so the
-//! rate counts only once it has been held. Each hold that breaks lowers it, by more each time, so
-//! that the search ends within its allowance.
+//! rate counts only once it has been held. Each hold that breaks lowers it: a little while there is
+//! time to spare, and a lot for what may be the last try.
 
 use std::time::Duration;
 
@@ -45,14 +45,13 @@ pub async fn find<A: Attempt, F: Future<Output = Result<A>>>(
         *(if passes(middle).await? { &mut good } else { &mut bad }) = middle;
     }
 
-    let (mut rate, mut kept_share) = (good.max(bad / 2.0) * FIRST_HOLD_SHARE, 0.9);
+    let mut rate = good.max(bad / 2.0) * FIRST_HOLD_SHARE;
     loop {
         let held = attempt(rate.max(LOWEST_RATE), hold).await?;
         if held.passed() || Instant::now() + hold > deadline {
             return Ok(held);
         }
-        rate *= kept_share;
-        kept_share = f64::max(kept_share - 0.1, 0.5);
+        rate *= if Instant::now() + 2 * hold > deadline { 0.7 } else { 0.9 };
     }
 }
 
@@ -80,7 +79,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_rate_that_was_held_counts() {
         assert!(matches!(peak(7_300.0, 7_300.0).await, Some(6_500.0..=7_300.0)));
-        assert!(matches!(peak(7_300.0, 5_000.0).await, Some(4_000.0..=5_000.0)));
+        assert!(matches!(peak(7_300.0, 5_000.0).await, Some(3_500.0..=5_000.0)));
         assert!(matches!(peak(200.0, 200.0).await, Some(150.0..=200.0)));
         assert_eq!(peak(7_300.0, 0.0).await, None);
     }
