@@ -29,7 +29,7 @@ pub struct Options {
     /// Repeat the data and traffic of an earlier run [default: a new seed]
     #[arg(long, value_name = "N")]
     pub(crate) seed: Option<u64>,
-    /// How long a rate must be held. Every other period scales with it; only 60 gives a result
+    /// How long a rate must be held. Trials and sellers scale with it; only 60 gives a result
     #[arg(long, value_name = "N", default_value_t = 60)]
     #[arg(value_parser = value_parser!(u64).range(1..=3600))]
     pub(crate) hold_seconds: u64,

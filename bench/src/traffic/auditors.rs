@@ -20,7 +20,7 @@ use crate::check::{Kind, Sample};
 use crate::series::millis;
 use crate::system::Pin;
 
-const REPORTS_A_MINUTE: u32 = 6;
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const PINNED_SAMPLES_A_MINUTE: u32 = 12;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const STILL_MOMENTS: u32 = 6;
@@ -42,14 +42,16 @@ pub async fn start(market: &Arc<Market>) -> Result<()> {
 /// Every answer is at one snapshot, so one scan checks them all.
 async fn keep_reporting(market: Arc<Market>, pin: Pin) {
     let (mut due, mut answers) = (Instant::now(), Vec::new());
+    let report = || market.attempt(market.system.search(FINANCE_REPORT, Some(&pin)));
     while market.is_open_at(due).await {
-        if let Some(answer) = market.attempt(market.system.search(FINANCE_REPORT, Some(&pin))).await
-        {
+        if let Some(answer) = report().await {
             market.notes.lock().report_millis.push(millis(due.elapsed()));
             answers.push(answer);
         }
-        due += market.minute / REPORTS_A_MINUTE;
+        due += REPORT_INTERVAL;
     }
+    // However short the run, one report comes after all its writes.
+    answers.extend(report().await);
     market.evidence.keep(Sample { kind: Kind::Report, pin, body: FINANCE_REPORT.into(), answers });
 }
 

@@ -25,7 +25,7 @@ const FAILURES_SHOWN: u64 = 10;
 pub struct Market {
     pub system: Arc<dyn System>,
     pub catalogue: Catalogue,
-    /// How long a seller takes. The report's period scales with it.
+    /// How long a seller takes.
     pub minute: Duration,
     pub ranks: Mutex<Ranks>,
     pub sessions: Sessions,
