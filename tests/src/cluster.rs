@@ -129,6 +129,11 @@ impl Cluster {
         &self.processes
     }
 
+    /// The same, to change the commands that they are restarted with.
+    pub(crate) fn processes_mut(&mut self) -> &mut [Process] {
+        &mut self.processes
+    }
+
     /// The search nodes.
     pub fn nodes(&self) -> Vec<&Process> {
         self.processes.iter().filter(|process| process.role == Role::Node).collect()

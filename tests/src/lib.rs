@@ -25,6 +25,7 @@ mod faults;
 mod group;
 mod http;
 mod ports;
+pub mod promises;
 pub mod random;
 mod sql;
 mod wait;

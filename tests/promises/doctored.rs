@@ -1,0 +1,251 @@
+//! The judge can fail. Each test takes the record of a real run that kept every promise, makes it
+//! tell of one that did not, and expects to hear which.
+
+use std::sync::LazyLock;
+
+use snapdex_tests::promises::record::*;
+use snapdex_tests::promises::{Fault, Promise, judge};
+
+static RECORD: LazyLock<Record> = LazyLock::new(|| super::check(6, &[Fault::KillLeader]));
+
+#[track_caller]
+fn expect(promise: Promise, words: &str, doctor: impl FnOnce(&mut Record)) {
+    let mut record = RECORD.clone();
+    doctor(&mut record);
+    let found = judge(&record);
+    let told = found.iter().any(|it| it.promise == promise && it.evidence.contains(words));
+    assert!(told, "expected {promise:?} with {words:?}, not {:#?}", &found[..found.len().min(5)]);
+}
+
+fn is_fresh(read: &Read) -> bool {
+    matches!(read.via, Via::Http(_)) && read.token.is_none()
+}
+
+/// The last read of a kind that was answered.
+fn last(record: &mut Record, kind: impl Fn(&Read) -> bool) -> &mut Read {
+    record.reads.iter_mut().rfind(|read| read.reply.is_ok() && kind(read)).unwrap()
+}
+
+fn answer(read: &mut Read) -> &mut Answer {
+    read.reply.as_mut().unwrap()
+}
+
+fn last_page(record: &mut Record) -> &mut Page {
+    answer(last(record, is_fresh)).page.as_mut().unwrap()
+}
+
+/// A fresh answer from early in the run.
+fn early() -> Answer {
+    RECORD.answers().find(|(read, _)| is_fresh(read)).unwrap().1.clone()
+}
+
+fn pinned(read: &Read) -> bool {
+    read.token.is_some_and(|token| RECORD.tokens[&token].pinned)
+}
+
+/// An acknowledged commit that a fresh search shows in a head.
+fn seen_commit(record: &mut Record) -> &mut Transaction {
+    let fresh = || RECORD.answers().filter(|(read, _)| is_fresh(read));
+    let seen = |stamp| fresh().any(|(_, it)| it.lanes.values().any(|sums| sums.head == stamp));
+    let mut all = record.transactions.iter_mut();
+    all.find(|it| it.outcome == Outcome::Acknowledged && seen(it.stamp)).unwrap()
+}
+
+/// A transaction that locked a lane and was rolled back.
+fn abort(record: &mut Record) -> &mut Transaction {
+    let mut all = record.transactions.iter_mut();
+    all.find(|it| it.outcome == Outcome::Aborted && !it.parents.is_empty()).unwrap()
+}
+
+fn show_abort_as(outcome: Outcome, record: &mut Record) {
+    let aborted = abort(record);
+    aborted.outcome = outcome;
+    let (lane, stamp) = (*aborted.parents.keys().next().unwrap(), aborted.stamp);
+    answer(last(record, is_fresh)).lanes.get_mut(&lane).unwrap().head = stamp;
+}
+
+#[test]
+fn a_record_survives_being_kept() {
+    let kept = serde_json::to_vec(&*RECORD).unwrap();
+    assert!(judge(&serde_json::from_slice(&kept).unwrap()).is_empty());
+}
+
+#[test]
+fn a_wrong_count_or_sum() {
+    let doctors: [fn(&mut Sums); 3] = [|it| it.rows += 1, |it| it.ids += 1, |it| it.amounts += 1];
+    for doctor in doctors {
+        expect(Promise::Exact, "lane 2 has", |record| {
+            doctor(answer(last(record, is_fresh)).lanes.get_mut(&2).unwrap())
+        });
+    }
+}
+
+#[test]
+fn a_partial_answer() {
+    expect(Promise::Exact, "the lanes", |it| _ = answer(last(it, is_fresh)).lanes.remove(&3));
+}
+
+#[test]
+fn a_wrong_total_hit_facet_or_score() {
+    expect(Promise::Exact, "the total", |it| last_page(it).total += 1);
+    expect(Promise::Exact, "the hits", |it| _ = last_page(it).hits.pop());
+    expect(Promise::Exact, "the zones", |it| last_page(it).zones[0].1 += 1);
+    expect(Promise::Exact, "the zones", |it| last_page(it).other_zones += 1);
+    expect(Promise::Exact, "scores", |it| last_page(it).hits[0].1 += 1e-4);
+}
+
+#[test]
+fn a_statement_that_touches_the_wrong_number_of_rows() {
+    expect(Promise::Exact, "should touch", |record| {
+        for step in record.transactions.iter_mut().flat_map(|it| &mut it.steps) {
+            if let Step::Edit(_, touched) = step {
+                return *touched += 1;
+            }
+        }
+    });
+}
+
+#[test]
+fn own_writes_that_are_missing() {
+    expect(Promise::OwnWrites, "", |it| {
+        *answer(last(it, |it| it.snapshot.own.is_some())) = early()
+    });
+}
+
+#[test]
+fn a_rollback_to_a_savepoint_that_undoes_nothing() {
+    expect(Promise::OwnWrites, "", |record| {
+        let steps = record.transactions.iter_mut().flat_map(|it| &mut it.steps);
+        steps.filter(|step| matches!(step, Step::RollBack)).for_each(|it| *it = Step::Savepoint);
+    });
+}
+
+#[test]
+fn an_acknowledged_commit_that_is_lost() {
+    expect(Promise::Durable, "Acknowledged", |it| abort(it).outcome = Outcome::Acknowledged);
+}
+
+#[test]
+fn a_row_that_is_lost() {
+    expect(Promise::Durable, "does not end with", |record| _ = record.last_rows.remove(1));
+}
+
+#[test]
+fn a_commit_acknowledged_without_a_majority() {
+    expect(Promise::Majority, "", |record| {
+        let Transaction { began, end, .. } = *seen_commit(record);
+        record.outages.push(Span { from: began - 1, until: end.until + 1 });
+    });
+}
+
+#[test]
+fn an_abort_or_a_dead_client_that_is_in_the_database() {
+    for outcome in [Outcome::Aborted, Outcome::Died] {
+        expect(Promise::Invisible, "is in", |record| seen_commit(record).outcome = outcome);
+    }
+}
+
+#[test]
+fn an_abort_or_a_dead_client_that_only_a_search_shows() {
+    for outcome in [Outcome::Aborted, Outcome::Died] {
+        expect(Promise::Invisible, "not among the commits", |it| show_abort_as(outcome, it));
+    }
+}
+
+#[test]
+fn a_write_that_is_seen_before_its_commit() {
+    expect(Promise::Invisible, "was open until", |it| seen_commit(it).end.from = Micros::MAX);
+}
+
+#[test]
+fn an_unknown_commit_that_comes_and_goes() {
+    expect(Promise::OneOutcome, "", |record| show_abort_as(Outcome::Unknown, record));
+}
+
+#[test]
+fn half_of_a_transaction() {
+    expect(Promise::Atomic, "needs at least", |record| {
+        answer(last(record, is_fresh)).lanes.insert(0, early().lanes[&0]);
+    });
+}
+
+#[test]
+fn two_snapshots_that_each_have_a_commit_which_the_other_lacks() {
+    expect(Promise::OneOrder, "", |record| {
+        answer(last(record, is_fresh)).lanes.insert(8, early().lanes[&8]);
+    });
+}
+
+#[test]
+fn a_stale_answer() {
+    expect(Promise::Fresh, "", |record| *answer(last(record, is_fresh)) = early());
+}
+
+#[test]
+fn an_answer_that_is_older_than_an_earlier_answer() {
+    expect(Promise::Fresh, "", |record| {
+        let acknowledged = |it: &&mut Transaction| it.outcome == Outcome::Acknowledged;
+        let commits = record.transactions.iter_mut().filter(acknowledged);
+        commits.for_each(|commit| commit.outcome = Outcome::Unknown);
+        *answer(last(record, is_fresh)) = early();
+    });
+}
+
+#[test]
+fn a_pin_whose_answer_changes() {
+    expect(Promise::Stable, "", |record| {
+        let newest = last(record, is_fresh).clone();
+        let read = last(record, pinned);
+        let again = Read { reply: Ok(early()), ..read.clone() };
+        read.reply = newest.reply;
+        read.snapshot.taken.until = newest.span.until;
+        record.reads.push(again);
+    });
+}
+
+#[test]
+fn a_pin_that_loses_a_row_to_cleanup() {
+    expect(Promise::Exact, "lane 7 has", |record| {
+        answer(last(record, pinned)).lanes.get_mut(&7).unwrap().rows -= 1;
+    });
+}
+
+#[test]
+fn a_closed_token_that_is_answered() {
+    expect(Promise::Tokens, "was answered", |record| {
+        let read = last(record, |read| read.token.is_some()).clone();
+        record.tokens.get_mut(&read.token.unwrap()).unwrap().closed_from = Some(read.span.from - 1);
+    });
+}
+
+#[test]
+fn an_open_pin_that_is_refused() {
+    expect(Promise::Tokens, "404", |it| {
+        last(it, pinned).reply = Err(Refusal::Http(404, "".into()))
+    });
+}
+
+#[test]
+fn an_error_that_is_not_documented() {
+    let refusals = [404, 500].map(|status| Refusal::Http(status, String::new()));
+    for refusal in refusals.into_iter().chain([Refusal::Malformed(String::new())]) {
+        expect(Promise::Errors, "", |record| last(record, is_fresh).reply = Err(refusal));
+    }
+    for (request, code) in [(Request::Commit, "XX000"), (Request::Statement, "08007")] {
+        let error = (0, request, Refusal::Sql(code.into(), String::new()));
+        expect(Promise::Errors, code, |record| record.errors.push(error));
+    }
+}
+
+#[test]
+fn a_cluster_that_does_not_come_back() {
+    expect(Promise::Recovers, "green", |record| {
+        record.last_rows.clear();
+        record.failures.push("gave up waiting for green health".into());
+    });
+}
+
+#[test]
+fn a_run_in_which_too_little_happened() {
+    expect(Promise::Enough, "pinned answers", |record| record.reads.retain(|read| !pinned(read)));
+}

@@ -1,0 +1,46 @@
+//! The promises, checked under faults with fixed seeds. Between them they have every kind of fault.
+//! `docs/promises.md` says how to run others, and what to do with a failure.
+
+mod doctored;
+
+use std::path::Path;
+
+use snapdex_tests::promises::Fault::{self, *};
+use snapdex_tests::promises::{self, Plan, Record, Schedule, Tally};
+
+fn check(seed: u64, faults: &[Fault]) -> Record {
+    let plan = Plan { seed, schedule: Schedule::Listed(faults.to_vec()) };
+    let keep = Path::new(env!("CARGO_TARGET_TMPDIR")).join("promises");
+    let record = promises::check(&plan, &keep).unwrap_or_else(|error| panic!("{error:#}"));
+    println!("{plan}: {}", Tally::of(&record));
+    record
+}
+
+#[test]
+fn they_hold_when_each_process_is_killed_and_then_all() {
+    check(1, &[KillEach, KillAll, KillLeader, KillSeveral, KillAll]);
+}
+
+#[test]
+fn they_hold_when_disks_come_back_empty_or_old() {
+    check(3, &[EmptyDisk, OlderDisk, EmptyDisk, OlderDisk, EmptyDisk, OlderDisk, KillAll]);
+}
+
+#[test]
+fn they_hold_when_processes_pause_and_majorities_go() {
+    let record =
+        check(7, &[PauseLeader, NoShardMajority, PauseOne, NoStoreMajority, NoShardMajority]);
+    let tried =
+        |from, until| record.transactions.iter().any(|it| (from..until).contains(&it.began));
+    assert!(record.outages.iter().any(|it| tried(it.from, it.until)), "nothing tried to commit");
+}
+
+#[test]
+fn they_hold_when_the_network_is_cut() {
+    check(2, &[IsolateLeader, OneWay, Isolate, Tangle, OneWay]);
+}
+
+#[test]
+fn they_hold_with_sixty_shards() {
+    check(5, &[KillOne, Storm, Rebuild, EmptyDisk, KillAll]);
+}

@@ -1,0 +1,95 @@
+//! Holds a record against each promise. Nothing here touches a cluster or a clock.
+//!
+//! [`model`] replays the clients' statements, and [`contents`] compares every answer with it.
+//! [`chains`] finds which transactions committed, and [`order`] asks whether each answer shows the
+//! right ones. [`refusals`] looks at everything that was not an answer.
+
+mod chains;
+mod contents;
+mod model;
+mod order;
+mod refusals;
+
+use std::fmt;
+
+use super::record::{Read, Record};
+use super::tally::Tally;
+
+/// What can be found broken. `docs/promises.md` gives the words behind each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// An answer has exactly the rows, counts and scores of its snapshot.
+    Exact,
+    /// A transaction sees its own earlier commands.
+    OwnWrites,
+    /// An acknowledged commit is there for ever.
+    Durable,
+    /// No commit is acknowledged without a majority.
+    Majority,
+    /// What has not committed is not seen.
+    Invisible,
+    /// A commit whose outcome is unknown has one outcome.
+    OneOutcome,
+    /// An answer has all of a transaction or none.
+    Atomic,
+    /// All snapshots are points in one order of commits.
+    OneOrder,
+    /// A snapshot has whatever was acknowledged or seen before it was asked for.
+    Fresh,
+    /// A snapshot's answer never changes.
+    Stable,
+    /// A token serves while it is open, and not afterwards.
+    Tokens,
+    /// Every error is a documented one.
+    Errors,
+    /// The cluster works without a minority, turns green again, and verifies.
+    Recovers,
+    /// Not Snapdex's promise, but the run's: that enough happened to mean something.
+    Enough,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// What shows it.
+    pub evidence: String,
+}
+
+/// Every violation in `record`, the gravest kinds first.
+pub fn judge(record: &Record) -> Vec<Violation> {
+    let mut verdict = Verdict::default();
+    let model = model::Model::replay(record, &mut verdict);
+    contents::check(record, &model, &mut verdict);
+    if let Some(chains) = chains::Chains::find(record, &model, &mut verdict) {
+        order::check(record, &model, &chains, &mut verdict);
+    }
+    refusals::check(record, &mut verdict);
+    record.failures.iter().for_each(|failure| verdict.broken(Promise::Recovers, failure));
+    let shortfalls = Tally::of(record).shortfalls();
+    shortfalls.iter().for_each(|shortfall| verdict.broken(Promise::Enough, shortfall));
+    verdict.0.sort_by_key(|violation| violation.promise);
+    verdict.0
+}
+
+#[derive(Default)]
+struct Verdict(Vec<Violation>);
+
+impl Verdict {
+    fn broken(&mut self, promise: Promise, evidence: impl Into<String>) {
+        self.0.push(Violation { promise, evidence: evidence.into() });
+    }
+
+    fn broken_by(&mut self, promise: Promise, read: &Read, what: impl fmt::Display) {
+        let Read { via, snapshot, token, span, .. } = read;
+        let read = format!("{via:?} during {span:?}, with token {token:?}, at {snapshot:?}");
+        self.broken(promise, format!("{what} [{read}]"));
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:?}: {}", self.promise, self.evidence)
+    }
+}

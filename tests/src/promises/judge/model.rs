@@ -1,0 +1,102 @@
+//! What each lane held after each step of each transaction, worked out from the statements alone.
+//!
+//! A transaction starts from the rows that its parent left. A parent sent its `COMMIT` before its
+//! child could lock the head, so replaying them in the order of their ends finds every parent done.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::{Promise, Verdict};
+use crate::promises::record::{Outcome, Record, Stamp, Step, Sums, Transaction};
+use crate::promises::run::HITS;
+use crate::promises::table::{LANES, Lane, Row, Rows, TITLES, ZONES, head_key};
+
+/// All that an answer can reveal of one state of one lane.
+pub struct Summary {
+    pub sums: Sums,
+    pub top: Vec<Row>,
+    pub zones: [u64; ZONES as usize],
+    pub titles: [u64; TITLES.len()],
+}
+
+pub struct Model<'a> {
+    pub transactions: HashMap<Stamp, &'a Transaction>,
+    /// The rows that each transaction left, if it may have committed.
+    pub left: HashMap<(Lane, Stamp), Rows>,
+    /// For each transaction, before its first step and after each.
+    summaries: HashMap<(Lane, Stamp), Vec<Summary>>,
+}
+
+impl<'a> Model<'a> {
+    pub fn replay(record: &'a Record, verdict: &mut Verdict) -> Model<'a> {
+        let transactions = record.transactions.iter().map(|each| (each.stamp, each)).collect();
+        let mut model = Model { transactions, left: HashMap::new(), summaries: HashMap::new() };
+        for lane in 0..LANES {
+            let rows = BTreeMap::from([(head_key(lane), Row::head(lane, 0))]);
+            model.summaries.insert((lane, 0), vec![Summary::of(&rows)]);
+            model.left.insert((lane, 0), rows);
+        }
+        let mut by_end: Vec<_> = record.transactions.iter().collect();
+        by_end.sort_by_key(|transaction| transaction.end.from);
+        for transaction in by_end {
+            for (&lane, &parent) in &transaction.parents {
+                model.replay_lane(transaction, lane, parent, verdict);
+            }
+        }
+        model
+    }
+
+    /// A lane after `steps` steps of the transaction `stamp`, or after all of them.
+    pub fn summary(&self, lane: Lane, stamp: Stamp, steps: Option<usize>) -> Option<&Summary> {
+        let summaries = self.summaries.get(&(lane, stamp))?;
+        steps.map_or(summaries.last(), |steps| summaries.get(steps))
+    }
+
+    fn replay_lane(&mut self, of: &Transaction, lane: Lane, parent: Stamp, verdict: &mut Verdict) {
+        let stamp = of.stamp;
+        let Some(mut rows) = self.left.get(&(lane, parent)).cloned() else {
+            let evidence =
+                format!("{stamp} found {parent}, uncommitted, in the head of lane {lane}");
+            return verdict.broken(Promise::Invisible, evidence);
+        };
+        rows.insert(head_key(lane), Row::head(lane, stamp));
+        let mut summaries = vec![Summary::of(&rows)];
+        let mut savepoints = Vec::new();
+        for step in &of.steps {
+            match step {
+                Step::Edit(edit, touched) if edit.lane() == lane => {
+                    let expected = edit.apply(&mut rows);
+                    if expected != *touched {
+                        let evidence = format!("{stamp}: {step:?} should touch {expected} rows");
+                        verdict.broken(Promise::Exact, evidence);
+                    }
+                }
+                Step::Edit(..) => {}
+                Step::Savepoint => savepoints.push(rows.clone()),
+                Step::RollBack => rows = savepoints.last().cloned().unwrap_or(rows),
+                Step::Release => _ = savepoints.pop(),
+            }
+            summaries.push(Summary::of(&rows));
+        }
+        self.summaries.insert((lane, stamp), summaries);
+        if matches!(of.outcome, Outcome::Acknowledged | Outcome::Unknown) {
+            self.left.insert((lane, stamp), rows);
+        }
+    }
+}
+
+impl Summary {
+    fn of(rows: &Rows) -> Summary {
+        let (mut sums, mut zones, mut titles) = <(Sums, [u64; _], [u64; _])>::default();
+        for row in rows.values() {
+            sums.head = sums.head.max(row.stamp);
+            sums.rows += 1;
+            sums.ids += row.id;
+            sums.amounts += row.amount;
+            titles[row.title as usize] += 1;
+            row.zone.inspect(|&zone| zones[zone as usize] += 1);
+        }
+        let mut sorted: Vec<_> = rows.values().collect();
+        sorted.sort_unstable_by_key(|row| (std::cmp::Reverse(row.amount), row.id));
+        Summary { sums, top: sorted.into_iter().take(HITS).copied().collect(), zones, titles }
+    }
+}

@@ -1,0 +1,63 @@
+//! Whether the cluster refused what it had to, nothing that it must not, and in documented words.
+
+use super::{Promise, Verdict};
+use crate::promises::record::{Outcome, Read, Record, Refusal, Request, Transaction};
+
+pub fn check(record: &Record, verdict: &mut Verdict) {
+    record.reads.iter().for_each(|read| check_read(record, read, verdict));
+    for (at, request, refusal) in &record.errors {
+        let rebuilding = record.rebuilds.iter().any(|span| span.from < *at && *at < span.until);
+        let no_index = *request == Request::Pin && refusal.is_not_found() && rebuilding;
+        if !is_documented(*request, refusal) && !no_index {
+            verdict.broken(Promise::Errors, format!("{request:?} got {refusal:?} at {at}"));
+        }
+    }
+    for Transaction { stamp, began, end, outcome, .. } in &record.transactions {
+        let within = record.outages.iter().find(|it| it.from < *began && end.until < it.until);
+        if let (Outcome::Acknowledged, Some(outage)) = (outcome, within) {
+            let evidence = format!("{stamp} began, and was acknowledged, within {outage:?}");
+            verdict.broken(Promise::Majority, evidence);
+        }
+    }
+}
+
+fn check_read(record: &Record, read: &Read, verdict: &mut Verdict) {
+    let token = read.token.and_then(|token| record.tokens.get(&token));
+    let closed_from = token.and_then(|token| token.closed_from);
+    match &read.reply {
+        Ok(_) if closed_from.is_some_and(|closed| closed < read.span.from) => {
+            verdict.broken_by(Promise::Tokens, read, format!("{token:?} was answered"));
+        }
+        Ok(_) => {}
+        Err(refusal) if refusal.is_not_found() => {
+            let (taken, answered) = (read.snapshot.taken.from, read.span.until);
+            if record.rebuilds.iter().any(|span| span.from < answered && taken < span.until) {
+                return;
+            }
+            match token {
+                Some(token) if token.open_until < answered && !refusal.is("42P01") => {}
+                Some(_) => {
+                    verdict.broken_by(Promise::Tokens, read, format!("{token:?}: {refusal:?}"))
+                }
+                None => verdict.broken_by(Promise::Errors, read, format!("{refusal:?}")),
+            }
+        }
+        Err(refusal) if is_documented(Request::Statement, refusal) => {}
+        Err(refusal) => verdict.broken_by(Promise::Errors, read, format!("{refusal:?}")),
+    }
+}
+
+/// Whether a well-formed request may get this. 57P01 is how PostgreSQL ends a session.
+fn is_documented(request: Request, refusal: &Refusal) -> bool {
+    match refusal {
+        Refusal::Silence => true,
+        Refusal::Malformed(_) => false,
+        Refusal::Http(status, _) => matches!(status, 429 | 503),
+        Refusal::Sql(code, _) => match code.as_str() {
+            "57P03" | "57P01" | "53000" => true,
+            "40001" | "40P01" | "57014" => request != Request::Connect,
+            "08007" => request == Request::Commit,
+            _ => false,
+        },
+    }
+}

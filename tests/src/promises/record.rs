@@ -1,0 +1,218 @@
+//! What the clients sent and got back, and when. It is plain data, so it can be kept and doctored.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::table::{Edit, Lane, Row};
+
+/// Microseconds since the run began, on the one monotonic clock that all clients share.
+pub type Micros = u64;
+
+/// A transaction's number, which it writes into the heads of its lanes. The set-up is 0.
+pub type Stamp = u64;
+
+/// A stretch of time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Span {
+    /// Its start. For a request, this was read before it was sent.
+    pub from: Micros,
+    /// Its end. For a request, this was read after the reply came.
+    pub until: Micros,
+}
+
+/// One whole run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// Every transaction that set out to write.
+    pub transactions: Vec<Transaction>,
+    /// Every search, and every summary read by plain SQL.
+    pub reads: Vec<Read>,
+    /// The life of each token, of either kind, by its number.
+    pub tokens: BTreeMap<u64, Token>,
+    /// Errors in reply to anything but a read.
+    pub errors: Vec<(Micros, Request, Refusal)>,
+    /// When every shard, or the database, certainly had no majority.
+    pub outages: Vec<Span>,
+    /// When the index may have been missing, because it was being built again.
+    pub rebuilds: Vec<Span>,
+    /// What was done to the cluster, for people to read.
+    pub faults: Vec<String>,
+    /// Whatever the cluster failed to do in time: to make progress, to turn green, to verify.
+    pub failures: Vec<String>,
+    /// The database's rows when all was over.
+    pub last_rows: Vec<Row>,
+}
+
+/// One attempt to write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transaction {
+    /// Its number.
+    pub stamp: Stamp,
+    /// When its first statement was about to be sent.
+    pub began: Micros,
+    /// The lanes that it locked, and the stamp that it found in the head of each.
+    pub parents: BTreeMap<Lane, Stamp>,
+    /// What it then did, as far as the database confirmed.
+    pub steps: Vec<Step>,
+    /// When it was committed, rolled back or abandoned.
+    pub end: Span,
+    /// What its client knows of the result.
+    pub outcome: Outcome,
+}
+
+/// A statement within a transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// A change, and how many rows the database said that it touched.
+    Edit(Edit, u64),
+    /// A new savepoint.
+    Savepoint,
+    /// Back to the latest savepoint, which stays.
+    RollBack,
+    /// The latest savepoint is forgotten.
+    Release,
+}
+
+/// How a transaction ended, for its client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Its commit was acknowledged.
+    Acknowledged,
+    /// It was rolled back, or got an error that means it did not commit.
+    Aborted,
+    /// Its connection was cut before any `COMMIT` was sent.
+    Died,
+    /// `COMMIT` was sent, and no answer came, or 08007 did.
+    Unknown,
+}
+
+/// A snapshot, as far as a client can know it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// Reads with the same number must agree on what others have committed.
+    pub number: u64,
+    /// It was taken at some moment within this.
+    pub taken: Span,
+    /// The transaction whose own writes it includes, and how many of its steps.
+    pub own: Option<(Stamp, usize)>,
+}
+
+/// One question and its answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    /// Who was asked, and how.
+    pub via: Via,
+    /// What it should be answered at.
+    pub snapshot: Snapshot,
+    /// The number of the token that it named, if any.
+    pub token: Option<u64>,
+    /// The lane whose hits it asked for.
+    pub lane: Lane,
+    /// When it was asked and answered.
+    pub span: Span,
+    /// What came back.
+    pub reply: Result<Answer, Refusal>,
+}
+
+/// The ways to ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Via {
+    /// `_search` or `_msearch` on this node, counted from 0.
+    Http(usize),
+    /// `snapdex.search`.
+    Search,
+    /// A plain `SELECT`, which does not use the index.
+    Select,
+}
+
+/// What a read was told.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The sums of each lane.
+    pub lanes: BTreeMap<Lane, Sums>,
+    /// What only a search has.
+    pub page: Option<Page>,
+}
+
+/// A lane's rows, boiled down. Amounts are random, so their sum is a checksum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sums {
+    /// The stamp in its head.
+    pub head: Stamp,
+    /// How many rows it has.
+    pub rows: u64,
+    /// The sum of their keys.
+    pub ids: u64,
+    /// The sum of their amounts.
+    pub amounts: u64,
+}
+
+/// The hits of one lane, and a facet of all of them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    /// `hits.total`.
+    pub total: u64,
+    /// The rows with the greatest amounts, and their scores.
+    pub hits: Vec<(Row, f64)>,
+    /// The commonest zones, and their counts.
+    pub zones: Vec<(String, u64)>,
+    /// `sum_other_doc_count` of the zones.
+    pub other_zones: u64,
+}
+
+/// Any reply but an answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// An HTTP status, and a body in the documented shape.
+    Http(u16, String),
+    /// A SQLSTATE and its message.
+    Sql(String, String),
+    /// The connection failed, or the client stopped waiting.
+    Silence,
+    /// Something that has no documented shape.
+    Malformed(String),
+}
+
+/// The kinds of request other than reads, which differ in the errors that they may get.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Opening a session.
+    Connect,
+    /// A statement that commits nothing.
+    Statement,
+    /// A statement that commits.
+    Commit,
+    /// Making or releasing a pin.
+    Pin,
+}
+
+/// What is certain about when a token was open.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Token {
+    /// Whether it is a pin, and not a transaction's.
+    pub pinned: bool,
+    /// It was certainly open until then.
+    pub open_until: Micros,
+    /// It was certainly closed from then on.
+    pub closed_from: Option<Micros>,
+}
+
+impl Refusal {
+    /// Whether this is the error with that SQLSTATE.
+    pub fn is(&self, sqlstate: &str) -> bool {
+        matches!(self, Refusal::Sql(code, _) if code == sqlstate)
+    }
+
+    /// Whether it says that the token or the index is not there.
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Refusal::Http(404, _)) || self.is("72000") || self.is("42P01")
+    }
+}
+
+impl Record {
+    /// The reads that were answered.
+    pub fn answers(&self) -> impl Iterator<Item = (&Read, &Answer)> {
+        self.reads.iter().filter_map(|read| Some((read, read.reply.as_ref().ok()?)))
+    }
+}

@@ -1,0 +1,199 @@
+//! What all clients share, and the requests that any of them can make and record.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+use super::question;
+use super::wire::{Reply, Wire};
+use crate::promises::record::{
+    Answer, Micros, Read, Record, Refusal, Request, Snapshot, Span, Via,
+};
+use crate::promises::table::{LANES, Lane};
+use crate::{Cluster, Http};
+
+const TOKENS_OFFERED: usize = 8;
+
+/// The state of a run.
+pub struct Shared<'a> {
+    pub cluster: &'a Cluster,
+    /// Set once the index exists. Until then, clients only write.
+    pub indexed: AtomicBool,
+    pub stopping: AtomicBool,
+    /// The latest tokens of transactions, for others to use while they end and afterwards.
+    offered: Mutex<VecDeque<Held>>,
+    record: Mutex<Record>,
+    numbers: AtomicU64,
+    start: Instant,
+}
+
+/// A token in a client's hands.
+#[derive(Clone)]
+pub struct Held {
+    pub number: u64,
+    pub text: String,
+    pub snapshot: Snapshot,
+}
+
+/// One thread's connections and dice.
+pub struct Client<'a> {
+    pub shared: &'a Shared<'a>,
+    pub dice: StdRng,
+    pub nodes: Vec<Http>,
+    pub session: Option<Wire>,
+    patience: Duration,
+}
+
+impl<'a> Shared<'a> {
+    pub fn new(cluster: &'a Cluster) -> Self {
+        let (indexed, stopping, offered, record) = Default::default();
+        let (numbers, start) = (AtomicU64::new(1), Instant::now());
+        Shared { cluster, indexed, stopping, offered, record, numbers, start }
+    }
+
+    pub fn now(&self) -> Micros {
+        self.start.elapsed().as_micros() as Micros
+    }
+
+    pub fn since(&self, from: Micros) -> Span {
+        Span { from, until: self.now() }
+    }
+
+    /// A number for a transaction, a snapshot or a token, which nothing else has.
+    pub fn number(&self) -> u64 {
+        self.numbers.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// A snapshot that was taken between `from` and now.
+    pub fn snapshot_since(&self, from: Micros) -> Snapshot {
+        Snapshot { number: self.number(), taken: self.since(from), own: None }
+    }
+
+    pub fn record(&self) -> MutexGuard<'_, Record> {
+        self.record.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn offered(&self) -> MutexGuard<'_, VecDeque<Held>> {
+        self.offered.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn offer(&self, token: Held) {
+        let mut offered = self.offered();
+        offered.push_front(token);
+        offered.truncate(TOKENS_OFFERED);
+    }
+
+    pub fn note_error(&self, request: Request, refusal: &Refusal) {
+        if *refusal != Refusal::Silence && !refusal.is("57P03") {
+            self.record().errors.push((self.now(), request, refusal.clone()));
+        }
+    }
+}
+
+impl<'a> Client<'a> {
+    /// A client that gives up on a session after `patience` without a reply.
+    pub fn new(shared: &'a Shared<'a>, seed: u64, patience: Duration) -> Self {
+        let nodes = (0..shared.cluster.nodes().len()).map(|at| shared.cluster.http(at)).collect();
+        Client { shared, dice: StdRng::seed_from_u64(seed), nodes, session: None, patience }
+    }
+
+    pub fn any_node(&mut self) -> usize {
+        self.dice.random_range(0..self.nodes.len())
+    }
+
+    /// Idles for up to `most_ms`, as a client does between requests.
+    pub fn think(&mut self, most_ms: u64) {
+        thread::sleep(Duration::from_micros(self.dice.random_range(0..=most_ms * 1000)));
+    }
+
+    /// Makes sure of a session, with whichever store gives one, and says whether there is one.
+    pub fn connect(&mut self) -> bool {
+        let mut stores = self.shared.cluster.stores();
+        let first = self.dice.random_range(0..stores.len());
+        stores.rotate_left(first);
+        self.session = self.session.take().or_else(|| {
+            stores.iter().find_map(|store| {
+                let session = Wire::connect(&store.address, self.patience);
+                session.inspect_err(|it| self.shared.note_error(Request::Connect, it)).ok()
+            })
+        });
+        if self.session.is_none() {
+            self.think(100);
+        }
+        self.session.is_some()
+    }
+
+    /// Runs statements. A session that falls silent is dropped, and not replaced unasked.
+    pub fn try_sql(&mut self, statements: &str) -> Result<Reply, Refusal> {
+        let reply = self.session.as_mut().ok_or(Refusal::Silence)?.run(statements);
+        if matches!(reply, Err(Refusal::Silence | Refusal::Malformed(_))) {
+            self.session = None;
+        }
+        reply
+    }
+
+    /// Runs statements, and records any error.
+    pub fn sql(&mut self, request: Request, statements: &str) -> Result<Reply, Refusal> {
+        self.try_sql(statements).inspect_err(|refusal| self.shared.note_error(request, refusal))
+    }
+
+    /// Asks the question and records the reply. `snapshot` says, given the time of asking, what it
+    /// should have been answered at.
+    pub fn read(
+        &mut self,
+        via: Via,
+        token: Option<&Held>,
+        snapshot: impl FnOnce(Micros) -> Snapshot,
+    ) -> Result<Answer, Refusal> {
+        let lane = self.dice.random_range(0..LANES);
+        let from = self.shared.now();
+        let reply = match via {
+            Via::Http(node) => self.ask_node(node, lane, token),
+            Via::Search => self.ask_store(lane),
+            Via::Select => self.try_sql(question::SELECT).and_then(|it| question::selected(&it)),
+        };
+        let (span, snapshot) = (self.shared.since(from), snapshot(from));
+        let token = token.map(|token| token.number);
+        let read = Read { via, snapshot, token, lane, span, reply: reply.clone() };
+        self.shared.record().reads.push(read);
+        reply
+    }
+
+    pub fn read_fresh(&mut self, via: Via) -> Result<Answer, Refusal> {
+        let shared = self.shared;
+        self.read(via, None, |from| shared.snapshot_since(from))
+    }
+
+    pub fn read_token(&mut self, node: usize, token: &Held) -> Result<Answer, Refusal> {
+        self.read(Via::Http(node), Some(token), |_| token.snapshot)
+    }
+
+    fn ask_store(&mut self, lane: Lane) -> Result<Answer, Refusal> {
+        let call = format!("SELECT snapdex.search('items', '{}')", question::search(lane));
+        question::searched(&self.try_sql(&call)?.value()?.parse().unwrap_or(Value::Null))
+    }
+
+    fn ask_node(&mut self, node: usize, lane: Lane, at: Option<&Held>) -> Result<Answer, Refusal> {
+        let (mut search, node) = (question::search(lane), &self.nodes[node]);
+        if let Some(token) = at {
+            search["pit"] = json!({"id": token.text});
+        }
+        if self.dice.random_bool(0.9) {
+            let path = "/items/_search?timeout=2s";
+            return question::searched(&question::body(node.post(path, &search.to_string()))?);
+        }
+        search["timeout"] = "2s".into();
+        let lines = format!("{}\n{search}\n", json!({"index": "items"}));
+        let response = &question::body(node.post("/_msearch", &lines))?["responses"][0];
+        match response["status"].as_u64() {
+            Some(status @ 201..) => Err(question::error(status as u16, response)),
+            _ => question::searched(response),
+        }
+    }
+}

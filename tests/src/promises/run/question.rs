@@ -1,0 +1,118 @@
+//! The one question that every read asks, and how its answers are taken apart.
+//!
+//! It sums every lane, counts the commonest zones, and asks for a page of one lane with scores. So
+//! one answer has every visible row in it, and goes through each round that a search can have.
+
+use serde_json::{Value, json};
+
+use super::wire::Reply;
+use crate::Response;
+use crate::promises::record::{Answer, Page, Refusal, Sums};
+use crate::promises::table::{LANES, Lane, Row, TITLES};
+
+/// How many hits a search asks for.
+pub const HITS: usize = 6;
+/// How many zones it asks for.
+pub const ZONES_SHOWN: usize = 4;
+
+pub const SELECT: &str =
+    "SELECT lane, max(stamp), count(*), sum(id), sum(amount) FROM items GROUP BY lane";
+pub const SELECT_ALL: &str = "SELECT id, stamp, amount, zone, title FROM items ORDER BY id";
+
+pub fn search(lane: Lane) -> Value {
+    json!({
+        "query": {"bool": {"filter": [{"match_all": {}}], "should": [{"match": {"title": TITLES[0]}}]}},
+        "post_filter": {"term": {"lane": lane}},
+        "size": HITS,
+        "sort": [{"amount": "desc"}],
+        "track_scores": true,
+        "aggs": {
+            "zones": {"terms": {"field": "zone", "size": ZONES_SHOWN}},
+            "lanes": {"terms": {"field": "lane", "size": LANES + 1}, "aggs": {
+                "head": {"max": {"field": "stamp"}},
+                "ids": {"sum": {"field": "id"}},
+                "amounts": {"sum": {"field": "amount"}},
+            }},
+        },
+    })
+}
+
+/// The body of a 200, or what the error was.
+pub fn body(response: anyhow::Result<Response>) -> Result<Value, Refusal> {
+    let response = response.map_err(|_| Refusal::Silence)?;
+    let body = response.json().map_err(|_| Refusal::Malformed(response.text.clone()))?;
+    if response.status == 200 { Ok(body) } else { Err(error(response.status, &body)) }
+}
+
+pub fn error(status: u16, body: &Value) -> Refusal {
+    match (body["error"]["type"].as_str(), body["error"]["reason"].as_str()) {
+        (Some(kind), Some(reason)) if body["status"] == status => {
+            Refusal::Http(status, format!("{kind}: {reason}"))
+        }
+        _ => Refusal::Malformed(format!("HTTP {status}: {body}")),
+    }
+}
+
+pub fn searched(response: &Value) -> Result<Answer, Refusal> {
+    parse_search(response).ok_or_else(|| Refusal::Malformed(response.to_string()))
+}
+
+pub fn selected(reply: &Reply) -> Result<Answer, Refusal> {
+    let lanes = reply.rows.iter().map(|row| {
+        let numbers: Vec<u64> = row.iter().map(|text| text.parse().ok()).collect::<Option<_>>()?;
+        let [lane, head, rows, ids, amounts] = numbers.try_into().ok()?;
+        Some((lane, Sums { head, rows, ids, amounts }))
+    });
+    let lanes = lanes.collect::<Option<_>>();
+    Ok(Answer { lanes: lanes.ok_or(Refusal::Malformed(format!("{:?}", reply.rows)))?, page: None })
+}
+
+pub fn selected_row(columns: &[String]) -> Option<Row> {
+    let [id, stamp, amount, zone, title] = columns else { return None };
+    let numbers = [id.parse().ok()?, stamp.parse().ok()?, amount.parse().ok()?];
+    row(numbers, Some(zone.as_str()).filter(|zone| !zone.is_empty()), title)
+}
+
+fn parse_search(response: &Value) -> Option<Answer> {
+    let (hits, zones) = (&response["hits"], &response["aggregations"]["zones"]);
+    let whole_answer = response["timed_out"] == false
+        && response["_shards"]["failed"] == 0
+        && hits["total"]["relation"] == "eq"
+        && zones["doc_count_error_upper_bound"] == 0;
+    let lane = |bucket: &Value| {
+        let [head, ids, amounts] = ["head", "ids", "amounts"].map(|it| whole(&bucket[it]["value"]));
+        let rows = whole(&bucket["doc_count"])?;
+        Some((whole(&bucket["key"])?, Sums { head: head?, rows, ids: ids?, amounts: amounts? }))
+    };
+    let hit = |hit: &Value| {
+        let source = &hit["_source"];
+        let [id, stamp, amount] = ["id", "stamp", "amount"].map(|name| whole(&source[name]));
+        let row = row([id?, stamp?, amount?], source["zone"].as_str(), source["title"].as_str()?)?;
+        (hit["_id"].as_str()?.parse() == Ok(row.id)).then_some((row, hit["_score"].as_f64()?))
+    };
+    let zone = |it: &Value| Some((it["key"].as_str()?.to_string(), whole(&it["doc_count"])?));
+    let page = Page {
+        total: whole(&hits["total"]["value"])?,
+        hits: each(&hits["hits"], hit)?,
+        zones: each(&zones["buckets"], zone)?,
+        other_zones: whole(&zones["sum_other_doc_count"])?,
+    };
+    let lanes = each(&response["aggregations"]["lanes"]["buckets"], lane)?;
+    whole_answer.then_some(Answer { lanes, page: Some(page) })
+}
+
+fn row([id, stamp, amount]: [u64; 3], zone: Option<&str>, title: &str) -> Option<Row> {
+    let zone = zone.map(|zone| zone.trim_start_matches('z').parse()).transpose().ok()?;
+    let title = TITLES.iter().position(|known| *known == title)? as u8;
+    Some(Row { id, stamp, amount, zone, title })
+}
+
+fn each<T, C: FromIterator<T>>(array: &Value, parse: impl Fn(&Value) -> Option<T>) -> Option<C> {
+    array.as_array()?.iter().map(parse).collect()
+}
+
+/// A whole number, which a metric may print with `.0`.
+fn whole(number: &Value) -> Option<u64> {
+    let text = number.as_number()?.to_string();
+    text.strip_suffix(".0").unwrap_or(&text).parse().ok()
+}

@@ -1,0 +1,136 @@
+//! The clients that only read: afresh, at other clients' tokens, and at pins that they keep.
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use serde_json::json;
+
+use super::client::{Client, Held};
+use super::question;
+use crate::promises::record::{Micros, Read, Refusal, Request, Snapshot, Token, Via};
+
+impl Client<'_> {
+    /// Reads in SQL: one statement, or several at one REPEATABLE READ snapshot.
+    pub fn read_by_sql(&mut self) {
+        if !self.connect() {
+            return;
+        }
+        let via = if self.dice.random_bool(0.7) { Via::Search } else { Via::Select };
+        if self.dice.random_bool(0.9) {
+            return drop(self.read_fresh(via));
+        }
+        let from = self.shared.now();
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM items WHERE id = 0";
+        if self.sql(Request::Statement, begin).is_ok() {
+            let snapshot = self.shared.snapshot_since(from);
+            self.think(500);
+            self.read_both_ways(snapshot);
+        }
+        self.roll_back();
+    }
+
+    /// Uses the token of some writer, which may be open, ending or long gone.
+    pub fn read_offered(&mut self) {
+        let offered = Vec::from(self.shared.offered().clone());
+        if let Some(token) = offered.choose(&mut self.dice) {
+            self.read_somehow(token);
+        }
+    }
+
+    /// Reads one of `pins` again, and now and then makes or releases one. Of the `most` that it
+    /// keeps, the first is held to the end if `keep_first`; otherwise cleanup is free to move on.
+    pub fn tend_pins(&mut self, pins: &mut Vec<Held>, most: usize, keep_first: bool) {
+        if pins.is_empty() || self.dice.random_bool(0.03) {
+            pins.extend(self.pin());
+        }
+        if pins.len() > most {
+            let released = pins.remove(usize::from(keep_first));
+            self.release(&released);
+            self.read_somehow(&released);
+        }
+        if let Some(pin) = pins.choose(&mut self.dice) {
+            self.read_somehow(pin);
+        }
+    }
+
+    /// Ends the session's transaction, if it has one, or else the session.
+    pub fn roll_back(&mut self) -> bool {
+        if self.sql(Request::Statement, "ROLLBACK").is_err() {
+            self.session = None;
+        }
+        self.session.is_some()
+    }
+
+    fn read_somehow(&mut self, token: &Held) {
+        if self.dice.random_bool(0.75) {
+            let node = self.any_node();
+            _ = self.read_token(node, token);
+        } else if self.connect() {
+            self.import(token);
+        }
+    }
+
+    /// Reads in SQL at a token's snapshot, which leaves out its maker's writes. The snapshot then
+    /// belongs to this transaction, and must stay whole even if the token closes.
+    fn import(&mut self, token: &Held) {
+        let (from, snapshot) = (self.shared.now(), Snapshot { own: None, ..token.snapshot });
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT";
+        let reply = self.try_sql(&format!("{begin} '{}'; {}", token.text, question::SELECT));
+        let reply = reply.and_then(|reply| question::selected(&reply));
+        let (span, imported) = (self.shared.since(from), reply.is_ok());
+        let token = Some(token.number);
+        self.shared.record().reads.push(Read {
+            via: Via::Select,
+            snapshot,
+            token,
+            lane: 0,
+            span,
+            reply,
+        });
+        if imported {
+            self.think(50);
+            self.read_both_ways(snapshot);
+        }
+        self.roll_back();
+    }
+
+    fn read_both_ways(&mut self, snapshot: Snapshot) {
+        if self.read(Via::Search, None, |_| snapshot).is_ok() {
+            _ = self.read(Via::Select, None, |_| snapshot);
+        }
+    }
+
+    fn pin(&mut self) -> Option<Held> {
+        let (node, from) = (self.any_node(), self.shared.now());
+        let response = self.nodes[node].post("/items/_search/point_in_time?keep_alive=12h", "");
+        let text = question::body(response).and_then(|body| match body["pit_id"].as_str() {
+            Some(text) => Ok(text.to_string()),
+            None => Err(Refusal::Malformed(body.to_string())),
+        });
+        let text = text.inspect_err(|it| self.shared.note_error(Request::Pin, it)).ok()?;
+        let (number, snapshot) = (self.shared.number(), self.shared.snapshot_since(from));
+        let token = Token { pinned: true, open_until: Micros::MAX, closed_from: None };
+        self.shared.record().tokens.insert(number, token);
+        Some(Held { number, text, snapshot })
+    }
+
+    /// Releases a pin. A release that fails is tried again, or the pin would hold cleanup back.
+    fn release(&mut self, pin: &Held) {
+        let (body, open_until) = (json!({"pit_id": [pin.text]}).to_string(), self.shared.now());
+        let mut token = Token { pinned: true, open_until, closed_from: None };
+        for attempt in 0..20 {
+            let node = self.any_node();
+            let response = self.nodes[node].request("DELETE", "/_search/point_in_time", &body);
+            match question::body(response) {
+                Ok(_) => token.closed_from = Some(self.shared.now()),
+                Err(refusal) if refusal.is_not_found() && attempt > 0 => {}
+                Err(refusal) => {
+                    self.shared.note_error(Request::Pin, &refusal);
+                    self.think(300);
+                    continue;
+                }
+            }
+            break;
+        }
+        self.shared.record().tokens.insert(pin.number, token);
+    }
+}
