@@ -59,7 +59,9 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     let runtime = tokio::runtime::Runtime::new()?;
-    runtime.spawn(return_free_memory());
+    if matches!(command, Command::Store(_)) {
+        runtime.spawn(return_free_memory());
+    }
     let done = |()| ExitCode::SUCCESS;
     let outcome = runtime.block_on(async {
         match command {
@@ -75,11 +77,16 @@ fn run(command: Command) -> Result<ExitCode> {
     outcome
 }
 
-/// The allocator gives memory back only while it is busy, so a store that fell idle after a large
-/// load would stay at its peak.
+/// By itself the allocator gives memory back only while it is busy, and only in whole huge pages,
+/// so a store that fell idle after a large load would stay near its peak.
 async fn return_free_memory() {
+    const HUGE_PAGES_MAY_BE_SPLIT: std::ffi::c_long = 1;
+    // SAFETY: this stores a number that only steers purging, and either value of it is sound.
+    unsafe {
+        mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_allow_thp, HUGE_PAGES_MAY_BE_SPLIT)
+    };
     loop {
         tokio::time::sleep(Duration::from_secs(2)).await;
-        let _ = tokio::task::spawn_blocking(|| mimalloc::collect(false)).await;
+        let _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
     }
 }
