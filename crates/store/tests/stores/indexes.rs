@@ -66,6 +66,9 @@ async fn a_dropped_index_holds_up_no_writer_and_a_drop_can_be_undone() {
 #[tokio::test]
 async fn builds_that_race_with_commits_lose_none() {
     let (rig, builder) = Rig::with_rows().await;
+    // Writing to a second index keeps commits waiting in `prepare`, where a build can overtake them.
+    builder.run(&TABLE.replace(" t ", " u ")).await;
+    builder.run(&INDEX.replace("'t'", "'u'")).await;
     let is_building = Cell::new(true);
     let write = async |writer: i64| {
         let (session, mut step) = (rig.connect().await, 0);
@@ -73,8 +76,10 @@ async fn builds_that_race_with_commits_lose_none() {
             // Keys are revisited slowly, so that a lost change is not mended before it is seen.
             step += 1;
             let (id, gone) = (writer * 1000 + step % 1000, writer * 1000 + (step + 500) % 1000);
-            let changes =
-                format!("INSERT INTO t VALUES ({id}, {step}); DELETE FROM t WHERE id = {gone}");
+            let changes = format!(
+                "INSERT INTO t VALUES ({id}, {step}); DELETE FROM t WHERE id = {gone};
+                 INSERT INTO u VALUES ({id}, {step}); DELETE FROM u WHERE id = {gone}"
+            );
             session.run(&changes).await;
         }
     };
