@@ -15,7 +15,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use snapdex_rows::{Database, Error, Result, Savepoint, Snapshot, Transaction};
+use snapdex_rows::{Database, Error, Result, Savepoint, Snapshot, SqlState, Transaction};
 use tokio::sync::mpsc;
 
 /// A process that serves SQL.
@@ -38,7 +38,7 @@ pub trait Tenure: Send + Sync {
     fn escort(&self) -> Box<dyn Escort>;
 }
 
-/// Goes with one transaction from beginning to end. If the transaction aborts, it is dropped,
+/// Goes with one transaction from beginning to end. Unless it commits, it is dropped
 /// just before the [`Transaction`] is.
 #[async_trait]
 pub trait Escort: Send {
@@ -66,7 +66,8 @@ pub trait Escort: Send {
         notices: &Notices,
     ) -> Result<String>;
 
-    /// Commits, even if there are no changes. It is always awaited to its end, so it must bound its
+    /// Commits a transaction that ran any statement, even if that changed nothing.
+    /// It is always awaited to its end, so it must bound its
     /// own wait. An error means that nothing was committed, unless it is 08007.
     async fn commit(self: Box<Self>, transaction: Transaction) -> Result<()>;
 }
@@ -95,11 +96,15 @@ pub enum Call<'a> {
 
 /// Sends the client a `NOTICE`, even while its statement is still running.
 #[derive(Clone)]
-pub struct Notices(pub(crate) mpsc::Sender<String>);
+pub struct Notices(pub(crate) mpsc::Sender<Error>);
 
 impl Notices {
     /// Never waits: a notice is left out if the client is far behind.
     pub fn send(&self, message: impl Into<String>) {
-        let _ = self.0.try_send(message.into());
+        self.send_as(SqlState::SUCCESSFUL_COMPLETION, message);
+    }
+
+    pub(crate) fn send_as(&self, state: SqlState, message: impl Into<String>) {
+        let _ = self.0.try_send(state.because(message));
     }
 }

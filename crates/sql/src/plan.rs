@@ -19,6 +19,7 @@ pub(crate) struct Plan {
     pub hoisted: Vec<Hoisted>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a plan has only one")]
 pub(crate) enum Action {
     Query(Query),
     Write(Write),
@@ -38,7 +39,7 @@ pub(crate) struct Field {
 pub(crate) enum Hoisted {
     Value(Expr),
     Call(Service, Vec<Expr>),
-    Subquery(Query, Reduction),
+    Subquery(Box<Query>, Reduction),
 }
 
 /// A function that needs the session or the host.

@@ -89,7 +89,7 @@ impl Binder<'_> {
         args.iter().map(argument).collect()
     }
 
-    fn scalar_call(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
+    pub(super) fn scalar_call(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         if let Some((_, service, parameters)) = SERVICES.iter().find(|(known, ..)| *known == name) {
             return self.service(name, *service, parameters, args);
         }

@@ -282,7 +282,7 @@ impl Binder<'_> {
             (Reduction::Array, [field]) => array_type(field.kind)?,
             _ => return Err(error::syntax("subquery must return only one column")),
         };
-        Ok(self.hoist(Hoisted::Subquery(query, reduction), kind))
+        Ok(self.hoist(Hoisted::Subquery(Box::new(query), reduction), kind))
     }
 }
 

@@ -161,7 +161,7 @@ fn unconditional_effects(action: &Action) -> usize {
         return 0;
     };
     let is_effect = |expr: &&Expr| expr.kind == Type::Void && matches!(expr.op, Op::Hoisted(_));
-    if rows.len() == 1 { outputs.iter().filter(is_effect).count() } else { 0 }
+    if let [row] = &rows[..] { outputs.iter().chain(row).filter(is_effect).count() } else { 0 }
 }
 
 /// All tables are in the schema `public`.

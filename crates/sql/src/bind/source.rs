@@ -4,6 +4,7 @@ use sqlparser::ast::{self, TableFactor};
 
 use super::Binder;
 use super::call::{function_name, undefined};
+use super::expr::without_aggregate;
 use super::scope::{self, Scope};
 use crate::error::{self, Result, SqlState};
 use crate::expr::Expr;
@@ -61,8 +62,13 @@ impl Binder<'_> {
             }
             ("unnest", 1, _, Some(kind)) => (Source::Unnest(args.remove(0)), kind),
             ("generate_series" | "unnest", ..) => return Err(undefined(function, &args)),
-            _ => return Err(error::unsupported(format!("{function} in FROM"))),
+            _ => {
+                let value = without_aggregate(self.scalar_call(function, args)?, "FROM")?;
+                let kind = value.kind;
+                (Source::Values(vec![vec![value]]), kind)
+            }
         };
+        let function = function.rsplit('.').next().unwrap_or(function);
         let column = alias.as_ref().map_or(function.into(), |alias| name(&alias.name));
         Ok((source, aliased(function, vec![Field::new(column, kind)], alias)?))
     }

@@ -13,6 +13,7 @@
 use std::vec::IntoIter;
 
 use foldhash::HashSet;
+use futures::future::BoxFuture;
 use snapdex_rows::{Table, Transaction};
 
 use super::access::{Access, KeyOrder};
@@ -235,11 +236,7 @@ impl Cursor {
     }
 
     /// A future cannot contain itself.
-    fn next_boxed<'a>(
-        &'a mut self,
-        query: &'a Query,
-        env: &'a Env,
-    ) -> std::pin::Pin<Box<dyn Future<Output = Next> + Send + 'a>> {
+    fn next_boxed<'a>(&'a mut self, query: &'a Query, env: &'a Env) -> BoxFuture<'a, Next> {
         Box::pin(self.next(query, env))
     }
 }

@@ -12,7 +12,9 @@ impl Execution<'_> {
         let (transaction, timeout) = (&mut self.work.transaction, self.settings.lock_timeout);
         let excuse = |result: Result<()>, state: SqlState, is_optional: bool| match result {
             Err(error) if is_optional && error.state == state => {
-                self.notices.send(format!("{error}, skipping"));
+                let is_missing = state == SqlState::UNDEFINED_TABLE;
+                let state = if is_missing { SqlState::SUCCESSFUL_COMPLETION } else { state };
+                self.notices.send_as(state, format!("{error}, skipping"));
                 Ok(())
             }
             result => result,

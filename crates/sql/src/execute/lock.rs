@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use snapdex_rows::{Locked, Table, Version};
 
 use super::Execution;
@@ -31,6 +32,14 @@ pub(super) async fn within<T>(
     })
 }
 
+/// The outcome, if it takes no waiting. A wait that would have been a deadlock is just a wait.
+fn at_once<T>(locking: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+    match locking.now_or_never() {
+        Some(Err(error)) if error.state == SqlState::DEADLOCK_DETECTED => Ok(None),
+        outcome => outcome.transpose(),
+    }
+}
+
 /// What a statement is looking for, and where.
 pub(super) struct Search<'a> {
     pub table: &'a Table,
@@ -54,17 +63,14 @@ impl Execution<'_> {
         contention: Contention,
     ) -> Result<Option<Found>> {
         let locking = self.work.transaction.lock(search.table, &version);
-        let locked = tokio::select! {
-            biased;
-            locked = within(self.settings.lock_timeout, locking) => locked?,
-            () = async {}, if contention != Contention::Wait => match contention {
-                Contention::Skip => Locked::Gone,
-                _ => {
-                    let name = &search.table.schema().name;
-                    return Err(SqlState::LOCK_NOT_AVAILABLE
-                        .because(format!("could not obtain lock on row in relation \"{name}\"")));
-                }
-            },
+        let locked = match contention {
+            Contention::Wait => within(self.settings.lock_timeout, locking).await?,
+            Contention::Skip => at_once(locking)?.unwrap_or(Locked::Gone),
+            Contention::Fail => at_once(locking)?.ok_or_else(|| {
+                let name = &search.table.schema().name;
+                SqlState::LOCK_NOT_AVAILABLE
+                    .because(format!("could not obtain lock on row in relation \"{name}\""))
+            })?,
         };
         Ok(match locked {
             Locked::Unchanged => Some((version, values)),

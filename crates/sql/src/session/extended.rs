@@ -112,7 +112,8 @@ impl Session<'_> {
         }
         self.check_usable(&portal.prepared)?;
         let limit = u64::try_from(execute.max_rows).ok().filter(|limit| *limit > 0);
-        let is_alone = self.client.connection.is_at_sync();
+        // A command's warnings must not depend on whether the Sync behind it has arrived yet.
+        let is_alone = portal.prepared.is_command() || self.client.connection.is_at_sync();
         match self.run_portal(&mut portal, limit, is_alone).await? {
             Some(tag) => self.client.connection.send(CommandComplete::new(tag)),
             None => self.client.connection.send(PortalSuspended::new()),

@@ -55,6 +55,10 @@ impl Prepared {
         matches!(self.body, Body::Empty)
     }
 
+    pub fn is_command(&self) -> bool {
+        matches!(self.body, Body::Command(_))
+    }
+
     /// Whether it may be used in a block that has failed.
     pub fn ends_failure(&self) -> bool {
         matches!(&self.body, Body::Command(command) if command.ends_failure())
@@ -142,8 +146,11 @@ impl<'a> Session<'a> {
             }
         };
         let count = self.give(&mut results, portal, limit.unwrap_or(u64::MAX)).await?;
-        portal.stage = Stage::Giving(results, verb);
-        Ok((Some(count) != limit).then(|| tag(verb, count)))
+        let is_suspended = Some(count) == limit;
+        // A portal lasts as long as its transaction, and a spent one must not hold a snapshot open.
+        let rest = if is_suspended { results } else { Results::Held(Vec::new().into_iter()) };
+        portal.stage = Stage::Giving(rest, verb);
+        Ok((!is_suspended).then(|| tag(verb, count)))
     }
 
     fn execution(&mut self) -> Result<(Execution<'_>, &mut Client<'a>)> {

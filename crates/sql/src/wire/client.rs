@@ -5,10 +5,11 @@
 //! session: the client's death, or the end of the host's tenure. One of those is remembered, and
 //! every later wait fails with it at once.
 
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -25,9 +26,9 @@ const CLOSE_GRACE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Client<'a> {
     pub connection: &'a mut Connection,
-    tenure_ended: Pin<Box<dyn Future<Output = Error> + Send>>,
+    tenure_ended: BoxFuture<'static, Error>,
     cancellations: watch::Receiver<()>,
-    notices: mpsc::Receiver<String>,
+    notices: mpsc::Receiver<Error>,
     deadline: Option<Instant>,
     /// When the client was first found to have stopped sending.
     closed_at: Option<Instant>,
@@ -133,9 +134,8 @@ impl<'a> Client<'a> {
         }
     }
 
-    fn pass_on_notices(&mut self, mut first: Option<String>) {
-        while let Some(message) = first.take().or_else(|| self.notices.try_recv().ok()) {
-            let notice = SqlState::SUCCESSFUL_COMPLETION.because(message);
+    fn pass_on_notices(&mut self, mut first: Option<Error>) {
+        while let Some(notice) = first.take().or_else(|| self.notices.try_recv().ok()) {
             self.connection.report(Severity::Notice, &notice);
         }
     }
