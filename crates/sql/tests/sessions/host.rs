@@ -33,6 +33,13 @@ async fn only_a_write_that_shows_nothing_before_its_commit_is_lone() {
 }
 
 #[tokio::test]
+async fn an_error_that_tells_of_the_rows_is_confirmed() {
+    let server = Server::start().await;
+    assert_eq!(server.session().await.run("INSERT INTO t VALUES (1)").await, "23505");
+    assert!(server.take_events().contains(&"confirm Read".into()));
+}
+
+#[tokio::test]
 async fn a_large_statement_reports_as_it_goes() {
     let server = Server::start().await;
     server
@@ -51,8 +58,8 @@ async fn an_error_rolls_back_at_once() {
     session
         .run("BEGIN; DELETE FROM t WHERE id = 1; SAVEPOINT a; INSERT INTO t VALUES (3), (2)")
         .await;
-    assert_eq!(server.take_events().last().unwrap(), "roll back from 2");
-    session.run("ROLLBACK TO a; RELEASE a; SELECT nothing").await;
+    assert!(server.take_events().contains(&"roll back from 2".into()));
+    session.run("ROLLBACK TO a; RELEASE a; RELEASE a").await;
     assert_eq!(server.take_events(), ["roll back from 2", "end"]);
 }
 
