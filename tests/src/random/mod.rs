@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 pub use searches::next_page;
 use serde_json::Value;
 use snapdex_schema::KeyType;
-pub use table::{COLUMNS, sql_key, sql_row, sql_value};
+pub use table::{COLUMNS, copy_line, sql_key, sql_row, sql_value};
 
 /// A source of rows for one table, and of searches on it.
 pub struct Random {
@@ -46,6 +46,11 @@ impl Random {
         random.null_share = random.pick(&[0.0, 0.1, 0.1, 0.6]);
         random.extreme_share = random.pick(&[0.0, 0.0, 0.003, 0.1]);
         random
+    }
+
+    /// The same source, for a table with this type of key.
+    pub fn with_keys(self, key_type: KeyType) -> Random {
+        Random { key_type, ..self }
     }
 
     /// Another source for the same table, as for another client.

@@ -105,8 +105,19 @@ pub fn sql_key(key: &Key) -> String {
 
 /// A value as a SQL literal, which takes its type from the column.
 pub fn sql_value(value: &Value) -> String {
-    quoted(&match value {
-        Value::Null => return "NULL".to_owned(),
+    text(value).map_or("NULL".to_owned(), |text| quoted(&text))
+}
+
+/// A row as a line of `COPY`'s text format.
+pub fn copy_line(row: &Row) -> String {
+    let escaped = |text: String| text.replace('\\', "\\\\").replace('\n', "\\n");
+    let cells = row.values.iter().map(|value| text(value).map_or("\\N".to_owned(), escaped));
+    format!("{}\t{}\n", escaped(row.key.to_string()), cells.collect::<Vec<_>>().join("\t"))
+}
+
+fn text(value: &Value) -> Option<String> {
+    Some(match value {
+        Value::Null => return None,
         Value::Bool(value) => value.to_string(),
         Value::Int(value) => value.to_string(),
         Value::Double(value) => double_text(*value),

@@ -1,0 +1,209 @@
+//! What the sessions of a run share: the cluster, a count of what they have done, and a verdict.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Mutex, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde_json::{Value, json};
+use snapdex_tests::random::Random;
+use snapdex_tests::{Cluster, PATIENCE, Response, Sql, expect_same_answer, sqlstate};
+
+use super::Shape;
+
+pub const TABLE: &str = "things";
+
+/// Something that a run must do often. An answer counts only if it had a hit, and a write only if
+/// it changed a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Event {
+    Commit,
+    Rollback,
+    DroppedClient,
+    /// A deadlock, or a failure to serialise.
+    Conflict,
+    DuplicateKey,
+    RollbackToSavepoint,
+    Insert,
+    Upsert,
+    Copy,
+    Update,
+    KeyChange,
+    RoutingChange,
+    RoutingToNull,
+    Delete,
+    SqlAnswer,
+    /// An answer to a transaction that had changed something.
+    OwnAnswer,
+    TokenAnswer,
+    TokenRolledBack,
+    ImportedAnswer,
+    PinAnswer,
+    OldPinAnswer,
+}
+
+/// How often the index had begun or finished changing. It is odd while there may be none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Era(u64);
+
+/// What a search came to.
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    Answer(Value),
+    TooManyBuckets,
+    NoIndex,
+    Closed,
+}
+
+pub struct Run {
+    pub cluster: Cluster,
+    pub shape: Shape,
+    era: AtomicU64,
+    counts: Mutex<BTreeMap<Event, u64>>,
+    verdict: OnceLock<Result<()>>,
+}
+
+impl Run {
+    pub fn new(cluster: Cluster, shape: Shape) -> Run {
+        Run { cluster, shape, era: 1.into(), counts: Mutex::default(), verdict: OnceLock::new() }
+    }
+
+    /// Creates the index, or replaces it: in one transaction, in two, or after a false start.
+    pub fn build_index(&self, sql: &mut Sql, random: &mut Random) -> Result<()> {
+        let mut body: Value = random.index_body(self.shape.shards).parse()?;
+        body["settings"]["number_of_replicas"] = self.shape.replicas.into();
+        body["settings"]["routing_column"] = self.shape.routing_column.into();
+        let mut steps = vec![format!("SELECT snapdex.create_index('{TABLE}', '{body}')")];
+        if self.era.fetch_or(1, SeqCst) > 1 {
+            steps.insert(0, format!("SELECT snapdex.drop_index('{TABLE}')"));
+        }
+        if random.chance(0.3) {
+            sql.run(&format!("BEGIN; {}; ROLLBACK", steps.join("; ")))?;
+        }
+        if random.chance(0.5) {
+            sql.run(&format!("BEGIN; {}", steps.join("; ")))?;
+            sql.checked_search(TABLE, r#"{"size": 1000}"#).context("the builder's own search")?;
+            steps = vec!["COMMIT".into()];
+        }
+        steps.iter().try_for_each(|step| sql.run(step).map(drop))?;
+        self.era.fetch_add(1, SeqCst);
+        Ok(())
+    }
+
+    /// To be read before a snapshot is taken.
+    pub fn era(&self) -> Era {
+        Era(self.era.load(SeqCst))
+    }
+
+    /// Whether a snapshot from `era` may find that it has no index.
+    pub fn may_lack_index(&self, era: Era) -> bool {
+        era.0 % 2 == 1 || era != self.era()
+    }
+
+    /// Fails unless the index came to what the scan did, at a snapshot from `era`.
+    pub fn compare(&self, event: Event, era: Era, found: &Outcome, scan: &Outcome) -> Result<()> {
+        match (found, scan) {
+            (Outcome::Answer(found), Outcome::Answer(scan)) => {
+                expect_same_answer(found, scan)?;
+                if found["hits"]["total"]["value"] != 0 {
+                    self.count(event);
+                }
+            }
+            (Outcome::TooManyBuckets, Outcome::TooManyBuckets) => {}
+            (Outcome::NoIndex, _) | (_, Outcome::NoIndex) if self.may_lack_index(era) => {}
+            _ => bail!("the index came to {found:?}, and the scan to {scan:?}"),
+        }
+        Ok(())
+    }
+
+    /// Searches at a token, on any node.
+    pub fn search_at(&self, random: &mut Random, token: &str, body: &Value) -> Result<Outcome> {
+        let mut body = body.clone();
+        body["pit"] = json!({"id": token});
+        let http = self.cluster.http(random.below(self.shape.nodes));
+        Outcome::of_http(http.post(&format!("/{TABLE}/_search"), &body.to_string())?)
+    }
+
+    pub fn count(&self, event: Event) {
+        *self.counts.lock().unwrap().entry(event).or_default() += 1;
+    }
+
+    pub fn counts(&self) -> BTreeMap<Event, u64> {
+        self.counts.lock().unwrap().clone()
+    }
+
+    /// Waits until each event has happened so many more times.
+    pub fn wait_for_more(&self, quotas: &[(Event, u64)]) -> Result<()> {
+        let count = |event| self.counts().get(event).copied().unwrap_or(0);
+        let goals: Vec<_> = quotas.iter().map(|(event, n)| (event, count(event) + n)).collect();
+        goals.into_iter().try_for_each(|(event, goal)| {
+            self.wait_until(&format!("{goal} of {event:?}"), || Ok(count(event) >= goal))
+        })
+    }
+
+    /// Waits for a condition, unless some session fails first.
+    pub fn wait_until(&self, what: &str, mut holds: impl FnMut() -> Result<bool>) -> Result<()> {
+        let deadline = Instant::now() + 3 * PATIENCE;
+        while self.verdict.get().is_none() && !holds()? {
+            ensure!(Instant::now() < deadline, "gave up waiting for {what}");
+            thread::sleep(Duration::from_millis(250));
+        }
+        Ok(())
+    }
+
+    /// Does `work` until the run ends, which it does at the first failure.
+    pub fn repeat(&self, mut work: impl FnMut() -> Result<()>) {
+        while self.verdict.get().is_none() {
+            if let Err(error) = work() {
+                self.end(Err(error));
+            }
+        }
+    }
+
+    /// Ends the run. A session that fails on its way out still counts.
+    pub fn end(&self, verdict: Result<()>) {
+        if let Err(Err(late)) = self.verdict.set(verdict) {
+            assert!(self.outcome().is_err(), "{late:#}");
+        }
+    }
+
+    pub fn outcome(&self) -> Result<()> {
+        match self.verdict.get() {
+            Some(Err(error)) => Err(anyhow!("{error:#}")),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Outcome {
+    pub fn of_sql(result: Result<Value>) -> Result<Outcome> {
+        result.map(Outcome::Answer).or_else(|error| match sqlstate(&error) {
+            Some("22023") if format!("{error:#}").contains("buckets") => Ok(Self::TooManyBuckets),
+            Some("42P01") => Ok(Outcome::NoIndex),
+            _ => Err(error),
+        })
+    }
+
+    pub fn of_http(response: Response) -> Result<Outcome> {
+        Ok(match response.status {
+            400 if response.text.contains("buckets") => Outcome::TooManyBuckets,
+            404 if response.text.contains("index_not_found") => Outcome::NoIndex,
+            404 => Outcome::Closed,
+            _ => Outcome::Answer(response.ok()?),
+        })
+    }
+
+    /// Calls `scan` or `search` in an open transaction, which a refusal leaves usable.
+    pub fn of_call(
+        sql: &mut Sql,
+        function: fn(&mut Sql, &str, &str) -> Result<Value>,
+        body: &Value,
+    ) -> Result<Outcome> {
+        sql.run("SAVEPOINT call")?;
+        let outcome = Outcome::of_sql(function(sql, TABLE, &body.to_string()))?;
+        sql.run("ROLLBACK TO call")?;
+        Ok(outcome)
+    }
+}

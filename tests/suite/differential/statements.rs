@@ -1,0 +1,69 @@
+//! Random statements that write.
+
+use snapdex_tests::random::{COLUMNS, Random, copy_line, sql_key, sql_row, sql_value};
+
+use super::Shape;
+use super::run::{Event, TABLE};
+
+/// A statement, and the lines that follow it if it is a `COPY`.
+pub struct Write {
+    pub event: Event,
+    pub statement: String,
+    pub lines: Option<String>,
+}
+
+/// Gives every other key a row.
+pub fn fill(random: &mut Random, shape: &Shape) -> String {
+    let rows: Vec<_> = (0..shape.key_count).step_by(2).map(|n| sql_row(&random.row(n))).collect();
+    format!("INSERT INTO {TABLE} VALUES {}", rows.join(", "))
+}
+
+pub fn write(random: &mut Random, shape: &Shape) -> Write {
+    let (first, rows) = (key_number(random, shape), random.pick(&[1, 1, 1, 2, 3, 12]));
+    let numbers = (first..first + rows).map(|n| n % shape.key_count);
+    let keys: Vec<_> = numbers.clone().map(|n| sql_key(&random.key(n))).collect();
+    let rows: Vec<_> = numbers.map(|n| random.row(n)).collect();
+    let values = rows.iter().map(sql_row).collect::<Vec<_>>().join(", ");
+    let insert = format!("INSERT INTO {TABLE} VALUES {values}");
+    let chosen = format!("id IN ({})", keys.join(", "));
+    let update = |set: &str| format!("UPDATE {TABLE} SET {set} WHERE {chosen}");
+    let (column, routing) = (random.pick(&COLUMNS).0, shape.routing_column);
+
+    let (event, statement) = match random.below(20) {
+        0 => (Event::Insert, insert),
+        1..=3 => (Event::Insert, format!("{insert} ON CONFLICT DO NOTHING")),
+        4..=6 => {
+            let set = format!("{column} = EXCLUDED.{column}");
+            (Event::Upsert, format!("{insert} ON CONFLICT (id) DO UPDATE SET {set}"))
+        }
+        7 => {
+            let (statement, lines) =
+                (format!("COPY {TABLE} FROM STDIN"), rows.iter().map(copy_line));
+            return Write { event: Event::Copy, statement, lines: Some(lines.collect()) };
+        }
+        8..=9 => {
+            let other = key_number(random, shape);
+            let (new, old) = (sql_key(&random.key(other)), &keys[0]);
+            (Event::KeyChange, format!("UPDATE {TABLE} SET id = {new} WHERE id = {old}"))
+        }
+        10..=11 if routing != "id" => (Event::RoutingChange, update(&assignment(random, routing))),
+        12 if routing != "id" => (Event::RoutingToNull, update(&format!("{routing} = NULL"))),
+        13..=16 => (Event::Delete, format!("DELETE FROM {TABLE} WHERE {chosen}")),
+        17 if random.chance(0.2) => {
+            let set = "stock = (stock + 1) % 10, sold = NOT sold";
+            (Event::Update, format!("UPDATE {TABLE} SET {set} WHERE stock = {}", random.below(10)))
+        }
+        _ => (Event::Update, update(&assignment(random, column))),
+    };
+    Write { event, statement, lines: None }
+}
+
+/// A few keys are hot, so that writers meet each other, and their own earlier versions.
+fn key_number(random: &mut Random, shape: &Shape) -> usize {
+    let end = random.pick(&[8, shape.key_count, shape.key_count]);
+    random.below(end)
+}
+
+fn assignment(random: &mut Random, column: &str) -> String {
+    format!("{column} = {}", sql_value(&random.value(column)))
+}

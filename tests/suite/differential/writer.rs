@@ -1,0 +1,232 @@
+//! A session that runs random transactions, and checks what each of them sees.
+
+use std::io::Write as _;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use snapdex_tests::random::{Random, next_page};
+use snapdex_tests::{Sql, sqlstate, wait_for};
+
+use super::run::{Era, Event, Outcome, Run, TABLE};
+use super::statements;
+
+pub struct Writer<'a> {
+    run: &'a Run,
+    random: Random,
+    sql: Sql,
+    /// A second session, to import the first one's snapshots.
+    importer: Sql,
+    open: Transaction,
+}
+
+/// What is known of the open transaction.
+struct Transaction {
+    era: Era,
+    /// For each write that has not been rolled back, whether it changed a row.
+    writes: Vec<bool>,
+    /// How many writes came before each savepoint.
+    savepoints: Vec<usize>,
+    tokens: Vec<Token>,
+    /// Its statements, to explain a failure.
+    story: Vec<String>,
+}
+
+/// A token, and what the scan answered in the statement that made it.
+struct Token {
+    id: String,
+    writes: usize,
+    body: Value,
+    scan: Outcome,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(run: &'a Run, random: Random) -> Result<Self> {
+        let (sql, importer) = (run.cluster.sql()?, run.cluster.sql()?);
+        Ok(Writer { run, random, sql, importer, open: Transaction::new(run.era()) })
+    }
+
+    pub fn transaction(&mut self) -> Result<()> {
+        self.open = Transaction::new(self.run.era());
+        self.steps().with_context(|| format!("after\n{}\n", self.open.story.join(";\n")))
+    }
+
+    fn steps(&mut self) -> Result<()> {
+        if self.random.chance(0.15) {
+            return self.write().or_else(|error| self.excuse(error));
+        }
+        let level = self.random.pick(&["READ COMMITTED", "REPEATABLE READ"]);
+        self.say(format!("BEGIN ISOLATION LEVEL {level}"))?;
+        for _ in 0..self.random.pick(&[1, 3, 6, 12, 25]) {
+            if let Err(error) = self.step() {
+                self.excuse(error)?;
+                if self.open.savepoints.is_empty() {
+                    return self.end("COMMIT", Event::Rollback);
+                }
+                self.roll_back()?;
+            }
+        }
+        match self.random.below(10) {
+            0 => self.vanish(),
+            1 | 2 => self.end("ROLLBACK", Event::Rollback),
+            _ => self.end("COMMIT", Event::Commit),
+        }
+    }
+
+    fn step(&mut self) -> Result<()> {
+        let savepoints = self.open.savepoints.len();
+        match self.random.below(40) {
+            0..=5 => {
+                self.open.savepoints.push(self.open.writes.len());
+                self.say(format!("SAVEPOINT s{savepoints}"))
+            }
+            6..=8 if savepoints > 0 => self.roll_back(),
+            9 if savepoints > 0 => {
+                let released = self.random.below(savepoints);
+                self.open.savepoints.truncate(released);
+                self.say(format!("RELEASE s{released}"))
+            }
+            10..=14 => self.search(),
+            15..=17 => self.take_token(),
+            18..=21 if !self.open.tokens.is_empty() => self.use_token(),
+            22 if !self.open.tokens.is_empty() => self.import_token(),
+            _ => self.write(),
+        }
+    }
+
+    /// Passes on any error that a correct database could not have given.
+    fn excuse(&mut self, error: anyhow::Error) -> Result<()> {
+        self.open.story.push(format!("-- {}", error.root_cause()));
+        match sqlstate(&error) {
+            Some("40001" | "40P01") => self.run.count(Event::Conflict),
+            Some("23505") => self.run.count(Event::DuplicateKey),
+            Some("42P01") if !self.run.may_lack_index(self.open.era) => return Err(error),
+            _ => drop(Outcome::of_sql(Err(error))?),
+        }
+        Ok(())
+    }
+
+    fn write(&mut self) -> Result<()> {
+        let write = statements::write(&mut self.random, &self.run.shape);
+        self.open.story.push(write.statement.clone());
+        let changed = match write.lines {
+            None => self.sql.execute(&write.statement, &[])?,
+            Some(lines) => {
+                let mut copy = self.sql.copy_in(&write.statement)?;
+                copy.write_all(lines.as_bytes())?;
+                copy.finish()?
+            }
+        };
+        self.open.writes.push(changed > 0);
+        if changed > 0 {
+            self.run.count(write.event);
+        }
+        Ok(())
+    }
+
+    fn search(&mut self) -> Result<()> {
+        let body = self.random.search();
+        let answer = self.sql.checked_search(TABLE, &body.to_string())?;
+        if answer["hits"]["total"]["value"] != 0 {
+            let has_changed = self.open.writes.contains(&true);
+            self.run.count(if has_changed { Event::OwnAnswer } else { Event::SqlAnswer });
+        }
+        if let Some(next) = next_page(&body, &answer) {
+            self.sql.checked_search(TABLE, &next.to_string())?;
+        }
+        Ok(())
+    }
+
+    fn take_token(&mut self) -> Result<()> {
+        let body = self.random.search();
+        let both = "SELECT snapdex.snapshot(), snapdex.scan($1, $2)::text";
+        let row = self.sql.query_one(both, &[&TABLE, &body.to_string()])?;
+        let (id, scan) = (row.get(0), Outcome::Answer(row.get::<_, &str>(1).parse()?));
+        self.open.story.push(format!("-- token {id}"));
+        self.open.tokens.push(Token { id, writes: self.open.writes.len(), body, scan });
+        Ok(())
+    }
+
+    /// Whatever the transaction has done since, a token gives the answer that it gave at first.
+    fn use_token(&mut self) -> Result<()> {
+        let Token { id, body, scan, .. } =
+            &self.open.tokens[self.random.below(self.open.tokens.len())];
+        let found = self.run.search_at(&mut self.random, id, body)?;
+        self.run
+            .compare(Event::TokenAnswer, self.open.era, &found, scan)
+            .with_context(|| format!("searching at {id} for {body}"))
+    }
+
+    fn import_token(&mut self) -> Result<()> {
+        let Token { id, writes, body, scan } =
+            &self.open.tokens[self.random.below(self.open.tokens.len())];
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT";
+        self.importer.run(&format!("{begin} '{id}'"))?;
+        let found = Outcome::of_call(&mut self.importer, Sql::search, body)?;
+        // The importer does not see the maker's writes, so it shares its answer only without any.
+        let scan = match self.open.writes[..*writes].contains(&true) {
+            true => &Outcome::of_call(&mut self.importer, Sql::scan, body)?,
+            false => scan,
+        };
+        self.importer.run("COMMIT")?;
+        self.run
+            .compare(Event::ImportedAnswer, self.open.era, &found, scan)
+            .with_context(|| format!("searching at the imported {id} for {body}"))
+    }
+
+    fn roll_back(&mut self) -> Result<()> {
+        let savepoint = self.random.below(self.open.savepoints.len());
+        let kept = self.open.savepoints[savepoint];
+        self.say(format!("ROLLBACK TO s{savepoint}"))?;
+        let undone: Vec<_> = self.open.tokens.extract_if(.., |t| t.writes > kept).collect();
+        for token in undone {
+            if self.open.writes[kept..token.writes].contains(&true) {
+                self.expect_closed(&token)?;
+                self.run.count(Event::TokenRolledBack);
+            }
+        }
+        if self.open.writes.drain(kept..).any(|changed| changed) {
+            self.run.count(Event::RollbackToSavepoint);
+        }
+        self.open.savepoints.truncate(savepoint + 1);
+        Ok(())
+    }
+
+    fn end(&mut self, statement: &str, event: Event) -> Result<()> {
+        self.say(statement.into())?;
+        if self.open.writes.contains(&true) {
+            self.run.count(event);
+        }
+        self.open.tokens.pop().map_or(Ok(()), |token| self.expect_closed(&token))
+    }
+
+    /// Hangs up. Until the database notices, a token still gives its answer, and never another.
+    fn vanish(&mut self) -> Result<()> {
+        self.sql = self.run.cluster.sql()?;
+        if self.open.writes.contains(&true) {
+            self.run.count(Event::DroppedClient);
+        }
+        let Some(token) = self.open.tokens.pop() else { return Ok(()) };
+        match self.run.search_at(&mut self.random, &token.id, &token.body)? {
+            Outcome::Closed => {}
+            found => self.run.compare(Event::TokenAnswer, self.open.era, &found, &token.scan)?,
+        }
+        wait_for("a dropped client's token to close", || self.expect_closed(&token))
+    }
+
+    fn expect_closed(&mut self, token: &Token) -> Result<()> {
+        let found = self.run.search_at(&mut self.random, &token.id, &token.body)?;
+        ensure!(matches!(found, Outcome::Closed), "the closed {} came to {found:?}", token.id);
+        Ok(())
+    }
+
+    fn say(&mut self, statement: String) -> Result<()> {
+        self.open.story.push(statement.clone());
+        self.sql.run(&statement).map(drop)
+    }
+}
+
+impl Transaction {
+    fn new(era: Era) -> Self {
+        Transaction { era, writes: vec![], savepoints: vec![], tokens: vec![], story: vec![] }
+    }
+}
