@@ -1,3 +1,9 @@
 //! Tests of whole clusters: one module a subject, in one binary so that they run side by side.
 
+mod bad_input;
+mod clients;
 mod command_line;
+mod differential;
+mod http;
+mod shop;
+mod status;

@@ -1,0 +1,170 @@
+//! Bytes that are not the protocol of the port that they are sent to.
+//!
+//! Noise alone is turned away at the door, so some of it follows a proper greeting, and is properly
+//! framed.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpStream};
+
+use anyhow::{Context, Result, ensure};
+use snapdex_tests::random::Random;
+use snapdex_tests::{Cluster, PATIENCE};
+
+use super::survives;
+
+const SQL_GREETING: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0u\0\0";
+const PEER_GREETING_BYTES: usize = 18;
+
+#[test]
+fn noise_on_every_port() -> Result<()> {
+    survives(|cluster, _| {
+        let (mut random, mut idle) = (Random::new(1), Vec::new());
+        let clients = cluster.processes().iter().map(|process| process.address.clone());
+        for address in clients.chain(peer_addresses(cluster)?) {
+            let mut samples = vec![vec![], vec![0; 100], vec![0xff; 1 << 20], SQL_GREETING.into()];
+            samples.push(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n".into());
+            samples.push(b"\x16\x03\x01\x02\x00\x01\x00\x01\xfc\x03\x03".into());
+            samples.extend((0..20).map(|power| noise(&mut random, 1 << power)));
+            for sample in samples {
+                exchange(TcpStream::connect(&address)?, &sample).context(address.clone())?;
+            }
+            for _ in 0..20 {
+                idle.push(TcpStream::connect(&address)?);
+                idle.last().unwrap().write_all(b"\0")?;
+            }
+        }
+        cluster.sql()?.checked_search("shop", "{}").map(drop)
+    })
+}
+
+#[test]
+fn broken_http() -> Result<()> {
+    let post = |rest: &[u8]| [b"POST /shop/_search HTTP/1.1\r\nHost: a\r\n", rest].concat();
+    let get = |path: &str| format!("GET {path} HTTP/1.1\r\nHost: a\r\n\r\n").into_bytes();
+    let requests = [
+        SQL_GREETING.into(),
+        post(b"Content-Length: -1\r\n\r\n"),
+        post(b"Content-Length: 2\r\n\r\n\xff\xfe"),
+        post(b"Content-Length: 5\r\nContent-Encoding: gzip\r\n\r\nnoise"),
+        post(b"Content-Length: 2\r\nContent-Encoding: origami\r\n\r\n{}"),
+        post(b"Transfer-Encoding: chunked\r\n\r\nzz\r\n"),
+        get("/%ff%00/_search"),
+        get("/../../etc/passwd"),
+        get("/shop/_search?size=%ff"),
+        get("/shop/_search?timeout=-1000s"),
+    ];
+    survives(|cluster, _| {
+        for request in requests {
+            let mut stream = TcpStream::connect(&cluster.nodes()[0].address)?;
+            stream.set_read_timeout(Some(PATIENCE))?;
+            stream.write_all(&request)?;
+            let mut reply = [0; 10];
+            stream.read_exact(&mut reply)?;
+            ensure!(&reply == b"HTTP/1.1 4", "{} was not refused", request.escape_ascii());
+        }
+        let http = cluster.http(0);
+        for time in ["0s", "9223372036854775807d", "18446744073709551615s", "9223372036854775807s"]
+        {
+            for path in ["/shop/_search", "/shop/_count", "/shop/_mapping", "/_cluster/health"] {
+                http.get(&format!("{path}?timeout={time}"))?.json()?;
+            }
+            http.post(&format!("/shop/_search/point_in_time?keep_alive={time}"), "")?.json()?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn noise_in_postgres_messages() -> Result<()> {
+    let message = |kind: u8, body: &[u8]| {
+        [&[kind], &(body.len() as u32 + 4).to_be_bytes()[..], body].concat()
+    };
+    let conversation: [(u8, &[u8]); 9] = [
+        (b'P', b"s\0SELECT $1, $2 FROM shop\0\0\x02\0\0\x06\xa4\0\0\x03\xf1"),
+        (b'D', b"Ss\0"),
+        // A numeric and an array of text, both in binary.
+        (
+            b'B',
+            b"\0s\0\0\x01\0\x01\0\x02\0\0\0\x0a\0\x01\0\0\0\0\0\x02\0\x07\
+                 \0\0\0\x19\0\0\0\x01\0\0\0\0\0\0\0\x19\0\0\0\x01\0\0\0\x01\0\0\0\x01a\0\x01\0\0",
+        ),
+        (b'E', b"\0\0\0\0\x05"),
+        (b'C', b"Ss\0"),
+        (b'S', b""),
+        (b'Q', b"BEGIN; COPY shop FROM STDIN\0"),
+        (b'd', b"500\ta\t1\n"),
+        (b'c', b""),
+    ];
+    let whole: Vec<u8> =
+        conversation.iter().flat_map(|(kind, body)| message(*kind, body)).collect();
+    survives(|cluster, _| {
+        let address = &cluster.process(&cluster.store_leader()?)?.address;
+        let converse = |bytes: &[u8]| {
+            let reply = exchange(TcpStream::connect(address)?, bytes)?;
+            anyhow::Ok(String::from_utf8_lossy(&reply).into_owned())
+        };
+        let reply = converse(&[SQL_GREETING, &whole].concat())?;
+        ensure!(reply.contains("7.00") && reply.contains("{a}"), "unspoilt, it works: {reply:?}");
+        ensure!(converse(b"GET / HTTP/1.1\r\n\r\n")?.contains("speaks PostgreSQL's protocol"));
+
+        let whole = [SQL_GREETING, &whole].concat();
+        for at in 0..whole.len() {
+            for byte in [0, 1, 0x7f, 0x80, 0xff, whole[at].wrapping_add(1), b'E'] {
+                converse(&[&whole[..at], &[byte], &whole[at + 1..]].concat())?;
+            }
+        }
+        Ok(())
+    })
+}
+
+/// Whoever can greet a member as a peer is trusted, so this sends nothing that could be obeyed: each
+/// body ends in the middle of its first number.
+#[test]
+fn noise_in_peer_frames() -> Result<()> {
+    let frame = |kind: u8, method: u16, body: &[u8]| {
+        let rest = [&[kind], &method.to_le_bytes()[..], &[1; 8], body].concat();
+        let (length, checksum) = (rest.len() as u32, crc32fast::hash(&rest));
+        [&length.to_le_bytes(), &checksum.to_le_bytes(), &rest[..]].concat()
+    };
+    survives(|cluster, _| {
+        let mut random = Random::new(1);
+        for address in peer_addresses(cluster)? {
+            let mut samples = vec![noise(&mut random, 1000), vec![0; 100], vec![0x0f; 100]];
+            for method in (0..50).chain(100..110) {
+                samples.extend((0..6).map(|kind| frame(kind, method, &[0xff; 30])));
+            }
+            for sample in samples {
+                let mut stream = TcpStream::connect(&address)?;
+                let mut greeting = [0; PEER_GREETING_BYTES];
+                stream.read_exact(&mut greeting)?;
+                exchange(stream, &[&greeting[..], &sample].concat())?;
+            }
+        }
+        Ok(())
+    })
+}
+
+fn peer_addresses(cluster: &Cluster) -> Result<Vec<String>> {
+    let status = cluster.status()?;
+    let members = ["nodes", "stores"].iter().filter_map(|list| status[list].as_array()).flatten();
+    let addresses: Vec<String> =
+        members.filter_map(|member| Some(member["address"].as_str()?.into())).collect();
+    ensure!(addresses.len() == cluster.processes().len());
+    Ok(addresses)
+}
+
+fn noise(random: &mut Random, length: usize) -> Vec<u8> {
+    (0..length).map(|_| random.below(256) as u8).collect()
+}
+
+/// Sends the bytes and no more, and returns what comes back before the other side hangs up.
+fn exchange(mut stream: TcpStream, bytes: &[u8]) -> Result<Vec<u8>> {
+    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.set_write_timeout(Some(PATIENCE))?;
+    let mut reply = Vec::new();
+    let sent = stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write));
+    for error in [sent.err(), stream.read_to_end(&mut reply).err()].into_iter().flatten() {
+        ensure!(error.kind() != ErrorKind::WouldBlock, "the connection was left hanging");
+    }
+    Ok(reply)
+}
