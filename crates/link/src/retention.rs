@@ -50,3 +50,89 @@ impl Retention {
         if feed.records_after(all) > MAX_RECORDS_FOR_STRAGGLERS { majorities } else { all }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use snapdex_mvcc::{Event, FeedRecord, Generation, Incarnation};
+    use snapdex_protocol::map::{Boot, Layout};
+    use snapdex_protocol::status::{GroupReport, ReplicaReport};
+    use snapdex_schema::{IndexDefinition, KeyType, Mapping};
+
+    use super::*;
+
+    const GENERATION: Generation = Generation(1);
+    const START: Position = Position(10);
+
+    /// One shard, on nodes 1, 2 and 3.
+    fn map() -> ClusterMap {
+        let (name, key_column, routing_column) = ("t".into(), "id".into(), "id".into());
+        let (key_type, fields, sort) = (KeyType::Int, vec![], vec![]);
+        let mapping = Mapping { key_column, key_type, fields, source: true, sort };
+        let layout = Layout {
+            generation: GENERATION,
+            definition: IndexDefinition { name, shards: 1, replicas: 2, routing_column, mapping },
+            start: START,
+            shards: vec![(1..=3).map(MemberId).collect()],
+            witnesses: vec![],
+        };
+        ClusterMap {
+            version: 1,
+            latest: GENERATION,
+            layouts: [(GENERATION, Arc::new(layout))].into(),
+        }
+    }
+
+    fn feed(records: u64) -> Feed {
+        let (feed, event) = (Feed::default(), Event::Incarnation(Incarnation(1)));
+        let record = |n| FeedRecord { position: Position(n), event: event.clone() };
+        feed.append((1..=records).map(record), Position(records));
+        feed
+    }
+
+    /// What is needless once each of these nodes has said how far its replica, if any, is durable.
+    fn needless(retention: &mut Retention, feed: &Feed, heard: &[(u64, Option<u64>)]) -> Position {
+        let replica = |durable| ReplicaReport {
+            shard: ShardId { generation: GENERATION, number: 0 },
+            group: GroupReport { term: 1, leading: false, voting: true, whole: false },
+            ready: true,
+            position: feed.head(),
+            durable_position: Position(durable),
+            live_versions: 0,
+            dead_versions: 0,
+            unresolved_versions: 0,
+            side_records: 0,
+            segments: 0,
+            disk_bytes: 0,
+        };
+        let reports = heard.iter().map(|&(node, durable)| {
+            let replicas = durable.map(replica).into_iter().collect();
+            (MemberId(node), NodeReport { boot: Boot(0), map: None, map_version: 1, replicas })
+        });
+        retention.update(&map(), reports.collect());
+        retention.needless_through(&map(), feed)
+    }
+
+    #[test]
+    fn the_feed_is_kept_for_the_slowest_replica() {
+        let (mut retention, feed) = (Retention::default(), feed(100));
+        let mut after = |heard: &[_]| needless(&mut retention, &feed, heard);
+        assert_eq!(after(&[(1, Some(50)), (2, Some(60))]), START, "one has never answered");
+        assert_eq!(after(&[(3, Some(40))]), Position(40));
+        assert_eq!(after(&[(1, Some(90)), (2, Some(90))]), Position(40), "one is away");
+        assert_eq!(after(&[(3, Some(30))]), Position(30), "it is back, with an older disk");
+        assert_eq!(after(&[(3, None)]), START, "it is back, with an empty disk");
+        assert_eq!(retention.needless_through(&ClusterMap::default(), &feed), feed.head());
+    }
+
+    #[test]
+    fn a_minority_that_is_far_behind_is_left_but_a_majority_never() {
+        let head = MAX_RECORDS_FOR_STRAGGLERS as u64 + 100;
+        let (mut retention, feed) = (Retention::default(), feed(head));
+        let mut after = |heard: &[_]| needless(&mut retention, &feed, heard);
+        assert_eq!(after(&[(1, Some(head)), (2, Some(500)), (3, Some(100))]), Position(100));
+        assert_eq!(after(&[(3, Some(99))]), Position(500));
+        assert_eq!(after(&[(2, Some(20)), (3, Some(30))]), Position(30));
+    }
+}

@@ -1,0 +1,140 @@
+//! The link's streams, against nodes that are slow, deposed, forgetful or ahead of it.
+
+mod stage;
+
+use std::pin::pin;
+
+use futures::FutureExt;
+use snapdex_mvcc::{Change, Incarnation, Serial};
+use snapdex_protocol::MemberId;
+use snapdex_protocol::to_node::{Applied, NotLeader};
+use snapdex_schema::Key;
+use tokio::task::coop::unconstrained;
+
+use self::stage::{INCARNATION, Stage, TITLE_BYTES};
+
+/// The node here answers only when the writer can go no further, so no node could be slower.
+#[tokio::test]
+async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
+    const ROWS: i64 = 1_000_000;
+    const MOST_ROWS_HELD: i64 = (5 << 20) / TITLE_BYTES as i64;
+    let mut stage = Stage::new(1).await;
+    let mut transaction = stage.link.transaction(1);
+    let (mut written, mut taken) = (0, 0);
+    while taken < ROWS {
+        while written < ROWS
+            && let Some(sent) =
+                unconstrained(stage.insert(&mut transaction, written)).now_or_never()
+        {
+            sent.unwrap();
+            written += 1;
+            assert!(written - taken <= MOST_ROWS_HELD, "the link holds {}", written - taken);
+        }
+        let delivery = stage.delivery().await;
+        // A batch comes again if this thread was kept waiting for long.
+        if delivery.batch.first == Serial(taken as u64 + 1) {
+            for change in &delivery.batch.changes {
+                assert!(matches!(change, Change::Version(_, row) if row.key == Key::Int(taken)));
+                taken += 1;
+            }
+        }
+        delivery.acknowledge();
+    }
+    let commit = transaction.prepare().await.unwrap().unwrap();
+    assert!(commit.marks.iter().map(|mark| mark.serial).eq([Serial(ROWS as u64)]));
+}
+
+#[tokio::test]
+async fn a_batch_is_repeated_unchanged_until_a_leader_has_it() {
+    let mut stage = Stage::new(1).await;
+    let (mut early, mut late) = (stage.link.transaction(1), stage.link.transaction(2));
+    stage.insert(&mut early, 1).await.unwrap();
+    let first = stage.delivery().await;
+    let batch = first.batch.clone();
+    stage.insert(&mut late, 2).await.unwrap();
+
+    first.answer(Err(NotLeader { hint: Some(MemberId::of("c")) }));
+    let hinted = stage.delivery().await;
+    assert_eq!((hinted.node, &hinted.batch), ("c", &batch));
+    drop(hinted);
+    let silent = stage.delivery().await;
+    assert_eq!((silent.node, &silent.batch), ("a", &batch));
+    let leader = stage.delivery().await;
+    assert_eq!((leader.node, &leader.batch), ("b", &batch));
+    assert!(early.prepare().now_or_never().is_none());
+    leader.acknowledge();
+    early.prepare().await.unwrap();
+
+    let next = stage.delivery().await;
+    assert_eq!((next.node, next.batch.first), ("b", Serial(2)));
+    assert!(late.prepare().now_or_never().is_none());
+}
+
+#[tokio::test]
+async fn a_stuck_shard_fails_its_own_writers_and_holds_up_no_others() {
+    let mut stage = Stage::new(2).await;
+    let mut writers = Vec::new();
+    for key in 0..20 {
+        writers.push(stage.link.transaction(key as u64));
+        stage.insert(&mut writers[key], key as i64).await.unwrap();
+    }
+    tokio::spawn(async move {
+        loop {
+            let delivery = stage.delivery().await;
+            if delivery.shard == 0 {
+                delivery.acknowledge();
+            }
+        }
+    });
+    let outcomes = futures::future::join_all(writers.iter().map(|writer| writer.prepare())).await;
+    let (prepared, failed): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
+    assert!(!prepared.is_empty() && !failed.is_empty());
+    for commit in prepared {
+        assert!(commit.unwrap().unwrap().marks.iter().all(|mark| mark.shard.number == 0));
+    }
+    assert!(failed.into_iter().all(|failed| failed.unwrap_err().reason.contains("shard 1")));
+}
+
+#[tokio::test]
+async fn nothing_commits_on_a_shard_that_has_moved_on_or_forgotten() {
+    let later = Incarnation(INCARNATION.0 + 1);
+    for (incarnation, serial, words) in [(later, 1, "new leader"), (INCARNATION, 0, "lost")] {
+        let mut stage = Stage::new(1).await;
+        let mut transaction = stage.link.transaction(1);
+        stage.insert(&mut transaction, 1).await.unwrap();
+        stage.delivery().await.answer(Ok(Applied { incarnation, serial: Serial(serial) }));
+        assert!(transaction.prepare().await.unwrap_err().reason.contains(words));
+
+        let mut next = stage.link.transaction(2);
+        stage.insert(&mut next, 2).await.unwrap();
+        assert!(next.prepare().await.unwrap_err().reason.contains(words));
+    }
+}
+
+#[tokio::test]
+async fn a_waiting_commit_fails_if_the_link_stops_and_goes_on_if_its_index_is_dropped() {
+    for stops in [true, false] {
+        let stage = Stage::new(1).await;
+        let mut transaction = stage.link.transaction(1);
+        stage.insert(&mut transaction, 1).await.unwrap();
+        let mut preparing = pin!(transaction.prepare());
+        assert!(preparing.as_mut().now_or_never().is_none());
+        match stops {
+            true => stage.link.stop(),
+            false => stage.link.drop_generation(stage.index.generation()),
+        }
+        assert_eq!(preparing.now_or_never().map(|outcome| outcome.is_err()), Some(stops));
+    }
+}
+
+#[tokio::test]
+async fn an_abort_follows_its_writers_changes_unless_the_commit_was_handed_over() {
+    let mut stage = Stage::new(1).await;
+    let (mut committer, mut aborter) = (stage.link.transaction(1), stage.link.transaction(2));
+    stage.insert(&mut committer, 1).await.unwrap();
+    stage.insert(&mut aborter, 2).await.unwrap();
+    committer.hand_over();
+    drop(aborter);
+    let changes = stage.delivery().await.batch.changes;
+    assert!(matches!(changes[..], [_, _, Change::Abort(writer)] if writer.id == 2));
+}

@@ -1,0 +1,156 @@
+//! A link between a database that does nothing and nodes whose answers the test gives by hand.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use snapdex_link::{Database, Feed, Index, Link, Transaction};
+use snapdex_mvcc::{Batch, Command, Generation, Incarnation, Position, Serial};
+use snapdex_protocol::map::{ClusterMap, Layout};
+use snapdex_protocol::status::StoreReport;
+use snapdex_protocol::to_database::{Grant, Refusal};
+use snapdex_protocol::to_node::{Append, Applied, NotLeader, WatchMap};
+use snapdex_protocol::{Cluster, Member, Network, Router, bind};
+use snapdex_schema::{
+    Field, FieldType, IndexDefinition, Key, KeyType, Mapping, Result, Row, Value,
+};
+use tokio::sync::{mpsc, oneshot};
+
+pub const INCARNATION: Incarnation = Incarnation(5);
+pub const NODES: [&str; 3] = ["a", "b", "c"];
+pub const TITLE_BYTES: usize = 100;
+
+pub struct Stage {
+    pub link: Link,
+    pub index: Index,
+    deliveries: mpsc::Receiver<Delivery>,
+}
+
+/// A batch that a node has been sent. Dropping it is the answer of a node that lost its lead.
+pub struct Delivery {
+    pub node: &'static str,
+    pub shard: u16,
+    pub batch: Batch,
+    pub reply: oneshot::Sender<Result<Applied, NotLeader>>,
+}
+
+impl Stage {
+    /// Every node holds every shard.
+    pub async fn new(shards: u16) -> Stage {
+        let (mut listeners, mut nodes) = (Vec::new(), Vec::new());
+        for name in NODES {
+            let listener = bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            nodes.push(Member { name: name.into(), address });
+            listeners.push((name, listener));
+        }
+        let cluster = Cluster { name: "shop".into(), nodes, stores: vec![] };
+        let (generation, definition) = (Generation(1), definition(shards));
+        let layout = Layout {
+            generation,
+            definition: definition.clone(),
+            start: Position(0),
+            shards: vec![cluster.map_members(); shards.into()],
+            witnesses: vec![],
+        };
+        let layouts = [(generation, Arc::new(layout))].into();
+        let map = Arc::new(ClusterMap { version: 1, latest: generation, layouts });
+        let (delivered, deliveries) = mpsc::channel(1);
+        for (name, listener) in listeners {
+            tokio::spawn(node(name, &map, delivered.clone()).serve(listener, &cluster));
+        }
+        let (database, indexes) = (Arc::new(Idle::default()), [(generation, definition.into())]);
+        let link = Link::start(INCARNATION, database, Network::new(&cluster), indexes);
+        Stage { index: link.index(generation).unwrap(), link, deliveries }
+    }
+
+    pub async fn delivery(&mut self) -> Delivery {
+        let next = tokio::time::timeout(Duration::from_secs(120), self.deliveries.recv());
+        next.await.expect("the link sent nothing").unwrap()
+    }
+
+    /// Inserts a row, which its key routes.
+    pub async fn insert(&self, transaction: &mut Transaction, key: i64) -> Result<()> {
+        let values = vec![Value::Text("x".repeat(TITLE_BYTES))];
+        let row = Row { key: Key::Int(key), values };
+        transaction.version(&self.index, Command(0), &Value::Int(key), row).await
+    }
+}
+
+impl Delivery {
+    pub fn last(&self) -> Serial {
+        Serial(self.batch.first.0 + self.batch.changes.len() as u64 - 1)
+    }
+
+    pub fn acknowledge(self) {
+        let applied = Applied { incarnation: INCARNATION, serial: self.last() };
+        self.answer(Ok(applied));
+    }
+
+    pub fn answer(self, answer: Result<Applied, NotLeader>) {
+        _ = self.reply.send(answer);
+    }
+}
+
+fn node(node: &'static str, map: &Arc<ClusterMap>, delivered: mpsc::Sender<Delivery>) -> Router {
+    Router::default()
+        .request_with(map, async |map, WatchMap { after }| match after < map.version {
+            true => Some(map),
+            false => std::future::pending().await,
+        })
+        .request(move |Append { shard, batch }| {
+            let (delivered, (reply, replied)) = (delivered.clone(), oneshot::channel());
+            let batch = postcard::from_bytes(&batch).unwrap();
+            async move {
+                _ = delivered.send(Delivery { node, shard: shard.number, batch, reply }).await;
+                replied.await.unwrap_or(Err(NotLeader::default()))
+            }
+        })
+}
+
+fn definition(shards: u16) -> IndexDefinition {
+    let mapping = Mapping {
+        key_column: "id".into(),
+        key_type: KeyType::Int,
+        fields: vec![Field { name: "title".into(), kind: FieldType::Text }],
+        source: true,
+        sort: vec![],
+    };
+    IndexDefinition { name: "t".into(), shards, replicas: 2, routing_column: "id".into(), mapping }
+}
+
+#[derive(Default)]
+struct Idle(Feed);
+
+#[async_trait]
+impl Database for Idle {
+    fn is_leading(&self) -> bool {
+        true
+    }
+
+    fn feed(&self) -> &Feed {
+        &self.0
+    }
+
+    async fn fresh(&self) -> Result<Grant, Refusal> {
+        Err(Refusal::NotLeading)
+    }
+
+    async fn resolve(&self, _: &str, _: Option<Duration>) -> Result<Grant, Refusal> {
+        Err(Refusal::NotLeading)
+    }
+
+    async fn pin(&self, _: &str, _: Duration) -> Result<String, Refusal> {
+        Err(Refusal::NotLeading)
+    }
+
+    async fn unpin(&self, _: &[String]) -> Result<Vec<bool>, Refusal> {
+        Err(Refusal::NotLeading)
+    }
+
+    async fn trim_feed(&self, _: Position) {}
+
+    async fn describe(&self) -> StoreReport {
+        unreachable!("these nodes ask nothing")
+    }
+}
