@@ -33,6 +33,7 @@ fn every_node_serves_every_endpoint() -> Result<()> {
         let mapping = http.get("/shop/_mapping")?.ok()?;
         assert_eq!(mapping["shop"]["mappings"]["properties"], shop::fields());
         assert_eq!(http.get("/_cluster/health")?.ok()?["active_shards"], 3);
+        assert!(http.get("/_console")?.text.contains("<title>"));
         assert!(http.get("/metrics")?.text.contains(r#"snapdex_searches_total{outcome="ok"} 7"#));
     }
     Ok(())

@@ -1,9 +1,11 @@
 //! Tests of whole clusters: one module a subject, in one binary so that they run side by side.
 
 mod bad_input;
+mod bulk;
 mod clients;
 mod command_line;
 mod differential;
 mod http;
 mod shop;
 mod status;
+mod transfer;
