@@ -3,6 +3,8 @@
 //! A decimal's scale is part of its text (1.50 is not printed as 1.5), so every operation sets the
 //! scale of its result on purpose. It is never negative. NaN and the infinities are left out.
 
+use std::num::IntErrorKind::{NegOverflow, PosOverflow};
+
 use bytes::{BufMut, BytesMut};
 use snapdex_rows::bigdecimal::num_bigint::{BigInt, Sign};
 use snapdex_rows::bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive, Zero};
@@ -28,8 +30,10 @@ pub(crate) fn parse(text: &str) -> Result<BigDecimal> {
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let digits = [whole, fraction].concat();
     let is_number = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
-    let (true, Ok(exponent)) = (is_number, exponent.parse::<i32>()) else {
-        return Err(error::invalid_text("numeric", text));
+    let exponent = match exponent.parse::<i32>().map_err(|error| *error.kind()) {
+        Ok(exponent) if is_number => exponent,
+        Err(PosOverflow | NegOverflow) if is_number => return Err(overflow()),
+        _ => return Err(error::invalid_text("numeric", text)),
     };
     let scale = fraction.len() as i64 - i64::from(exponent);
     if digits.len() as i64 > 2 * MAX_DIGITS || scale.abs() > MAX_DIGITS {
