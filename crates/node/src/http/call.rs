@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use axum::RequestExt;
+use axum::body::Body;
 use axum::extract::{FromRequest, Query, RawPathParams, Request};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
 use serde_json::json;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_query::parse_duration;
 use snapdex_schema::{Error, ErrorKind, Result};
+
+const MAX_DISCARDED_BYTES: usize = 256 << 20;
 
 /// A request, read whole.
 pub struct Call {
@@ -36,16 +40,34 @@ impl<S: Send + Sync> FromRequest<S> for Call {
         let index = path.map_err(|e| invalid(e.body_text()))?.iter().next().map(|(_, v)| v.into());
         let Query(parameters) =
             Query::try_from_uri(request.uri()).map_err(|e| invalid(e.body_text()))?;
-        let body =
-            axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES).await.map_err(|_| {
-                invalid(format!("the body is broken, or over the limit of {MAX_BODY_BYTES} bytes"))
-            })?;
-        let body = String::from_utf8(body.into())
+        let body = read(request.into_body()).await?;
+        let body = String::from_utf8(body)
             .map_err(|error| invalid(format!("the body is not UTF-8: {error}")))?;
         let mut call = Call { index, parameters, body, pretty: false };
         call.pretty = call.take("pretty").is_some_and(|value| value != "false");
         Ok(call)
     }
+}
+
+/// A body that is too large is still read to its end, within reason. Most clients send all of it
+/// before they listen, and would otherwise see a broken connection in place of the refusal.
+async fn read(body: Body) -> Result<Vec<u8>> {
+    let (mut chunks, mut kept, mut size_bytes) = (body.into_data_stream(), Vec::new(), 0);
+    while size_bytes <= MAX_DISCARDED_BYTES
+        && let Some(chunk) = chunks.next().await
+    {
+        let chunk = chunk
+            .map_err(|error| ErrorKind::Invalid.because(format!("the body is broken: {error}")))?;
+        size_bytes += chunk.len();
+        if size_bytes <= MAX_BODY_BYTES {
+            kept.extend_from_slice(&chunk);
+        }
+    }
+    if size_bytes > MAX_BODY_BYTES {
+        let reason = format!("the body is over the limit of {MAX_BODY_BYTES} bytes");
+        return Err(ErrorKind::Invalid.because(reason));
+    }
+    Ok(kept)
 }
 
 impl Call {
