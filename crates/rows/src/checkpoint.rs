@@ -1,8 +1,9 @@
 //! Checkpoints: the whole database at one position, in one file.
 //!
 //! Versions never change, so a checkpoint is just a long read at a snapshot, and commits go on
-//! meanwhile. It includes old versions, because a pinned snapshot outlives a restart. The file is a
-//! magic number and a run of frames, each with its length and checksum:
+//! meanwhile. It includes old versions, because a pinned snapshot outlives a restart: hold such
+//! snapshots open until it is written. The file is a magic number and a run of frames, each with
+//! its length and checksum:
 //!
 //! ```text
 //!   magic │ Begin │ Note … │ Table │ Versions … │ Table │ Versions … │ End
@@ -15,7 +16,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::{Catalogue, Description};
-use crate::heap::Stored;
 use crate::row::{Slot, append};
 use crate::{Database, Position, Row, Snapshot, Table};
 
@@ -27,6 +27,9 @@ const CHUNK: u32 = 256;
 
 /// A frame ends with the version that takes it past this size.
 const FRAME_BYTES: usize = 1 << 20;
+
+/// What a key held from a position on: a row, or none.
+type Stored = (Position, Option<Row>);
 
 /// A moment of the database, waiting to be written.
 pub struct Checkpoint {
@@ -97,7 +100,7 @@ impl Checkpoint {
         let (mut pending, mut bytes) = (Vec::new(), 0);
         for start in (0..slots).step_by(CHUNK as usize) {
             for stored in self.chunk(table, start..slots.min(start.saturating_add(CHUNK))) {
-                bytes += size_of::<Stored>() + stored.row.as_ref().map_or(0, Row::size_bytes);
+                bytes += size_of::<Stored>() + stored.1.as_ref().map_or(0, Row::size_bytes);
                 pending.push(stored);
                 if bytes >= FRAME_BYTES {
                     write_frame(out, &versions_frame(&pending))?;
@@ -109,15 +112,24 @@ impl Checkpoint {
     }
 
     fn chunk(&self, table: &Table, slots: std::ops::Range<u32>) -> Vec<Stored> {
-        let heap = table.heap.read();
-        let versions = slots.flat_map(|slot| heap.versions(Slot(slot)));
-        versions.filter(|stored| stored.since <= self.snapshot.position()).cloned().collect()
+        let (heap, mut chunk) = (table.heap.read(), Vec::<Stored>::new());
+        for slot in slots {
+            let mut versions = heap.versions(Slot(slot)).peekable();
+            while let Some(version) = versions.next() {
+                chunk.push((version.since, Some(version.row.clone())));
+                // A gap that cleanup left looks just like a deletion, and nobody will look into it.
+                if versions.peek().is_none_or(|next| next.since > version.until) {
+                    chunk.push((version.until, None));
+                }
+            }
+        }
+        chunk.retain(|(since, _)| *since <= self.snapshot.position());
+        chunk
     }
 }
 
 fn versions_frame(versions: &[Stored]) -> Frame<'_> {
-    let borrowed =
-        versions.iter().map(|stored| (stored.since, stored.row.as_ref().map(Row::bytes)));
+    let borrowed = versions.iter().map(|(since, row)| (*since, row.as_ref().map(Row::bytes)));
     Frame::Versions(borrowed.collect())
 }
 

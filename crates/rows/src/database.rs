@@ -12,8 +12,11 @@ use parking_lot::{Mutex, RwLock};
 use crate::catalogue::{Catalogue, Definition};
 use crate::locks::{LockTable, Locks, Owner};
 use crate::record::Step;
-use crate::snapshot::Register;
-use crate::{OpenSnapshot, Position, Record, Result, Row, Snapshot, SqlState, Table, TableId};
+use crate::snapshot::{Reach, Register};
+use crate::{Census, Kept, OpenSnapshot, Position, Record, Result, Row, Snapshot, SqlState, Table, TableId};
+
+/// The most that cleanup does under one hold of a table's lock.
+const CHORES: usize = 128;
 
 /// A set of tables. Clones are handles on the same one.
 #[derive(Clone, Default)]
@@ -24,8 +27,10 @@ struct Shared {
     catalogue: RwLock<Arc<Catalogue>>,
     register: Arc<Register>,
     locks: Arc<Mutex<LockTable>>,
-    /// Held while a commit is applied.
+    /// Held while a commit is applied, and for each step of a cleanup.
     applying: Mutex<()>,
+    /// Held throughout a cleanup, so that each works from a later [`Kept`] than the one before.
+    cleaning: Mutex<()>,
     last_table: AtomicU64,
     last_owner: AtomicU64,
 }
@@ -43,17 +48,45 @@ impl Database {
 
     /// Opens a snapshot of the present. `owner` says whose it is, in words for an operator.
     pub fn snapshot(&self, owner: impl Into<Arc<str>>) -> Snapshot {
-        self.0.register.open(None, owner.into())
+        self.0.register.open(None, owner.into(), Reach::Position)
     }
 
     /// Opens a snapshot of a past position, which something else has kept open until now.
     pub fn snapshot_at(&self, position: Position, owner: impl Into<Arc<str>>) -> Snapshot {
-        self.0.register.open(Some(position), owner.into())
+        self.0.register.open(Some(position), owner.into(), Reach::Position)
     }
 
     /// The snapshots that are open, in the order they were opened.
     pub fn open_snapshots(&self) -> Vec<OpenSnapshot> {
         self.0.register.list()
+    }
+
+    /// The positions that an open or a future snapshot may have.
+    pub fn kept(&self) -> Kept {
+        self.0.register.kept()
+    }
+
+    /// Removes every version that has ended by now and that no open snapshot sees. It works in
+    /// short steps, and after each calls `rest` with no lock held that others need.
+    pub fn clean(&self, mut rest: impl FnMut()) {
+        let _cleaning = self.0.cleaning.lock();
+        let kept = self.kept();
+        for table in self.tables() {
+            let step = || {
+                let _applying = self.0.applying.lock();
+                table.heap.write().clean(&kept, table.schema().key, CHORES)
+            };
+            while step() {
+                rest();
+            }
+        }
+    }
+
+    /// How many versions its tables hold.
+    pub fn census(&self) -> Census {
+        let (kept, mut census) = (self.kept(), Census::default());
+        self.tables().iter().for_each(|table| table.heap.read().count(&kept, &mut census));
+        census
     }
 
     /// How many transactions are waiting for a lock.
@@ -126,6 +159,10 @@ impl Database {
     pub(crate) fn freeze(&self, owner: &str) -> (Arc<Catalogue>, Snapshot) {
         let catalogue = self.0.catalogue.read();
         (catalogue.clone(), self.snapshot(owner))
+    }
+
+    pub(crate) fn snapshot_reaching(&self, reach: Reach, owner: Arc<str>) -> Snapshot {
+        self.0.register.open(None, owner, reach)
     }
 
     pub(crate) fn new_locks(&self) -> Locks {

@@ -5,7 +5,7 @@
 //! An entry is thus only a hint, which holds for every snapshot. The reader checks it against the
 //! version that it sees.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::ops::{Bound, RangeInclusive};
 
@@ -20,6 +20,8 @@ pub(crate) struct Entry([u32; 2], pub Slot);
 pub(crate) struct Secondary {
     pub column: usize,
     entries: BTreeSet<Entry>,
+    /// How many more versions than one an entry stands for, where that is any.
+    repeats: BTreeMap<Entry, u64>,
 }
 
 impl Entry {
@@ -49,12 +51,29 @@ impl Entry {
 
 impl Secondary {
     pub fn new<'a>(column: usize, rows: impl Iterator<Item = (Slot, &'a Row)>) -> Secondary {
-        let entries = rows.filter_map(|(slot, row)| Entry::of(row, column, slot)).collect();
-        Secondary { column, entries }
+        let mut all: Vec<_> = rows.filter_map(|(slot, row)| Entry::of(row, column, slot)).collect();
+        all.sort_unstable();
+        let runs = all.chunk_by(Entry::eq).filter(|run| run.len() > 1);
+        let repeats = runs.map(|run| (run[0], run.len() as u64 - 1)).collect();
+        Secondary { column, entries: all.into_iter().collect(), repeats }
     }
 
     pub fn add(&mut self, slot: Slot, row: &Row) {
-        self.entries.extend(Entry::of(row, self.column, slot));
+        if let Some(entry) = Entry::of(row, self.column, slot)
+            && !self.entries.insert(entry)
+        {
+            *self.repeats.entry(entry).or_default() += 1;
+        }
+    }
+
+    /// Undoes one [`Secondary::add`].
+    pub fn remove(&mut self, slot: Slot, row: &Row) {
+        let Some(entry) = Entry::of(row, self.column, slot) else { return };
+        match self.repeats.get_mut(&entry) {
+            None => _ = self.entries.remove(&entry),
+            Some(1) => _ = self.repeats.remove(&entry),
+            Some(repeats) => *repeats -= 1,
+        }
     }
 
     pub fn range(&self, from: Bound<Entry>, to: Entry) -> impl Iterator<Item = Entry> {

@@ -29,6 +29,28 @@ pub struct OpenSnapshot {
     pub owner: Arc<str>,
     /// When it was opened.
     pub since: Instant,
+    reach: Reach,
+}
+
+/// What the holder of a snapshot may look at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// The versions at its position.
+    Position,
+    /// Those, and what has since become of their rows, as a READ COMMITTED statement does.
+    Onward,
+}
+
+/// The positions that may still be read, as of one moment. It stays true, because a later snapshot
+/// is either of a later present or a copy of one that was open.
+#[derive(Clone, Debug)]
+pub struct Kept {
+    /// This position, and all that come after it.
+    pub present: Position,
+    /// The positions of open snapshots before it, in order.
+    pub open: Vec<Position>,
+    /// No statement follows a row from before this position.
+    pub(crate) followed_from: Position,
 }
 
 struct Registration {
@@ -52,6 +74,17 @@ impl Snapshot {
     }
 }
 
+impl Kept {
+    /// The first open snapshot before the present that is not before `position`.
+    pub(crate) fn first_from(&self, position: Position) -> Option<Position> {
+        self.open.get(self.open.partition_point(|open| *open < position)).copied()
+    }
+
+    pub(crate) fn includes(&self, position: Position) -> bool {
+        position >= self.present || self.first_from(position) == Some(position)
+    }
+}
+
 impl Register {
     pub fn present(&self) -> Position {
         Position(self.present.load(Ordering::Acquire))
@@ -62,14 +95,27 @@ impl Register {
     }
 
     /// Opens a snapshot at `position`, or else at the present.
-    pub fn open(self: &Arc<Self>, position: Option<Position>, owner: Arc<str>) -> Snapshot {
+    pub fn open(self: &Arc<Self>, position: Option<Position>, owner: Arc<str>, reach: Reach) -> Snapshot {
         let number = self.opened.fetch_add(1, Ordering::Relaxed);
         let since = Instant::now();
         // The present is read under the lock, so that no listing misses a snapshot of its past.
         let mut open = self.open.lock();
         let position = position.unwrap_or_else(|| self.present());
-        open.insert(number, OpenSnapshot { position, owner, since });
+        open.insert(number, OpenSnapshot { position, owner, since, reach });
         Snapshot(Arc::new(Registration { position, number, register: self.clone() }))
+    }
+
+    pub fn kept(&self) -> Kept {
+        let register = self.open.lock();
+        let present = self.present();
+        let past = || register.values().filter(|snapshot| snapshot.position < present);
+        let following = past().filter(|snapshot| snapshot.reach == Reach::Onward);
+        let followed_from = following.map(|snapshot| snapshot.position).min().unwrap_or(present);
+        let mut open: Vec<_> = past().map(|snapshot| snapshot.position).collect();
+        drop(register);
+        open.sort_unstable();
+        open.dedup();
+        Kept { present, open, followed_from }
     }
 
     pub fn list(&self) -> Vec<OpenSnapshot> {

@@ -16,6 +16,7 @@ use crate::catalogue::Definition;
 use crate::locks::{Locks, Owner};
 use crate::overlay::Overlay;
 use crate::record::{Recorder, Step};
+use crate::snapshot::Reach;
 use crate::{
     Change, Command, Database, Position, Record, Result, Snapshot, SqlState, Table, TableId, View,
 };
@@ -223,6 +224,11 @@ impl Transaction {
     }
 
     fn take_snapshot(&mut self) {
-        self.snapshot = Some(self.database.snapshot(self.owner.clone()));
+        let reach = match self.isolation {
+            Isolation::ReadCommitted => Reach::Onward,
+            // It asks only whether the version that it sees is still the newest.
+            Isolation::RepeatableRead => Reach::Position,
+        };
+        self.snapshot = Some(self.database.snapshot_reaching(reach, self.owner.clone()));
     }
 }

@@ -10,7 +10,7 @@ use super::*;
 /// Enough keys for several chunks, of which the edits crowd into a few.
 const KEYS: i64 = 300;
 
-type Model = BTreeMap<i64, i64>;
+pub type Model = BTreeMap<i64, i64>;
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -36,7 +36,7 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
-fn check(view: &View, model: &Model, (low, high): (i64, i64)) {
+pub fn check(view: &View, model: &Model, (low, high): (i64, i64)) {
     let those = |keep: &dyn Fn(i64, i64) -> bool| -> Vec<_> {
         model.iter().map(|(&id, &value)| (id, value)).filter(|row| keep(row.0, row.1)).collect()
     };

@@ -1,0 +1,136 @@
+//! Forgetting what no snapshot can reach, without looking at anything that must stay.
+//!
+//! ```text
+//!   a commit ──► ended ── no open snapshot sees it ──► gone ── the slot's last ──► vacant ──► free
+//!                  ▲  │
+//!   that one closes│  ▼ one does
+//!                  held
+//! ```
+//!
+//! A version is looked at when it has ended, and again only when the snapshot that held it closes.
+//!
+//! A READ COMMITTED statement needs more than it sees: on meeting a row that has changed, it
+//! follows that row to the present. It skips the versions in between, but must learn whether the
+//! row moved, or was deleted and its key used again. So departures and vacant slots, which are
+//! small, stay until no such statement precedes them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use snapdex_schema::Key;
+
+use super::{Heap, Newest};
+use crate::Position;
+use crate::row::Slot;
+use crate::snapshot::Kept;
+
+/// What cleanup has yet to do in one table. A version goes by its end and its slot.
+#[derive(Default)]
+pub(super) struct Chores {
+    /// Versions that have not been looked at.
+    pub ended: BTreeSet<(Position, Slot)>,
+    /// Versions that had to stay, under the oldest snapshot that saw them.
+    held: BTreeMap<Position, Vec<(Position, Slot)>>,
+    /// Every departure.
+    pub departed: BTreeSet<(Position, Slot)>,
+    /// Keys of which nothing is left but a deletion.
+    vacant: BTreeSet<(Position, Key)>,
+}
+
+/// How many versions some tables hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    /// Those that have not ended.
+    pub live: u64,
+    /// Those that cleanup has left for a snapshot that is still open.
+    pub pinned: u64,
+    /// The other ended ones, which cleanup has yet to look at.
+    pub removable: u64,
+}
+
+impl Heap {
+    /// Does up to `limit` chores, and says whether there may be more.
+    pub fn clean(&mut self, kept: &Kept, key_column: usize, limit: usize) -> bool {
+        let mut versions = self.chores.take_released(kept, limit);
+        while versions.len() < limit
+            && let Some(version) = pop_through(&mut self.chores.ended, kept.present)
+        {
+            versions.push(version);
+        }
+        let mut done = versions.len();
+        versions.into_iter().for_each(|(until, slot)| self.judge(slot, until, kept, key_column));
+
+        while done < limit {
+            if let Some((at, slot)) = pop_through(&mut self.chores.departed, kept.followed_from) {
+                self.departures.remove(&(slot, at));
+            } else if let Some((at, key)) = pop_through(&mut self.chores.vacant, kept.followed_from)
+            {
+                self.free_slot(&key, at);
+            } else {
+                return !self.chores.all_holders_are_in(kept);
+            }
+            done += 1;
+        }
+        true
+    }
+
+    /// Adds this table's versions to `census`.
+    pub fn count(&self, kept: &Kept, census: &mut Census) {
+        let held = self.chores.held.iter().filter(|(holder, _)| kept.includes(**holder));
+        let pinned: usize = held.map(|(_, versions)| versions.len()).sum();
+        census.live += self.live;
+        census.pinned += pinned as u64;
+        census.removable += (self.history.len() - pinned) as u64;
+    }
+
+    /// Forgets an ended version, or else files it under a snapshot that sees it.
+    fn judge(&mut self, slot: Slot, until: Position, kept: &Kept, key_column: usize) {
+        let since = self.history[&(slot, until)].since;
+        if let Some(holder) = kept.first_from(since).filter(|holder| *holder < until) {
+            return self.chores.held.entry(holder).or_default().push((until, slot));
+        }
+        let Some(past) = self.history.remove(&(slot, until)) else { return };
+        self.secondaries.iter_mut().for_each(|secondary| secondary.remove(slot, &past.row));
+        let newest = &self.slots[slot.0 as usize];
+        if newest.row.is_none() && self.older(slot, Position(0)).next().is_none() {
+            self.chores.vacant.insert((newest.since, past.row.key(key_column)));
+        }
+    }
+
+    /// Lets another key have the slot, unless this one has been used since it was `deleted`. A scan
+    /// that is under way sees nothing there either way, since the next row is after its snapshot.
+    fn free_slot(&mut self, key: &Key, deleted: Position) {
+        let is_unused = |slot: &Slot| self.slots[slot.0 as usize].since == deleted;
+        let Some(slot) = self.slot(key).filter(is_unused) else { return };
+        match key {
+            Key::Int(key) => self.int_keys.remove(key),
+            Key::Text(key) => self.text_keys.remove(key),
+        };
+        self.slots[slot.0 as usize] = Newest::default();
+        self.free.push(slot);
+    }
+}
+
+impl Chores {
+    /// Up to `limit` versions whose holder has closed.
+    fn take_released(&mut self, kept: &Kept, limit: usize) -> Vec<(Position, Slot)> {
+        let closed = self.held.iter_mut().find(|(holder, _)| !kept.includes(**holder));
+        let Some((&holder, versions)) = closed else { return Vec::new() };
+        let taken = versions.split_off(versions.len().saturating_sub(limit));
+        if versions.is_empty() {
+            self.held.remove(&holder);
+        }
+        taken
+    }
+
+    fn all_holders_are_in(&self, kept: &Kept) -> bool {
+        self.held.keys().all(|holder| kept.includes(*holder))
+    }
+}
+
+fn pop_through<T: Ord>(
+    chores: &mut BTreeSet<(Position, T)>,
+    last: Position,
+) -> Option<(Position, T)> {
+    chores.first().filter(|(at, _)| *at <= last)?;
+    chores.pop_first()
+}

@@ -1,0 +1,212 @@
+//! One table's committed versions.
+//!
+//! ```text
+//!   keys ───────┐       slots: the newest version    history: earlier ones, by their ends
+//!               ├─────► [ 17: row ]                  [ 3..9: row, 14..17: row ]
+//!   secondary ──┘       [ 12: deleted ]              [ 3..12: row ]
+//! ```
+//!
+//! Each key has a slot. Old versions are kept apart, where a fresh snapshot never looks. Each knows
+//! its own beginning and end, so cleanup can take one from between two others.
+
+mod cleanup;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use snapdex_schema::Key;
+
+pub use self::cleanup::Census;
+use self::cleanup::Chores;
+use crate::row::{Slot, Source};
+use crate::secondary::Secondary;
+use crate::{Position, Row, Version};
+
+const NEVER: Position = Position(u64::MAX);
+
+/// What a key has held since a position: a row, or none.
+#[derive(Default)]
+struct Newest {
+    since: Position,
+    row: Option<Row>,
+}
+
+/// A version that has ended.
+struct Past {
+    since: Position,
+    row: Row,
+}
+
+/// A version, and the positions that see it.
+pub(crate) struct Life<'a> {
+    pub since: Position,
+    pub until: Position,
+    pub row: &'a Row,
+}
+
+#[derive(Default)]
+pub(crate) struct Heap {
+    /// A table uses one of these two maps. A map of `Key` would be three times the size.
+    int_keys: BTreeMap<i64, Slot>,
+    text_keys: BTreeMap<String, Slot>,
+    slots: Vec<Newest>,
+    /// The slots that no key has.
+    free: Vec<Slot>,
+    history: BTreeMap<(Slot, Position), Past>,
+    /// Rows that left their slot at a position: for another key, or (`None`) by a deletion after
+    /// which the key was used again.
+    departures: BTreeMap<(Slot, Position), Option<Key>>,
+    secondaries: Vec<Secondary>,
+    chores: Chores,
+    live: u64,
+    pub last_written: Position,
+}
+
+impl Heap {
+    pub fn slot_count(&self) -> u32 {
+        self.slots.len() as u32
+    }
+
+    pub fn slot(&self, key: &Key) -> Option<Slot> {
+        match key {
+            Key::Int(key) => self.int_keys.get(key).copied(),
+            Key::Text(key) => self.text_keys.get(key).copied(),
+        }
+    }
+
+    /// The keys between two bounds, which must not cross, and their slots.
+    pub fn keys<'a>(
+        &'a self,
+        low: Bound<&Key>,
+        high: Bound<&Key>,
+    ) -> impl DoubleEndedIterator<Item = (Key, Slot)> + use<'a> {
+        let int = |key: &Key| if let Key::Int(key) = key { Some(*key) } else { None };
+        let text = |key: &Key| if let Key::Text(key) = key { Some(key.clone()) } else { None };
+        let ints = narrow(low, int).zip(narrow(high, int)).map(|ends| self.int_keys.range(ends));
+        let texts =
+            narrow(low, text).zip(narrow(high, text)).map(|ends| self.text_keys.range(ends));
+        let ints = ints.into_iter().flatten().map(|(key, slot)| (Key::Int(*key), *slot));
+        ints.chain(texts.into_iter().flatten().map(|(key, slot)| (Key::Text(key.clone()), *slot)))
+    }
+
+    /// The version in `slot` that a snapshot at `position` sees.
+    pub fn visible(&self, slot: Slot, position: Position) -> Option<Version> {
+        let newest = self.slots.get(slot.0 as usize)?;
+        let (since, row) = if newest.since <= position {
+            (newest.since, newest.row.as_ref()?)
+        } else {
+            let past = self.older(slot, position).next().filter(|past| past.since <= position)?;
+            (past.since, past.row)
+        };
+        Some(Version { row: row.clone(), source: Source::Committed(slot, since) })
+    }
+
+    /// The versions that `slot` holds, oldest first.
+    pub fn versions(&self, slot: Slot) -> impl Iterator<Item = Life<'_>> {
+        let newest = self.slots.get(slot.0 as usize).and_then(|Newest { since, row }| {
+            Some(Life { since: *since, until: NEVER, row: row.as_ref()? })
+        });
+        self.older(slot, Position(0)).chain(newest)
+    }
+
+    /// What the row that was in `slot` at `since` has become by `present`, under whatever key. Read
+    /// `present` under the table's lock, or cleanup may have passed it.
+    pub fn follow(
+        &self,
+        mut slot: Slot,
+        mut since: Position,
+        present: Position,
+    ) -> Option<Version> {
+        while let Some(((_, at), moved_to)) =
+            self.departures.range(after(slot, since)).next().filter(|((_, at), _)| *at <= present)
+        {
+            (slot, since) = (self.slot(moved_to.as_ref()?)?, *at);
+        }
+        self.visible(slot, present)
+    }
+
+    pub fn secondary(&self, column: usize) -> Option<&Secondary> {
+        self.secondaries.iter().find(|secondary| secondary.column == column)
+    }
+
+    /// Makes an index of every version, which [`Heap::add_secondary`] then keeps up.
+    pub fn build_secondary(&self, column: usize) -> Secondary {
+        let rows = (0..self.slot_count())
+            .map(Slot)
+            .flat_map(|slot| self.versions(slot).map(move |version| (slot, version.row)));
+        Secondary::new(column, rows)
+    }
+
+    pub fn add_secondary(&mut self, secondary: Secondary) {
+        self.secondaries.push(secondary);
+    }
+
+    /// Gives `key` a new version. Within a commit, removals come first.
+    pub fn put(&mut self, key: Key, row: Row, since: Position) {
+        let slot = self.store(key, Newest { since, row: Some(row.clone()) });
+        self.live += 1;
+        for secondary in &mut self.secondaries {
+            secondary.add(slot, &row);
+        }
+    }
+
+    /// Ends the row with this key, which lives on if it has `moved_to` another.
+    pub fn remove(&mut self, key: Key, moved_to: Option<Key>, since: Position) {
+        let slot = self.store(key, Newest { since, row: None });
+        if moved_to.is_some() {
+            self.depart(slot, since, moved_to);
+        }
+    }
+
+    fn store(&mut self, key: Key, newest: Newest) -> Slot {
+        let spare = self.free.last().copied().unwrap_or(Slot(self.slot_count()));
+        let slot = match key {
+            Key::Int(key) => *self.int_keys.entry(key).or_insert(spare),
+            Key::Text(key) => *self.text_keys.entry(key).or_insert(spare),
+        };
+        if slot == spare && self.free.pop().is_none() {
+            // Doubling would waste up to 24 bytes a row.
+            if self.slots.len() == self.slots.capacity() {
+                self.slots.reserve_exact(self.slots.len() / 8 + 16);
+            }
+            self.slots.push(Newest::default());
+        }
+        let until = newest.since;
+        self.last_written = self.last_written.max(until);
+        match std::mem::replace(&mut self.slots[slot.0 as usize], newest) {
+            Newest { since, row: Some(row) } => {
+                self.live -= 1;
+                self.history.insert((slot, until), Past { since, row });
+                self.chores.ended.insert((until, slot));
+            }
+            Newest { since, row: None } if slot != spare => self.depart(slot, since, None),
+            Newest { row: None, .. } => {}
+        }
+        slot
+    }
+
+    fn depart(&mut self, slot: Slot, at: Position, moved_to: Option<Key>) {
+        self.departures.entry((slot, at)).or_insert(moved_to);
+        self.chores.departed.insert((at, slot));
+    }
+
+    /// The versions in `slot` that ended after `position`, oldest first.
+    fn older(&self, slot: Slot, position: Position) -> impl Iterator<Item = Life<'_>> {
+        let ended = self.history.range(after(slot, position));
+        ended.map(|(&(_, until), Past { since, row })| Life { since: *since, until, row })
+    }
+}
+
+/// All that happened in `slot` after `position`.
+fn after(slot: Slot, position: Position) -> (Bound<(Slot, Position)>, Bound<(Slot, Position)>) {
+    (Bound::Excluded((slot, position)), Bound::Included((slot, NEVER)))
+}
+
+/// `bound` in one type of key, unless it is of the other.
+fn narrow<T>(bound: Bound<&Key>, convert: impl Fn(&Key) -> Option<T>) -> Option<Bound<T>> {
+    Some(match bound {
+        Bound::Included(key) => Bound::Included(convert(key)?),
+        Bound::Excluded(key) => Bound::Excluded(convert(key)?),
+        Bound::Unbounded => Bound::Unbounded,
+    })
+}
