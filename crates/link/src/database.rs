@@ -6,11 +6,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use snapdex_mvcc::Position;
 use snapdex_protocol::Router;
-use snapdex_protocol::status::StoreReport;
+use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    Describe, Fresh, Grant, Pin, ReadFeed, Refusal, Resolve, Unpin,
+    Describe, Fresh, Grant, Lease, ListPins, Pin, ReadFeed, Refusal, ReleasePin, Resolve,
+    SetCleanup, SettleHorizon, Terms, Unpin,
 };
 use snapdex_protocol::to_node::LONG_POLL;
+use snapdex_protocol::upkeep::{CleanUp, Cleaned};
 
 use crate::Feed;
 
@@ -39,6 +41,24 @@ pub trait Database: Send + Sync + 'static {
     /// Durably releases pins, and says of each whether it was open.
     async fn unpin(&self, tokens: &[String]) -> Result<Vec<bool>, Refusal>;
 
+    /// The open pins, oldest first.
+    async fn list_pins(&self) -> Result<Vec<PinStatus>, Refusal>;
+
+    /// Durably releases the pin with this id, and says whether it was open.
+    async fn release_pin(&self, id: u64) -> Result<bool, Refusal>;
+
+    /// Notes a node's lease, in its [`Leases`](crate::Leases).
+    async fn renew(&self, lease: Lease) -> Result<Terms, Refusal>;
+
+    /// Moves the horizon as far as it can go, and returns a position by which the feed has it.
+    async fn settle_horizon(&self) -> Result<Position, Refusal>;
+
+    /// Durably turns cleanup on or off.
+    async fn set_cleanup(&self, automatic: bool) -> Result<(), Refusal>;
+
+    /// Cleans this process's own rows, leader or not, once it has reached `through`.
+    async fn clean_up(&self, through: Position) -> Cleaned;
+
     /// Lets every process of the database [`Feed::trim`] its feed. Failing does no harm.
     async fn trim_feed(&self, through: Position);
 
@@ -57,6 +77,14 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
             db.pin(&index, keep_alive).await
         })
         .request_with(&database, async |db, Unpin { tokens }| db.unpin(&tokens).await)
+        .request_with(&database, async |db, ListPins| db.list_pins().await)
+        .request_with(&database, async |db, ReleasePin { id }| db.release_pin(id).await)
+        .request_with(&database, async |db, lease: Lease| db.renew(lease).await)
+        .request_with(&database, async |db, SettleHorizon| db.settle_horizon().await)
+        .request_with(&database, async |db, SetCleanup { automatic }| {
+            db.set_cleanup(automatic).await
+        })
+        .request_with(&database, async |db, CleanUp { through }| db.clean_up(through).await)
         .request_with(&database, async |db, Describe| db.describe().await)
         .request_with(&database, async |db, ReadFeed { after }| {
             if !db.is_leading() {

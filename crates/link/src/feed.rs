@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{FeedBatch, FeedRecord, Position};
+use snapdex_mvcc::{Event, FeedBatch, FeedRecord, Position};
 use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::watch;
 
@@ -31,12 +31,18 @@ pub struct FeedImage {
 
 impl Feed {
     /// Moves the feed on to `through`, with every record up to there, in order. A commit that
-    /// changed no index needs no record.
+    /// changed no index needs no record. A horizon replaces the one before it, which a reader that
+    /// is behind can do without, and which may be as large as the list of open snapshots.
     pub fn append(&self, records: impl IntoIterator<Item = FeedRecord>, through: Position) {
         let mut image = self.image.lock();
         for record in records {
             assert!(record.position > image.head, "the feed's positions must grow");
             image.head = record.position;
+            if is_horizon(&record)
+                && let Some(last) = image.records.iter().rposition(|kept| is_horizon(kept))
+            {
+                image.records.remove(last);
+            }
             image.records.push_back(Arc::new(record));
         }
         assert!(through >= image.head, "the feed cannot move back");
@@ -103,9 +109,13 @@ impl FeedImage {
     }
 }
 
+fn is_horizon(record: &FeedRecord) -> bool {
+    matches!(record.event, Event::Horizon(_))
+}
+
 #[cfg(test)]
 mod tests {
-    use snapdex_mvcc::{Event, Incarnation};
+    use snapdex_mvcc::{Horizon, Incarnation};
 
     use super::*;
 
@@ -125,6 +135,15 @@ mod tests {
             after = batch.through;
         }
         assert!(read.into_iter().eq((2..=20_000).map(|n| 3 * n)));
+    }
+
+    #[test]
+    fn only_the_last_horizon_is_kept() {
+        let horizon = |at| FeedRecord { event: Event::Horizon(Horizon::default()), ..record(at) };
+        let feed = Feed::default();
+        feed.append([record(1), horizon(2), record(3), horizon(4), record(5)], Position(5));
+        let FeedReply::Batch(batch) = feed.read(Position(0)) else { panic!("nothing was trimmed") };
+        assert!(batch.records.iter().map(|record| record.position.0).eq([1, 3, 4, 5]));
     }
 
     #[test]

@@ -7,7 +7,7 @@
 //!             ──► Feed::append, once that log entry is committed ──► every node
 //! ```
 //!
-//! The database keeps three rules:
+//! The database keeps four rules:
 //!
 //! 1. Every change to an indexed table that commits after a build's base goes through a
 //!    [`Transaction`], in the order in which it was made, while its row is locked.
@@ -15,12 +15,15 @@
 //!    releases the rows only when the commit has its position.
 //! 3. It appends to the [`Feed`] only from its committed log, beginning each incarnation with an
 //!    [`snapdex_mvcc::Event::Incarnation`], and starts one [`Link`] for that incarnation.
+//! 4. An [`snapdex_mvcc::Event::Horizon`] that it appends keeps every snapshot that is open or can
+//!    yet be opened, and no more than the one before. It should keep what the [`Leases`] ask too.
 //!
 //! Nodes ask for snapshots and read the feed through the [`Database`] trait: see [`routes`].
 
 mod database;
 mod feed;
 mod index;
+mod leases;
 mod link;
 mod nodes;
 mod retention;
@@ -30,5 +33,6 @@ mod transaction;
 pub use database::{Database, routes};
 pub use feed::{Feed, FeedImage};
 pub use index::{Index, MAX_ROW_BYTES};
+pub use leases::Leases;
 pub use link::Link;
 pub use transaction::Transaction;

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_mvcc::Position;
+use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
-    FeedReply, Fresh, Grant, Pin, ReadFeed, Refusal, Resolve, Unpin,
+    FeedReply, Fresh, Grant, LEASE, Lease, ListPins, Pin, ReadFeed, Refusal, ReleasePin, Resolve,
+    SetCleanup, SettleHorizon, Terms, Unpin,
 };
 use snapdex_protocol::to_node::LONG_POLL;
 use snapdex_protocol::{Network, Request};
@@ -62,6 +64,31 @@ impl Database {
     /// Releases pins, and says of each whether it was open.
     pub async fn unpin(&self, tokens: Vec<String>) -> Result<Vec<bool>> {
         self.stores.call(&Unpin { tokens }, WRITE_PATIENCE).await
+    }
+
+    /// The open pins.
+    pub async fn list_pins(&self) -> Result<Vec<PinStatus>> {
+        self.stores.call(&ListPins, WRITE_PATIENCE).await
+    }
+
+    /// Releases the pin with this id, and says whether it was open.
+    pub async fn release_pin(&self, id: u64) -> Result<bool> {
+        self.stores.call(&ReleasePin { id }, WRITE_PATIENCE).await
+    }
+
+    /// Renews this node's lease.
+    pub async fn renew(&self, lease: Lease) -> Result<Terms> {
+        self.stores.call(&lease, READ_PATIENCE).await
+    }
+
+    /// A position by which the feed has a horizon that is as far on as it can be.
+    pub async fn settle_horizon(&self) -> Result<Position> {
+        self.stores.call(&SettleHorizon, LEASE + WRITE_PATIENCE).await
+    }
+
+    /// Turns cleanup on or off, for the whole cluster.
+    pub async fn set_cleanup(&self, automatic: bool) -> Result<()> {
+        self.stores.call(&SetCleanup { automatic }, WRITE_PATIENCE).await
     }
 
     /// The feed after a position. If there is nothing yet, it waits a while for something.

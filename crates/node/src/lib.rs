@@ -13,6 +13,7 @@
 mod database;
 mod group;
 mod http;
+mod lease;
 mod map;
 mod metrics;
 mod node;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, TryFutureExt};
 use snapdex_consensus::Consensus;
+use snapdex_protocol::upkeep::Vouch;
 use snapdex_protocol::{Cluster, Folder, Network, Router, bind};
 use tokio::runtime::Runtime;
 
@@ -75,28 +77,32 @@ pub async fn run(config: Config) -> Result<()> {
     let shards_dir = folder.path().join("shards");
     let shards = Arc::new(Shards::new(shards_dir, me, consensus.clone(), database.clone(), cores));
     let executor = Executor::new(shards.clone(), cores);
+    let metrics = metrics::Metrics::default();
     let coordinator = Coordinator {
         me,
         network: network.clone(),
         database: database.clone(),
         map: map.subscribe(),
         executor,
+        in_flight: Default::default(),
+        restarts: metrics.restarts.clone(),
     };
-    let metrics = metrics::Metrics::default();
     let node = Arc::new(Node { name, map_member, shards: shards.clone(), coordinator, metrics });
     tracing::info!("{} serves HTTP on {http}", node.name);
 
     let mut parts = tokio::task::JoinSet::<Result<()>>::new();
     let router = node.routes(consensus.routes(Router::default()));
+    let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
     let replicas = replica_runtime(cores)?;
     let (following_map, following_feed) = (map.subscribe(), node.clone());
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
     parts.spawn(http::serve(node, http_listener).err_into());
     parts.spawn(async move { shards.follow(following_map, replicas.handle()).await });
     parts.spawn(async move {
-        let Node { shards, metrics, .. } = &*following_feed;
+        let Node { shards, coordinator, metrics, .. } = &*following_feed;
         tokio::join!(
             shards.feed.follow(&database, metrics),
+            coordinator.in_flight.renew(me, &database, &shards.cleanup),
             snapdex_protocol::map::follow(&network, &map)
         );
         Ok(())

@@ -4,12 +4,12 @@ use std::time::Instant;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use snapdex_mvcc::FeedBatch;
 use snapdex_protocol::map::ClusterMap;
-use snapdex_protocol::status::ReplicaReport;
+use snapdex_protocol::status::{CleanupStatus, ReplicaReport};
 use snapdex_schema::Result;
 
 type Labels = Vec<(&'static str, String)>;
@@ -18,6 +18,7 @@ type Labels = Vec<(&'static str, String)>;
 pub struct Metrics {
     searches: Family<[(&'static str, &'static str); 1], Counter>,
     search_seconds: Histogram,
+    pub restarts: Counter,
     feed_batches: Counter,
     feed_records: Counter,
     feed_bytes: Counter,
@@ -28,6 +29,7 @@ impl Default for Metrics {
         Metrics {
             searches: Family::default(),
             search_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
+            restarts: Counter::default(),
             feed_batches: Counter::default(),
             feed_records: Counter::default(),
             feed_bytes: Counter::default(),
@@ -53,10 +55,17 @@ impl Metrics {
     }
 
     /// The counts, and the present figures of `replicas`, in Prometheus's text format.
-    pub fn render(&self, map: &ClusterMap, replicas: &[ReplicaReport]) -> String {
+    pub fn render(
+        &self,
+        map: &ClusterMap,
+        replicas: &[ReplicaReport],
+        cleanup: &CleanupStatus,
+    ) -> String {
         let mut registry = Registry::with_prefix("snapdex");
         registry.register("searches", "Searches that this node coordinated", self.searches.clone());
         registry.register("search_seconds", "How long they took", self.search_seconds.clone());
+        let overtaken = "Fresh searches that began again because cleanup overtook them";
+        registry.register("search_restarts", overtaken, self.restarts.clone());
         registry.register("feed_batches", "Batches of the feed", self.feed_batches.clone());
         registry.register("feed_records", "Records in those batches", self.feed_records.clone());
         registry.register("feed_bytes", "Size of those batches", self.feed_bytes.clone());
@@ -65,7 +74,7 @@ impl Metrics {
             let family = Family::<Labels, Gauge>::default();
             for replica in replicas {
                 let Some(layout) = map.layouts.get(&replica.shard.generation) else { continue };
-                let index = layout.definition.name.replace(['\\', '"', '\n'], "_");
+                let index = label(&layout.definition.name);
                 let labels = vec![("index", index), ("shard", replica.shard.to_string())];
                 family.get_or_create(&labels).set(figure(replica) as i64);
             }
@@ -75,13 +84,36 @@ impl Metrics {
         each_replica("leading", "Whether it leads its shard", |r| r.group.leading.into());
         each_replica("live_versions", "Versions that fresh snapshots see", |r| r.live_versions);
         each_replica("dead_versions", "Versions that have ended or aborted", |r| r.dead_versions);
+        each_replica("pinned_versions", "Dead versions that must stay", |r| r.pinned_versions);
+        each_replica("removable_versions", "Dead versions that may go", |r| r.removable_versions);
+        each_replica("horizon", "It keeps every snapshot from here on", |r| r.horizon.0);
         each_replica("unresolved_versions", "Versions of open writers", |r| r.unresolved_versions);
         each_replica("side_records", "Side records held", |r| r.side_records);
+        each_replica("orphaned_side_records", "Any is a bug", |r| r.orphaned_side_records);
         each_replica("segments", "Sealed segments", |r| r.segments);
         each_replica("disk_bytes", "Size of the replica's files", |r| r.disk_bytes);
+        register_cleanup(&mut registry, cleanup);
 
         let mut text = String::new();
         let _ = prometheus_client::encoding::text::encode(&mut text, &registry);
         text
     }
+}
+
+fn register_cleanup(registry: &mut Registry, cleanup: &CleanupStatus) {
+    let automatic = ConstGauge::new(i64::from(cleanup.automatic));
+    registry.register("cleanup_automatic", "Whether cleanup runs by itself", automatic);
+    let (age, position) = (Family::<Labels, Gauge>::default(), Family::<Labels, Gauge>::default());
+    if let Some(snapshot) = &cleanup.held_by {
+        let labels = vec![("holder", label(&snapshot.holder))];
+        age.get_or_create(&labels).set(snapshot.age_seconds as i64);
+        position.get_or_create(&labels).set(snapshot.position.0 as i64);
+    }
+    registry.register("cleanup_held_seconds", "Age of the oldest snapshot that holds it back", age);
+    registry.register("cleanup_held_position", "That snapshot's position", position);
+}
+
+/// `text` without the characters that would end a label's value.
+fn label(text: &str) -> String {
+    text.replace(['\\', '"', '\n'], "_")
 }

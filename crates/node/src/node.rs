@@ -10,6 +10,7 @@ use snapdex_protocol::status::NodeReport;
 use snapdex_protocol::to_node::{
     Append, Applied, ChangeMap, LONG_POLL, NotLeader, Report, Search, WatchMap,
 };
+use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_query::Body;
 use snapdex_schema::Result;
 use snapdex_search::Partial;
@@ -40,6 +41,7 @@ impl Node {
             .request_with(self, Node::change_map)
             .request_with(self, Node::watch_map)
             .request_with(self, Node::report)
+            .request_with(self, Node::clean_up)
             .request_with(self, Node::search)
             .request_with(self, Node::search_share)
     }
@@ -67,6 +69,15 @@ impl Node {
             map: OptionFuture::from(self.map_member.as_ref().map(MapMember::report)).await,
             map_version,
             replicas: join_all(hosted.iter().map(|hosted| hosted.report(expected, until))).await,
+        }
+    }
+
+    async fn clean_up(self: Arc<Self>, CleanUp { through }: CleanUp) -> Cleaned {
+        let (hosted, until) = (self.shards.all(), Instant::now() + CLEANUP_ROUND);
+        let each = join_all(hosted.iter().map(|hosted| hosted.clean_up(through, until))).await;
+        Cleaned {
+            done: each.iter().all(|replica| replica.done),
+            removable_versions: each.iter().map(|replica| replica.removable_versions).sum(),
         }
     }
 

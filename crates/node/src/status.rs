@@ -51,6 +51,7 @@ pub async fn gather(
         address: member.address.clone(),
         up: report.is_some(),
         group: report.flatten(),
+        versions: stores.get(&member.id()).map(|report| report.versions),
     };
     let store = |store| member(store, stores.get(&store.id()).map(|report| Some(report.group)));
     let node = |node| member(node, nodes.get(&node.id()).map(|report| report.map));
@@ -62,6 +63,7 @@ pub async fn gather(
         nodes: cluster.nodes.iter().map(node).collect(),
         indexes,
         snapshots: leader.map(|leader| leader.snapshots.clone()).unwrap_or_default(),
+        cleanup: leader.and_then(|leader| leader.cleanup.clone()),
         lock_waits: leader.map_or(0, |leader| leader.lock_waits),
     }
 }

@@ -11,6 +11,7 @@ pub mod status;
 pub mod to_database;
 pub mod to_node;
 mod transport;
+pub mod upkeep;
 
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
 pub use folder::{Folder, FolderError, write_atomically};

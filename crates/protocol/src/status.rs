@@ -22,6 +22,8 @@ pub struct ClusterStatus {
     pub indexes: Vec<IndexStatus>,
     /// The snapshots that the database holds open.
     pub snapshots: Vec<OpenSnapshot>,
+    /// How cleanup stands, if the database has a leader.
+    pub cleanup: Option<CleanupStatus>,
     /// How many of its transactions are waiting for a lock.
     pub lock_waits: u64,
 }
@@ -49,6 +51,9 @@ pub struct MemberStatus {
     pub up: bool,
     /// Its part in the database's group, for a store, or in the map's, for a node.
     pub group: Option<GroupReport>,
+    /// For a store, what its tables hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub versions: Option<Versions>,
 }
 
 /// One generation of an index.
@@ -108,6 +113,10 @@ pub struct StoreReport {
     pub position: Position,
     /// The open snapshots, if it leads.
     pub snapshots: Vec<OpenSnapshot>,
+    /// How cleanup stands, if it leads.
+    pub cleanup: Option<CleanupStatus>,
+    /// What its tables hold.
+    pub versions: Versions,
     /// How many transactions are waiting for a lock, if it leads.
     pub lock_waits: u64,
 }
@@ -142,10 +151,18 @@ pub struct ReplicaReport {
     pub live_versions: u64,
     /// Versions that have ended, or whose writers aborted.
     pub dead_versions: u64,
+    /// Those of the dead that an open snapshot may see.
+    pub pinned_versions: u64,
+    /// The rest of the dead, which cleanup has yet to remove.
+    pub removable_versions: u64,
     /// Versions whose writers are still open.
     pub unresolved_versions: u64,
     /// Side records that it holds.
     pub side_records: u64,
+    /// Side records whose version is gone. Anything but 0 is a bug.
+    pub orphaned_side_records: u64,
+    /// It keeps every snapshot from here on.
+    pub horizon: Position,
     /// Its sealed segments.
     pub segments: u64,
     /// The size of its files.
@@ -161,4 +178,42 @@ pub struct OpenSnapshot {
     pub holder: String,
     /// How long it has been open.
     pub age_seconds: u64,
+}
+
+/// How cleanup stands, as the database's leader sees it. The default is all that a node can assume
+/// before it has heard: that cleanup is off.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CleanupStatus {
+    /// Whether it runs by itself.
+    pub automatic: bool,
+    /// Every snapshot from here on is kept, and before here only those that are open.
+    pub horizon: Position,
+    /// The oldest snapshot that keeps it from removing something, if any does.
+    pub held_by: Option<OpenSnapshot>,
+}
+
+/// The versions in one store's tables.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Versions {
+    /// Those that a fresh snapshot sees.
+    pub live: u64,
+    /// Those that cleanup has left for an open snapshot.
+    pub pinned: u64,
+    /// The other ended ones, which cleanup has yet to look at.
+    pub removable: u64,
+}
+
+/// A pin, as an operator sees it: an element of the body of `GET /_pins`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PinStatus {
+    /// Enough to release it by, but not to search with.
+    pub id: u64,
+    /// The index that it was made for. It holds back the cleanup of all.
+    pub index: String,
+    /// Where it stands in the feed.
+    pub position: Position,
+    /// How long it has been open.
+    pub age_seconds: u64,
+    /// How long it has left, unless it is extended.
+    pub expires_in_seconds: u64,
 }

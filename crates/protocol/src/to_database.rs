@@ -10,8 +10,11 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedBatch, Generation, Position, Snapshot};
 use snapdex_schema::{Error, ErrorKind, Result};
 
-use crate::requests;
-use crate::status::StoreReport;
+use crate::status::{CleanupStatus, PinStatus, StoreReport};
+use crate::{MemberId, requests};
+
+/// How long a [`Lease`] holds the horizon back, unless it is renewed.
+pub const LEASE: Duration = Duration::from_secs(5);
 
 requests! {
     Fresh = 1 => Result<Grant, Refusal>;
@@ -20,6 +23,11 @@ requests! {
     Unpin = 4 => Result<Vec<bool>, Refusal>;
     ReadFeed = 5 => Result<FeedReply, Refusal>;
     Describe = 6 => StoreReport;
+    Lease = 10 => Result<Terms, Refusal>;
+    SettleHorizon = 11 => Result<Position, Refusal>;
+    SetCleanup = 12 => Result<(), Refusal>;
+    ListPins = 13 => Result<Vec<PinStatus>, Refusal>;
+    ReleasePin = 14 => Result<bool, Refusal>;
 }
 
 /// Asks for a snapshot with every commit that anybody could have seen before now.
@@ -61,6 +69,49 @@ pub struct ReadFeed {
 /// Asks any store, leader or not, how it is.
 #[derive(Serialize, Deserialize)]
 pub struct Describe;
+
+/// Asks that the horizon stay behind a node's fresh searches.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Lease {
+    /// The node.
+    pub node: MemberId,
+    /// No fresh search that it is running, or will run, has a snapshot before this.
+    pub oldest: Position,
+    /// For how long the oldest has been running, if any is.
+    pub searching_for: Option<Duration>,
+}
+
+/// What a node learns by renewing its [`Lease`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    /// No later fresh snapshot precedes this.
+    pub present: Position,
+    /// How cleanup stands.
+    pub cleanup: CleanupStatus,
+}
+
+/// Waits, for up to a [`LEASE`], until the horizon is as far on as open snapshots allow. The reply
+/// is a position by which the feed has that horizon.
+#[derive(Serialize, Deserialize)]
+pub struct SettleHorizon;
+
+/// Durably turns cleanup on or off, for the database and for every node.
+#[derive(Serialize, Deserialize)]
+pub struct SetCleanup {
+    /// Whether cleanup runs by itself.
+    pub automatic: bool,
+}
+
+/// Asks which pins are open.
+#[derive(Serialize, Deserialize)]
+pub struct ListPins;
+
+/// Releases a pin for an operator, who has no token. The reply says whether it was open.
+#[derive(Serialize, Deserialize)]
+pub struct ReleasePin {
+    /// Its [`PinStatus::id`].
+    pub id: u64,
+}
 
 /// Why the database did not do as asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,7 +13,9 @@ use crate::catalogue::{Catalogue, Definition};
 use crate::locks::{LockTable, Locks, Owner};
 use crate::record::Step;
 use crate::snapshot::{Reach, Register};
-use crate::{Census, Kept, OpenSnapshot, Position, Record, Result, Row, Snapshot, SqlState, Table, TableId};
+use crate::{
+    Census, Kept, OpenSnapshot, Position, Record, Result, Row, Snapshot, SqlState, Table, TableId,
+};
 
 /// The most that cleanup does under one hold of a table's lock.
 const CHORES: usize = 128;
@@ -27,10 +29,12 @@ struct Shared {
     catalogue: RwLock<Arc<Catalogue>>,
     register: Arc<Register>,
     locks: Arc<Mutex<LockTable>>,
-    /// Held while a commit is applied, and for each step of a cleanup.
+    /// Held while a commit is applied.
     applying: Mutex<()>,
     /// Held throughout a cleanup, so that each works from a later [`Kept`] than the one before.
     cleaning: Mutex<()>,
+    /// Keeps cleanup from taking versions out from under a secondary index that is being built.
+    indexing: Mutex<()>,
     last_table: AtomicU64,
     last_owner: AtomicU64,
 }
@@ -73,7 +77,7 @@ impl Database {
         let kept = self.kept();
         for table in self.tables() {
             let step = || {
-                let _applying = self.0.applying.lock();
+                let _indexing = self.0.indexing.lock();
                 table.heap.write().clean(&kept, table.schema().key, CHORES)
             };
             while step() {
@@ -148,6 +152,7 @@ impl Database {
     pub(crate) fn install(&self, catalogue: Arc<Catalogue>, position: Position) {
         for table in catalogue.values() {
             self.0.last_table.fetch_max(table.id().0, Ordering::Relaxed);
+            let _indexing = self.0.indexing.lock();
             table.build_indexes();
         }
         let mut current = self.0.catalogue.write();

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,13 @@ impl Snapshot {
     pub fn position(&self) -> Position {
         self.0.position
     }
+
+    /// Notes that it stands for a snapshot that was opened `age` ago, as before a restart.
+    pub fn backdate(&self, age: Duration) {
+        if let Some(open) = self.0.register.open.lock().get_mut(&self.0.number) {
+            open.since = open.since.checked_sub(age).unwrap_or(open.since);
+        }
+    }
 }
 
 impl Kept {
@@ -95,7 +102,12 @@ impl Register {
     }
 
     /// Opens a snapshot at `position`, or else at the present.
-    pub fn open(self: &Arc<Self>, position: Option<Position>, owner: Arc<str>, reach: Reach) -> Snapshot {
+    pub fn open(
+        self: &Arc<Self>,
+        position: Option<Position>,
+        owner: Arc<str>,
+        reach: Reach,
+    ) -> Snapshot {
         let number = self.opened.fetch_add(1, Ordering::Relaxed);
         let since = Instant::now();
         // The present is read under the lock, so that no listing misses a snapshot of its past.

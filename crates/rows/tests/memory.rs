@@ -1,15 +1,20 @@
-//! What a Larkspur row costs, as the allocator sees it.
+//! What a Larkspur row costs, as the allocator sees it, when it is new and after many writes.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
-use snapdex_larkspur::{Catalogue, table};
+use snapdex_larkspur::{Catalogue, Listing, Random, table};
 use snapdex_rows::*;
 use snapdex_schema::{FieldType, Value};
+use tokio::sync::Mutex;
 
 const ROWS: i64 = 200_000;
 
 static IN_USE_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// There is one count, so the tests take turns.
+static TURN: Mutex<()> = Mutex::const_new(());
 
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
@@ -60,23 +65,37 @@ fn datum(value: Value) -> Datum {
     }
 }
 
+fn row(listings: &Table, listing: &Listing) -> Result<Row> {
+    let fields = listing.to_row().values.into_iter().map(datum);
+    listings.schema().row([Datum::Int(listing.id)].into_iter().chain(fields).collect())
+}
+
+/// An empty table of listings, with an index on the seller.
+async fn listings(database: &Database) -> Result<Table> {
+    let mut setup = begin(database)?;
+    setup.create_table(schema()).await?;
+    let listings = setup.open(table::NAME).await?;
+    setup.create_index(&listings, Index { name: "by_seller".into(), column: 1 }).await?;
+    setup.commit()?;
+    begin(database)?.open(table::NAME).await
+}
+
+fn begin(database: &Database) -> Result<Transaction> {
+    let mut transaction = Transaction::begin(database, "a test");
+    transaction.begin_statement()?;
+    Ok(transaction)
+}
+
 #[tokio::test]
 async fn a_listing_with_an_index_on_its_seller_takes_at_most_300_bytes() -> Result<()> {
-    let catalogue = Catalogue::new(1, ROWS as u64);
+    let (_turn, catalogue) = (TURN.lock().await, Catalogue::new(1, ROWS as u64));
     let before = IN_USE_BYTES.load(Ordering::Relaxed);
     let database = Database::new();
-    let mut load = Transaction::begin(&database, "the load");
-    load.begin_statement()?;
-    load.create_table(schema()).await?;
-    let listings = load.open(table::NAME).await?;
-    load.create_index(&listings, Index { name: "by_seller".into(), column: 1 }).await?;
-    load.commit()?;
+    let listings = listings(&database).await?;
 
-    let (mut load, mut packed_bytes) = (Transaction::begin(&database, "the load"), 0);
-    load.begin_statement()?;
+    let (mut load, mut packed_bytes) = (begin(&database)?, 0);
     for id in catalogue.ids() {
-        let fields = catalogue.listing(id).to_row().values.into_iter().map(datum);
-        let row = listings.schema().row([Datum::Int(id)].into_iter().chain(fields).collect())?;
+        let row = row(&listings, &catalogue.listing(id))?;
         packed_bytes += row.size_bytes();
         load.insert(&listings, row, OnConflict::Fail).await?;
     }
@@ -86,5 +105,50 @@ async fn a_listing_with_an_index_on_its_seller_takes_at_most_300_bytes() -> Resu
     let (packed, committed) = (packed_bytes / ROWS as usize, used());
     println!("bytes a row: {packed} packed, {open} before the commit, {committed} after it");
     assert!((packed..=300).contains(&committed));
+    Ok(())
+}
+
+/// Most writes change a row, seller and all. The rest replace one by a row with a new key. The pin
+/// is there throughout, so in the end there are two versions a row.
+#[tokio::test]
+async fn memory_levels_off_under_updates_deletions_and_insertions_beside_a_pin() -> Result<()> {
+    const LIVE: usize = 5_000;
+    let (_turn, catalogue) = (TURN.lock().await, Catalogue::new(1, ROWS as u64));
+    let (mut ids, mut random) = (Vec::from_iter(catalogue.ids().take(LIVE)), Random::new(1));
+    let (mut unused_ids, database) = (ROWS + 1.., Database::new());
+    let before = IN_USE_BYTES.load(Ordering::Relaxed);
+    let used = || (IN_USE_BYTES.load(Ordering::Relaxed) - before) / LIVE;
+    let (listings, mut load) = (listings(&database).await?, begin(&database)?);
+    for &id in &ids {
+        load.insert(&listings, row(&listings, &catalogue.listing(id))?, OnConflict::Fail).await?;
+    }
+    load.commit()?;
+
+    let (pin, mut cleaning, mut levels) =
+        (database.snapshot("a pin"), Duration::ZERO, vec![used()]);
+    for write in 1..=120 * LIVE {
+        let (id, mut edit) = (&mut ids[random.below(LIVE as u64) as usize], begin(&database)?);
+        let old = edit.view(&listings).get(&Key::Int(*id)).next().expect("it is live");
+        let other = catalogue.listing(random.within(1..=ROWS as u64 - 1) as i64);
+        edit.delete(&listings, &old).await?;
+        if random.percent(8) {
+            *id = unused_ids.next().expect("there is no end to them");
+        }
+        let new = row(&listings, &Listing { id: *id, ..other })?;
+        edit.insert(&listings, new, OnConflict::Fail).await?;
+        edit.commit()?;
+        if write % 1000 == 0 {
+            let began = Instant::now();
+            database.clean(|| {});
+            cleaning += began.elapsed();
+        }
+        levels.extend((write % (40 * LIVE) == 0).then(used));
+    }
+    drop(pin);
+    database.clean(|| {});
+    let (released, each) = (used(), cleaning / (120 * LIVE as u32));
+    println!("bytes a row: {levels:?}, then {released} without the pin; {each:?} to clean a write");
+    assert!(levels[3] * 100 <= levels[1] * 103 && levels[3] <= 3 * levels[0]);
+    assert!(released * 10 <= levels[0] * 13);
     Ok(())
 }

@@ -3,7 +3,7 @@
 //! ```text
 //!   SQL sessions ──► escort: one a transaction ──► the link ──► the shards
 //!                       │
-//!   search nodes ──► leader: one an incarnation. Captures, tokens, pins, and the queue for the log
+//!   search nodes ──► leader: one an incarnation. Captures, tokens, pins, horizons, the queue
 //!                       │
 //!                    replica: the Raft log, applied to tables, feed and pins; checkpoints
 //! ```
@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use snapdex_consensus::{Consensus, Options};
+use snapdex_protocol::upkeep::Vouch;
 use snapdex_protocol::{Cluster, Folder, Network, Router, bind};
 
 use crate::replica::Replica;
@@ -61,11 +62,13 @@ pub async fn run(config: Config) -> Result<()> {
     let (replica, applying) = Replica::join(folder.path(), &consensus, &cluster).await?;
     let store = Arc::new(Store::new(member.id(), replica, network));
     let router = snapdex_link::routes(consensus.routes(Router::default()), store.clone());
+    let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
     tracing::info!("{name} serves SQL on {sql}");
 
     let mut parts = tokio::task::JoinSet::new();
     parts.spawn(router.serve(peer_listener, &cluster));
     parts.spawn(snapdex_sql::serve(sql_listener, store.clone()));
+    parts.spawn(store.clone().keep_clean());
     parts.spawn(store.lead_when_elected());
     tokio::select! {
         error = applying => Err(error),

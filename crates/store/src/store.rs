@@ -10,14 +10,15 @@ use parking_lot::RwLock;
 use snapdex_consensus::Status;
 use snapdex_link::Feed;
 use snapdex_mvcc::Position;
-use snapdex_protocol::status::{GroupReport, OpenSnapshot, StoreReport};
-use snapdex_protocol::to_database::{Grant, Refusal};
+use snapdex_protocol::status::{GroupReport, OpenSnapshot, PinStatus, StoreReport, Versions};
+use snapdex_protocol::to_database::{Grant, Lease, Refusal, Terms};
+use snapdex_protocol::upkeep::Cleaned;
 use snapdex_protocol::{MemberId, Network};
-use snapdex_rows::{self as rows, SqlState};
+use snapdex_rows::{self as rows, Census, SqlState};
 
 use crate::escort::Escort;
-use crate::leader::{Deposed, Leader};
-use crate::replica::{Operation, Replica};
+use crate::leader::{Deposed, Leader, describe};
+use crate::replica::{Cleaner, Operation, Replica};
 
 /// Between two incarnations, lest a Raft leader whose proposals all fail should spin.
 const PAUSE_AFTER_LEADING: Duration = Duration::from_millis(20);
@@ -28,6 +29,7 @@ const MAX_REPORTED_SNAPSHOTS: usize = 1000;
 pub struct Store {
     me: MemberId,
     replica: Replica,
+    cleaner: Cleaner,
     network: Network,
     leader: RwLock<Option<Arc<Leader>>>,
 }
@@ -40,7 +42,13 @@ struct InOffice<'a>(&'a Store);
 
 impl Store {
     pub fn new(me: MemberId, replica: Replica, network: Network) -> Store {
-        Store { me, replica, network, leader: RwLock::default() }
+        let cleaner = Cleaner::new(replica.state.clone());
+        Store { me, replica, cleaner, network, leader: RwLock::default() }
+    }
+
+    /// Cleans this store's rows, for ever.
+    pub async fn keep_clean(self: Arc<Self>) {
+        self.cleaner.run().await;
     }
 
     /// Runs an incarnation whenever this store leads the Raft group.
@@ -89,11 +97,6 @@ impl Store {
         let mut open =
             self.leader().map(|leader| leader.database.open_snapshots()).unwrap_or_default();
         open.sort_by_key(|snapshot| snapshot.position);
-        let describe = |snapshot: rows::OpenSnapshot| OpenSnapshot {
-            position: Position(snapshot.position.0),
-            holder: snapshot.owner.to_string(),
-            age_seconds: snapshot.since.elapsed().as_secs(),
-        };
         open.into_iter().take(MAX_REPORTED_SNAPSHOTS).map(describe).collect()
     }
 }
@@ -160,6 +163,34 @@ impl snapdex_link::Database for Store {
         self.leader()?.pins().unpin(tokens).await
     }
 
+    async fn list_pins(&self) -> Result<Vec<PinStatus>, Refusal> {
+        let leader = self.leader()?;
+        leader.confirm().await?;
+        Ok(leader.pins().list())
+    }
+
+    async fn release_pin(&self, id: u64) -> Result<bool, Refusal> {
+        self.leader()?.pins().release(id).await
+    }
+
+    async fn renew(&self, lease: Lease) -> Result<Terms, Refusal> {
+        Ok(self.leader()?.horizons().renew(lease))
+    }
+
+    async fn settle_horizon(&self) -> Result<Position, Refusal> {
+        let leader = self.leader()?;
+        leader.confirm().await?;
+        Ok(leader.horizons().settle().await?)
+    }
+
+    async fn set_cleanup(&self, automatic: bool) -> Result<(), Refusal> {
+        Ok(self.leader()?.queue.push(Operation::SetCleanup { automatic }).await?)
+    }
+
+    async fn clean_up(&self, through: Position) -> Cleaned {
+        self.cleaner.clean_now(through).await
+    }
+
     async fn trim_feed(&self, through: Position) {
         if let Ok(leader) = self.leader() {
             let _ = leader.queue.push(Operation::TrimFeed(through)).await;
@@ -168,10 +199,13 @@ impl snapdex_link::Database for Store {
 
     async fn describe(&self) -> StoreReport {
         let group = self.replica.group.report().await;
+        let Census { live, pinned, removable } = self.replica.state.database().census();
         StoreReport {
             group: GroupReport { leading: group.leading && self.is_leading(), ..group },
             position: Position(self.replica.state.database().position().0),
             snapshots: self.open_snapshots(),
+            cleanup: self.leader().ok().map(|leader| leader.horizons().status()),
+            versions: Versions { live, pinned, removable },
             lock_waits: self.leader().map_or(0, |leader| leader.database.lock_waits() as u64),
         }
     }

@@ -11,7 +11,7 @@ use snapdex_mvcc::Position;
 use snapdex_protocol::status::{ClusterStatus, Health};
 use snapdex_protocol::to_node::Report;
 use snapdex_schema::ErrorKind;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::call::{Call, Reply};
 use crate::node::Node;
@@ -57,7 +57,7 @@ pub async fn health(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     call.expect_no_more()?;
     let status = loop {
         let status = gather(&node.coordinator.network, &node.coordinator.map).await;
-        if status.health >= wanted || Instant::now() >= deadline.instant() {
+        if status.health >= wanted || deadline.has_passed() {
             break status;
         }
         sleep(HEALTH_INTERVAL).await;
@@ -98,6 +98,7 @@ pub async fn status(State(node): State<Arc<Node>>, call: Call) -> Reply {
 
 pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
     let report = node.clone().report(Report { expected: Position(0) }).await;
-    let text = node.metrics.render(&node.coordinator.map.borrow(), &report.replicas);
+    let cleanup = node.shards.cleanup.borrow().clone();
+    let text = node.metrics.render(&node.coordinator.map.borrow(), &report.replicas, &cleanup);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
 }

@@ -1,9 +1,10 @@
-//! OpenSearch's search API. Writes go through the database, so there is nothing here that writes.
+//! OpenSearch's search API. Writes go through the database, so nothing here changes a row.
 
 mod call;
 mod cluster;
 mod pins;
 mod search;
+mod upkeep;
 
 use std::sync::Arc;
 
@@ -28,6 +29,10 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> std::io::Result<()
         .route("/{index}/_msearch", get(search::multi_search).post(search::multi_search))
         .route("/{index}/_search/point_in_time", post(pins::pin))
         .route("/_search/point_in_time", delete(pins::unpin))
+        .route("/_pins", get(pins::list))
+        .route("/_pins/{id}", delete(pins::release))
+        .route("/_cleanup", post(upkeep::clean_up).put(upkeep::set_cleanup))
+        .route("/_vouch", post(upkeep::vouch))
         .route("/", get(cluster::welcome))
         .route("/{index}/_mapping", get(cluster::mapping))
         .route("/_cluster/health", get(cluster::health))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use axum::extract::State;
+use axum::extract::{Path, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use snapdex_schema::ErrorKind;
@@ -55,4 +55,27 @@ pub async fn unpin(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let pit = |(token, open)| json!({"successful": open, "pit_id": token});
     let pits: Vec<Value> = tokens.iter().zip(were_open).map(pit).collect();
     call.reply(json!({"pits": pits}).to_string())
+}
+
+pub async fn list(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+    let deadline = Deadline::after(call.take_duration("timeout")?);
+    call.expect_no_more()?;
+    let pins = deadline.database(node.coordinator.database.list_pins()).await?;
+    call.reply(json!({"pins": pins}).to_string())
+}
+
+pub async fn release(
+    State(node): State<Arc<Node>>,
+    Path(id): Path<String>,
+    mut call: Call,
+) -> Reply {
+    let deadline = Deadline::after(call.take_duration("timeout")?);
+    call.expect_no_more()?;
+    let id = id.parse().map_err(|_| {
+        ErrorKind::Invalid.because("a pin's id is a number, as `snapdex pins` lists it")
+    })?;
+    if !deadline.database(node.coordinator.database.release_pin(id)).await? {
+        Err(ErrorKind::SnapshotClosed.because(format!("no pin with id {id} is open")))?;
+    }
+    call.reply(json!({"released": id}).to_string())
 }

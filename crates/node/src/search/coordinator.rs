@@ -5,8 +5,10 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use snapdex_mvcc::{Generation, ShardId, Snapshot};
 use snapdex_protocol::map::{ClusterMap, Layout};
+use snapdex_protocol::to_database::Grant;
 use snapdex_protocol::{MemberId, Network};
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Error, ErrorKind, Result};
@@ -17,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::cover::{self, Share};
 use super::share::{Executor, SearchShare, Setback};
 use crate::database::Database;
+use crate::lease::InFlight;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -40,6 +43,10 @@ impl Deadline {
         self.began + self.timeout
     }
 
+    pub fn has_passed(self) -> bool {
+        Instant::now() >= self.instant()
+    }
+
     /// Waits for the database to answer `call`.
     pub async fn database<T>(self, call: impl Future<Output = Result<T>>) -> Result<T> {
         let late = |_| self.missed("the database has no leader that could confirm a snapshot");
@@ -61,6 +68,8 @@ pub struct Coordinator {
     pub database: Database,
     pub map: watch::Receiver<Arc<ClusterMap>>,
     pub executor: Executor,
+    pub in_flight: InFlight,
+    pub restarts: Counter,
 }
 
 /// A search that has its answer.
@@ -97,22 +106,45 @@ impl Coordinator {
         body: &Body,
         deadline: Deadline,
     ) -> Result<Answered> {
-        let pit = body.pit()?;
-        let grant = match &pit {
-            Some(pit) => deadline.database(self.database.resolve(&pit.id, pit.keep_alive)).await?,
-            None => deadline.database(self.database.fresh()).await?,
-        };
-        let index = index.or(grant.pinned_index.as_deref()).ok_or_else(|| {
-            ErrorKind::Invalid.because("name one index in the path, as in /listings/_search")
-        })?;
-        let generation = grant.generation(index)?;
+        let Some(pit) = body.pit()? else { return self.search_fresh(index, body, deadline).await };
+        let grant = deadline.database(self.database.resolve(&pit.id, pit.keep_alive)).await?;
         let has_own_writes = grant.snapshot.own.is_some();
-        let answered = self.search_at(generation, body, grant.snapshot, deadline).await?;
-        if let Some(pit) = pit.filter(|_| has_own_writes) {
+        let answered = self.search_granted(index, body, grant, deadline).await?;
+        if has_own_writes {
             // The writer may have ended during the search, and shards may have forgotten it.
             deadline.database(self.database.resolve(&pit.id, None)).await?;
         }
         Ok(answered)
+    }
+
+    /// If the lease runs out and cleanup overtakes the snapshot, a later one is just as fresh.
+    async fn search_fresh(
+        &self,
+        index: Option<&str>,
+        body: &Body,
+        deadline: Deadline,
+    ) -> Result<Answered> {
+        loop {
+            let _hold = self.in_flight.hold();
+            let grant = deadline.database(self.database.fresh()).await?;
+            match self.search_granted(index, body, grant, deadline).await {
+                Err(error) if error.kind == ErrorKind::SnapshotClosed => _ = self.restarts.inc(),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn search_granted(
+        &self,
+        index: Option<&str>,
+        body: &Body,
+        grant: Grant,
+        deadline: Deadline,
+    ) -> Result<Answered> {
+        let index = index.or(grant.pinned_index.as_deref()).ok_or_else(|| {
+            ErrorKind::Invalid.because("name one index in the path, as in /listings/_search")
+        })?;
+        self.search_at(grant.generation(index)?, body, grant.snapshot, deadline).await
     }
 
     /// Searches a generation at a snapshot that is known to be open.

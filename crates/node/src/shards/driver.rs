@@ -11,18 +11,20 @@ use anyhow::{Context, Result};
 use futures::future::{BoxFuture, OptionFuture};
 use rand::seq::IndexedRandom;
 use snapdex_consensus::{Event, Events, Group};
-use snapdex_index::{Done, IndexError, Job, Replica, State};
+use snapdex_index::{Cleanup, Done, IndexError, Job, Replica, State};
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::MemberId;
+use snapdex_protocol::status::CleanupStatus;
 use snapdex_protocol::to_database::FeedReply;
 use snapdex_protocol::to_node::Applied;
 use snapdex_schema::Mapping;
-use tokio::sync::{Semaphore, watch};
-use tokio::task::{JoinSet, block_in_place, spawn_blocking};
+use tokio::sync::{Notify, watch};
+use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::feed::Inbox;
+use super::jobs::{JobSlots, Slots};
 use crate::database::Database;
 
 /// This bounds how much log and feed a restart replays, and so how much of each must be kept.
@@ -38,14 +40,6 @@ pub struct Published {
     pub durable_position: Position,
 }
 
-/// How many jobs of each kind a node runs at once. They are apart so that a long merge cannot hold
-/// up the sealing that writes wait for.
-#[derive(Clone)]
-pub struct JobSlots {
-    pub checkpoints: Arc<Semaphore>,
-    pub merges: Arc<Semaphore>,
-}
-
 /// Everything that a replica's task works with.
 pub struct Driver {
     pub shard: ShardId,
@@ -57,6 +51,9 @@ pub struct Driver {
     pub group: Group,
     pub database: Database,
     pub slots: JobSlots,
+    pub cleanup: watch::Receiver<CleanupStatus>,
+    /// An operator wants all that can be removed to go now.
+    pub cleanup_requested: Arc<Notify>,
     pub jobs: JoinSet<Result<Done>>,
     pub published: watch::Sender<Published>,
 }
@@ -116,7 +113,15 @@ impl Driver {
                     reading = (!taken).then(|| self.read_feed(RETRY_PAUSE));
                 }
                 Some(done) = self.jobs.join_next() => self.finish(done??)?,
-                _ = checkpoints.tick() => self.start_checkpoint(),
+                _ = checkpoints.tick() => {
+                    self.start_checkpoint();
+                    self.start_merge();
+                }
+                () = self.cleanup_requested.notified() => {
+                    self.replica.request_cleanup();
+                    self.start_checkpoint();
+                    self.start_merge();
+                }
             }
             if self.replica.seal_is_due() {
                 self.start_checkpoint();
@@ -192,17 +197,29 @@ impl Driver {
     }
 
     fn start_checkpoint(&mut self) {
+        self.apply_setting();
         if let Some(job) = self.replica.start_checkpoint() {
             self.spawn(job, self.slots.checkpoints.clone());
         }
     }
 
-    fn finish(&mut self, done: Done) -> Result<()> {
-        block_in_place(|| self.replica.finish(done))?;
-        self.note_checkpoint();
+    /// Cleanups are merges too.
+    fn start_merge(&mut self) {
+        self.apply_setting();
         if let Some(job) = self.replica.start_merge() {
             self.spawn(job, self.slots.merges.clone());
         }
+    }
+
+    fn apply_setting(&mut self) {
+        let automatic = self.cleanup.borrow().automatic;
+        self.replica.set_cleanup(if automatic { Cleanup::Automatic } else { Cleanup::Off });
+    }
+
+    fn finish(&mut self, done: Done) -> Result<()> {
+        block_in_place(|| self.replica.finish(done))?;
+        self.note_checkpoint();
+        self.start_merge();
         Ok(())
     }
 
@@ -212,10 +229,7 @@ impl Driver {
         self.published.send_replace(Published::of(&self.replica, checkpoint.position));
     }
 
-    fn spawn(&mut self, job: Job, slots: Arc<Semaphore>) {
-        self.jobs.spawn(async move {
-            let _slot = slots.acquire().await?;
-            Ok(spawn_blocking(|| job.run()).await?)
-        });
+    fn spawn(&mut self, job: Job, slots: Slots) {
+        self.jobs.spawn(slots.run(job));
     }
 }

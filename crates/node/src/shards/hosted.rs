@@ -1,6 +1,8 @@
 //! A replica, as the rest of the node sees it.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use snapdex_consensus::Group;
@@ -8,11 +10,14 @@ use snapdex_index::{State, Unproven};
 use snapdex_mvcc::{Position, ShardId, Snapshot};
 use snapdex_protocol::status::ReplicaReport;
 use snapdex_protocol::to_node::{Applied, NotLeader};
-use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use snapdex_protocol::upkeep::Cleaned;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::driver::Published;
 use crate::group;
+
+const CLEANUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A handle on an open replica.
 pub struct Hosted {
@@ -21,11 +26,18 @@ pub struct Hosted {
     published: watch::Receiver<Published>,
     /// The last position at which it kept a search waiting in vain.
     missed: AtomicU64,
+    pub(super) cleanup_requested: Arc<Notify>,
 }
 
 impl Hosted {
     pub(super) fn new(shard: ShardId, group: Group, published: watch::Receiver<Published>) -> Self {
-        Hosted { shard, group, published, missed: AtomicU64::new(0) }
+        Hosted {
+            shard,
+            group,
+            published,
+            missed: AtomicU64::new(0),
+            cleanup_requested: Arc::default(),
+        }
     }
 
     /// Commits a batch to the shard's log, and says where its stream then stands. Waiting for the
@@ -59,6 +71,24 @@ impl Hosted {
         missed == Position(0) || self.published.borrow().state.proves(&Snapshot::at(missed)).is_ok()
     }
 
+    /// Has the replica remove all that it can once it has the feed `through` a position, and waits
+    /// until it has or the time is up. One that is being built has nothing to remove yet.
+    pub async fn clean_up(&self, through: Position, until: Instant) -> Cleaned {
+        loop {
+            let state = self.published.borrow().state.clone();
+            let stats = state.stats();
+            let has_horizon = stats.position >= through;
+            if has_horizon {
+                self.cleanup_requested.notify_one();
+            }
+            let done = !stats.ready || (has_horizon && stats.removable_versions == 0);
+            if done || Instant::now() >= until {
+                return Cleaned { done, removable_versions: stats.removable_versions };
+            }
+            sleep(CLEANUP_POLL_INTERVAL).await;
+        }
+    }
+
     /// How the replica is, once it has reached `expected` or the time is up.
     pub async fn report(&self, expected: Position, until: Instant) -> ReplicaReport {
         let mut published = self.published.clone();
@@ -74,8 +104,12 @@ impl Hosted {
             durable_position,
             live_versions: stats.live_versions,
             dead_versions: stats.dead_versions,
+            pinned_versions: stats.pinned_versions,
+            removable_versions: stats.removable_versions,
             unresolved_versions: stats.unresolved_versions,
             side_records: stats.side_records,
+            orphaned_side_records: stats.orphaned_side_records,
+            horizon: stats.horizon,
             segments: stats.segments,
             disk_bytes: stats.disk_bytes,
         }

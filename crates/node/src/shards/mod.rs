@@ -7,6 +7,7 @@
 mod driver;
 mod feed;
 mod hosted;
+mod jobs;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -20,15 +21,17 @@ use snapdex_index::{IndexError, Replica};
 use snapdex_mvcc::{Generation, Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{Boot, ClusterMap, Layout};
+use snapdex_protocol::status::CleanupStatus;
 use snapdex_schema::Mapping;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 use tokio_util::sync::CancellationToken;
 
-use self::driver::{Driver, JobSlots, Published};
+use self::driver::{Driver, Published};
 pub use self::feed::Feed;
 pub use self::hosted::Hosted;
+use self::jobs::JobSlots;
 use crate::database::Database;
 
 /// A shard's group id is its generation, followed by this many bits of its number.
@@ -43,6 +46,8 @@ pub struct Shards {
     database: Database,
     slots: JobSlots,
     pub feed: Feed,
+    /// What the database last said of cleanup.
+    pub cleanup: watch::Sender<CleanupStatus>,
     open: RwLock<HashMap<ShardId, Arc<Hosted>>>,
     /// Ticks when a replica has been opened.
     opened: watch::Sender<()>,
@@ -56,13 +61,10 @@ impl Shards {
         database: Database,
         cores: usize,
     ) -> Self {
-        let slots = JobSlots {
-            checkpoints: Arc::new(Semaphore::new(cores.max(2))),
-            merges: Arc::new(Semaphore::new(cores.div_ceil(2))),
-        };
+        let (slots, cleanup) = (JobSlots::new(cores), watch::Sender::default());
         let (boot, feed, open, opened) =
             (Boot(rand::random()), Feed::default(), RwLock::default(), watch::Sender::new(()));
-        Shards { dir, me, boot, consensus, database, slots, feed, open, opened }
+        Shards { dir, me, boot, consensus, database, slots, feed, cleanup, open, opened }
     }
 
     /// This run of the process.
@@ -150,6 +152,7 @@ impl Shards {
         let durable_position = replica.checkpoint().position;
         let published = watch::Sender::new(Published::of(&replica, durable_position));
         let hosted = Hosted::new(shard, group.clone(), published.subscribe());
+        let cleanup_requested = hosted.cleanup_requested.clone();
         self.open.write().insert(shard, Arc::new(hosted));
         self.opened.send_replace(());
 
@@ -162,6 +165,8 @@ impl Shards {
             group,
             database: self.database.clone(),
             slots: self.slots.clone(),
+            cleanup: self.cleanup.subscribe(),
+            cleanup_requested,
             jobs: JoinSet::new(),
             published,
         };

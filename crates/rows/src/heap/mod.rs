@@ -12,7 +12,7 @@
 mod cleanup;
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 
 use snapdex_schema::Key;
 
@@ -198,7 +198,7 @@ impl Heap {
 }
 
 /// All that happened in `slot` after `position`.
-fn after(slot: Slot, position: Position) -> (Bound<(Slot, Position)>, Bound<(Slot, Position)>) {
+fn after(slot: Slot, position: Position) -> impl RangeBounds<(Slot, Position)> {
     (Bound::Excluded((slot, position)), Bound::Included((slot, NEVER)))
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_mvcc::{self as mvcc, Generation};
-use snapdex_rows::{Command, Position, Result, Rows, SqlState, Table, View};
+use snapdex_rows::{Command, Position, Result, Rows, Snapshot, SqlState, Table, View};
 use snapdex_schema::IndexDefinition;
 use snapdex_sql::Notices;
 use tokio::task::{JoinError, JoinSet, spawn_blocking, yield_now};
@@ -35,6 +35,8 @@ pub struct Build {
     pub command: Command,
     /// The snapshot that was scanned.
     pub base: Position,
+    /// The builder searches at the base, however long it goes on, so cleanup must keep that.
+    _held: Option<Snapshot>,
     /// Snapshots from here to the base saw the same rows in the table.
     pub same_since: Position,
 }
@@ -52,12 +54,12 @@ impl Build {
         let index = leader.link.create_generation(definition).await?;
         let capture = Arc::new(Capture { table: table.id(), index, projection });
         leader.captures.start(capture.clone(), Keeper::Builder);
-        let (base, same_since) = Default::default();
-        let mut build = Build { leader: leader.clone(), capture, command, base, same_since };
+        let (base, _held, same_since) = Default::default();
+        let mut build = Build { leader: leader.clone(), capture, command, base, _held, same_since };
 
         leader.queue.push(Operation::Barrier).await?;
         let snapshot = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
-        build.base = snapshot.position();
+        (build.base, build._held) = (snapshot.position(), Some(snapshot.clone()));
         build.same_since = table.last_written().min(build.base);
         build.send_base(View::committed(table, &snapshot), notices).await?;
         let base = mvcc::Snapshot::at(mvcc::Position(build.base.0));

@@ -9,6 +9,7 @@
 //! leads holds all that anyone has seen, and [`Leader::confirm`] need not wait for the log.
 
 mod captures;
+mod horizons;
 mod pins;
 mod queue;
 
@@ -26,6 +27,8 @@ use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
 use tokio_util::sync::CancellationToken;
 
 pub use self::captures::{Capture, Captures, Keeper};
+pub use self::horizons::describe;
+use self::horizons::{Holders, Horizons};
 use self::pins::{Deadlines, Pins};
 pub use self::queue::Deposed;
 use self::queue::Queue;
@@ -44,6 +47,7 @@ pub struct Leader {
     replica: Replica,
     term: u64,
     deadlines: Deadlines,
+    holders: Holders,
     last_writer: AtomicU64,
     ended: CancellationToken,
 }
@@ -74,6 +78,7 @@ impl Leader {
         let indexes = indexed().map(|(_, index)| (index.generation, index.definition));
         let leader = Leader {
             database,
+            holders: Holders::inherit(network.cluster(), &replica.state),
             link: Link::start(incarnation, for_nodes, network, indexes),
             queue: Queue::new(),
             captures: Captures::default(),
@@ -95,12 +100,13 @@ impl Leader {
         Ok(leader)
     }
 
-    /// Logs what is queued, and expires pins, until the incarnation ends.
+    /// Logs what is queued, expires pins and moves the horizon, until the incarnation ends.
     pub async fn run(&self) {
-        let pins = self.pins();
+        let (pins, horizons) = (self.pins(), self.horizons());
         tokio::select! {
             Deposed = self.queue.drain(&self.replica, self.term) => {}
             Deposed = pins.expire() => {}
+            Deposed = horizons.run() => {}
             () = self.ended() => {}
         }
     }
@@ -146,6 +152,10 @@ impl Leader {
         Pins { deadlines: &self.deadlines, state: &self.replica.state, queue: &self.queue }
     }
 
+    pub fn horizons(&self) -> Horizons<'_> {
+        Horizons { holders: &self.holders, state: &self.replica.state, queue: &self.queue }
+    }
+
     /// Leave to search at the present.
     pub async fn fresh(&self) -> Result<Grant, Deposed> {
         self.confirm().await?;
@@ -169,7 +179,7 @@ impl Leader {
             None => {
                 let pin = self.pins().find(token, keep_alive).await?;
                 let export = Export { snapshot: pin.snapshot, own: None, own_indexes: Vec::new() };
-                (export, Some(pin.index))
+                (export, Some(pin.details.index))
             }
         };
         own_indexes.extend(self.indexes());

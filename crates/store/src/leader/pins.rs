@@ -5,9 +5,11 @@
 //! Nobody is told that a pin has ended until the log says so, or a new leader could revive it.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
+use snapdex_mvcc::Position;
+use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::Refusal;
 use snapdex_schema::ErrorKind;
 
@@ -32,7 +34,7 @@ pub struct Pins<'a> {
 impl Deadlines {
     pub fn restart(state: &State) -> Deadlines {
         let (pins, now) = (state.pins.lock(), Instant::now());
-        let deadlines = pins.iter().map(|(token, pin)| (*token, now + pin.keep_alive));
+        let deadlines = pins.iter().map(|(token, pin)| (*token, now + pin.details.keep_alive));
         Deadlines(Mutex::new(deadlines.collect()))
     }
 
@@ -71,7 +73,8 @@ impl Pins<'_> {
         check(keep_alive)?;
         let token = Token::random()?;
         self.deadlines.reserve(token)?;
-        self.queue.push(Operation::Pin { token, index: index.into(), keep_alive }).await?;
+        let (index, created) = (index.into(), SystemTime::now());
+        self.queue.push(Operation::Pin { token, index, keep_alive, created }).await?;
         self.deadlines.0.lock().insert(token, Instant::now() + keep_alive);
         Ok(token)
     }
@@ -84,7 +87,7 @@ impl Pins<'_> {
             self.queue.push(Operation::Unpin(vec![token])).await?;
             return Err(Token::refusal().into());
         }
-        if keep_alive > pin.keep_alive {
+        if keep_alive > pin.details.keep_alive {
             self.queue.push(Operation::Prolong { token, keep_alive }).await?;
         }
         Ok(pin)
@@ -102,6 +105,31 @@ impl Pins<'_> {
         logged.dedup();
         self.queue.push(Operation::Unpin(logged)).await?;
         Ok(were_open)
+    }
+
+    /// Releases the pin with this id, and says whether it was open.
+    pub async fn release(&self, id: u64) -> Result<bool, Refusal> {
+        let named =
+            |(token, pin): (&Token, &Pin)| (pin.details.id == id).then(|| token.to_string());
+        let token = self.state.pins.lock().iter().find_map(named);
+        Ok(self.unpin(token.as_slice()).await?.contains(&true))
+    }
+
+    /// The open pins, oldest first.
+    pub fn list(&self) -> Vec<PinStatus> {
+        let (deadlines, now) = (self.deadlines.0.lock().clone(), Instant::now());
+        let describe = |(token, Pin { snapshot, details }): (&Token, &Pin)| {
+            Some(PinStatus {
+                id: details.id,
+                index: details.index.clone(),
+                position: Position(snapshot.position().0),
+                age_seconds: details.age().as_secs(),
+                expires_in_seconds: deadlines.get(token)?.checked_duration_since(now)?.as_secs(),
+            })
+        };
+        let mut pins: Vec<_> = self.state.pins.lock().iter().filter_map(describe).collect();
+        pins.sort_by_key(|pin| pin.id);
+        pins
     }
 
     /// Releases pins as they expire.

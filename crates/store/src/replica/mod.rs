@@ -1,9 +1,10 @@
-//! What every store does, leader or not: apply the log, and keep a checkpoint.
+//! What every store does, leader or not: apply the log, keep a checkpoint, and clean its rows.
 //!
 //! One thread does the applying, since a large commit or a new index can take seconds. It also
 //! decides which file is the checkpoint, so a peer is never offered one that is being replaced.
 
 mod checkpoints;
+mod cleaner;
 mod state;
 
 use std::path::Path;
@@ -17,7 +18,8 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinSet, block_in_place};
 
 use self::checkpoints::{Checkpoints, Draft};
-pub use self::state::{Operation, Pin, State};
+pub use self::cleaner::Cleaner;
+pub use self::state::{Operation, Pin, Retention, State};
 
 const GROUP: GroupId = GroupId(0);
 

@@ -1,19 +1,19 @@
 //! What the log says, and the state that every store builds from it.
 //!
-//! An entry of the log is a list of [`Operation`]s. Each commit, and each incarnation, takes the
+//! An entry of the log is a list of [`Operation`]s. Each commit, incarnation and horizon takes the
 //! next position, which is the same number in the tables and in the feed.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use snapdex_link::{Feed, FeedImage};
-use snapdex_mvcc::{Commit, Event, FeedRecord, Incarnation, Position};
+use snapdex_mvcc::{Commit, Event, FeedRecord, Horizon, Incarnation, Position};
 use snapdex_rows::{self as rows, Checkpoint, Database, Record, Snapshot};
 use tokio::sync::watch;
 
@@ -44,6 +44,7 @@ pub enum Operation {
         token: Token,
         index: String,
         keep_alive: Duration,
+        created: SystemTime,
     },
     /// Raises a pin's `keep_alive`.
     Prolong {
@@ -52,6 +53,11 @@ pub enum Operation {
     },
     Unpin(Vec<Token>),
     TrimFeed(Position),
+    /// Tells the index, through the feed, which snapshots it may still be asked about.
+    Horizon(Arc<Horizon>),
+    SetCleanup {
+        automatic: bool,
+    },
     /// Nothing, but whoever waits for it has waited for all before it.
     Barrier,
 }
@@ -60,9 +66,29 @@ pub enum Operation {
 #[derive(Clone)]
 pub struct Pin {
     pub snapshot: Snapshot,
+    pub details: PinDetails,
+}
+
+/// All that is known of a pin, apart from its token and its position.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PinDetails {
+    /// What operators know it by.
+    pub id: u64,
     pub index: String,
     /// The longest that has been asked for. A new leader grants it in full.
     pub keep_alive: Duration,
+    /// This is only for showing.
+    pub created: SystemTime,
+}
+
+/// What the log has said that bears on cleanup.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Retention {
+    /// The last that was logged.
+    pub horizon: Arc<Horizon>,
+    /// The last commit that changed an index.
+    pub last_change: Position,
+    pub is_off: bool,
 }
 
 /// The replicated state. One thread changes it, and any may read it.
@@ -72,6 +98,8 @@ pub struct State {
     database: RwLock<Database>,
     pub feed: Feed,
     pub pins: Mutex<BTreeMap<Token, Pin>>,
+    last_pin: Mutex<u64>,
+    retention: Mutex<Retention>,
     incarnation: Mutex<Incarnation>,
     staged: Mutex<BTreeMap<u64, Vec<Bytes>>>,
     applied: watch::Sender<u64>,
@@ -80,6 +108,8 @@ pub struct State {
 /// The state after one entry, ready to be written while later ones are applied.
 pub struct Frozen {
     tables: Checkpoint,
+    /// A pin that is released meanwhile is still in this checkpoint, so its versions must be too.
+    _pinned: Vec<Snapshot>,
     rest: Rest,
     pieces: Vec<Bytes>,
 }
@@ -97,7 +127,9 @@ struct Rest {
     log_index: u64,
     incarnation: Incarnation,
     feed: FeedImage,
-    pins: Vec<(Token, rows::Position, String, Duration)>,
+    pins: Vec<(Token, rows::Position, PinDetails)>,
+    last_pin: u64,
+    retention: Retention,
     writers_of_pieces: Vec<u64>,
 }
 
@@ -108,6 +140,7 @@ impl Operation {
             Operation::Stage { piece, .. } => piece.len(),
             Operation::Commit { last_piece, .. } => last_piece.len(),
             Operation::Unpin(tokens) => size_of_val(&tokens[..]),
+            Operation::Horizon(horizon) => size_of_val(horizon.open()),
             _ => 0,
         }
     }
@@ -122,6 +155,10 @@ impl State {
         *self.incarnation.lock()
     }
 
+    pub fn retention(&self) -> Retention {
+        self.retention.lock().clone()
+    }
+
     /// The last entry applied.
     pub fn log_index(&self) -> u64 {
         *self.applied.borrow()
@@ -130,6 +167,12 @@ impl State {
     /// Waits until the entry at `log_index` has been applied.
     pub async fn reaches(&self, log_index: u64) {
         let _ = self.applied.subscribe().wait_for(|applied| *applied >= log_index).await;
+    }
+
+    /// Waits until the tables have reached `position`.
+    pub async fn reaches_position(&self, position: Position) {
+        let mut applied = self.applied.subscribe();
+        while self.database().position().0 < position.0 && applied.changed().await.is_ok() {}
     }
 
     /// Applies the next entry of the committed log. Raft's own entries are empty.
@@ -158,9 +201,16 @@ impl State {
                     incarnation.0 += 1;
                     Some(Event::Incarnation(*incarnation))
                 }
+                Operation::Horizon(horizon) => {
+                    self.retention.lock().horizon = horizon.clone();
+                    Some(Event::Horizon(Horizon::clone(horizon)))
+                }
                 _ => continue,
             };
             position.0 += 1;
+            if matches!(event, Some(Event::Commit(_))) {
+                self.retention.lock().last_change = position;
+            }
             records.extend(event.map(|event| FeedRecord { position, event }));
         }
         self.feed.append(records, position);
@@ -181,13 +231,14 @@ impl State {
                 pieces.push(last_piece);
                 database.apply(&Record { pieces })?;
             }
-            Operation::Pin { token, index, keep_alive } => {
-                let pin = Pin::new(database, database.position(), index, keep_alive);
-                self.pins.lock().insert(token, pin);
+            Operation::Pin { token, index, keep_alive, created } => {
+                *self.last_pin.lock() += 1;
+                let details = PinDetails { id: *self.last_pin.lock(), index, keep_alive, created };
+                self.pins.lock().insert(token, Pin::new(database, database.position(), details));
             }
             Operation::Prolong { token, keep_alive } => {
-                if let Some(pin) = self.pins.lock().get_mut(&token) {
-                    pin.keep_alive = pin.keep_alive.max(keep_alive);
+                if let Some(Pin { details, .. }) = self.pins.lock().get_mut(&token) {
+                    details.keep_alive = details.keep_alive.max(keep_alive);
                 }
             }
             Operation::Unpin(tokens) => {
@@ -195,6 +246,8 @@ impl State {
                 tokens.iter().for_each(|token| _ = pins.remove(token));
             }
             Operation::TrimFeed(through) => self.feed.trim(through),
+            Operation::Horizon(_) => _ = database.apply(&Record::default())?,
+            Operation::SetCleanup { automatic } => self.retention.lock().is_off = !automatic,
             Operation::Barrier => {}
         }
         Ok(())
@@ -206,17 +259,21 @@ impl State {
         let pieces =
             staged.iter().flat_map(|(writer, all)| all.iter().map(|p| (*writer, p.clone())));
         let (writers_of_pieces, pieces) = pieces.unzip();
-        let save = |(token, pin): (&Token, &Pin)| {
-            (*token, pin.snapshot.position(), pin.index.clone(), pin.keep_alive)
-        };
+        let save =
+            |(token, pin): (&Token, &Pin)| (*token, pin.snapshot.position(), pin.details.clone());
         let rest = Rest {
             log_index: self.log_index(),
             incarnation: self.incarnation(),
             feed: self.feed.image(),
             pins: pins.iter().map(save).collect(),
+            last_pin: *self.last_pin.lock(),
+            retention: self.retention(),
             writers_of_pieces,
         };
-        Frozen { tables: Checkpoint::begin(&self.database()), rest, pieces }
+        let (database, owner) = (self.database(), Arc::<str>::from("checkpoint"));
+        let hold = |pin: &Pin| database.snapshot_at(pin.snapshot.position(), owner.clone());
+        let _pinned = pins.values().map(hold).collect();
+        Frozen { tables: Checkpoint::begin(&database), _pinned, rest, pieces }
     }
 
     /// Replaces everything with a checkpoint's contents.
@@ -225,10 +282,13 @@ impl State {
         for (writer, piece) in rest.writers_of_pieces.into_iter().zip(pieces) {
             staged.entry(writer).or_default().push(piece);
         }
-        let pins = rest.pins.into_iter().map(|(token, position, index, keep_alive)| {
-            (token, Pin::new(&database, position, index, keep_alive))
-        });
+        let pins = rest
+            .pins
+            .into_iter()
+            .map(|(token, position, details)| (token, Pin::new(&database, position, details)));
         *self.pins.lock() = pins.collect();
+        *self.last_pin.lock() = rest.last_pin;
+        *self.retention.lock() = rest.retention;
         *self.staged.lock() = staged;
         *self.incarnation.lock() = rest.incarnation;
         self.feed.restore(rest.feed);
@@ -239,9 +299,17 @@ impl State {
 }
 
 impl Pin {
-    fn new(database: &Database, at: rows::Position, index: String, keep_alive: Duration) -> Pin {
-        let owner = Arc::<str>::from(format!("a pin on [{index}]"));
-        Pin { snapshot: database.snapshot_at(at, owner), index, keep_alive }
+    fn new(database: &Database, at: rows::Position, details: PinDetails) -> Pin {
+        let owner = format!("a pin on [{}], with id {}", details.index, details.id);
+        let snapshot = database.snapshot_at(at, owner);
+        snapshot.backdate(details.age());
+        Pin { snapshot, details }
+    }
+}
+
+impl PinDetails {
+    pub fn age(&self) -> Duration {
+        self.created.elapsed().unwrap_or_default()
     }
 }
 
@@ -270,77 +338,4 @@ impl Thawed {
 }
 
 #[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-    use snapdex_rows::{
-        Column, ColumnType, Datum, OnConflict, Schema, Selection, Transaction, View,
-    };
-
-    use super::*;
-
-    const ROWS: usize = 2000;
-
-    fn apply(state: &State, operations: Vec<Operation>) {
-        state.apply(state.log_index() + 1, &postcard::to_stdvec(&operations).unwrap()).unwrap();
-    }
-
-    fn restarted(state: &State) -> State {
-        let (mut file, restored) = (Vec::new(), State::default());
-        state.freeze().write(&mut file).unwrap();
-        restored.restore(Thawed::read(&mut &file[..]).unwrap());
-        restored
-    }
-
-    /// What stages, and what then commits, a table of a few megabytes.
-    fn large_commit(writer: u64) -> (Vec<Operation>, Operation) {
-        let columns = vec![Column::new("id", ColumnType::Text)];
-        let mut transaction = Transaction::begin(&Database::new(), "a test");
-        let fill = async {
-            transaction.create_table(Schema { name: "t".into(), columns, key: 0 }).await?;
-            let table = transaction.open("t").await?;
-            for id in 0..ROWS {
-                let row = table.schema().row(vec![Datum::Text(format!("{id:1000}"))])?;
-                transaction.insert(&table, row, OnConflict::Fail).await?;
-            }
-            rows::Result::<()>::Ok(())
-        };
-        tokio::task::unconstrained(fill).now_or_never().unwrap().unwrap();
-        let mut pieces = transaction.record().pieces;
-        assert!(pieces.len() > 2);
-        let last_piece = pieces.pop().unwrap();
-        let stages = pieces.into_iter().map(|piece| Operation::Stage { writer, piece }).collect();
-        (stages, Operation::Commit { writer, last_piece, for_feed: None })
-    }
-
-    fn count(state: &State, snapshot: &Snapshot) -> usize {
-        let table = state.database().table("t").unwrap();
-        View::committed(&table, snapshot).rows(Selection::All).count()
-    }
-
-    #[test]
-    fn a_checkpoint_in_the_midst_of_a_commit_keeps_its_pieces_and_the_pins() {
-        let (state, token) = (State::default(), Token::random().unwrap());
-        let (stages, commit) = large_commit(1);
-        let pin = Operation::Pin { token, index: "t".into(), keep_alive: Duration::ZERO };
-        apply(&state, vec![Operation::Incarnation, pin]);
-        apply(&state, stages);
-        let state = restarted(&state);
-        assert!(state.database().table("t").is_none());
-
-        apply(&state, vec![commit]);
-        let state = restarted(&state);
-        assert_eq!(count(&state, &state.database().snapshot("a test")), ROWS);
-        assert_eq!(count(&state, &state.pins.lock()[&token].snapshot), 0);
-        assert_eq!((state.feed.head().0, state.database().position().0), (2, 2));
-        assert_eq!((state.incarnation(), state.log_index()), (Incarnation(1), 3));
-    }
-
-    #[test]
-    fn a_new_incarnation_does_not_inherit_the_pieces_of_a_writer_with_the_same_id() {
-        let state = State::default();
-        apply(&state, large_commit(1).0);
-        let commit = Operation::Commit { writer: 1, last_piece: Bytes::new(), for_feed: None };
-        apply(&state, vec![Operation::Incarnation, commit]);
-        assert!(state.database().table("t").is_none());
-    }
-}
+mod tests;

@@ -1,0 +1,66 @@
+//! The nodes' claims on the recent past, for their fresh searches.
+//!
+//! A fresh snapshot is not opened in the database, which would cost a second message a search.
+//! Instead each node says now and then how old its searches can be, and the horizon stays behind
+//! that. A node that falls silent is not waited for beyond its lease.
+//!
+//! This only spares work. If a lease runs out under a search, replicas refuse the snapshot and the
+//! search starts again, so no answer depends on these clocks.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use snapdex_mvcc::Position;
+use snapdex_protocol::to_database::{LEASE, Lease};
+use snapdex_protocol::{Cluster, MemberId};
+
+/// One incarnation's record of the leases, and of when each was renewed.
+pub struct Leases(Mutex<HashMap<MemberId, (Lease, Instant)>>);
+
+impl Leases {
+    /// Waits out the leases of the last incarnation, which left the horizon at `horizon`: every
+    /// node is taken to hold it there until the node says otherwise.
+    pub fn inherit(cluster: &Cluster, horizon: Position, now: Instant) -> Leases {
+        let inherited = |node| (node, (Lease { node, oldest: horizon, searching_for: None }, now));
+        Leases(Mutex::new(cluster.nodes.iter().map(|node| inherited(node.id())).collect()))
+    }
+
+    /// Replaces a node's lease.
+    pub fn renew(&self, lease: Lease, now: Instant) {
+        if let Some(held) = self.0.lock().get_mut(&lease.node) {
+            *held = (lease, now);
+        }
+    }
+
+    /// The lease that reaches furthest back, of those that have not run out.
+    pub fn oldest(&self, now: Instant) -> Option<Lease> {
+        let leases = self.0.lock();
+        let aged = leases.values().map(|(lease, renewed)| (lease, now.duration_since(*renewed)));
+        let (lease, age) = aged.filter(|(_, age)| *age < LEASE).min_by_key(|(l, _)| l.oldest)?;
+        let searching_for = lease.searching_for.map(|then| Duration::saturating_add(then, age));
+        Some(Lease { searching_for, ..*lease })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_protocol::Member;
+
+    use super::*;
+
+    #[test]
+    fn a_new_leader_waits_for_each_node_until_it_speaks_or_its_lease_runs_out() {
+        let member = |name: &str| Member { name: name.into(), address: String::new() };
+        let nodes = vec![member("prompt"), member("silent")];
+        let (node, start) = (nodes[0].id(), Instant::now());
+        let cluster = Cluster { name: "test".into(), nodes, stores: Vec::new() };
+        let leases = Leases::inherit(&cluster, Position(5), start);
+        let oldest = |after| leases.oldest(start + after).map(|lease| lease.oldest.0);
+
+        leases.renew(Lease { node, oldest: Position(9), searching_for: None }, start + LEASE / 2);
+        assert_eq!(oldest(LEASE / 2), Some(5));
+        assert_eq!(oldest(LEASE), Some(9));
+        assert_eq!(oldest(LEASE * 2), None);
+    }
+}

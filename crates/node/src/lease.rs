@@ -1,0 +1,105 @@
+//! Keeping cleanup behind this node's fresh searches.
+//!
+//! A search takes its [`Hold`] before it asks for a snapshot, at a position that the database is
+//! known to have reached, so there is no moment at which it has a snapshot and no hold. The oldest
+//! hold is sent to the database twice a second, whatever the number of searches.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use snapdex_mvcc::Position;
+use snapdex_protocol::MemberId;
+use snapdex_protocol::status::CleanupStatus;
+use snapdex_protocol::to_database::Lease;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::database::Database;
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The fresh searches in flight.
+#[derive(Default)]
+pub struct InFlight(Mutex<Holds>);
+
+#[derive(Default)]
+struct Holds {
+    /// No fresh snapshot that is asked for from now on precedes this.
+    floor: Position,
+    last_number: u64,
+    /// By number, and so in the order of both their positions and their beginnings.
+    open: BTreeMap<u64, (Position, Instant)>,
+}
+
+/// One search's place in the lease, until it is dropped.
+pub struct Hold<'a> {
+    in_flight: &'a InFlight,
+    number: u64,
+}
+
+impl InFlight {
+    /// Covers any fresh snapshot that is asked for after this call.
+    pub fn hold(&self) -> Hold<'_> {
+        let mut holds = self.0.lock();
+        holds.last_number += 1;
+        let (number, floor) = (holds.last_number, holds.floor);
+        holds.open.insert(number, (floor, Instant::now()));
+        Hold { in_flight: self, number }
+    }
+
+    /// Renews the lease for ever, and passes on what the database says of cleanup in return.
+    pub async fn renew(
+        &self,
+        node: MemberId,
+        database: &Database,
+        cleanup: &watch::Sender<CleanupStatus>,
+    ) {
+        loop {
+            if let Ok(terms) = database.renew(self.lease(node)).await {
+                self.raise_floor(terms.present);
+                cleanup.send_replace(terms.cleanup);
+            }
+            sleep(RENEWAL_INTERVAL).await;
+        }
+    }
+
+    fn raise_floor(&self, present: Position) {
+        let mut holds = self.0.lock();
+        holds.floor = holds.floor.max(present);
+    }
+
+    fn lease(&self, node: MemberId) -> Lease {
+        let holds = self.0.lock();
+        let (oldest, began) = holds.open.values().next().copied().unzip();
+        let searching_for = began.map(|began| began.elapsed());
+        Lease { node, oldest: oldest.unwrap_or(holds.floor), searching_for }
+    }
+}
+
+impl Drop for Hold<'_> {
+    fn drop(&mut self) {
+        self.in_flight.0.lock().open.remove(&self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lease_reaches_back_to_the_oldest_search_and_no_further() {
+        let in_flight = InFlight::default();
+        let oldest = || in_flight.lease(MemberId(1)).oldest.0;
+        in_flight.raise_floor(Position(3));
+        let first = in_flight.hold();
+        in_flight.raise_floor(Position(5));
+        let second = in_flight.hold();
+        in_flight.raise_floor(Position(8));
+        assert_eq!(oldest(), 3);
+        drop(first);
+        assert_eq!(oldest(), 5);
+        drop(second);
+        assert_eq!(oldest(), 8);
+    }
+}

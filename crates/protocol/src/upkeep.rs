@@ -1,0 +1,36 @@
+//! What is asked of every process, node or store alike, on an operator's behalf.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::Position;
+
+use crate::requests;
+
+/// How long a process works on a [`CleanUp`] before it says how far it has got.
+pub const CLEANUP_ROUND: Duration = Duration::from_secs(5);
+
+requests! {
+    CleanUp = 60 => Cleaned;
+    Vouch = 61 => ();
+}
+
+/// Removes all that can be removed, whether or not cleanup is on and however little it gains.
+#[derive(Serialize, Deserialize)]
+pub struct CleanUp {
+    /// The horizon to go by is in the feed at or before this position.
+    pub through: Position,
+}
+
+/// How far a [`CleanUp`] has got. One that is not done goes on, and may be asked for again.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cleaned {
+    /// Whether the work is over.
+    pub done: bool,
+    /// What it has yet to remove.
+    pub removable_versions: u64,
+}
+
+/// An operator's word that the members which still answer have lost nothing.
+#[derive(Serialize, Deserialize)]
+pub struct Vouch;

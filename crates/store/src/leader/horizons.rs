@@ -1,0 +1,155 @@
+//! Telling the index which snapshots it may still be asked about.
+//!
+//! Statements, transactions, tokens, pins and builds all hold a snapshot in the database's
+//! register, and the register is read in one step with the present. A snapshot that is opened after
+//! that is of a later present, or a copy of one that was listed. So a horizon is true from the
+//! moment that it is worked out, however long it takes to reach the log and the replicas.
+//!
+//! A horizon takes up a position itself. It therefore never passes the last commit that changed an
+//! index, or an idle cluster would chase its own tail.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use snapdex_link::Leases;
+use snapdex_mvcc::{Horizon, Position, Snapshot};
+use snapdex_protocol::Cluster;
+use snapdex_protocol::status::{CleanupStatus, OpenSnapshot};
+use snapdex_protocol::to_database::{LEASE, Lease, Terms};
+use snapdex_rows::{self as rows, Kept};
+use tokio::time::sleep;
+
+use super::queue::{Deposed, Queue};
+use crate::replica::{Operation, Retention, State};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What the leader knows of the horizon, beyond the log.
+pub struct Holders {
+    cluster: Cluster,
+    leases: Leases,
+    /// The oldest that held back the last horizon.
+    oldest: Mutex<Option<OpenSnapshot>>,
+    /// Held from working out a horizon until it is applied, so that each starts from the last.
+    advancing: tokio::sync::Mutex<()>,
+}
+
+/// The horizon, as the leader moves it.
+pub struct Horizons<'a> {
+    pub holders: &'a Holders,
+    pub state: &'a State,
+    pub queue: &'a Queue,
+}
+
+impl Holders {
+    pub fn inherit(cluster: &Cluster, state: &State) -> Holders {
+        let leases = Leases::inherit(cluster, state.retention().horizon.position(), Instant::now());
+        let (oldest, advancing) = Default::default();
+        Holders { cluster: cluster.clone(), leases, oldest, advancing }
+    }
+}
+
+impl Horizons<'_> {
+    /// Logs a horizon whenever there is a new one.
+    pub async fn run(&self) -> Deposed {
+        loop {
+            sleep(INTERVAL).await;
+            if self.advance().await.is_err() {
+                return Deposed;
+            }
+        }
+    }
+
+    /// Gives the leases time to catch up with the present, and returns a position by which the feed
+    /// has the horizon that results.
+    pub async fn settle(&self) -> Result<Position, Deposed> {
+        let (target, give_up) = (self.state.retention().last_change, Instant::now() + LEASE);
+        let is_held = |now| self.holders.leases.oldest(now).is_some_and(|l| l.oldest < target);
+        while Instant::now() < give_up && is_held(Instant::now()) {
+            sleep(LEASE_POLL_INTERVAL).await;
+        }
+        self.advance().await?;
+        Ok(self.state.feed.head())
+    }
+
+    pub fn renew(&self, lease: Lease) -> Terms {
+        self.holders.leases.renew(lease, Instant::now());
+        Terms { present: Position(self.state.database().position().0), cleanup: self.status() }
+    }
+
+    pub fn status(&self) -> CleanupStatus {
+        let Retention { horizon, is_off, .. } = self.state.retention();
+        let held_by = self.holders.oldest.lock().clone();
+        CleanupStatus { automatic: !is_off, horizon: horizon.position(), held_by }
+    }
+
+    async fn advance(&self) -> Result<(), Deposed> {
+        let _advancing = self.holders.advancing.lock().await;
+        let (last, lease) = (self.state.retention(), self.holders.leases.oldest(Instant::now()));
+        let horizon = next(&last, &self.state.database().kept(), lease.map(|lease| lease.oldest));
+        if horizon != *last.horizon {
+            self.queue.push(Operation::Horizon(horizon.into())).await?;
+        }
+        *self.holders.oldest.lock() =
+            self.oldest_holder(lease).filter(|holder| holder.position < last.last_change);
+        Ok(())
+    }
+
+    fn oldest_holder(&self, lease: Option<Lease>) -> Option<OpenSnapshot> {
+        let open = self.state.database().open_snapshots();
+        let snapshot = open.into_iter().min_by_key(|snapshot| (snapshot.position, snapshot.since));
+        let search = lease.and_then(|Lease { node, oldest, searching_for }| {
+            let holder = format!("a fresh search on {}", self.holders.cluster.name_of(node));
+            Some(OpenSnapshot { position: oldest, holder, age_seconds: searching_for?.as_secs() })
+        });
+        snapshot.map(describe).into_iter().chain(search).min_by_key(|holder| holder.position)
+    }
+}
+
+/// A snapshot in the register, as an operator sees it.
+pub fn describe(snapshot: rows::OpenSnapshot) -> OpenSnapshot {
+    OpenSnapshot {
+        position: Position(snapshot.position.0),
+        holder: snapshot.owner.to_string(),
+        age_seconds: snapshot.since.elapsed().as_secs(),
+    }
+}
+
+/// The horizon to follow the `last`. It takes nothing back: a lease that ran out may be renewed too
+/// late, and a checkpoint may have begun while this store followed, unknown to its leader.
+fn next(last: &Retention, kept: &Kept, leased: Option<Position>) -> Horizon {
+    let present = Position(kept.present.0).min(last.last_change);
+    let position = leased.map_or(present, |leased| leased.min(present));
+    let open = kept.open.iter().map(|open| Position(open.0));
+    let open = open.filter(|open| last.horizon.keeps(&Snapshot::at(*open)));
+    Horizon::new(position.max(last.horizon.position()), open.map(|open| open..=open))
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_rows::{Database, Record};
+
+    use super::*;
+
+    #[test]
+    fn a_horizon_keeps_what_is_held_takes_nothing_back_and_comes_to_rest() {
+        let database = Database::new();
+        let commit = |count| (0..count).for_each(|_| _ = database.apply(&Record::default()));
+        let mut last = Retention { last_change: Position(9), ..Retention::default() };
+        let mut advance = |leased: Option<u64>| {
+            last.horizon = next(&last, &database.kept(), leased.map(Position)).into();
+            let keeps = |at: &u64| last.horizon.keeps(&Snapshot::at(Position(*at)));
+            (0..=10).filter(keeps).collect::<Vec<_>>()
+        };
+        commit(2);
+        let report = database.snapshot("a report");
+        commit(7);
+        assert_eq!(advance(Some(7)), [2, 7, 8, 9, 10]);
+        let _late = database.snapshot_at(rows::Position(4), "a checkpoint");
+        assert_eq!(advance(Some(5)), [2, 7, 8, 9, 10]);
+        drop(report);
+        commit(3);
+        assert_eq!(advance(None), [9, 10]);
+    }
+}

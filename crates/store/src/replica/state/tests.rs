@@ -1,0 +1,97 @@
+use futures::FutureExt;
+use snapdex_rows::{Column, ColumnType, Datum, OnConflict, Schema, Selection, Transaction, View};
+
+use super::*;
+
+const ROWS: usize = 2000;
+
+fn apply(state: &State, operations: Vec<Operation>) {
+    state.apply(state.log_index() + 1, &postcard::to_stdvec(&operations).unwrap()).unwrap();
+}
+
+fn restarted(state: &State) -> State {
+    let (mut file, restored) = (Vec::new(), State::default());
+    state.freeze().write(&mut file).unwrap();
+    restored.restore(Thawed::read(&mut &file[..]).unwrap());
+    restored
+}
+
+/// What stages, and what then commits, a table of a few megabytes.
+fn large_commit(writer: u64) -> (Vec<Operation>, Operation) {
+    let columns = vec![Column::new("id", ColumnType::Text)];
+    let mut transaction = Transaction::begin(&Database::new(), "a test");
+    let fill = async {
+        transaction.create_table(Schema { name: "t".into(), columns, key: 0 }).await?;
+        let table = transaction.open("t").await?;
+        for id in 0..ROWS {
+            let row = table.schema().row(vec![Datum::Text(format!("{id:1000}"))])?;
+            transaction.insert(&table, row, OnConflict::Fail).await?;
+        }
+        rows::Result::<()>::Ok(())
+    };
+    tokio::task::unconstrained(fill).now_or_never().unwrap().unwrap();
+    let mut pieces = transaction.record().pieces;
+    assert!(pieces.len() > 2);
+    let last_piece = pieces.pop().unwrap();
+    let stages = pieces.into_iter().map(|piece| Operation::Stage { writer, piece }).collect();
+    (stages, Operation::Commit { writer, last_piece, for_feed: None })
+}
+
+fn pin(token: Token) -> Operation {
+    let (keep_alive, created) = (Duration::ZERO, SystemTime::now());
+    Operation::Pin { token, index: "t".into(), keep_alive, created }
+}
+
+fn count(state: &State, snapshot: &Snapshot) -> usize {
+    let table = state.database().table("t").unwrap();
+    View::committed(&table, snapshot).rows(Selection::All).count()
+}
+
+#[test]
+fn a_checkpoint_in_the_midst_of_a_commit_keeps_its_pieces_and_the_pins() {
+    let (state, token) = (State::default(), Token::random().unwrap());
+    let (stages, commit) = large_commit(1);
+    apply(&state, vec![Operation::Incarnation, pin(token)]);
+    apply(&state, stages);
+    let state = restarted(&state);
+    assert!(state.database().table("t").is_none());
+
+    apply(&state, vec![commit]);
+    let state = restarted(&state);
+    assert_eq!(count(&state, &state.database().snapshot("a test")), ROWS);
+    assert_eq!(count(&state, &state.pins.lock()[&token].snapshot), 0);
+    assert_eq!((state.feed.head().0, state.database().position().0), (2, 2));
+    assert_eq!((state.incarnation(), state.log_index()), (Incarnation(1), 3));
+}
+
+#[test]
+fn a_checkpoint_keeps_the_rows_of_a_pin_that_is_released_while_it_is_written() {
+    let (state, token) = (State::default(), Token::random().unwrap());
+    let (stages, commit) = large_commit(1);
+    apply(&state, stages);
+    apply(&state, vec![commit, pin(token)]);
+    let mut transaction = Transaction::begin(&state.database(), "a test");
+    let table = transaction.table("t").unwrap();
+    let version = transaction.view(&table).rows(Selection::All).next().unwrap();
+    transaction.delete(&table, &version).now_or_never().unwrap().unwrap();
+    let last_piece = transaction.record().pieces.remove(0);
+    apply(&state, vec![Operation::Commit { writer: 2, last_piece, for_feed: None }]);
+
+    let (frozen, mut file, restored) = (state.freeze(), Vec::new(), State::default());
+    apply(&state, vec![Operation::Unpin(vec![token])]);
+    state.database().clean(|| {});
+    frozen.write(&mut file).unwrap();
+    restored.restore(Thawed::read(&mut &file[..]).unwrap());
+    restored.database().clean(|| {});
+    assert_eq!(count(&restored, &restored.pins.lock()[&token].snapshot), ROWS);
+    assert_eq!(count(&restored, &restored.database().snapshot("a test")), ROWS - 1);
+}
+
+#[test]
+fn a_new_incarnation_does_not_inherit_the_pieces_of_a_writer_with_the_same_id() {
+    let state = State::default();
+    apply(&state, large_commit(1).0);
+    let commit = Operation::Commit { writer: 1, last_piece: Bytes::new(), for_feed: None };
+    apply(&state, vec![Operation::Incarnation, commit]);
+    assert!(state.database().table("t").is_none());
+}
