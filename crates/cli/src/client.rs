@@ -67,6 +67,14 @@ impl Client {
         self.ask_any(Method::POST, path, &body.to_string()).await
     }
 
+    pub async fn put(&self, path: &str, body: &Value) -> Result<Value> {
+        self.ask_any(Method::PUT, path, &body.to_string()).await
+    }
+
+    pub async fn delete(&self, path: &str) -> Result<Value> {
+        self.ask_any(Method::DELETE, path, "").await
+    }
+
     /// A session on the leading store.
     pub async fn session(&self) -> Result<tokio_postgres::Client> {
         ensure!(!self.stores.is_empty(), "no store's address is known; give --sql");

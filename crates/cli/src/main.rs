@@ -1,7 +1,7 @@
 //! `snapdex`, the one binary.
 //!
 //! `node` and `store` are the processes of a cluster, and `dev` runs a set of them on one machine.
-//! `status` and `verify` are ordinary clients: they speak only HTTP and SQL.
+//! The other commands are ordinary clients: they speak only HTTP and SQL.
 
 mod client;
 mod config;
@@ -11,6 +11,7 @@ mod manifest;
 mod serve;
 mod status;
 mod terminal;
+mod upkeep;
 mod verify;
 
 use std::io::{self, IsTerminal};
@@ -41,6 +42,9 @@ enum Command {
     Store(serve::StoreArguments),
     Status(status::Arguments),
     Verify(verify::Arguments),
+    Cleanup(upkeep::CleanupArguments),
+    Pins(upkeep::PinsArguments),
+    Vouch(upkeep::VouchArguments),
 }
 
 fn main() -> ExitCode {
@@ -70,6 +74,9 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Store(arguments) => serve::store(arguments).await.map(done),
             Command::Status(arguments) => status::run(arguments).await.map(done),
             Command::Verify(arguments) => verify::run(arguments).await,
+            Command::Cleanup(arguments) => upkeep::cleanup(arguments).await.map(done),
+            Command::Pins(arguments) => upkeep::pins(arguments).await.map(done),
+            Command::Vouch(arguments) => upkeep::vouch(arguments).await.map(done),
         }
     });
     // A server that has failed must say so and end, whatever its other threads are stuck in.

@@ -7,8 +7,8 @@ use clap::Args;
 use comfy_table::{Table, presets};
 use indicatif::{BinaryBytes, HumanCount, HumanDuration};
 use snapdex_protocol::status::{
-    ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, OpenSnapshot, ReplicaStatus,
-    ShardStatus,
+    CleanupStatus, ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, OpenSnapshot,
+    ReplicaStatus, ShardStatus,
 };
 
 use crate::locate::Location;
@@ -17,7 +17,8 @@ use crate::terminal::{count, say};
 /// Show nodes, shards, leaders, lag, open snapshots, and live and dead versions
 ///
 /// Lag is how many positions a replica is behind the feed. Live versions are those that a fresh
-/// snapshot sees, dead ones have ended or were aborted, and unresolved ones belong to open writers.
+/// snapshot sees, and unresolved ones belong to open writers. The rest are dead: pinned if an open
+/// snapshot may see them, and otherwise removable.
 #[derive(Args)]
 pub struct Arguments {
     /// Print JSON, for scripts
@@ -49,6 +50,7 @@ fn describe(status: &ClusterStatus) -> String {
     sections.push(members(status));
     sections.extend(status.indexes.iter().map(index));
     sections.push(snapshots(&status.snapshots));
+    sections.extend(status.cleanup.iter().map(describe_cleanup));
     if status.lock_waits > 0 {
         sections.push(format!("Waiting for a lock: {}.", count(status.lock_waits, "transaction")));
     }
@@ -59,11 +61,15 @@ fn members(status: &ClusterStatus) -> String {
     let row = |member: &MemberStatus, group: &str| {
         let state = if member.up { "up" } else { "down" };
         let part = member.group.map(|report| format!("{} of the {group}", part(report)));
-        vec![member.name.clone(), member.address.clone(), state.into(), part.unwrap_or_default()]
+        let counts = member.versions.into_iter().flat_map(|v| [v.live, v.pinned, v.removable]);
+        [member.name.clone(), member.address.clone(), state.into(), part.unwrap_or_default()]
+            .into_iter()
+            .chain(counts.map(|count| HumanCount(count).to_string()))
+            .collect()
     };
     let stores = status.stores.iter().map(|store| row(store, "database"));
     let nodes = status.nodes.iter().map(|node| row(node, "map"));
-    table("member,peer address,state,part", stores.chain(nodes))
+    table("member,peer address,state,part,live,pinned,removable", stores.chain(nodes))
 }
 
 fn index(index: &IndexStatus) -> String {
@@ -80,7 +86,8 @@ fn index(index: &IndexStatus) -> String {
         .shards
         .iter()
         .flat_map(|shard| shard.replicas.iter().map(move |replica| replica_row(shard, replica)));
-    let header = "shard,health,node,part,lag,live,dead,unresolved,side records,segments,disk";
+    let header =
+        "shard,health,node,part,lag,live,pinned,removable,unresolved,side records,segments,disk";
     let (name, generation) = (&index.name, index.generation);
     format!("Index {name} (generation {generation}): {shards}, {rows}\n{}", table(header, replicas))
 }
@@ -95,7 +102,8 @@ fn replica_row(shard: &ShardStatus, replica: &ReplicaStatus) -> Vec<String> {
     row.push(replica.lag.map_or("?".into(), |lag| HumanCount(lag).to_string()));
     let counts = [
         report.live_versions,
-        report.dead_versions,
+        report.pinned_versions,
+        report.removable_versions,
         report.unresolved_versions,
         report.side_records,
         report.segments,
@@ -116,7 +124,20 @@ fn snapshots(snapshots: &[OpenSnapshot]) -> String {
     format!("Open snapshots\n{}", table("position,age,held by", snapshots.iter().map(row)))
 }
 
-fn table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> String {
+/// Whether cleanup is on, and who holds it back.
+pub fn describe_cleanup(cleanup: &CleanupStatus) -> String {
+    let mode = if cleanup.automatic { "on" } else { "off" };
+    let held = match &cleanup.held_by {
+        Some(OpenSnapshot { position, holder, age_seconds }) => format!(
+            "It is held back by {holder}, at position {position} and open for {}.",
+            HumanDuration(Duration::from_secs(*age_seconds))
+        ),
+        None => "No snapshot holds it back.".into(),
+    };
+    format!("Cleanup is {mode}, with its horizon at position {}. {held}", cleanup.horizon)
+}
+
+pub fn table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> String {
     let header = header.split(',').map(str::to_uppercase);
     Table::new().load_style(presets::NOTHING).set_header(header).add_rows(rows).trim_fmt()
 }

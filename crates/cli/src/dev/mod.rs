@@ -29,6 +29,7 @@ use self::processes::Children;
 use crate::client::Client;
 use crate::manifest::{DEFAULT_DIR, Manifest};
 use crate::terminal::{say, spinner, warn};
+use crate::upkeep::set_cleanup;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
@@ -55,6 +56,9 @@ pub struct Arguments {
     /// Load and index a catalogue of this many listings, unless one was loaded before
     #[arg(long, value_name = "ROWS", value_parser = value_parser!(u64).range(..=1 << 40))]
     demo: Option<u64>,
+    /// Turn cleanup off, as `snapdex cleanup --off` does, before loading anything
+    #[arg(long)]
+    no_cleanup: bool,
     /// Use PostgreSQL in place of the stand-in database (not available yet)
     #[arg(long)]
     postgres: bool,
@@ -76,7 +80,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         biased;
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
-        outcome = serve(&mut home, &mut children, arguments.demo) => outcome,
+        outcome = serve(&mut home, &mut children, &arguments) => outcome,
     };
     Manifest::remove(home.path());
     outcome.and(children.stop_all().await)?;
@@ -85,7 +89,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// Brings the cluster up, and then watches it for ever.
-async fn serve(home: &mut Home, children: &mut Children, demo_rows: Option<u64>) -> Result<()> {
+async fn serve(home: &mut Home, children: &mut Children, arguments: &Arguments) -> Result<()> {
     let mut manifest = layout::plan(home)?;
     // An earlier run that was killed may have left its processes behind.
     children.stop_all().await?;
@@ -98,7 +102,10 @@ async fn serve(home: &mut Home, children: &mut Children, demo_rows: Option<u64>)
     let client = Client::of(&manifest)?;
     let prepare = async {
         wait_until_ready(&client).await;
-        if demo::load(home, &client, demo_rows).await? {
+        if arguments.no_cleanup {
+            set_cleanup(&client, false).await?;
+        }
+        if demo::load(home, &client, arguments.demo).await? {
             wait_until_ready(&client).await;
         }
         anyhow::Ok(())

@@ -13,6 +13,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::Value;
+use snapdex_protocol::status::ClusterStatus;
 
 use self::sides::{Hit, Sides, TableRow};
 use crate::locate::Location;
@@ -22,8 +23,9 @@ const DIFFERENCES_SHOWN: usize = 20;
 
 /// Compare an index with its table, row by row, at one snapshot
 ///
-/// Every mapped value must be exactly the same. Writes may go on meanwhile. The exit code is 0 if
-/// the two are equal, 1 if they differ, and 2 if they could not be compared.
+/// Every mapped value must be exactly the same. Writes may go on meanwhile. A side record whose
+/// version is gone, on any replica that answers, counts as a difference. The exit code is 0 if the
+/// two are equal, 1 if they differ, and 2 if they could not be compared.
 #[derive(Args)]
 pub struct Arguments {
     /// The table, whose name the index shares
@@ -42,7 +44,11 @@ struct Findings {
 
 pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
     let client = location.client()?;
-    let compared = async { compare(&Sides::open(&client, &table).await?).await };
+    let compared = async {
+        let mut findings = compare(&Sides::open(&client, &table).await?).await?;
+        findings.note_orphans(&serde_json::from_value(client.get("/_status").await?)?, &table);
+        anyhow::Ok(findings)
+    };
     let findings = compared.await.with_context(|| format!("cannot verify {table}"))?;
 
     let rows = count(findings.table_rows, "row");
@@ -118,6 +124,19 @@ impl Findings {
                 self.note(format!(
                     "key {key}: {column} is {cell} in the table, {found} in the index"
                 ));
+            }
+        }
+    }
+
+    fn note_orphans(&mut self, status: &ClusterStatus, table: &str) {
+        let indexes = status.indexes.iter().filter(|index| index.name == table);
+        for shard in indexes.flat_map(|index| &index.shards) {
+            for replica in &shard.replicas {
+                let orphans = replica.report.as_ref().map_or(0, |r| r.orphaned_side_records);
+                if orphans > 0 {
+                    let orphans = count(orphans, "orphaned side record");
+                    self.note(format!("shard {} on {} has {orphans}", shard.number, replica.node));
+                }
             }
         }
     }
