@@ -40,7 +40,7 @@ fn early() -> Answer {
 }
 
 fn pinned(read: &Read) -> bool {
-    read.token.is_some_and(|token| RECORD.tokens[&token].pinned)
+    read.token.is_some_and(|token| RECORD.tokens[&token].maker.is_none())
 }
 
 /// An acknowledged commit that a fresh search shows in a head.
@@ -222,6 +222,30 @@ fn a_closed_token_that_is_answered() {
 fn an_open_pin_that_is_refused() {
     expect(Promise::Tokens, "404", |it| {
         last(it, pinned).reply = Err(Refusal::Http(404, "".into()))
+    });
+}
+
+#[test]
+fn a_token_that_is_refused_before_its_transaction_commits() {
+    expect(Promise::Tokens, "404", |record| {
+        let maker = seen_commit(record).stamp;
+        let read = last(record, |read| read.token.is_some());
+        read.reply = Err(Refusal::Http(404, String::new()));
+        let life = Token { maker: Some(maker), open_until: read.span.until, closed_from: None };
+        let token = read.token.unwrap();
+        record.tokens.insert(token, life);
+    });
+}
+
+#[test]
+fn a_token_that_is_refused_and_later_answered() {
+    expect(Promise::Tokens, "404", |record| {
+        let answered = last(record, |it| it.token.is_some() && it.snapshot.own.is_some()).clone();
+        let maker = answered.snapshot.own.unwrap().0;
+        record.transactions.iter_mut().find(|it| it.stamp == maker).unwrap().outcome =
+            Outcome::Died;
+        let span = Span { from: 0, until: 1 };
+        record.reads.push(Read { span, reply: Err(Refusal::Http(404, String::new())), ..answered });
     });
 }
 

@@ -23,7 +23,13 @@ fn they_hold_when_each_process_is_killed_and_then_all() {
 
 #[test]
 fn they_hold_when_disks_come_back_empty_or_old() {
-    check(3, &[EmptyDisk, OlderDisk, EmptyDisk, OlderDisk, EmptyDisk, OlderDisk, KillAll]);
+    check(
+        3,
+        &[
+            EmptyDisk, OlderDisk, EmptyDisk, OlderDisk, EmptyDisk, OlderDisk, KillAll, Relapse,
+            Relapse,
+        ],
+    );
 }
 
 #[test]

@@ -187,12 +187,12 @@ pub enum Request {
     Pin,
 }
 
-/// What is certain about when a token was open.
+/// What is known of when a token was open.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Token {
-    /// Whether it is a pin, and not a transaction's.
-    pub pinned: bool,
-    /// It was certainly open until then.
+    /// The transaction that made it. A pin has none.
+    pub maker: Option<Stamp>,
+    /// As far as its client was told, it was open until then.
     pub open_until: Micros,
     /// It was certainly closed from then on.
     pub closed_from: Option<Micros>,

@@ -1,4 +1,4 @@
-//! How much happened in a run. A record in which little happened breaks no promise, and proves none.
+//! How much happened in a run. One in which little happened breaks no promise, and proves none.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -78,7 +78,7 @@ impl Tally {
             return self.count("reads that timed out", behind);
         }
         let token = read.token.and_then(|token| record.tokens.get(&token));
-        let pinned = token.is_some_and(|token| token.pinned);
+        let pinned = token.is_some_and(|token| token.maker.is_none());
         let (http, own) = (matches!(read.via, Via::Http(_)), read.snapshot.own.is_some());
         self.count("answers", true);
         self.count("fresh HTTP answers", http && read.token.is_none());

@@ -1,7 +1,7 @@
 //! Whether the cluster refused what it had to, nothing that it must not, and in documented words.
 
 use super::{Promise, Verdict};
-use crate::promises::record::{Outcome, Read, Record, Refusal, Request, Transaction};
+use crate::promises::record::{Outcome, Read, Record, Refusal, Request, Token, Transaction};
 
 pub fn check(record: &Record, verdict: &mut Verdict) {
     record.reads.iter().for_each(|read| check_read(record, read, verdict));
@@ -35,7 +35,7 @@ fn check_read(record: &Record, read: &Read, verdict: &mut Verdict) {
                 return;
             }
             match token {
-                Some(token) if token.open_until < answered && !refusal.is("42P01") => {}
+                Some(token) if !refusal.is("42P01") && !was_open(record, read, token) => {}
                 Some(_) => {
                     verdict.broken_by(Promise::Tokens, read, format!("{token:?}: {refusal:?}"))
                 }
@@ -45,6 +45,25 @@ fn check_read(record: &Record, read: &Read, verdict: &mut Verdict) {
         Err(refusal) if is_documented(Request::Statement, refusal) => {}
         Err(refusal) => verdict.broken_by(Promise::Errors, read, format!("{refusal:?}")),
     }
+}
+
+/// Whether the token of `read` was certainly open when the reply came.
+///
+/// A deposed leader may go on running a transaction that its successor has already aborted. So a
+/// transaction's token also needs proof that the transaction outlived the reply: its commit, or an
+/// answer that the true leader had to vouch for afterwards.
+fn was_open(record: &Record, read: &Read, token: &Token) -> bool {
+    let (replied, maker) = (read.span.until, token.maker);
+    let committed =
+        |it: &Transaction| Some(it.stamp) == maker && it.outcome == Outcome::Acknowledged;
+    let vouched_for = |later: &Read| {
+        let asked = if later.token.is_some() { later.span } else { later.snapshot.taken };
+        later.snapshot.own.map(|(stamp, _)| stamp) == maker && replied < asked.from
+    };
+    replied <= token.open_until
+        && (maker.is_none()
+            || record.transactions.iter().any(committed)
+            || record.answers().any(|(later, _)| vouched_for(later)))
 }
 
 /// Whether a well-formed request may get this. 57P01 is how PostgreSQL ends a session.

@@ -57,7 +57,7 @@ impl<'a> Saboteur<'a> {
                 cluster.kill_all()?;
                 self.restart_slowly(&all)
             }
-            Fault::Storm => (0..8).try_for_each(|_| self.gust(&all)),
+            Fault::Storm => (0..8).try_for_each(|_| self.gust(&all, &all)),
             Fault::PauseOne => self.pause_one(fault, one),
             Fault::PauseLeader => self.pause_one(fault, leader),
             Fault::EmptyDisk => {
@@ -66,6 +66,15 @@ impl<'a> Saboteur<'a> {
                 self.restart_slowly(&[one])
             }
             Fault::OlderDisk => self.restore(one),
+            Fault::Relapse => {
+                self.note(fault, &[one]);
+                cluster.kill(one).and_then(|()| cluster.wipe(one))?;
+                cluster.restart(one)?;
+                let role = cluster.process(one)?.role;
+                let peers = names(cluster.processes().iter().filter(|it| it.role == role));
+                self.idle(150);
+                (0..3).try_for_each(|_| self.gust(&peers, &all))
+            }
             Fault::NoShardMajority => self.outage(fault, &nodes[1..]),
             Fault::NoStoreMajority => {
                 self.outage(fault, &without(&names(cluster.stores()), &[leader]))
@@ -123,8 +132,9 @@ impl<'a> Saboteur<'a> {
         })
     }
 
-    fn gust(&mut self, all: &[&str]) -> Result<()> {
-        let name = *all.choose(&mut self.dice).context("there are no processes")?;
+    /// Kills, pauses or cuts off one of `among` for a moment.
+    fn gust(&mut self, among: &[&str], all: &[&str]) -> Result<()> {
+        let name = *among.choose(&mut self.dice).context("there are no processes")?;
         let kind = *["kill", "kill", "pause", "cut"].choose(&mut self.dice).unwrap_or(&"kill");
         self.note(Fault::Storm, &[kind, name]);
         match kind {

@@ -177,7 +177,7 @@ fn sabotage(shared: &Shared, plan: &Plan, network: &Network) -> Result<()> {
     shared.cluster.verify("items").context("verify, under load")
 }
 
-/// With the clients gone, reads the last rows, and asks every node once more, afresh and at each pin.
+/// With the clients gone, reads the last rows, and asks every node again, afresh and at each pin.
 fn finish(shared: &Shared, pins: &[Held]) -> Result<()> {
     let mut client = Client::new(shared, 0, PATIENCE);
     shared.cluster.wait_for_green()?;

@@ -47,6 +47,8 @@ pub enum Fault {
     EmptyDisk,
     /// A process comes back with an earlier copy of its folder.
     OlderDisk,
+    /// A process loses its disk, and another is killed or paused while the first catches up.
+    Relapse,
     /// So many nodes are killed or paused that no shard has a majority.
     NoShardMajority,
     /// The store's leader loses all its followers.
@@ -65,7 +67,7 @@ pub enum Fault {
 
 impl Fault {
     /// What a schedule draws from.
-    pub const DRAWN: [Fault; 16] = [
+    pub const DRAWN: [Fault; 17] = [
         Fault::KillOne,
         Fault::KillLeader,
         Fault::KillSeveral,
@@ -75,6 +77,7 @@ impl Fault {
         Fault::PauseLeader,
         Fault::EmptyDisk,
         Fault::OlderDisk,
+        Fault::Relapse,
         Fault::NoShardMajority,
         Fault::NoStoreMajority,
         Fault::Isolate,

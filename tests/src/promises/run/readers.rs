@@ -108,7 +108,7 @@ impl Client<'_> {
         });
         let text = text.inspect_err(|it| self.shared.note_error(Request::Pin, it)).ok()?;
         let (number, snapshot) = (self.shared.number(), self.shared.snapshot_since(from));
-        let token = Token { pinned: true, open_until: Micros::MAX, closed_from: None };
+        let token = Token { maker: None, open_until: Micros::MAX, closed_from: None };
         self.shared.record().tokens.insert(number, token);
         Some(Held { number, text, snapshot })
     }
@@ -116,7 +116,7 @@ impl Client<'_> {
     /// Releases a pin. A release that fails is tried again, or the pin would hold cleanup back.
     fn release(&mut self, pin: &Held) {
         let (body, open_until) = (json!({"pit_id": [pin.text]}).to_string(), self.shared.now());
-        let mut token = Token { pinned: true, open_until, closed_from: None };
+        let mut token = Token { maker: None, open_until, closed_from: None };
         for attempt in 0..20 {
             let node = self.any_node();
             let response = self.nodes[node].request("DELETE", "/_search/point_in_time", &body);

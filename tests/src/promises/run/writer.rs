@@ -248,7 +248,7 @@ impl Writer<'_, '_> {
 
     fn close(&self, token: &Held, open_until: Micros, closed: bool) {
         let closed_from = closed.then(|| self.client.shared.now());
-        let life = Token { pinned: false, open_until, closed_from };
+        let life = Token { maker: Some(self.transaction.stamp), open_until, closed_from };
         self.client.shared.record().tokens.insert(token.number, life);
     }
 
