@@ -101,8 +101,12 @@ mod tests {
             durable_position: Position(durable),
             live_versions: 0,
             dead_versions: 0,
+            pinned_versions: 0,
+            removable_versions: 0,
             unresolved_versions: 0,
             side_records: 0,
+            orphaned_side_records: 0,
+            horizon: Position(0),
             segments: 0,
             disk_bytes: 0,
         };
