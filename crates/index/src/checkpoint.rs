@@ -14,6 +14,7 @@ use snapdex_schema::Mapping;
 use crate::error::{IndexError, Result};
 use crate::folder::{FileId, Folder, Name};
 use crate::outcomes::Outcomes;
+use crate::policy::Limits;
 use crate::saved::SavedLedger;
 use crate::state::{Progress, State};
 
@@ -69,9 +70,11 @@ impl Manifest {
 
     /// Reads and checks every file that it names. The state has no tail yet.
     pub fn load(&self, folder: &Folder, mapping: &Arc<Mapping>) -> Result<State> {
-        let ledgers = self.ledgers.iter().map(|saved| saved.load(folder, mapping).map(Arc::new));
+        let load = |saved: &SavedLedger| saved.load(folder, mapping, &self.progress.horizon);
+        let ledgers = self.ledgers.iter().map(|saved| load(saved).map(Arc::new));
         Ok(State {
             shard: self.shard,
+            limits: Limits::default(),
             progress: self.progress.clone(),
             position: self.outcomes.applied(),
             ledgers: ledgers.collect::<Result<_>>()?,

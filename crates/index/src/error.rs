@@ -13,9 +13,9 @@ pub enum Unproven {
     /// It may yet: ask a later state.
     #[error("the replica has not caught up with the snapshot")]
     Behind,
-    /// No replica ever will: the caller's transaction has ended, or the snapshot is older than the
-    /// index.
-    #[error("the snapshot's transaction has ended, or the snapshot is older than the index")]
+    /// It never will: the caller's transaction has ended, or the snapshot is older than the index,
+    /// or it has been closed and cleanup no longer keeps it.
+    #[error("the snapshot has been closed, or is older than the index")]
     Closed,
     /// The database sent something impossible, so any answer might be wrong.
     #[error("the index no longer matches its table ({0}); drop it and create it again")]

@@ -3,8 +3,8 @@
 //! ```text
 //!   dir/3/                      the folder in use: the one with the highest number
 //!         41.segment            a part's rows
-//!         41.origin             its ledger before any history
-//!         41.52.history         a stretch of its history, written by checkpoint 52
+//!         41.origin             its ledger when it was written
+//!         41.52.history         some commits since, written by checkpoint 52
 //!         57.manifest           the checkpoint: the manifest with the highest number
 //!   dir/staging/                a folder that is being put together
 //! ```
@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{IndexError, Result};
 
 /// The version of the layout of every file but segments, which have their own.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 const STAGING: &str = "staging";
 

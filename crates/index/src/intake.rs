@@ -6,12 +6,13 @@
 //!
 //! A build is the exception. Its rows are visible from the beginning of time, and changes made
 //! during its scan arrive among them, in any order. So no outcome is applied until the base is
-//! complete; then each commit is either in the base already, or applies on top of it.
+//! complete; then each commit is either in the base already, or applies on top of it. Horizons
+//! wait in the same queue, so nothing that has committed is cleaned up during a build.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use snapdex_mvcc::{Change, Incarnation, Position, RolledBack, Stamp, Writer};
+use snapdex_mvcc::{Change, Horizon, Incarnation, Position, RolledBack, Stamp, Writer};
 use snapdex_schema::{Key, Mapping, Row};
 use snapdex_segment::{Doc, Part};
 
@@ -47,6 +48,7 @@ impl State {
                     self.forget(writer);
                 }
                 Outcome::Incarnation(incarnation) => self.begin_incarnation(incarnation),
+                Outcome::Horizon(horizon) => self.narrow(&horizon),
             }
         }
         self.position = outcomes.applied();
@@ -136,7 +138,7 @@ impl State {
         }
         for (ledger, delta) in self.ledgers.iter_mut().zip(deltas) {
             if !delta.is_empty() {
-                Arc::make_mut(ledger).record(Effect { position, writer, delta });
+                Arc::make_mut(ledger).record(Arc::new(Effect { position, writer, delta }));
             }
         }
         Ok(())
@@ -154,6 +156,14 @@ impl State {
         for ledger in &mut self.ledgers {
             Arc::make_mut(ledger).unresolved.retain(|writer| writer.incarnation >= incarnation);
         }
+    }
+
+    /// The proof's horizon and the ledgers change in one step, so no state admits a snapshot whose
+    /// versions it has let go. That holds even if a horizon should keep more than the last did.
+    fn narrow(&mut self, horizon: &Horizon) {
+        let horizon = Arc::new(self.progress.horizon.intersection(horizon));
+        self.ledgers.iter_mut().for_each(|ledger| Arc::make_mut(ledger).trim(&horizon));
+        self.progress.horizon = horizon;
     }
 
     fn fail_on(&mut self, result: Result<(), Fault>) {

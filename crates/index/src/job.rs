@@ -7,14 +7,15 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use snapdex_mvcc::Position;
 use snapdex_schema::Mapping;
 
 use crate::checkpoint::Manifest;
 use crate::error::Result;
-use crate::folder::{FileId, Folder, discard};
+use crate::folder::{Folder, discard};
 use crate::ledger::Ledger;
-use crate::rewrite::Rewrite;
-use crate::saved::{SavedLedger, write_origin};
+use crate::rewrite::{Plan, Rewrite};
+use crate::saved::{SavedLedger, Saving};
 
 /// A checkpoint or a merge. [`run`](Job::run) it, and hand the result to
 /// [`Replica::finish`](crate::Replica::finish): until then no other of its kind can start.
@@ -25,10 +26,9 @@ pub struct Job {
     pub(crate) task: Task,
 }
 
-/// `output` is the id of the segment to write.
 pub(crate) enum Task {
-    Checkpoint { output: FileId, capture: Box<Capture> },
-    Merge { output: FileId, inputs: Vec<Arc<Ledger>> },
+    Checkpoint(Box<Capture>),
+    Merge(Plan),
     Discard(Vec<PathBuf>),
 }
 
@@ -36,8 +36,9 @@ pub(crate) enum Task {
 pub(crate) struct Capture {
     /// Complete but for its ledgers.
     pub manifest: Manifest,
-    /// Segments, and then the tails to seal.
-    pub ledgers: Vec<Arc<Ledger>>,
+    pub segments: Vec<Arc<Ledger>>,
+    /// What to do with the tails, if there are any to seal.
+    pub seal: Option<Plan>,
     /// What is on disk already.
     pub previous: Arc<Manifest>,
     pub manifest_docs: usize,
@@ -60,16 +61,9 @@ impl Job {
     /// Does the work. This blocks, for minutes if it is a large merge.
     pub fn run(self) -> Done {
         let Job { folder, mapping, task } = self;
-        let rewrite = |output, inputs: &[Arc<Ledger>]| {
-            let rewrite = Rewrite::run(&folder, &mapping, output, inputs)?;
-            write_origin(&folder, &rewrite.output)?;
-            Ok(rewrite)
-        };
         let report = match task {
-            Task::Checkpoint { output, capture } => {
-                Report::Checkpoint(capture.save(&folder, |tails| rewrite(output, tails)))
-            }
-            Task::Merge { output, inputs } => Report::Merge(rewrite(output, &inputs)),
+            Task::Checkpoint(capture) => Report::Checkpoint(capture.save(&folder, &mapping)),
+            Task::Merge(plan) => Report::Merge(Rewrite::run(&folder, &mapping, &plan)),
             Task::Discard(strays) => {
                 discard(&strays);
                 Report::Discarded
@@ -83,18 +77,20 @@ impl Capture {
     fn save(
         self,
         folder: &Folder,
-        seal: impl Fn(&[Arc<Ledger>]) -> Result<Rewrite>,
+        mapping: &Arc<Mapping>,
     ) -> Result<(Arc<Manifest>, Option<Rewrite>)> {
-        let Capture { mut manifest, ledgers, previous, manifest_docs } = self;
-        let (segments, tails) =
-            ledgers.split_at(ledgers.partition_point(|ledger| !ledger.is_tail()));
-        let sealed = (!tails.is_empty()).then(|| seal(tails)).transpose()?;
+        let Capture { mut manifest, segments, seal, previous, manifest_docs } = self;
+        let sealed = seal.map(|plan| Rewrite::run(folder, mapping, &plan)).transpose()?;
 
-        let new = sealed.iter().map(|sealed| &sealed.output).filter(|ledger| !ledger.is_empty());
+        let horizon = &manifest.progress.horizon;
+        let saving = Saving { folder, manifest: manifest.id, horizon, manifest_docs };
+        let new = sealed.iter().flat_map(|sealed| &sealed.outputs);
         for ledger in segments.iter().map(Arc::as_ref).chain(new) {
-            let previous = previous.ledger(ledger.id);
-            let saved = SavedLedger::save(folder, manifest.id, ledger, previous, manifest_docs)?;
-            manifest.ledgers.push(saved);
+            let (saved, through) = match previous.ledger(ledger.id) {
+                Some(saved) => (saved.clone(), previous.outcomes.applied()),
+                None => (SavedLedger::new(ledger.id), Position(0)),
+            };
+            manifest.ledgers.push(saved.update(&saving, ledger, through)?);
         }
         folder.publish(manifest.id, &manifest)?;
         Ok((Arc::new(manifest), sealed))

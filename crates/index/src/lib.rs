@@ -17,16 +17,18 @@
 //! | to learn | read |
 //! |---|---|
 //! | how changes and commits arrive, once each and in order | `streams`, `outcomes`, `intake` |
-//! | what is known of a part's versions | `ledger`, `history`, `unresolved` |
+//! | what is known of a part's versions | `ledger`, `unresolved` |
+//! | which dead versions must stay, and how old snapshots see them | `history`, `delta`, `rewind` |
 //! | what a writer's changes add up to | `replay` |
 //! | when a replica may answer, and with what | `state` |
-//! | how parts are sealed and merged meanwhile | `replica`, `job`, `rewrite`, `policy` |
+//! | how parts are sealed, merged and cleaned meanwhile | `replica`, `job`, `rewrite`, `policy` |
 //! | what is on disk | `checkpoint`, `saved`, `folder` |
 //!
 //! There are no threads or clocks here. The node calls a [`Replica`], publishes its [`State`] to
 //! searches, and runs its [`Job`]s wherever it likes, so a seeded test can drive the real thing.
 
 mod checkpoint;
+mod delta;
 mod doc_set;
 mod error;
 mod folder;
@@ -35,9 +37,11 @@ mod intake;
 mod job;
 mod ledger;
 mod outcomes;
+mod planted;
 mod policy;
 mod replay;
 mod replica;
+mod rewind;
 mod rewrite;
 mod saved;
 mod state;
@@ -47,6 +51,8 @@ mod unresolved;
 pub use checkpoint::Checkpoint;
 pub use error::{Gap, IndexError, Unproven};
 pub use job::{Done, Job};
+#[cfg(feature = "planted-bugs")]
+pub use planted::Bug;
 pub use policy::{Cleanup, Limits};
 pub use replica::Replica;
 pub use state::{State, Stats};

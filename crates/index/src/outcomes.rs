@@ -6,11 +6,15 @@
 //! changes.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Event, FeedBatch, Incarnation, Position, RolledBack, Serial, ShardId, Writer};
+use snapdex_mvcc::{
+    Event, FeedBatch, Horizon, Incarnation, Position, RolledBack, Serial, ShardId, Writer,
+};
 
 use crate::error::Gap;
+use crate::planted::Bug;
 use crate::streams::Streams;
 
 /// The records that concern a shard, received and not yet applied.
@@ -27,6 +31,8 @@ pub enum Outcome {
     Commit { writer: Writer, rolled_back: RolledBack, mark: Serial },
     /// Writers of earlier incarnations that have not committed never will.
     Incarnation(Incarnation),
+    /// No other snapshots than these will be asked about.
+    Horizon(Arc<Horizon>),
 }
 
 impl Outcomes {
@@ -37,7 +43,8 @@ impl Outcomes {
 
     /// Queues what is new in `batch` and concerns `shard`, unless `limit` outcomes wait already.
     pub fn receive(&mut self, shard: ShardId, batch: &FeedBatch, limit: usize) -> Result<(), Gap> {
-        if batch.after > self.received || self.queue.len() >= limit {
+        let leaves_gap = batch.after > self.received && !Bug::LostBatchTakenAsApplied.is_planted();
+        if leaves_gap || self.queue.len() >= limit {
             return Err(Gap { received: self.received });
         }
         for record in &batch.records {
@@ -55,7 +62,7 @@ impl Outcomes {
     pub fn pop_ready(&mut self, streams: &Streams) -> Option<(Position, Outcome)> {
         self.queue.pop_front_if(|(_, outcome)| match outcome {
             Outcome::Commit { writer, mark, .. } => streams.reached(writer.incarnation, *mark),
-            Outcome::Incarnation(_) => true,
+            Outcome::Incarnation(_) | Outcome::Horizon(_) => true,
         })
     }
 
@@ -79,7 +86,7 @@ impl Outcome {
                 rolled_back: commit.rolled_back.clone(),
             },
             Event::Incarnation(incarnation) => Outcome::Incarnation(*incarnation),
-            Event::Horizon(_) => return None,
+            Event::Horizon(horizon) => Outcome::Horizon(Arc::new(horizon.clone())),
         })
     }
 }

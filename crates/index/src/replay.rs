@@ -24,7 +24,7 @@ use snapdex_mvcc::{Command, Writer};
 use snapdex_schema::Key;
 use snapdex_segment::{Doc, View};
 
-use crate::history::Delta;
+use crate::delta::Delta;
 use crate::ledger::Ledger;
 use crate::unresolved::{Address, Pending};
 
@@ -55,7 +55,7 @@ pub fn replay<'a>(
                 }
                 Pending::Version(doc) => {
                     if ending.is_empty() || ending.remove(&ledger.part().key(doc)).is_none() {
-                        delta.began.push(doc);
+                        delta.began.insert(doc);
                     }
                 }
             }
@@ -66,7 +66,7 @@ pub fn replay<'a>(
     for (key, guess) in ending {
         let guessed = guess.and_then(|guess| confirm(ledgers, &view_of, guess));
         match guessed.or_else(|| find(ledgers.len(), &view_of, key)) {
-            Some((place, doc)) => deltas[place].ended.push(doc),
+            Some((place, doc)) => deltas[place].ended.insert(doc),
             None => unmatched = Some(key.clone()),
         }
     }
@@ -81,7 +81,7 @@ pub fn find<'a>(
     key: &Key,
 ) -> Option<(usize, Doc)> {
     // Newest first, because a row that changes has often changed lately.
-    (0..parts).rev().find_map(|place| {
+    (0..parts).rev().filter(|&place| view_of(place).count() > 0).find_map(|place| {
         let view = view_of(place);
         let mut found = None;
         view.part().find(key, |doc| {

@@ -9,7 +9,8 @@
 //!
 //! One checkpoint and one merge can run at once. They never share an input, since a checkpoint
 //! rewrites only tails and a merge only segments. A merge becomes durable with the next checkpoint,
-//! and its inputs' files stay until then.
+//! and its inputs' files stay until then. Cleanup is no job of its own: it is what a seal or a merge
+//! leaves behind, and a merge may have a single input.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,16 +22,19 @@ use snapdex_segment::{Part, Tail, View};
 use crate::checkpoint::{Checkpoint, Manifest};
 use crate::error::{Gap, Result};
 use crate::folder::{FileId, Folder, discard, is_segment};
+use crate::history::History;
 use crate::job::{Capture, Done, Job, Report, Task};
 use crate::ledger::Ledger;
 use crate::outcomes::Outcomes;
-use crate::policy::{Cleanup, Limits, choose_merge};
+use crate::policy::{Census, Cleanup, Holding, Kind, Limits, Output, Policy};
+use crate::rewrite::Plan;
 use crate::state::State;
+use crate::unresolved::Unresolved;
 
 /// One copy of one shard.
 pub struct Replica {
     mapping: Arc<Mapping>,
-    limits: Limits,
+    policy: Policy,
     state: State,
     log_index: u64,
     outcomes: Outcomes,
@@ -41,8 +45,8 @@ pub struct Replica {
     /// The last id given to a part or a manifest.
     last_id: FileId,
     checkpointing: bool,
-    /// The segment that a merge is writing.
-    merging: Option<FileId>,
+    /// The inputs and outputs of the merge that is running, if one is.
+    merging: Vec<FileId>,
     /// Segments that were merged away, and that no checkpoint needs any more.
     spent: Vec<PathBuf>,
 }
@@ -90,7 +94,7 @@ impl Replica {
     fn resume(folder: Folder, manifest: Manifest, state: State, mapping: Arc<Mapping>) -> Self {
         let mut replica = Replica {
             mapping,
-            limits: Limits::default(),
+            policy: Policy::default(),
             state,
             log_index: manifest.log_index,
             outcomes: manifest.outcomes.clone(),
@@ -98,7 +102,7 @@ impl Replica {
             last_id: manifest.id,
             durable: Arc::new(manifest),
             checkpointing: false,
-            merging: None,
+            merging: Vec::new(),
             spent: Vec::new(),
         };
         discard(&replica.strays());
@@ -107,15 +111,21 @@ impl Replica {
     }
 
     /// The same replica with other limits than the default.
-    pub fn with_limits(self, limits: Limits) -> Self {
-        Replica { limits, ..self }
+    pub fn with_limits(mut self, limits: Limits) -> Self {
+        self.state.limits = limits;
+        self
     }
 
     /// Turns automatic cleanup on or off. The setting is not saved.
-    pub fn set_cleanup(&mut self, _cleanup: Cleanup) {}
+    pub fn set_cleanup(&mut self, cleanup: Cleanup) {
+        self.policy.cleanup = cleanup;
+    }
 
     /// From now, rewrites whatever holds a removable version until none is left, whatever the mode.
-    pub fn request_cleanup(&mut self) {}
+    /// While writes go on, it rewrites each part once, and does the rest when they pause.
+    pub fn request_cleanup(&mut self) {
+        self.policy.request(self.last_id);
+    }
 
     /// The last entry of the Raft log that has been applied.
     pub fn log_index(&self) -> u64 {
@@ -145,6 +155,7 @@ impl Replica {
         }
         self.log_index = log_index;
         if let Some(batch) = batch {
+            self.policy.note_changes(batch.changes.len());
             let changes = self.state.progress.streams.admit(batch);
             self.state.take(changes, &self.mapping);
             self.state.resolve(&mut self.outcomes);
@@ -155,19 +166,25 @@ impl Replica {
     /// commits of other shards. It is refused whole if it leaves a gap, or while
     /// [`Limits::queued_outcomes`] are waiting for the log.
     pub fn feed(&mut self, batch: &FeedBatch) -> Result<(), Gap> {
-        self.outcomes.receive(self.state.shard, batch, self.limits.queued_outcomes)?;
+        self.outcomes.receive(self.state.shard, batch, self.state.limits.queued_outcomes)?;
         self.state.resolve(&mut self.outcomes);
         Ok(())
     }
 
-    /// Whether the tail is full, so that a checkpoint should start without waiting for its time.
+    /// Whether a checkpoint should start without waiting for its time: the tail is full, or holds
+    /// up a cleanup that was requested, or is empty while merged segments wait to be deleted.
     pub fn seal_is_due(&self) -> bool {
-        self.unsealed_bytes() >= self.limits.tail_bytes && !self.checkpointing
+        let tail = self.tail();
+        let is_wanted = match tail.is_empty() {
+            true => !self.has_durable_parts(),
+            false => self.policy.is_requested(tail.id) && tail.census().removable > 0,
+        };
+        !self.checkpointing && (is_wanted || self.unsealed_bytes() >= self.state.limits.tail_bytes)
     }
 
     /// Whether so much is unsealed that the node should apply no more until a checkpoint finishes.
     pub fn is_backlogged(&self) -> bool {
-        self.unsealed_bytes() >= self.limits.unsealed_bytes
+        self.unsealed_bytes() >= self.state.limits.unsealed_bytes
     }
 
     /// The last durable checkpoint. Its files exist until the next [`finish`](Self::finish).
@@ -178,15 +195,24 @@ impl Replica {
     /// Starts to make everything so far durable, unless it is already or a checkpoint is running.
     /// The one job is the whole checkpoint. It seals the tail if there is anything in it, and
     /// otherwise usually writes one small file.
+    ///
+    /// Call it at a regular interval, as well as when a seal is due. How little happens between
+    /// two such calls tells the replica that it is at rest.
     pub fn start_checkpoint(&mut self) -> Option<Job> {
+        if !self.seal_is_due() {
+            self.policy.tick();
+        }
         if self.checkpointing || self.is_durable() {
             return None;
         }
         self.checkpointing = true;
-        if self.state.ledgers.last().is_some_and(|tail| !tail.is_empty()) {
+        if !self.tail().is_empty() {
             self.start_tail();
         }
-        let output = self.next_id();
+        let (tails, segments): (Vec<_>, _) =
+            self.before_tail().iter().cloned().partition(|ledger| ledger.is_tail());
+        // What a tail has pinned is seldom pinned for long, so it is not yet worth a segment.
+        let seal = (!tails.is_empty()).then(|| self.plan(tails, Census::together));
         let manifest = Manifest {
             id: self.next_id(),
             shard: self.state.shard,
@@ -197,29 +223,35 @@ impl Replica {
         };
         let capture = Capture {
             manifest,
-            ledgers: self.before_tail().to_vec(),
+            segments,
+            seal,
             previous: self.durable.clone(),
-            manifest_docs: self.limits.manifest_docs,
+            manifest_docs: self.state.limits.manifest_docs,
         };
-        Some(self.job(Task::Checkpoint { output, capture: Box::new(capture) }))
+        Some(self.job(Task::Checkpoint(Box::new(capture))))
     }
 
-    /// Starts a merge, if one is worth doing and none is running, or deletes the inputs of an
-    /// earlier one. Ask after every `finish`.
+    /// Starts a merge or a cleanup, if one is worth doing and none is running, or deletes the
+    /// inputs of an earlier one. Ask after every `finish`, and after every `start_checkpoint`.
     pub fn start_merge(&mut self) -> Option<Job> {
         if !self.spent.is_empty() {
             let spent = std::mem::take(&mut self.spent);
             return Some(self.job(Task::Discard(spent)));
         }
-        if self.merging.is_some() {
+        if !self.merging.is_empty() {
             return None;
         }
-        let segments = self.state.ledgers.iter().take_while(|ledger| !ledger.is_tail());
-        let sizes: Vec<u32> = segments.map(|ledger| ledger.docs).collect();
-        let inputs = self.state.ledgers[choose_merge(&sizes, self.limits.segment_docs)?].to_vec();
-        let output = self.next_id();
-        self.merging = Some(output);
-        Some(self.job(Task::Merge { output, inputs }))
+        let ledgers = &self.state.ledgers;
+        let parts: Vec<Holding> = ledgers.iter().map(|part| (part.id, part.census())).collect();
+        self.policy.review_request(&parts, self.last_id);
+        let segments = &parts[..ledgers.partition_point(|ledger| !ledger.is_tail())];
+        let places = self.policy.choose(segments, self.state.limits.segment_docs)?;
+        let inputs = places.into_iter().map(|place| ledgers[place].clone()).collect();
+
+        let plan = self.plan(inputs, Census::apart);
+        self.merging.extend(plan.inputs.iter().map(|input| input.id));
+        self.merging.extend(plan.outputs.iter().map(|&(id, _)| id));
+        Some(self.job(Task::Merge(plan)))
     }
 
     /// Takes in what a job did. If it failed, nothing is lost and the work can be started again. A
@@ -230,16 +262,17 @@ impl Replica {
         }
         match done.report {
             Report::Merge(result) => {
-                self.merging = None;
-                result?.replace_inputs(&mut self.state.ledgers);
+                self.merging.clear();
+                result?.replace_inputs(&mut self.state.ledgers, &self.state.progress.horizon);
             }
             Report::Checkpoint(result) => {
                 self.checkpointing = false;
                 let (manifest, sealed) = result?;
                 if let Some(sealed) = sealed {
-                    sealed.replace_inputs(&mut self.state.ledgers);
+                    sealed.replace_inputs(&mut self.state.ledgers, &self.state.progress.horizon);
                 }
                 self.durable = manifest;
+                self.forget_saved_news();
                 // Deleting a large file can take a tenth of a second, which searches would wait
                 // for.
                 let (segments, small): (_, Vec<_>) =
@@ -252,26 +285,57 @@ impl Replica {
         Ok(())
     }
 
+    /// Plans a rewrite, whose outputs `divide` works out from the kinds of version that are kept.
+    fn plan<I: IntoIterator<Item = Output>>(
+        &mut self,
+        inputs: Vec<Arc<Ledger>>,
+        divide: impl Fn(&Census, &[Kind]) -> I,
+    ) -> Plan {
+        let oldest = inputs.iter().map(|input| input.id).min().unwrap_or(self.last_id);
+        let census = inputs.iter().map(|input| input.census()).sum();
+        let outputs = divide(&census, self.policy.kept(oldest)).into_iter();
+        let outputs = outputs.map(|kinds| (self.next_id(), kinds)).collect();
+        Plan { inputs, position: self.state.position, outputs }
+    }
+
+    fn forget_saved_news(&mut self) {
+        for ledger in &mut self.state.ledgers {
+            if self.durable.ledger(ledger.id).is_some() && !self.merging.contains(&ledger.id) {
+                Arc::make_mut(ledger).forget_news(self.durable.outcomes.applied());
+            }
+        }
+    }
+
     /// Whether a checkpoint now would be the same as the last.
     fn is_durable(&self) -> bool {
-        let saved = self.durable.ledgers.iter().map(|saved| saved.id);
         self.log_index == self.durable.log_index
             && self.received() == self.durable.outcomes.received()
-            && self.before_tail().iter().map(|ledger| ledger.id).eq(saved)
+            && self.has_durable_parts()
+    }
+
+    /// Whether the last checkpoint has the same parts as there are now, apart from the tail.
+    fn has_durable_parts(&self) -> bool {
+        let saved = self.durable.ledgers.iter().map(|saved| saved.id);
+        self.before_tail().iter().map(|ledger| ledger.id).eq(saved)
     }
 
     /// The files that neither the last checkpoint nor a later one needs. None may be running.
     fn strays(&self) -> Vec<PathBuf> {
         let in_use = |id| self.state.ledgers.iter().any(|ledger| ledger.id == id);
         let unsaved =
-            |id| self.merging == Some(id) || (in_use(id) && self.durable.ledger(id).is_none());
+            |id| self.merging.contains(&id) || (in_use(id) && self.durable.ledger(id).is_none());
         self.folder.strays(&self.checkpoint().files, unsaved)
     }
 
     fn start_tail(&mut self) {
         let tail = Part::Tail(Arc::new(Tail::new(self.mapping.clone())));
-        let ledger = Ledger::new(self.next_id(), View::none(tail));
+        let (history, unresolved) = (History::default(), Unresolved::default());
+        let ledger = Ledger::new(self.next_id(), View::none(tail), history, unresolved);
         self.state.ledgers.push(Arc::new(ledger));
+    }
+
+    fn tail(&self) -> &Ledger {
+        self.state.ledgers.last().expect("there is always a tail")
     }
 
     fn before_tail(&self) -> &[Arc<Ledger>] {

@@ -1,7 +1,7 @@
 //! A ledger on disk, laid out so that a checkpoint writes little more than what is new.
 //!
-//! Commits keep ending versions in every segment, however old, so no ledger is ever finished. But a
-//! ledger is a fixed *origin* plus a history that only grows, and is stored that way:
+//! Commits keep ending versions in every live segment, however old, so no ledger is ever finished.
+//! But a ledger is a fixed *origin* plus the commits since, and is stored that way:
 //!
 //! ```text
 //!   origin file      history files           in the manifest
@@ -11,32 +11,49 @@
 //!
 //! The latest effects ride in the manifest, so that a quiet part costs a checkpoint no file and no
 //! fsync. When they grow they move to a file, which swallows the files before it that are not much
-//! larger. That keeps both the number of files and the rewrites of each effect logarithmic.
+//! larger. That keeps both the number of files and the rewrites of each effect small.
+//!
+//! No horizon trims these files. A side record stays in them for just as long as its version stays
+//! in the segment, and the manifest that stops naming the one stops naming the other. They cannot
+//! grow far, because each effect ends a version, and a segment with many dead is rewritten.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::Writer;
+use snapdex_mvcc::{Horizon, Position, Writer};
 use snapdex_schema::Mapping;
 use snapdex_segment::{Part, Segment};
 
 use crate::doc_set::DocSet;
 use crate::error::{IndexError, Result};
 use crate::folder::{FileId, Folder, Name};
-use crate::history::{Effect, History};
+use crate::history::Effect;
 use crate::ledger::Ledger;
+use crate::planted::Bug;
 use crate::unresolved::Unresolved;
 
+/// A file with this many effects is swallowed by no other, so that each is cheap to hold in memory.
+const FULL_FILE_EFFECTS: usize = 1 << 16;
+
 /// A segment's entry in a manifest.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SavedLedger {
     pub id: FileId,
     /// The origin's writers that are still unresolved, in order.
     writers: Vec<Writer>,
-    /// The history, oldest first.
+    /// The commits since the origin, oldest first.
     files: Vec<HistoryFile>,
-    /// The rest of the history.
+    /// The rest of them.
     latest: Vec<Arc<Effect>>,
+}
+
+/// What all the ledgers of one checkpoint are saved with.
+pub struct Saving<'a> {
+    pub folder: &'a Folder,
+    pub manifest: FileId,
+    pub horizon: &'a Horizon,
+    /// See [`Limits::manifest_docs`](crate::Limits::manifest_docs).
+    pub manifest_docs: usize,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -46,77 +63,77 @@ struct HistoryFile {
     effects: usize,
 }
 
-/// What never changes in a segment's ledger.
+/// A segment's ledger, as it was when the segment was written.
 #[derive(Serialize, Deserialize)]
 struct Origin {
-    /// What was visible before the first effect in its history.
     visible: DocSet,
-    /// The changes that were unresolved when it was written.
+    history: Vec<Arc<Effect>>,
     unresolved: Unresolved,
 }
 
 /// Writes the origin of a new segment.
 pub fn write_origin(folder: &Folder, ledger: &Ledger) -> Result<()> {
-    let mut visible = DocSet::of(&ledger.newest);
-    for effect in ledger.history.iter().rev() {
-        visible.extend(effect.delta.ended.iter().copied());
-        visible.remove(effect.delta.began.iter().copied());
-    }
-    let origin = Origin { visible, unresolved: ledger.unresolved.clone() };
+    let origin = Origin {
+        visible: DocSet::of(&ledger.newest),
+        history: ledger.history.iter().cloned().collect(),
+        unresolved: ledger.unresolved.clone(),
+    };
     folder.write(&Name::Origin(ledger.id), &origin)
 }
 
 impl SavedLedger {
-    /// Writes what `previous` lacks of `ledger`, for the checkpoint `manifest`.
-    pub fn save(
-        folder: &Folder,
-        manifest: FileId,
-        ledger: &Ledger,
-        previous: Option<&SavedLedger>,
-        manifest_docs: usize,
-    ) -> Result<Self> {
-        let mut files = previous.map_or_else(Vec::new, |previous| previous.files.clone());
-        let unfiled = |files: &[HistoryFile]| -> Vec<Arc<Effect>> {
-            let filed = files.iter().map(|file| file.effects).sum();
-            ledger.history.since(filed).iter().cloned().collect()
-        };
-        let mut latest = unfiled(&files);
-        if latest.iter().map(|effect| effect.delta.len()).sum::<usize>() > manifest_docs {
-            let mut effects = latest.len();
-            while let Some(swallowed) = files.pop_if(|file| file.effects < 2 * effects) {
-                effects += swallowed.effects;
-            }
-            folder.write(&Name::History { part: ledger.id, manifest }, &unfiled(&files))?;
-            files.push(HistoryFile { manifest, effects });
-            latest.clear();
+    /// A segment of which only the origin has been saved.
+    pub fn new(id: FileId) -> Self {
+        SavedLedger { id, writers: Vec::new(), files: Vec::new(), latest: Vec::new() }
+    }
+
+    /// Adds what has happened to `ledger` after `position`, which this entry is complete up to.
+    pub fn update(mut self, saving: &Saving, ledger: &Ledger, position: Position) -> Result<Self> {
+        self.writers = ledger.unresolved.writers().collect();
+        self.latest.extend(ledger.news_after(position).cloned());
+        if Bug::SideRecordDroppedEarly.is_planted() {
+            let is_needed = |effect: &Effect| saving.horizon.needs(Position(0), effect.position);
+            self.latest.retain(|effect| effect.delta.began.len() > 0 || is_needed(effect));
         }
-        let writers = ledger.unresolved.writers().collect();
-        Ok(SavedLedger { id: ledger.id, writers, files, latest })
+        let docs: u64 = self.latest.iter().map(|effect| effect.delta.len()).sum();
+        if docs > saving.manifest_docs as u64 {
+            self.file_latest(saving)?;
+        }
+        Ok(self)
     }
 
     /// Reads the segment and its ledger back, and checks them.
-    pub fn load(&self, folder: &Folder, mapping: &Arc<Mapping>) -> Result<Ledger> {
+    pub fn load(
+        &self,
+        folder: &Folder,
+        mapping: &Arc<Mapping>,
+        horizon: &Horizon,
+    ) -> Result<Ledger> {
         let path = folder.path(&Name::Segment(self.id));
         let segment = Segment::open(&path, mapping.clone())
             .map_err(|error| IndexError::from(error).or_missing())?;
-        let segment = Part::Segment(Arc::new(segment));
-        let Origin { mut visible, mut unresolved } = folder.read(&Name::Origin(self.id))?;
-        let history = self.load_history(folder)?;
+        let docs = segment.len();
+        let mismatch = || IndexError::damaged(&path, "its ledger is that of another segment");
+        let checked = |effects: Vec<Arc<Effect>>| {
+            let fit = effects.iter().all(|effect| effect.delta.fits(docs));
+            fit.then_some(effects.into_iter()).ok_or_else(mismatch)
+        };
 
-        let deltas = history.iter().map(|effect| &effect.delta);
-        let in_history = deltas.flat_map(|delta| delta.began.iter().chain(&delta.ended)).copied();
-        if !visible.fits(segment.len())
-            || in_history.chain(unresolved.docs()).any(|doc| doc.0 >= segment.len())
-        {
-            return Err(IndexError::damaged(&path, "its ledger is that of another segment"));
-        }
-
-        for effect in history.iter() {
-            visible.extend(effect.delta.began.iter().copied());
-            visible.remove(effect.delta.ended.iter().copied());
+        let Origin { visible, history, mut unresolved } = folder.read(&Name::Origin(self.id))?;
+        if !visible.fits(docs) || unresolved.docs().any(|doc| doc.0 >= docs) {
+            return Err(mismatch());
         }
         unresolved.retain(|writer| self.writers.binary_search(&writer).is_ok());
-        Ok(Ledger { history, unresolved, ..Ledger::new(self.id, visible.into_view(segment)) })
+        let visible = visible.into_view(Part::Segment(Arc::new(segment)));
+        let mut ledger = Ledger::new(self.id, visible, checked(history)?.collect(), unresolved);
+
+        let filed = self.files.iter().map(|file| self.read(folder, file));
+        for effects in filed.chain([Ok(self.latest.clone())]) {
+            checked(effects?)?.for_each(|effect| ledger.record(effect));
+            ledger.forget_news(Position(u64::MAX));
+            ledger.trim(horizon);
+        }
+        Ok(ledger)
     }
 
     /// The files that it needs.
@@ -125,17 +142,25 @@ impl SavedLedger {
         [Name::Segment(self.id), Name::Origin(self.id)].into_iter().chain(history)
     }
 
-    fn load_history(&self, folder: &Folder) -> Result<History> {
-        let mut history = Vec::new();
-        for file in &self.files {
-            let name = self.history_name(file);
-            let effects: Vec<Arc<Effect>> = folder.read(&name)?;
-            if effects.len() != file.effects {
-                return Err(IndexError::damaged(&folder.path(&name), "its length is wrong"));
-            }
-            history.extend(effects);
+    fn file_latest(&mut self, saving: &Saving) -> Result<()> {
+        let Saving { folder, manifest, .. } = *saving;
+        let mut effects = std::mem::take(&mut self.latest);
+        while let Some(swallowed) =
+            self.files.pop_if(|file| file.effects < FULL_FILE_EFFECTS.min(2 * effects.len()))
+        {
+            effects.splice(..0, self.read(folder, &swallowed)?);
         }
-        Ok(history.into_iter().chain(self.latest.iter().cloned()).collect())
+        self.files.push(HistoryFile { manifest, effects: effects.len() });
+        folder.write(&Name::History { part: self.id, manifest }, &effects)
+    }
+
+    fn read(&self, folder: &Folder, file: &HistoryFile) -> Result<Vec<Arc<Effect>>> {
+        let name = self.history_name(file);
+        let effects: Vec<Arc<Effect>> = folder.read(&name)?;
+        if effects.len() != file.effects {
+            return Err(IndexError::damaged(&folder.path(&name), "its length is wrong"));
+        }
+        Ok(effects)
     }
 
     fn history_name(&self, file: &HistoryFile) -> Name {

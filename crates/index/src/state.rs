@@ -1,12 +1,13 @@
 //! A replica at one instant: whether it may answer at a snapshot, and with which versions.
 //!
 //! Any replica may answer, leader or not, once it can prove that nothing the snapshot includes is
-//! still on its way. The proof uses no clock, and has three steps:
+//! still on its way. The proof uses no clock, and has four steps:
 //!
 //! 1. The base is complete, and the snapshot includes all of it.
-//! 2. Every record of the feed up to the snapshot's position has been applied. A commit is applied
+//! 2. The horizon keeps the snapshot, so cleanup has taken nothing that it sees.
+//! 3. Every record of the feed up to the snapshot's position has been applied. A commit is applied
 //!    only after the stream has reached its mark, so this covers the committed changes too.
-//! 3. The stream has reached the caller's own mark, and the caller's changes are still unresolved.
+//! 4. The stream has reached the caller's own mark, and the caller's changes are still unresolved.
 //!
 //! A state is immutable, so what was proved of it stays true for as long as a search holds it.
 
@@ -14,11 +15,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Incarnation, Own, Position, Serial, ShardId, Snapshot, Writer};
+use snapdex_mvcc::{Horizon, Incarnation, Own, Position, Serial, ShardId, Snapshot, Writer};
 use snapdex_segment::{Part, View};
 
 use crate::error::Unproven;
 use crate::ledger::Ledger;
+use crate::policy::{Kind, Limits};
 use crate::replay::replay;
 use crate::streams::Streams;
 
@@ -26,10 +28,11 @@ use crate::streams::Streams;
 #[derive(Clone)]
 pub struct State {
     pub(crate) shard: ShardId,
+    pub(crate) limits: Limits,
     pub(crate) progress: Progress,
     /// Every record of the feed up to here has been applied.
     pub(crate) position: Position,
-    /// Oldest first: segments, any tails that are being sealed, and the tail.
+    /// Segments, any tails that are being sealed, and the tail.
     pub(crate) ledgers: Vec<Arc<Ledger>>,
 }
 
@@ -40,6 +43,8 @@ pub(crate) struct Progress {
     pub streams: Streams,
     /// The last incarnation that the feed announced. Unresolved writers of earlier ones are gone.
     pub incarnation: Incarnation,
+    /// The snapshots that can still be answered.
+    pub horizon: Arc<Horizon>,
 }
 
 /// The stages of a replica's life, in order.
@@ -81,7 +86,9 @@ pub struct Stats {
     pub unresolved_writers: u64,
     /// Sealed parts.
     pub segments: u64,
-    /// The size of their files.
+    /// Those of them that hold only dead versions, and that fresh searches skip.
+    pub history_segments: u64,
+    /// The size of all segments' files.
     pub disk_bytes: u64,
 }
 
@@ -93,6 +100,9 @@ impl State {
             Phase::Failed { reason } => return Err(Unproven::Failed(reason.clone())),
             Phase::Ready { base } if !snapshot.covers(base) => return Err(Unproven::Closed),
             Phase::Ready { .. } => {}
+        }
+        if !self.progress.horizon.keeps(snapshot) {
+            return Err(Unproven::Closed);
         }
         if let Some((own, mark)) = self.own(snapshot) {
             self.proves_own(own.writer, mark)?;
@@ -107,8 +117,11 @@ impl State {
     /// none are left out.
     pub fn views(&self, snapshot: &Snapshot) -> Result<Vec<View>, Unproven> {
         self.proves(snapshot)?;
-        let mut views: Vec<View> =
-            self.ledgers.iter().map(|ledger| ledger.view_at(snapshot)).collect();
+        let mut views: Vec<View> = self
+            .ledgers
+            .iter()
+            .map(|ledger| ledger.view_at(snapshot, self.limits.undone_versions))
+            .collect();
         if let Some((own, _)) = self.own(snapshot) {
             // A side record that matches nothing ends a version that is newer than the snapshot.
             let counts = |command| own.includes(command);
@@ -135,17 +148,23 @@ impl State {
     /// The replica's figures. This takes time in proportion to its unresolved writers.
     pub fn stats(&self) -> Stats {
         let ready = matches!(self.progress.phase, Phase::Ready { .. });
-        let mut stats = Stats { position: self.position, ready, ..Stats::default() };
+        let (position, horizon) = (self.position, self.progress.horizon.position());
+        let mut stats = Stats { position, horizon, ready, ..Stats::default() };
         let mut writers = BTreeSet::new();
         for ledger in &self.ledgers {
-            let (live, unresolved) = (ledger.newest.count(), ledger.unresolved.versions());
-            stats.live_versions += live;
-            stats.unresolved_versions += unresolved;
-            stats.dead_versions += u64::from(ledger.docs).saturating_sub(live + unresolved);
+            let census = ledger.census();
+            stats.live_versions += ledger.newest.count();
+            stats.unresolved_versions += ledger.unresolved.versions();
+            stats.dead_versions += census.pinned + census.removable;
+            stats.pinned_versions += census.pinned;
+            stats.removable_versions += census.removable;
+            stats.orphaned_side_records +=
+                (census.current + census.pinned).saturating_sub(ledger.docs.into());
             stats.side_records += ledger.unresolved.side_records();
             writers.extend(ledger.unresolved.writers());
             if let Part::Segment(segment) = ledger.part() {
                 stats.segments += 1;
+                stats.history_segments += u64::from(census.kind() != Kind::Live);
                 stats.disk_bytes += segment.size_bytes();
             }
         }

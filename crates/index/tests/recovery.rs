@@ -1,5 +1,6 @@
 //! What is on disk: after crashes, damage and failed jobs, and how much of it is rewritten.
 
+#[expect(dead_code, reason = "these tests run each job by hand")]
 mod common;
 
 use std::collections::BTreeSet;
@@ -239,8 +240,8 @@ fn a_long_history_takes_few_files() {
 #[test]
 fn a_merges_inputs_go_only_after_the_next_checkpoint() {
     let (mut replica, dir) = built();
-    for _ in 0..3 {
-        update(&mut replica, 0..ROWS);
+    for quarter in 1..4 {
+        update(&mut replica, quarter * ROWS / 4..(quarter + 1) * ROWS / 4);
         checkpoint(&mut replica);
     }
     let merge = replica.start_merge().unwrap();
@@ -252,7 +253,8 @@ fn a_merges_inputs_go_only_after_the_next_checkpoint() {
     let discard = replica.start_merge().unwrap();
     replica.finish(discard.run()).unwrap();
     assert_eq!(list(&folder(&replica)), files(&replica));
-    assert_eq!(open(dir.path(), Position(0)).unwrap().state().stats().segments, 1);
+    let stats = open(dir.path(), Position(0)).unwrap().state().stats();
+    assert_eq!((stats.segments, stats.history_segments), (2, 1));
 }
 
 #[test]

@@ -75,6 +75,21 @@ impl Horizon {
             || self.first_reaching(began).is_some_and(|open| *open.start() < ended)
     }
 
+    /// Keeps only what both keep.
+    pub fn intersection(&self, other: &Horizon) -> Horizon {
+        let spans = |horizon: &Horizon| {
+            let future = horizon.position..=Position(u64::MAX);
+            horizon.open.iter().cloned().chain([future]).collect::<Vec<_>>()
+        };
+        let (ours, theirs) = (spans(self), spans(other));
+        let shared = ours.iter().flat_map(|our| {
+            let reaching = &theirs[theirs.partition_point(|their| their.end() < our.start())..];
+            let overlapping = reaching.iter().take_while(|their| their.start() <= our.end());
+            overlapping.map(|their| *our.start().max(their.start())..=*our.end().min(their.end()))
+        });
+        Horizon::new(self.position.max(other.position), shared)
+    }
+
     /// The first open span that does not end before `position`.
     fn first_reaching(&self, position: Position) -> Option<&RangeInclusive<Position>> {
         self.open.get(self.open.partition_point(|span| *span.end() < position))
@@ -101,6 +116,18 @@ mod tests {
                     assert_eq!(needs, (began..ended).any(is_kept), "{horizon:?} {began}..{ended}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn an_intersection_keeps_the_positions_that_both_do() {
+        const END: u64 = 6;
+        let horizon = |kept: u64| {
+            let open = (0..END).filter(|at| kept >> at & 1 == 1);
+            Horizon::new(Position(END), open.map(|at| Position(at)..=Position(at)))
+        };
+        for (a, b) in (0..1 << END).flat_map(|a| (0..1 << END).map(move |b| (a, b))) {
+            assert_eq!(horizon(a).intersection(&horizon(b)), horizon(a & b));
         }
     }
 }

@@ -33,11 +33,20 @@ pub fn marks(mark: Option<Serial>) -> Marks {
 
 /// Limits so low that a few rows reach them.
 pub fn limits() -> Limits {
-    Limits { manifest_docs: 3, queued_outcomes: 16, ..Limits::default() }
+    Limits { manifest_docs: 3, undone_versions: 4, queued_outcomes: 16, ..Limits::default() }
 }
 
 pub fn open(dir: &Path, start: Position) -> Result<Replica, IndexError> {
     Ok(Replica::open(dir, SHARD, mapping(), start)?.with_limits(limits()))
+}
+
+/// Does every job that the replica asks for, and lets ticks pass until it is at rest.
+pub fn settle(replica: &mut Replica) {
+    for _tick in 0..3 {
+        while let Some(job) = replica.start_checkpoint().or_else(|| replica.start_merge()) {
+            replica.finish(job.run()).unwrap();
+        }
+    }
 }
 
 /// The key and label of each version that `snapshot` sees, in order.

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use snapdex_mvcc::{
-    Change, Command, Commit, Event, FeedRecord, Incarnation, Outcome, Own, Position, RolledBack,
-    Running, Serial, Snapshot, Stamp, Writer,
+    Change, Command, Commit, Event, FeedRecord, Horizon, Incarnation, Outcome, Own, Position,
+    RolledBack, Running, Serial, Snapshot, Stamp, Writer,
 };
 use snapdex_schema::Key;
 
@@ -25,6 +25,8 @@ pub struct Database {
     pub feed: Vec<Arc<FeedRecord>>,
     pub position: Position,
     pub build: Build,
+    /// The last that it put in the feed.
+    horizon: Horizon,
     keys: i64,
     /// A version's label is its place here.
     versions: Vec<Version>,
@@ -44,6 +46,7 @@ pub enum Build {
         left: Vec<usize>,
     },
     Complete {
+        base: Snapshot,
         last: Serial,
     },
 }
@@ -73,6 +76,7 @@ impl Database {
             feed: Vec::new(),
             position: Position(0),
             build: Build::NotBegun,
+            horizon: Horizon::default(),
             keys,
             versions: Vec::new(),
             commits: HashMap::new(),
@@ -92,7 +96,7 @@ impl Database {
 
     /// Whether the whole base is in the shard's log.
     pub fn is_built(&self) -> bool {
-        matches!(self.build, Build::Complete { last } if self.log.holds(Incarnation(1), last))
+        matches!(self.build, Build::Complete { last, .. } if self.log.holds(Incarnation(1), last))
     }
 
     /// Whether `writer` has yet to commit or abort.
@@ -134,6 +138,32 @@ impl Database {
             _ if !self.open.is_empty() => self.advance(rng.random_range(0..self.open.len()), rng),
             _ => {}
         }
+    }
+
+    /// Tells the feed to keep only the `pinned` snapshots, those of transactions, and any that a
+    /// search which began up to `lag` positions ago could have.
+    pub fn move_horizon<'a>(&mut self, pinned: impl Iterator<Item = &'a Snapshot>, lag: u64) {
+        let position = Position(self.fresh().settled().0.saturating_sub(lag));
+        let repeatable = self.open.iter().filter_map(|open| open.repeatable.as_ref());
+        let spans = pinned.map(Snapshot::span).chain(repeatable.map(Snapshot::span));
+        self.horizon = Horizon::new(position.max(self.horizon.position()), spans);
+        self.record(Event::Horizon(self.horizon.clone()));
+    }
+
+    /// How many ended versions a replica that has heard everything must keep, and no more.
+    pub fn pinned_versions(&self) -> u64 {
+        let Build::Complete { base, .. } = &self.build else { return 0 };
+        // What is in the base happened at the beginning of time.
+        let position = |stamp: &Stamp| {
+            let (position, rolled_back) = self.commits.get(&stamp.writer)?;
+            let at = if base.includes(stamp.writer, *position) { Position(0) } else { *position };
+            (!rolled_back.contains(stamp.command)).then_some(at)
+        };
+        let lives = self.versions.iter().filter_map(|version| {
+            position(&version.created).zip(version.side_records.iter().find_map(position))
+        });
+        lives.filter(|&(began, ended)| began < ended && self.horizon.needs(began, ended)).count()
+            as u64
     }
 
     /// Ends every transaction and the build, and sends all that is left.
@@ -298,7 +328,7 @@ impl Database {
                 }
                 None => {
                     let last = self.log.push(Change::BaseComplete(base.clone()));
-                    self.build = Build::Complete { last };
+                    self.build = Build::Complete { base: base.clone(), last };
                 }
             },
             _ => {}

@@ -1,12 +1,16 @@
 //! Real replicas against a naive model, in seeded runs.
 //!
-//! A toy database runs random transactions, builds an index while it does, and restarts. Two nodes
-//! hear of it late, twice or out of order, while they seal, merge, crash and copy each other. All
-//! along they are asked about new snapshots and old, and each reply must be justified:
+//! A toy database runs random transactions, builds an index while it does, moves the horizon, and
+//! restarts. Two nodes hear of it late, twice or out of order, while they seal, merge, clean up,
+//! crash and copy each other. All along they are asked about new snapshots and old, open and
+//! closed, and each reply must be justified:
 //!
-//! - An answer is exactly the model's.
+//! - An answer is exactly the model's, even at a snapshot that has been closed.
 //! - "Behind" comes only from a replica that really lacks something.
-//! - "Closed" comes only for a transaction that has ended, or a snapshot from before the build's.
+//! - "Closed" comes only for a snapshot that has been closed, a transaction that has ended, or a
+//!   snapshot from before the build's.
+//!
+//! A replica must also pin exactly the versions that the horizon needs, and end with no others.
 //!
 //! `SEED=7` replays one run, and `SEEDS=5000` makes more of them.
 
@@ -21,36 +25,60 @@ use std::thread;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use snapdex_index::{State, Unproven};
+use snapdex_index::{Bug, State, Unproven};
 use snapdex_mvcc::Snapshot;
 
 use crate::common::{SHARD, read};
 use crate::database::{Build, Database};
 use crate::node::Node;
 
+const SEEDS: u64 = 96;
 const STEPS: usize = 2000;
 
-/// The most snapshots that a run keeps open.
+const WRONG_ANSWER: &str = "a wrong answer";
+
+/// The most snapshots that a run asks about at a time.
 const SNAPSHOTS: usize = 24;
 
-/// What must each happen often, or the runs prove less than they seem to.
-const CORNERS: [&str; 9] = [
+/// The first few of them are seldom closed or replaced, like the pins of long reports.
+const REPORTS: usize = 2;
+
+/// What must each happen about once a run or more, or the runs prove less than they seem to.
+const CORNERS: [&str; 14] = [
     "answers",
     "answers with own changes",
     "answers with a key twice",
     "answers that skip a commit",
+    "answers behind the horizon",
+    "answers after closing",
     "refusals as behind",
     "refusals as closed",
+    "refusals after closing",
     "merges and discards",
+    "cleanups",
+    "new history segments",
     "crashes",
     "installs",
+];
+
+/// The steps of a cleanup, each of which must be cut short in at least one run in four.
+const CRASHES: [&str; 4] = [
+    "crashes before a merge is written",
+    "crashes before a merge is taken in",
+    "crashes before a cleanup is saved",
+    "crashes before a checkpoint is taken in",
 ];
 
 #[derive(Debug, Default)]
 struct Tally(BTreeMap<&'static str, u64>);
 
-/// A snapshot, and whether it was taken after the build's.
-type Question = (Snapshot, bool);
+struct Question {
+    snapshot: Snapshot,
+    /// Whether it was taken after the build's.
+    after_base: bool,
+    /// Whether horizons must still keep it.
+    is_open: bool,
+}
 
 #[test]
 fn every_view_is_the_models() {
@@ -58,10 +86,10 @@ fn every_view_is_the_models() {
     if let Some(seed) = number("SEED") {
         return run(seed, &mut Tally::default());
     }
-    let seeds: Vec<u64> = (0..number("SEEDS").unwrap_or(96)).collect();
+    let seeds: Vec<u64> = (0..number("SEEDS").unwrap_or(SEEDS)).collect();
     let mut total = Tally::default();
     for seeds in seeds.chunks(8) {
-        let runs: Vec<_> = seeds.iter().map(|&seed| spawn_run(seed)).collect();
+        let runs: Vec<_> = seeds.iter().map(|&seed| spawn_run(seed, None)).collect();
         for (corner, count) in runs.into_iter().flat_map(|run| run.join().unwrap().0) {
             *total.0.entry(corner).or_default() += count;
         }
@@ -70,11 +98,41 @@ fn every_view_is_the_models() {
     for corner in CORNERS {
         assert!(total.0.get(corner) >= Some(&(seeds.len() as u64)), "too few {corner}");
     }
+    for crash in CRASHES {
+        assert!(total.0.get(crash) >= Some(&(seeds.len() as u64 / 4)), "too few {crash}");
+    }
+}
+
+#[test]
+fn a_horizon_that_is_off_by_one_is_caught() {
+    assert_gives_a_wrong_answer(Bug::HorizonOffByOne);
+}
+
+#[test]
+fn a_side_record_that_goes_before_its_version_is_caught() {
+    assert_gives_a_wrong_answer(Bug::SideRecordDroppedEarly);
+}
+
+#[test]
+fn a_lost_batch_that_is_taken_as_applied_is_caught() {
+    assert_gives_a_wrong_answer(Bug::LostBatchTakenAsApplied);
+}
+
+/// The bug must show in an answer, within the seeds of an ordinary run. No lesser failure counts.
+fn assert_gives_a_wrong_answer(bug: Bug) {
+    let caught = (0..SEEDS).find(|&seed| {
+        let panic = spawn_run(seed, Some(bug)).join().err();
+        panic.is_some_and(|panic| {
+            panic.downcast_ref::<String>().is_some_and(|text| text.contains(WRONG_ANSWER))
+        })
+    });
+    println!("{bug:?} is caught by seed {}", caught.expect("no seed caught it"));
 }
 
 /// The thread is named after the seed, so that any panic says how to replay it.
-fn spawn_run(seed: u64) -> thread::JoinHandle<Tally> {
+fn spawn_run(seed: u64, bug: Option<Bug>) -> thread::JoinHandle<Tally> {
     let work = move || {
+        bug.into_iter().for_each(Bug::plant);
         let mut tally = Tally::default();
         run(seed, &mut tally);
         tally
@@ -90,19 +148,22 @@ fn run(seed: u64, tally: &mut Tally) {
     let (mut node, mut peer) = (Node::new(database.position), Node::new(database.position));
 
     let mut questions: Vec<Question> = Vec::new();
+    let closing = rng.random_range(0..6);
     let mut earlier = node.replica.state();
     for _ in 0..STEPS {
         (0..rng.random_range(0..4)).for_each(|_| database.step(rng));
         std::mem::swap(&mut node, &mut peer);
         node.step(&database, &peer, rng, tally);
 
-        if questions.len() == SNAPSHOTS {
-            questions.swap_remove(rng.random_range(0..SNAPSHOTS));
+        let asked = ask(&mut questions, &database, closing, rng);
+        if rng.random_bool(0.06) {
+            let open = questions.iter().filter(|question| question.is_open);
+            database.move_horizon(open.map(|open| &open.snapshot), rng.random_range(0..3));
         }
-        questions.push(database.statement(rng));
-        for question in
-            [questions.last().unwrap(), &questions[rng.random_range(0..questions.len())]]
-        {
+        if rng.random_bool(0.02) {
+            check_counts(&database, &node);
+        }
+        for question in [&questions[asked], &questions[rng.random_range(0..questions.len())]] {
             check(&database, &node.replica.state(), node.is_caught_up(&database), question, tally);
             // A state that a search still holds is not disturbed by anything since.
             check(&database, &earlier, false, question, tally);
@@ -113,15 +174,55 @@ fn run(seed: u64, tally: &mut Tally) {
     }
 
     database.wind_down();
-    questions.push(database.statement(rng));
-    for mut node in [node, peer] {
+    questions.push(Question::new(&database, rng));
+    for node in [&mut node, &mut peer] {
         node.catch_up(&database);
         node.come_to_rest();
         node.crash();
         let state = node.replica.state();
         questions.iter().for_each(|question| check(&database, &state, true, question, tally));
+        check_counts(&database, node);
         assert_eq!(node.replica.stream(), database.log.stream());
         assert_eq!(state.stats().unresolved_writers, 0);
+    }
+
+    database.move_horizon([].into_iter(), 0);
+    for mut node in [node, peer] {
+        node.catch_up(&database);
+        node.come_to_rest();
+        let state = node.replica.state();
+        check(&database, &state, true, &Question::new(&database, rng), tally);
+        assert_eq!((state.stats().dead_versions, state.stats().history_segments), (0, 0));
+    }
+}
+
+/// Closes up to `closing` snapshots, opens one, and returns its place.
+fn ask(
+    questions: &mut Vec<Question>,
+    database: &Database,
+    closing: usize,
+    rng: &mut StdRng,
+) -> usize {
+    let question = Question::new(database, rng);
+    if questions.len() < SNAPSHOTS {
+        questions.push(question);
+        return questions.len() - 1;
+    }
+    let mut any = || {
+        let first = if rng.random_bool(0.05) { 0 } else { REPORTS };
+        rng.random_range(first..SNAPSHOTS)
+    };
+    (0..closing).for_each(|_| questions[any()].is_open = false);
+    let place = any();
+    questions[place] = question;
+    place
+}
+
+fn check_counts(database: &Database, node: &Node) {
+    let stats = node.replica.state().stats();
+    assert_eq!(stats.orphaned_side_records, 0);
+    if stats.ready && node.is_caught_up(database) {
+        assert_eq!(stats.pinned_versions, database.pinned_versions());
     }
 }
 
@@ -132,12 +233,14 @@ fn check(
     question: &Question,
     tally: &mut Tally,
 ) {
-    let (snapshot, after_base) = question;
+    let Question { snapshot, after_base, is_open } = question;
     let own = snapshot.own.as_ref().and_then(|own| Some((own.writer, own.marks.get(SHARD)?)));
     match read(state, snapshot) {
         Ok(rows) => {
-            assert_eq!(rows, database.read(snapshot), "at {snapshot:?}");
+            assert_eq!(rows, database.read(snapshot), "{WRONG_ANSWER} at {snapshot:?}");
             tally.count("answers");
+            tally.count_if("answers after closing", !is_open);
+            tally.count_if("answers behind the horizon", snapshot.position < state.stats().horizon);
             tally.count_if("answers with own changes", own.is_some());
             tally.count_if(
                 "answers with a key twice",
@@ -153,10 +256,18 @@ fn check(
         }
         Err(Unproven::Closed) => {
             let own_has_ended = own.is_some_and(|(writer, _)| !database.is_running(writer));
-            assert!(own_has_ended || !after_base, "closed {snapshot:?}");
+            assert!(own_has_ended || !after_base || !is_open, "closed {snapshot:?}");
+            tally.count_if("refusals after closing", !own_has_ended && *after_base);
             tally.count("refusals as closed");
         }
         Err(Unproven::Failed(reason)) => panic!("{reason}"),
+    }
+}
+
+impl Question {
+    fn new(database: &Database, rng: &mut StdRng) -> Self {
+        let (snapshot, after_base) = database.statement(rng);
+        Question { snapshot, after_base, is_open: true }
     }
 }
 

@@ -4,19 +4,27 @@ use std::fs;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use snapdex_index::{Done, Job, Replica};
+use snapdex_index::{Cleanup, Done, Job, Replica};
 use snapdex_mvcc::{FeedBatch, Position};
 use tempfile::TempDir;
 
 use crate::Tally;
-use crate::common::{SHARD, limits, mapping, open};
+use crate::common::{SHARD, limits, mapping, open, settle};
 use crate::database::Database;
 
 pub struct Node {
     pub replica: Replica,
     dir: TempDir,
-    started: Vec<Job>,
-    done: Vec<Done>,
+    started: Vec<(Work, Job)>,
+    done: Vec<(Work, Done)>,
+    /// Whether a merge has removed versions since the last checkpoint began.
+    has_unsaved_cleanup: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Work {
+    Checkpoint,
+    Merge,
 }
 
 impl Node {
@@ -27,32 +35,36 @@ impl Node {
             dir,
             started: Vec::new(),
             done: Vec::new(),
+            has_unsaved_cleanup: false,
         }
     }
 
     /// Does one thing at random.
     pub fn step(&mut self, database: &Database, peer: &Node, rng: &mut StdRng, tally: &mut Tally) {
-        match rng.random_range(0..300) {
+        match rng.random_range(0..315) {
             0..2 => {
-                tally.count("crashes");
+                self.count_crash(tally);
                 self.crash();
             }
             2 => {
                 tally.count("installs");
                 self.install(peer);
             }
-            3..25 => self.started.extend(self.replica.start_checkpoint()),
-            25..40 => {
-                self.started.extend(
-                    self.replica.start_merge().inspect(|_| tally.count("merges and discards")),
-                );
+            3..25 => self.start_checkpoint(),
+            25..40 | 300..312 => {
+                let job =
+                    self.replica.start_merge().inspect(|_| tally.count("merges and discards"));
+                self.started.extend(job.map(|job| (Work::Merge, job)));
             }
-            40..75 => self.done.extend(take_any(&mut self.started, rng).map(Job::run)),
+            40..75 => self.done.extend(take_any(&mut self.started, rng).map(run)),
             75..110 => {
-                if let Some(done) = take_any(&mut self.done, rng) {
-                    self.replica.finish(done).unwrap();
+                if let Some((work, done)) = take_any(&mut self.done, rng) {
+                    self.finish(work, done, tally);
                 }
             }
+            312 => self.replica.set_cleanup(Cleanup::Off),
+            313 => self.replica.set_cleanup(Cleanup::Automatic),
+            314 => self.replica.request_cleanup(),
             110..190 => self.apply(database, rng.random_range(1..8)),
             190..280 => {
                 let after = (self.replica.received().0 + rng.random_range(0..6)).saturating_sub(4);
@@ -74,12 +86,9 @@ impl Node {
 
     /// Finishes all work, and checks that no file is left but the checkpoint's.
     pub fn come_to_rest(&mut self) {
-        self.done.extend(self.started.drain(..).map(Job::run));
-        self.done.drain(..).for_each(|done| self.replica.finish(done).unwrap());
-        while let Some(job) = self.replica.start_checkpoint().or_else(|| self.replica.start_merge())
-        {
-            self.replica.finish(job.run()).unwrap();
-        }
+        self.done.extend(self.started.drain(..).map(run));
+        self.done.drain(..).for_each(|(_, done)| self.replica.finish(done).unwrap());
+        settle(&mut self.replica);
         let files = self.replica.checkpoint().files;
         assert_eq!(fs::read_dir(self.dir.path()).unwrap().count(), 1);
         assert_eq!(fs::read_dir(files[0].parent().unwrap()).unwrap().count(), files.len());
@@ -89,9 +98,38 @@ impl Node {
         let promised = self.replica.checkpoint();
         self.started.clear();
         self.done.clear();
+        self.has_unsaved_cleanup = false;
         self.replica = open(self.dir.path(), Position(0)).unwrap();
         assert!(self.replica.log_index() >= promised.log_index);
         assert!(self.replica.received() >= promised.position);
+    }
+
+    /// Notes which steps of a cleanup a crash now would cut short.
+    fn count_crash(&self, tally: &mut Tally) {
+        let is_started = |work| self.started.iter().any(|(started, _)| *started == work);
+        let is_done = |work| self.done.iter().any(|(done, _)| *done == work);
+        tally.count("crashes");
+        tally.count_if("crashes before a merge is written", is_started(Work::Merge));
+        tally.count_if("crashes before a merge is taken in", is_done(Work::Merge));
+        tally.count_if("crashes before a cleanup is saved", self.has_unsaved_cleanup);
+        tally.count_if("crashes before a checkpoint is taken in", is_done(Work::Checkpoint));
+    }
+
+    fn start_checkpoint(&mut self) {
+        if let Some(job) = self.replica.start_checkpoint() {
+            self.started.push((Work::Checkpoint, job));
+            self.has_unsaved_cleanup = false;
+        }
+    }
+
+    fn finish(&mut self, work: Work, done: Done, tally: &mut Tally) {
+        let before = self.replica.state().stats();
+        self.replica.finish(done).unwrap();
+        let after = self.replica.state().stats();
+        let has_cleaned = work == Work::Merge && after.dead_versions < before.dead_versions;
+        self.has_unsaved_cleanup |= has_cleaned;
+        tally.count_if("cleanups", has_cleaned);
+        tally.count_if("new history segments", after.history_segments > before.history_segments);
     }
 
     fn install(&mut self, peer: &Node) {
@@ -118,6 +156,10 @@ impl Node {
         let taken = self.replica.feed(&FeedBatch { after, through, records }).is_ok();
         assert_eq!(self.replica.received(), if taken { before.max(through) } else { before });
     }
+}
+
+fn run((work, job): (Work, Job)) -> (Work, Done) {
+    (work, job.run())
 }
 
 fn take_any<T>(items: &mut Vec<T>, rng: &mut StdRng) -> Option<T> {

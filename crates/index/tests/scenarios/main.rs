@@ -1,8 +1,8 @@
 //! Readable scenarios, one behaviour to a file in `scripts/`.
 //!
 //! A script plays the database, and one real replica listens. Writers are named `t1`, `t2` and so
-//! on, each write is one command, and rows are written `key=label`. Commits take the positions 1,
-//! 2, 3. Changes and commits reach the replica at once, unless the stream or the feed is held.
+//! on, each write is one command, and rows are written `key=label`. Commits and horizons take the
+//! positions 1, 2, 3. Everything reaches the replica at once, unless the stream or the feed is held.
 //!
 //! `UPDATE_GOLDENFILES=1` rewrites the expected output.
 
@@ -49,6 +49,11 @@ enum Step {
     /// Prints the rows at a named snapshot, or at a fresh one. A writer adds its own changes.
     Read(Option<String>),
 
+    /// Keeps only these named snapshots, and all from now on.
+    Horizon(#[arg(optional)] Vec<String>),
+    /// Turns cleanup `off` or `on`, or asks for it `now`.
+    Cleanup(String),
+
     /// Stops `stream` or `feed` from reaching the replica.
     Hold(String),
     /// Delivers what was held, and all that follows.
@@ -65,7 +70,11 @@ enum Step {
     Finish,
     /// Opens the replica again. What it has lost is delivered again, unless that is held.
     Crash,
+    /// Does every job that the replica asks for, until it is at rest.
+    Settle,
     Stats,
+    /// Prints what cleanup has left.
+    Versions,
 }
 
 #[test]

@@ -5,16 +5,16 @@ use std::error::Error;
 use std::sync::Arc;
 
 use goldenscript::{Context, Runner};
-use snapdex_index::{Done, Replica, Unproven};
+use snapdex_index::{Cleanup, Done, Replica, Unproven};
 use snapdex_mvcc::{
-    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Incarnation, Own, Position,
-    RolledBack, Running, Serial, Snapshot, Stamp, Writer,
+    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Horizon, Incarnation, Own,
+    Position, RolledBack, Running, Serial, Snapshot, Stamp, Writer,
 };
 use snapdex_schema::{Key, Row};
 use tempfile::TempDir;
 
 use crate::Step;
-use crate::common::{marks, open, read, row};
+use crate::common::{marks, open, read, row, settle};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -70,6 +70,7 @@ impl Stage {
         match step {
             Step::Read(name) => return self.read(name.as_deref(), writer),
             Step::Stats => return Ok(self.stats()),
+            Step::Versions => return Ok(self.versions()),
             Step::Feed(first, last) => return Ok(self.hand_over(first - 1, *last)),
             Step::Snapshot { name, running, from } => {
                 let running = self.running(running.as_deref(), from.as_deref())?;
@@ -91,6 +92,16 @@ impl Stage {
                 self.streams.push(Default::default());
                 self.record(Event::Incarnation(self.incarnation()));
             }
+            Step::Horizon(names) => {
+                let open = names.iter().map(|name| self.snapshots[name].span());
+                self.record(Event::Horizon(Horizon::new(self.position(), open)));
+            }
+            Step::Cleanup(how) => match how.as_str() {
+                "off" => self.replica.set_cleanup(Cleanup::Off),
+                "on" => self.replica.set_cleanup(Cleanup::Automatic),
+                _ => self.replica.request_cleanup(),
+            },
+            Step::Settle => settle(&mut self.replica),
             Step::Hold(what) => _ = self.held.insert(what.clone()),
             Step::Release(what) => _ = self.held.remove(what),
             Step::Send(first, last, incarnation) => {
@@ -185,6 +196,17 @@ impl Stage {
             stats.unresolved_versions,
             stats.side_records,
             stats.unresolved_writers,
+        )
+    }
+
+    fn versions(&self) -> String {
+        let stats = self.replica.state().stats();
+        format!(
+            "live={} pinned={} removable={} history_segments={}",
+            stats.live_versions,
+            stats.pinned_versions,
+            stats.removable_versions,
+            stats.history_segments,
         )
     }
 

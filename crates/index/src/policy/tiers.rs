@@ -1,4 +1,4 @@
-//! When to seal, and what to merge.
+//! Which segments of one kind to merge, going by their sizes alone.
 //!
 //! Every part costs each search a little, and every merge costs a rewrite of its versions. A merge
 //! is good value when its inputs are of like size, because each version then lands in a much larger
@@ -7,43 +7,6 @@
 //! there is one, and an uneven one only when there are too many segments.
 
 use std::ops::Range;
-
-/// The sizes at which a replica acts. They change speed and memory, never an answer.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// A tail of this size is due to be sealed.
-    pub tail_bytes: usize,
-    /// With this much in tails, sealed too slowly or not at all, the replica is backlogged.
-    pub unsealed_bytes: usize,
-    /// No merge makes a segment with more versions than this.
-    pub segment_docs: u32,
-    /// A part's latest history stays in the manifest until it names more docs than this.
-    pub manifest_docs: usize,
-    /// With this many outcomes waiting for the stream, the replica takes no more of the feed.
-    pub queued_outcomes: usize,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Limits {
-            tail_bytes: 32 << 20,
-            unsealed_bytes: 96 << 20,
-            segment_docs: 10_000_000,
-            manifest_docs: 4096,
-            queued_outcomes: 1 << 20,
-        }
-    }
-}
-
-/// Whether a replica removes, by itself, the versions that no kept snapshot sees.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Cleanup {
-    /// It does, when that is worth a rewrite.
-    #[default]
-    Automatic,
-    /// It removes no committed version. They are still moved out of the way of fresh searches.
-    Off,
-}
 
 /// About four segments of one size.
 const EVEN_SKEW: f64 = 0.3;
