@@ -100,6 +100,10 @@ class OpenSearchPy(unittest.TestCase):
         self.assertEqual(raised.exception.error, "index_not_found_exception")
         with self.assertRaisesRegex(RequestError, "fuzzy"):
             self.client.search(index="shop", body={"query": {"fuzzy": {"title": "cot"}}})
+        for compress in [False, True]:
+            with self.assertRaisesRegex(RequestError, "limit"):
+                client = OpenSearch(HOSTS, timeout=120, http_compress=compress)
+                client.search(index="shop", body={"query": {"match": {"title": "a" * 20_000_000}}})
         with self.assertRaisesRegex(TransportError, "SQL"):
             self.client.index(index="shop", id=1, body={"title": "not this way"})
 

@@ -6,6 +6,7 @@ mod clients;
 mod command_line;
 mod differential;
 mod http;
+mod overload;
 mod shop;
 mod status;
 mod transfer;

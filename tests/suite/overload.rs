@@ -1,0 +1,57 @@
+//! A node with more searches than it can queue refuses some at once, and answers the rest exactly.
+
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use snapdex_tests::{Cluster, ProcessGroup, expect_same_answer, sqlstate, wait_for};
+
+/// Each has eight searches in the node at a time, and a node with one core queues 512.
+const CLIENTS: usize = 100;
+const COSTLY: &str = r#"{"size": 0, "aggs": {"n": {"cardinality": {"field": "seller_id"}}}}"#;
+
+#[test]
+fn overload_is_429_or_53000() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).demo(20_000).start()?;
+    let _node = restart_on_one_core(&cluster, "node-1")?;
+    let (mut sql, searches) = (cluster.sql()?, format!("{{}}\n{COSTLY}\n").repeat(16));
+    let scan = sql.scan("listings", COSTLY)?;
+    let (refused, done) = (AtomicBool::new(false), AtomicBool::new(false));
+
+    let flood = || {
+        let http = cluster.http(0);
+        while !done.load(Relaxed) {
+            let reply = http.post("/listings/_msearch?timeout=2m", &searches)?.ok()?;
+            for response in reply["responses"].as_array().context("no responses")? {
+                match response["status"].as_u64() {
+                    Some(429) => refused.store(true, Relaxed),
+                    _ => expect_same_answer(response, &scan).context(response.to_string())?,
+                }
+            }
+        }
+        anyhow::Ok(())
+    };
+    thread::scope(|scope| {
+        let clients: Vec<_> = (0..CLIENTS).map(|_| scope.spawn(flood)).collect();
+        let outcome = wait_for("a refusal by HTTP and one by SQL", || {
+            let error = sql.search("listings", COSTLY).err().context("SQL was answered")?;
+            ensure!(sqlstate(&error) == Some("53000") && refused.load(Relaxed), "{error:#}");
+            Ok(())
+        });
+        done.store(true, Relaxed);
+        clients.into_iter().try_for_each(|client| client.join().unwrap()).and(outcome)
+    })?;
+    expect_same_answer(&cluster.http(0).search("listings", COSTLY)?, &scan)
+}
+
+fn restart_on_one_core(cluster: &Cluster, name: &str) -> Result<ProcessGroup> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
+    let core = cores.and_then(|cores| cores.trim().split([',', '-']).next()).context("no core")?;
+    cluster.kill(name)?;
+    let (group, command) = (ProcessGroup::new()?, &cluster.process(name)?.command);
+    group.spawn(Command::new("taskset").args(["-c", core]).args(command).env("RUST_LOG", "off"))?;
+    cluster.wait_for_green()?;
+    Ok(group)
+}
