@@ -35,11 +35,7 @@ impl<'a> Column<'a> {
         if !matches!(mapping.field(values.field).kind, FieldType::Keyword { .. }) {
             return Column::Numbers(NumberColumn::open(values, mapping, reader));
         }
-        Column::Keywords(KeywordColumn {
-            keywords: reader.keywords(values.field),
-            terms: reader.terms(values.field),
-            missing: if let Some(Scalar::Text(text)) = &values.missing { Some(text) } else { None },
-        })
+        Column::Keywords(KeywordColumn::open(values, reader))
     }
 }
 
@@ -99,6 +95,14 @@ impl<'a> NumberColumn<'a> {
 }
 
 impl<'a> KeywordColumn<'a> {
+    pub fn open(values: &'a Values, reader: &'a Reader) -> Self {
+        KeywordColumn {
+            keywords: reader.keywords(values.field),
+            terms: reader.terms(values.field),
+            missing: if let Some(Scalar::Text(text)) = &values.missing { Some(text) } else { None },
+        }
+    }
+
     /// Visits each value of each doc, with the doc's place in `docs`. [`Ordinal::NULL`] stands for
     /// `missing`.
     #[inline]
@@ -125,6 +129,11 @@ impl<'a> KeywordColumn<'a> {
         if self.missing.is_none() && ordinals.contains(&Ordinal::NULL) {
             ordinals.retain(|&ordinal| ordinal != Ordinal::NULL);
         }
+    }
+
+    /// The ordinal of a text that came from another part.
+    pub fn find(&self, text: &[u8]) -> Option<Ordinal> {
+        self.terms.find(str::from_utf8(text).ok()?)
     }
 
     /// How many ordinals there are, not counting [`Ordinal::NULL`].

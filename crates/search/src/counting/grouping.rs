@@ -5,10 +5,11 @@
 
 use foldhash::HashMap;
 use snapdex_query::AggregationKind;
-use snapdex_schema::{Mapping, Result};
+use snapdex_schema::{FieldType, Mapping, Result};
 
 use super::combinations::{Splitter, each_combination};
 use super::counts::Counts;
+use super::leaders::{Leaders, nth_largest};
 use super::ordinals::OrdinalCounts;
 use super::source::{Source, label_of};
 use crate::column::Column;
@@ -53,8 +54,8 @@ impl<'a> Grouping<'a> {
             let reader = view.part().reader();
             let column = Column::open(source.values, mapping, &reader);
             if let Column::Keywords(column) = &column {
-                ordinals.add(column, docs, deadline)?;
-                ordinals.drain(column, descending, counts, deadline)?;
+                let tally = ordinals.tally(column, docs, deadline)?;
+                ordinals.label(column, &tally, descending, counts, deadline)?;
                 continue;
             }
             docs.each_block(deadline, |docs| {
@@ -73,6 +74,27 @@ impl<'a> Grouping<'a> {
         }
         drain(&mut numbers, descending, counts);
         Ok(())
+    }
+
+    /// Counts the `wanted` largest groups, any that tie with them, and perhaps others.
+    pub fn count_largest(
+        mut self,
+        rows: &Rows,
+        wanted: usize,
+        ordinals: &mut OrdinalCounts,
+    ) -> Result<Counts> {
+        if let [source @ Source { nulls: None, .. }] = &mut self.sources[..] {
+            if !matches!(self.mapping.field(source.values.field).kind, FieldType::Keyword { .. }) {
+                return largest_numbers(source, self.mapping, rows, wanted, self.deadline);
+            }
+            if source.values.missing.is_none() {
+                let leaders = Leaders::tally(source.values, rows, ordinals, self.deadline)?;
+                return leaders.count(wanted, source.descending);
+            }
+        }
+        let mut counts = Counts::of_all();
+        self.count(rows, &mut counts, ordinals)?;
+        Ok(counts)
     }
 
     /// The rows of each of some groups. It is `None` if that would take too much memory at once,
@@ -108,6 +130,34 @@ impl<'a> Grouping<'a> {
         }
         Ok(Some(groups))
     }
+}
+
+/// A number means the same in every part, so the largest groups are known before any has a label.
+fn largest_numbers(
+    source: &mut Source,
+    mapping: &Mapping,
+    rows: &Rows,
+    wanted: usize,
+    deadline: &Deadline,
+) -> Result<Counts> {
+    let mut numbers = HashMap::<i128, u64>::default();
+    for (view, docs) in rows.parts() {
+        let reader = view.part().reader();
+        let column = Column::open(source.values, mapping, &reader);
+        docs.each_block(deadline, |docs| {
+            source.each_code(&column, docs, |_, code| *numbers.entry(code).or_default() += 1);
+            Ok(())
+        })?;
+    }
+    let (floor, mut counts) =
+        (nth_largest(numbers.values().copied().collect(), wanted), Counts::of_all());
+    for (number, count) in numbers {
+        match count >= floor {
+            true => counts.add(&Label::of_number(number, source.descending), count),
+            false => counts.add_outside(count),
+        }
+    }
+    Ok(counts)
 }
 
 fn drain(numbers: &mut HashMap<i128, u64>, descending: bool, counts: &mut Counts) {

@@ -9,6 +9,7 @@ mod combinations;
 mod counts;
 mod fixed;
 mod grouping;
+mod leaders;
 mod metrics;
 mod ordinals;
 mod source;

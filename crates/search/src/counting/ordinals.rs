@@ -19,6 +19,9 @@ use crate::label::Label;
 /// their texts, touching them, labelling them, and adding them up.
 const AT_ONCE: usize = 64;
 
+/// The ordinals that turned up in a part, each with its count.
+pub(super) type Tally = Vec<(Ordinal, u32)>;
+
 /// Room to count a part's ordinals in, which is all zeros between parts.
 #[derive(Default)]
 pub(super) struct OrdinalCounts {
@@ -30,12 +33,12 @@ pub(super) struct OrdinalCounts {
 }
 
 impl OrdinalCounts {
-    pub fn add(
+    pub fn tally(
         &mut self,
         column: &KeywordColumn,
         docs: &DocSet,
         deadline: &Deadline,
-    ) -> Result<()> {
+    ) -> Result<Tally> {
         if self.counts.len() <= column.ordinals() {
             self.counts = vec![0; (column.ordinals() + 1).next_power_of_two()];
         }
@@ -53,34 +56,45 @@ impl OrdinalCounts {
             }
             self.seen.extend_from_slice(&block[..new]);
             Ok(())
-        })
+        })?;
+        let take = |ordinal| (ordinal, std::mem::take(&mut self.counts[slot(ordinal)]));
+        Ok(self.seen.drain(..).map(take).collect())
     }
 
-    /// Moves this part's counts to the share's.
-    pub fn drain(
+    /// The counts of `ordinals` in a tally that was made here.
+    pub fn look_up(&mut self, tally: &Tally, ordinals: &[Option<Ordinal>]) -> Vec<u64> {
+        tally.iter().for_each(|&(ordinal, count)| self.counts[slot(ordinal)] = count);
+        let count = |ordinal: &Option<Ordinal>| self.counts.get(slot((*ordinal)?)).copied();
+        let found = ordinals.iter().map(|ordinal| count(ordinal).unwrap_or(0).into()).collect();
+        tally.iter().for_each(|&(ordinal, _)| self.counts[slot(ordinal)] = 0);
+        found
+    }
+
+    /// Adds a part's tally to the share's counts.
+    pub fn label(
         &mut self,
         column: &KeywordColumn,
+        tally: &Tally,
         descending: bool,
         counts: &mut Counts,
         deadline: &Deadline,
     ) -> Result<()> {
-        counts.reserve(self.seen.len());
+        counts.reserve(tally.len());
         self.labels.resize(AT_ONCE, Label::default());
         let mut texts = [&[][..]; AT_ONCE];
-        for ordinals in self.seen.chunks(AT_ONCE) {
-            deadline.spend(ordinals.len())?;
-            let texts = &mut texts[..ordinals.len()];
-            texts.iter_mut().zip(ordinals).for_each(|(text, &at)| *text = column.text(at));
+        for terms in tally.chunks(AT_ONCE) {
+            deadline.spend(terms.len())?;
+            let texts = &mut texts[..terms.len()];
+            texts.iter_mut().zip(terms).for_each(|(text, &(at, _))| *text = column.text(at));
             black_box(texts.iter().fold(0, |all, text| all | text.first().unwrap_or(&0)));
             for (label, text) in self.labels.iter_mut().zip(texts) {
                 label.truncate(0);
                 label.push_text(text, descending);
             }
-            for (label, &ordinal) in self.labels.iter().zip(ordinals) {
-                counts.add(label, std::mem::take(&mut self.counts[slot(ordinal)]).into());
+            for (label, &(_, count)) in self.labels.iter().zip(terms) {
+                counts.add(label, count.into());
             }
         }
-        self.seen.clear();
         Ok(())
     }
 }

@@ -76,7 +76,10 @@ impl Walk<'_> {
                 Reply::Count(self.count(aggregation, rows, Counts::of_all())?.len() as u64)
             }
             (&Ask::Top { size, spare }, _) => {
-                let counts = self.count(aggregation, rows, Counts::of_all())?;
+                // One more than may be sent, since the reply names the best of the rest.
+                let wanted = size.max(1).saturating_add(spare).saturating_add(1);
+                let grouping = Grouping::new(&aggregation.kind, self.mapping, self.deadline)?;
+                let counts = grouping.count_largest(rows, wanted, &mut self.ordinals)?;
                 Reply::Top(counts.into_top(size, spare, self.allowance).into())
             }
             (Ask::Page { after, limit }, _) => {

@@ -84,6 +84,32 @@ proptest! {
         let expected: Json = best.iter().take(size).map(bucket).collect();
         prop_assert_eq!(&response["aggregations"]["a"]["buckets"], &expected);
     }
+
+    /// There are terms enough for one share to leave most of them unread in its parts.
+    #[test]
+    fn the_top_is_true_however_the_parts_disagree(
+        counts in prop::collection::vec(
+            prop::collection::vec(select(vec![0, 0, 0, 1, 1, 1, 2, 3, 4, 5, 7, 9, 14]), 40),
+            1..5,
+        ),
+        size in 1..4usize,
+    ) {
+        let names: Vec<_> = (10..50).map(|number| number.to_string()).collect();
+        let parts: Vec<Vec<_>> =
+            counts.iter().map(|it| names.iter().map(String::as_str).zip(it.clone()).collect()).collect();
+        let layout = layout("name", &parts.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        let body = json!({"aggs": {"a": {"terms": {"field": "name", "size": size}}}});
+        let response = layout.answer(&layout.request(&body.to_string()).unwrap()).unwrap();
+
+        let total = |at: usize| counts.iter().map(|part| part[at]).sum::<usize>();
+        let mut best: Vec<_> = (0..40).collect();
+        best.sort_by_key(|&at| Reverse(total(at)));
+        let bucket = |&at: &usize| json!({"key": names[at], "doc_count": total(at)});
+        let expected = json!({"doc_count_error_upper_bound": 0,
+            "sum_other_doc_count": best[size..].iter().map(|&at| total(at)).sum::<usize>(),
+            "buckets": best[..size].iter().map(bucket).collect::<Json>()});
+        prop_assert_eq!(&response.parse::<Json>().unwrap()["aggregations"]["a"], &expected);
+    }
 }
 
 #[test]
