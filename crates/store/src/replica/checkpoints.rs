@@ -96,8 +96,12 @@ impl Checkpoints {
         }
         let file = File::open(&draft.path)?;
         file.sync_all()?;
+        // Freeing a gigabyte takes half a second, which commits would wait for. It is done by
+        // whoever closes the old file last.
+        let old = File::open(self.path());
         fs::rename(&draft.path, self.path())?;
         File::open(&self.dir)?.sync_all()?;
+        std::thread::spawn(move || drop(old));
         (self.log_index, self.size_bytes) = (draft.log_index, file.metadata()?.len());
         Ok(())
     }
