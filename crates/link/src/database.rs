@@ -38,14 +38,14 @@ pub trait Database: Send + Sync + 'static {
     /// Durably pins a fresh snapshot, if `index` exists, and returns its token.
     async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, Refusal>;
 
-    /// Durably releases pins, and says of each whether it was open.
-    async fn unpin(&self, tokens: &[String]) -> Result<Vec<bool>, Refusal>;
+    /// Durably releases pins, if they are open.
+    async fn unpin(&self, tokens: &[String]) -> Result<(), Refusal>;
 
     /// The open pins, oldest first.
     async fn list_pins(&self) -> Result<Vec<PinStatus>, Refusal>;
 
-    /// Durably releases the pin with this id, and says whether it was open.
-    async fn release_pin(&self, id: u64) -> Result<bool, Refusal>;
+    /// Durably releases the pin with this id, if it is open.
+    async fn release_pin(&self, id: u64) -> Result<(), Refusal>;
 
     /// Notes a node's lease, in its [`Leases`](crate::Leases).
     async fn renew(&self, lease: Lease) -> Result<Terms, Refusal>;

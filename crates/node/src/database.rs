@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use snapdex_mvcc::Position;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
@@ -20,6 +21,7 @@ const READ_PATIENCE: Duration = Duration::from_millis(500);
 const WRITE_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const MAX_WAITING: usize = 4096;
+const MAX_RESOLVING: usize = 256;
 
 type Waiter = oneshot::Sender<Result<Grant>>;
 
@@ -61,9 +63,16 @@ impl Database {
         self.stores.call(&Pin { index, keep_alive }, WRITE_PATIENCE).await
     }
 
-    /// Releases pins, and says of each whether it was open.
+    /// Releases pins, and says of each whether it was open. That is asked first, because a release
+    /// whose reply is lost gets sent again, and then finds its own work.
     pub async fn unpin(&self, tokens: Vec<String>) -> Result<Vec<bool>> {
-        self.stores.call(&Unpin { tokens }, WRITE_PATIENCE).await
+        let mut were_open = Vec::with_capacity(tokens.len());
+        for some in tokens.chunks(MAX_RESOLVING) {
+            let grants = join_all(some.iter().map(|token| self.resolve(token, None))).await;
+            were_open.extend(grants.into_iter().map(|g| g.is_ok_and(|g| g.pinned_index.is_some())));
+        }
+        self.stores.call(&Unpin { tokens }, WRITE_PATIENCE).await?;
+        Ok(were_open)
     }
 
     /// The open pins.
@@ -73,7 +82,9 @@ impl Database {
 
     /// Releases the pin with this id, and says whether it was open.
     pub async fn release_pin(&self, id: u64) -> Result<bool> {
-        self.stores.call(&ReleasePin { id }, WRITE_PATIENCE).await
+        let was_open = self.list_pins().await?.iter().any(|pin| pin.id == id);
+        self.stores.call(&ReleasePin { id }, WRITE_PATIENCE).await?;
+        Ok(was_open)
     }
 
     /// Renews this node's lease.

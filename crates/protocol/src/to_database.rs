@@ -20,14 +20,14 @@ requests! {
     Fresh = 1 => Result<Grant, Refusal>;
     Resolve = 2 => Result<Grant, Refusal>;
     Pin = 3 => Result<String, Refusal>;
-    Unpin = 4 => Result<Vec<bool>, Refusal>;
+    Unpin = 4 => Result<(), Refusal>;
     ReadFeed = 5 => Result<FeedReply, Refusal>;
     Describe = 6 => StoreReport;
     Lease = 10 => Result<Terms, Refusal>;
     SettleHorizon = 11 => Result<Position, Refusal>;
     SetCleanup = 12 => Result<(), Refusal>;
     ListPins = 13 => Result<Vec<PinStatus>, Refusal>;
-    ReleasePin = 14 => Result<bool, Refusal>;
+    ReleasePin = 14 => Result<(), Refusal>;
 }
 
 /// Asks for a snapshot with every commit that anybody could have seen before now.
@@ -52,7 +52,7 @@ pub struct Pin {
     pub keep_alive: Duration,
 }
 
-/// Releases pins. The reply says of each whether it was open.
+/// Releases those of the pins that are open.
 #[derive(Serialize, Deserialize)]
 pub struct Unpin {
     /// The pins' tokens.
@@ -106,7 +106,7 @@ pub struct SetCleanup {
 #[derive(Serialize, Deserialize)]
 pub struct ListPins;
 
-/// Releases a pin for an operator, who has no token. The reply says whether it was open.
+/// Releases a pin for an operator, who has no token.
 #[derive(Serialize, Deserialize)]
 pub struct ReleasePin {
     /// Its [`PinStatus::id`].

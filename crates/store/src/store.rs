@@ -159,7 +159,7 @@ impl snapdex_link::Database for Store {
         Ok(leader.pins().pin(index, keep_alive).await?.to_string())
     }
 
-    async fn unpin(&self, tokens: &[String]) -> Result<Vec<bool>, Refusal> {
+    async fn unpin(&self, tokens: &[String]) -> Result<(), Refusal> {
         self.leader()?.pins().unpin(tokens).await
     }
 
@@ -169,7 +169,7 @@ impl snapdex_link::Database for Store {
         Ok(leader.pins().list())
     }
 
-    async fn release_pin(&self, id: u64) -> Result<bool, Refusal> {
+    async fn release_pin(&self, id: u64) -> Result<(), Refusal> {
         self.leader()?.pins().release(id).await
     }
 

@@ -144,7 +144,7 @@ impl Database for Idle {
         Err(Refusal::NotLeading)
     }
 
-    async fn unpin(&self, _: &[String]) -> Result<Vec<bool>, Refusal> {
+    async fn unpin(&self, _: &[String]) -> Result<(), Refusal> {
         Err(Refusal::NotLeading)
     }
 

@@ -51,7 +51,12 @@ impl Escort {
         self.relay.catch_up(&self.leader, transaction).await?;
         let own = self.relay.own(transaction);
         let snapshot = mvcc::Snapshot { own, ..mvcc::Snapshot::at(mvcc::Position(position.0)) };
-        Ok(self.leader.link.search(generation, snapshot, body).await?)
+        let answer = self.leader.link.search(generation, snapshot, body).await;
+        if answer.is_err() {
+            // Shards refuse a deposed leader's snapshots, and then that is what the client must hear.
+            self.leader.confirm().await?;
+        }
+        Ok(answer?)
     }
 
     pub(super) async fn scan(

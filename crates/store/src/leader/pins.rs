@@ -4,7 +4,7 @@
 //! clock, and a new leader starts every clock afresh: a pin may last too long, but never too short.
 //! Nobody is told that a pin has ended until the log says so, or a new leader could revive it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
@@ -56,11 +56,6 @@ impl Deadlines {
         open.map(|deadline| *deadline = (*deadline).max(now + keep_alive)).is_some()
     }
 
-    /// Says whether the pin was open.
-    fn end(&self, token: Token) -> bool {
-        self.0.lock().remove(&token).is_some_and(|deadline| deadline > Instant::now())
-    }
-
     fn take_expired(&self) -> Vec<Token> {
         let (mut deadlines, now) = (self.0.lock(), Instant::now());
         deadlines.extract_if(|_, deadline| *deadline <= now).map(|(token, _)| token).collect()
@@ -93,26 +88,21 @@ impl Pins<'_> {
         Ok(pin)
     }
 
-    /// Releases pins, and says of each whether it was open.
-    pub async fn unpin(&self, tokens: &[String]) -> Result<Vec<bool>, Refusal> {
+    /// Releases pins, if they are open.
+    pub async fn unpin(&self, tokens: &[String]) -> Result<(), Refusal> {
         let is_logged = |token: &Token| self.state.pins.lock().contains_key(token);
-        let tokens: Vec<_> =
-            tokens.iter().map(|text| Token::parse(text).filter(is_logged)).collect();
-        let was_open = |token: &Option<Token>| token.is_some_and(|token| self.deadlines.end(token));
-        let were_open = tokens.iter().map(was_open).collect();
-        let mut logged: Vec<_> = tokens.into_iter().flatten().collect();
-        logged.sort();
-        logged.dedup();
-        self.queue.push(Operation::Unpin(logged)).await?;
-        Ok(were_open)
+        let logged: BTreeSet<_> =
+            tokens.iter().filter_map(|text| Token::parse(text)).filter(is_logged).collect();
+        self.deadlines.0.lock().retain(|token, _| !logged.contains(token));
+        Ok(self.queue.push(Operation::Unpin(logged.into_iter().collect())).await?)
     }
 
-    /// Releases the pin with this id, and says whether it was open.
-    pub async fn release(&self, id: u64) -> Result<bool, Refusal> {
+    /// Releases the pin with this id, if it is open.
+    pub async fn release(&self, id: u64) -> Result<(), Refusal> {
         let named =
             |(token, pin): (&Token, &Pin)| (pin.details.id == id).then(|| token.to_string());
         let token = self.state.pins.lock().iter().find_map(named);
-        Ok(self.unpin(token.as_slice()).await?.contains(&true))
+        self.unpin(token.as_slice()).await
     }
 
     /// The open pins, oldest first.

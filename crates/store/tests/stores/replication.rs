@@ -82,7 +82,7 @@ async fn an_emptied_store_copies_a_checkpoint_and_pins_outlive_everything() {
     assert_eq!(session.search().await, [(1, 10), (2, 20)]);
 
     let tokens = vec![token.clone(), token.clone(), "forged".into()];
-    assert_eq!(rig.ask(Unpin { tokens }).await, Ok(vec![true, false, false]));
+    assert_eq!(rig.ask(Unpin { tokens }).await, Ok(()));
     assert_eq!(rig.ask(Resolve { token, keep_alive: None }).await.unwrap_err(), "72000");
     assert_eq!(session.run(SUM).await, "30");
 }
