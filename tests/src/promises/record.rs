@@ -36,6 +36,8 @@ pub struct Record {
     pub outages: Vec<Span>,
     /// When the index may have been missing, because it was being built again.
     pub rebuilds: Vec<Span>,
+    /// When `snapdex cleanup` ran and succeeded, in order.
+    pub cleanups: Vec<Span>,
     /// What was done to the cluster, for people to read.
     pub faults: Vec<String>,
     /// Whatever the cluster failed to do in time: to make progress, to turn green, to verify.

@@ -7,7 +7,7 @@ use super::record::{Outcome, Read, Record, Refusal, Step, Via};
 use super::table::Change;
 
 /// The least of each thing that a run must have. It goes on until it has.
-const ENOUGH: [(&str, usize); 18] = [
+const ENOUGH: [(&str, usize); 20] = [
     ("acknowledged", 100),
     ("aborted", 5),
     ("died", 5),
@@ -25,6 +25,8 @@ const ENOUGH: [(&str, usize); 18] = [
     ("pinned answers", 30),
     ("pinned selects", 5),
     ("closed tokens refused", 5),
+    ("pinned answers across a cleanup", 10),
+    ("transactions' answers across a cleanup", 3),
     ("faults", 1),
 ];
 const BULK_ROWS: u64 = 500;
@@ -80,7 +82,11 @@ impl Tally {
         let token = read.token.and_then(|token| record.tokens.get(&token));
         let pinned = token.is_some_and(|token| token.maker.is_none());
         let (http, own) = (matches!(read.via, Via::Http(_)), read.snapshot.own.is_some());
+        let next = record.cleanups.partition_point(|it| it.from < read.snapshot.taken.until);
+        let cleaned = record.cleanups.get(next).is_some_and(|it| it.until < read.span.from);
         self.count("answers", true);
+        self.count("pinned answers across a cleanup", cleaned && pinned);
+        self.count("transactions' answers across a cleanup", cleaned && !pinned);
         self.count("fresh HTTP answers", http && read.token.is_none());
         self.count("SQL searches", read.via == Via::Search);
         self.count("own-write answers by SQL", own && read.via == Via::Search);

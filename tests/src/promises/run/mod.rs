@@ -137,6 +137,9 @@ fn start_readers<'a>(
     }
     start(scope, client(20, HASTY), 30, |client| client.read_by_sql());
     start(scope, client(21, PATIENT), 30, |client| client.read_by_sql());
+    start(scope, client(24, PATIENT), 30, |client| client.linger());
+    start(scope, client(25, PATIENT), 30, |client| client.linger());
+    start(scope, client(26, HASTY), 1500, |client| client.clean());
     start(scope, client(22, HASTY), 30, |client| client.read_offered());
     start(scope, client(23, HASTY), 40, |client| client.tend_pins(pins, 4, plan.keeps_a_pin()));
 }

@@ -93,7 +93,7 @@ impl Plan {
         if self.seed % 3 == 2 { 5 } else { 3 }
     }
 
-    /// Whether one pin is held from start to end. If not, cleanup runs close behind the readers.
+    /// Whether one pin is held from start to end.
     pub(super) fn keeps_a_pin(&self) -> bool {
         self.seed % 2 == 1
     }

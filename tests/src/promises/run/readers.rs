@@ -18,14 +18,45 @@ impl Client<'_> {
         if self.dice.random_bool(0.9) {
             return drop(self.read_fresh(via));
         }
-        let from = self.shared.now();
-        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM items WHERE id = 0";
-        if self.sql(Request::Statement, begin).is_ok() {
-            let snapshot = self.shared.snapshot_since(from);
+        if let Some(snapshot) = self.begin_repeatable() {
             self.think(500);
             self.read_both_ways(snapshot);
         }
         self.roll_back();
+    }
+
+    /// Keeps reading at one snapshot that nothing else holds open: its own, or one that it imported
+    /// from a token which has closed since.
+    pub fn linger(&mut self) {
+        let offered = self.shared.offered().front().cloned();
+        if !self.connect() {
+            return;
+        }
+        let snapshot = match (self.dice.random_range(0..3), offered) {
+            (0, Some(token)) => self.import(&token),
+            (1, _) => self.pin().and_then(|pin| {
+                let snapshot = self.import(&pin);
+                self.release(&pin);
+                snapshot
+            }),
+            _ => self.begin_repeatable(),
+        };
+        for _ in 0..self.dice.random_range(1..8) {
+            let Some(snapshot) = snapshot else { break };
+            self.think(1000);
+            if !self.read_both_ways(snapshot) {
+                break;
+            }
+        }
+        self.roll_back();
+    }
+
+    /// Has every process remove all that it can, now.
+    pub fn clean(&mut self) {
+        let from = self.shared.now();
+        if self.shared.cluster.command(&["cleanup"]).is_ok_and(|it| it.status.success()) {
+            self.shared.record().cleanups.push(self.shared.since(from));
+        }
     }
 
     /// Uses the token of some writer, which may be open, ending or long gone.
@@ -37,7 +68,7 @@ impl Client<'_> {
     }
 
     /// Reads one of `pins` again, and now and then makes or releases one. Of the `most` that it
-    /// keeps, the first is held to the end if `keep_first`; otherwise cleanup is free to move on.
+    /// keeps, the first is held to the end if `keep_first`.
     pub fn tend_pins(&mut self, pins: &mut Vec<Held>, most: usize, keep_first: bool) {
         if pins.is_empty() || self.dice.random_bool(0.03) {
             pins.extend(self.pin());
@@ -65,13 +96,22 @@ impl Client<'_> {
             let node = self.any_node();
             _ = self.read_token(node, token);
         } else if self.connect() {
-            self.import(token);
+            if let Some(snapshot) = self.import(token) {
+                self.read_both_ways(snapshot);
+            }
+            self.roll_back();
         }
     }
 
-    /// Reads in SQL at a token's snapshot, which leaves out its maker's writes. The snapshot then
+    fn begin_repeatable(&mut self) -> Option<Snapshot> {
+        let from = self.shared.now();
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM items WHERE id = 0";
+        self.sql(Request::Statement, begin).ok().map(|_| self.shared.snapshot_since(from))
+    }
+
+    /// Begins at a token's snapshot, which leaves out its maker's writes. The snapshot then
     /// belongs to this transaction, and must stay whole even if the token closes.
-    fn import(&mut self, token: &Held) {
+    fn import(&mut self, token: &Held) -> Option<Snapshot> {
         let (from, snapshot) = (self.shared.now(), Snapshot { own: None, ..token.snapshot });
         let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT";
         let reply = self.try_sql(&format!("{begin} '{}'; {}", token.text, question::SELECT));
@@ -86,17 +126,11 @@ impl Client<'_> {
             span,
             reply,
         });
-        if imported {
-            self.think(50);
-            self.read_both_ways(snapshot);
-        }
-        self.roll_back();
+        imported.then_some(snapshot)
     }
 
-    fn read_both_ways(&mut self, snapshot: Snapshot) {
-        if self.read(Via::Search, None, |_| snapshot).is_ok() {
-            _ = self.read(Via::Select, None, |_| snapshot);
-        }
+    fn read_both_ways(&mut self, snapshot: Snapshot) -> bool {
+        [Via::Search, Via::Select].into_iter().all(|via| self.read(via, None, |_| snapshot).is_ok())
     }
 
     fn pin(&mut self) -> Option<Held> {
