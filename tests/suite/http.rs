@@ -121,8 +121,8 @@ fn a_shard_with_no_replica_up_is_503_or_57014() -> Result<()> {
     // The reason repeats the time that was allowed, which shows whose limit was kept.
     expect_error(http.get("/shop/_search?timeout=200ms")?, 503, "200ms")?;
     expect_error(http.get("/shop/_count?timeout=300ms")?, 503, "300ms")?;
-    expect_error(http.post("/_search?timeout=200ms", &at(&pin))?, 503, "shard")?;
-    let partial = "/shop/_search?timeout=200ms&allow_partial_search_results=true";
+    expect_error(http.post("/_search?timeout=200ms", &at(&pin))?, 503, "200ms")?;
+    let partial = "/shop/_search?timeout=8s&allow_partial_search_results=true";
     expect_error(http.get(partial)?, 503, "shard")?;
     let several = http.post("/shop/_msearch?timeout=200ms", "{}\n{}\n")?.ok()?;
     assert_eq!(several["responses"][0]["status"], 503);

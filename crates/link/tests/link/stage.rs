@@ -7,9 +7,10 @@ use async_trait::async_trait;
 use snapdex_link::{Database, Feed, Index, Link, Transaction};
 use snapdex_mvcc::{Batch, Command, Generation, Incarnation, Position, Serial};
 use snapdex_protocol::map::{ClusterMap, Layout};
-use snapdex_protocol::status::StoreReport;
-use snapdex_protocol::to_database::{Grant, Refusal};
+use snapdex_protocol::status::{PinStatus, StoreReport};
+use snapdex_protocol::to_database::{Grant, Lease, Refusal, Terms};
 use snapdex_protocol::to_node::{Append, Applied, NotLeader, WatchMap};
+use snapdex_protocol::upkeep::Cleaned;
 use snapdex_protocol::{Cluster, Member, Network, Router, bind};
 use snapdex_schema::{
     Field, FieldType, IndexDefinition, Key, KeyType, Mapping, Result, Row, Value,
@@ -146,6 +147,30 @@ impl Database for Idle {
 
     async fn unpin(&self, _: &[String]) -> Result<(), Refusal> {
         Err(Refusal::NotLeading)
+    }
+
+    async fn list_pins(&self) -> Result<Vec<PinStatus>, Refusal> {
+        Err(Refusal::NotLeading)
+    }
+
+    async fn release_pin(&self, _: u64) -> Result<(), Refusal> {
+        Err(Refusal::NotLeading)
+    }
+
+    async fn renew(&self, _: Lease) -> Result<Terms, Refusal> {
+        Err(Refusal::NotLeading)
+    }
+
+    async fn settle_horizon(&self) -> Result<Position, Refusal> {
+        Err(Refusal::NotLeading)
+    }
+
+    async fn set_cleanup(&self, _: bool) -> Result<(), Refusal> {
+        Err(Refusal::NotLeading)
+    }
+
+    async fn clean_up(&self, _: Position) -> Cleaned {
+        unreachable!("these nodes ask nothing")
     }
 
     async fn trim_feed(&self, _: Position) {}
