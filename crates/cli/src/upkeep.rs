@@ -85,11 +85,13 @@ pub async fn cleanup(CleanupArguments { off, on, location }: CleanupArguments) -
         return Ok(());
     }
     let spinner = spinner("Cleaning up");
+    let mut path = "/_cleanup";
     let absent = loop {
-        let cleaned: Cleaned = read(client.post("/_cleanup", &Value::Null).await?)?;
+        let cleaned: Cleaned = read(client.post(path, &Value::Null).await?)?;
         if cleaned.done {
             break cleaned.absent;
         }
+        path = "/_cleanup?resume=true";
         spinner.set_message(format!("{} to go", count(cleaned.removable_versions, "version")));
     };
     drop(spinner);
@@ -97,7 +99,7 @@ pub async fn cleanup(CleanupArguments { off, on, location }: CleanupArguments) -
         warn(format_args!("Not cleaned, for want of an answer: {}.", absent.join(", ")));
     }
     let status: ClusterStatus = read(client.get("/_status").await?)?;
-    say("Nothing removable is left.");
+    say("All that could be removed has gone.");
     status.cleanup.iter().for_each(|cleanup| say(describe_cleanup(cleanup)));
     Ok(())
 }

@@ -127,6 +127,12 @@ impl Replica {
         self.policy.request(self.last_id);
     }
 
+    /// Whether a part that the last request covers still holds a removable version.
+    pub fn is_cleaning(&self) -> bool {
+        let mut requested = self.state.ledgers.iter().filter(|l| self.policy.is_requested(l.id));
+        requested.any(|ledger| ledger.census().removable > 0)
+    }
+
     /// The last entry of the Raft log that has been applied.
     pub fn log_index(&self) -> u64 {
         self.log_index

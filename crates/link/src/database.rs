@@ -84,7 +84,9 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
         .request_with(&database, async |db, SetCleanup { automatic }| {
             db.set_cleanup(automatic).await
         })
-        .request_with(&database, async |db, CleanUp { through }| db.clean_up(through).await)
+        .request_with(&database, async |db, CleanUp { through }| {
+            db.clean_up(through.unwrap_or_default()).await
+        })
         .request_with(&database, async |db, Describe| db.describe().await)
         .request_with(&database, async |db, ReadFeed { after }| {
             if !db.is_leading() {

@@ -18,11 +18,12 @@ requests! {
 /// Removes all that can be removed, whether or not cleanup is on and however little it gains.
 #[derive(Serialize, Deserialize)]
 pub struct CleanUp {
-    /// The horizon to go by is in the feed at or before this position.
-    pub through: Position,
+    /// The horizon to go by is in the feed at or before this position. `None` asks for nothing
+    /// new, and only waits for what was asked before.
+    pub through: Option<Position>,
 }
 
-/// How far a [`CleanUp`] has got. One that is not done goes on, and may be asked for again.
+/// How far a [`CleanUp`] has got. One that is not done goes on by itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Cleaned {
     /// Whether the work is over.

@@ -20,15 +20,20 @@ use crate::search::Deadline;
 const PATIENCE: Duration = Duration::from_secs(3);
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Cleans until nothing removable is left on any process that answers, or the time is up.
+/// Has every process that answers remove what it can, and waits until they have or the time is up.
 pub async fn clean_up(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let deadline = Deadline::after(call.take_duration("timeout")?.or(Some(CLEANUP_TIMEOUT)));
+    let resumes = call.take("resume").is_some_and(|value| value != "false");
     call.expect_no_more()?;
     let network = &node.coordinator.network;
-    let through = deadline.database(node.coordinator.database.settle_horizon()).await?;
+    let mut through = match resumes {
+        true => None,
+        false => Some(deadline.database(node.coordinator.database.settle_horizon()).await?),
+    };
     let (mut busy, mut absent) = (members(network.cluster()), Vec::new());
     loop {
-        let replies = network.survey(&busy, &CleanUp { through }, CLEANUP_ROUND + PATIENCE).await;
+        let request = CleanUp { through: through.take() };
+        let replies = network.survey(&busy, &request, CLEANUP_ROUND + PATIENCE).await;
         absent.extend(busy.extract_if(.., |m| !replies.contains_key(&m.id())).map(|m| m.name));
         busy.retain(|member| !replies[&member.id()].done);
         if busy.is_empty() || deadline.has_passed() {

@@ -18,7 +18,7 @@ use snapdex_protocol::status::CleanupStatus;
 use snapdex_protocol::to_database::FeedReply;
 use snapdex_protocol::to_node::Applied;
 use snapdex_schema::Mapping;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
@@ -38,6 +38,7 @@ pub struct Published {
     pub log_index: u64,
     pub stream: Applied,
     pub durable_position: Position,
+    pub is_cleaning: bool,
 }
 
 /// Everything that a replica's task works with.
@@ -52,8 +53,8 @@ pub struct Driver {
     pub database: Database,
     pub slots: JobSlots,
     pub cleanup: watch::Receiver<CleanupStatus>,
-    /// An operator wants all that can be removed to go now.
-    pub cleanup_requested: Arc<Notify>,
+    /// An operator wants all that can be removed to go, once the replica has reached this position.
+    pub cleanup_wanted: watch::Sender<Option<Position>>,
     pub jobs: JoinSet<Result<Done>>,
     pub published: watch::Sender<Published>,
 }
@@ -67,6 +68,7 @@ impl Published {
             log_index: replica.log_index(),
             stream,
             durable_position,
+            is_cleaning: replica.is_cleaning(),
         }
     }
 }
@@ -90,6 +92,8 @@ impl Driver {
         let mut checkpoints = interval_at(first, CHECKPOINT_INTERVAL);
         checkpoints.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut reading: Option<BoxFuture<FeedReply>> = None;
+        let mut cleanup_wanted = self.cleanup_wanted.subscribe();
+        cleanup_wanted.mark_changed();
         loop {
             let received = self.replica.received();
             let is_reading = reading.is_some();
@@ -117,17 +121,30 @@ impl Driver {
                     self.start_checkpoint();
                     self.start_merge();
                 }
-                () = self.cleanup_requested.notified() => {
-                    self.replica.request_cleanup();
-                    self.start_checkpoint();
-                    self.start_merge();
-                }
+                _ = cleanup_wanted.changed() => {}
             }
+            self.start_wanted_cleanup();
             if self.replica.seal_is_due() {
                 self.start_checkpoint();
             }
-            let durable_position = self.published.borrow().durable_position;
-            self.published.send_replace(Published::of(&self.replica, durable_position));
+            self.publish();
+        }
+    }
+
+    fn publish(&self) {
+        let durable_position = self.published.borrow().durable_position;
+        self.published.send_replace(Published::of(&self.replica, durable_position));
+    }
+
+    /// Whoever sees that the wish has been taken also sees that the work has begun.
+    fn start_wanted_cleanup(&mut self) {
+        let wanted = *self.cleanup_wanted.borrow();
+        if wanted.is_some_and(|through| through <= self.replica.state().position()) {
+            self.replica.request_cleanup();
+            self.start_merge();
+            self.publish();
+            self.cleanup_wanted
+                .send_if_modified(|now| now.take_if(|at| Some(*at) == wanted).is_some());
         }
     }
 

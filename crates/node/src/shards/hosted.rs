@@ -1,8 +1,6 @@
 //! A replica, as the rest of the node sees it.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use snapdex_consensus::Group;
@@ -11,13 +9,11 @@ use snapdex_mvcc::{Position, ShardId, Snapshot};
 use snapdex_protocol::status::ReplicaReport;
 use snapdex_protocol::to_node::{Applied, NotLeader};
 use snapdex_protocol::upkeep::Cleaned;
-use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 use super::driver::Published;
 use crate::group;
-
-const CLEANUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A handle on an open replica.
 pub struct Hosted {
@@ -26,7 +22,7 @@ pub struct Hosted {
     published: watch::Receiver<Published>,
     /// The last position at which it kept a search waiting in vain.
     missed: AtomicU64,
-    pub(super) cleanup_requested: Arc<Notify>,
+    pub(super) cleanup_wanted: watch::Sender<Option<Position>>,
 }
 
 impl Hosted {
@@ -36,7 +32,7 @@ impl Hosted {
             group,
             published,
             missed: AtomicU64::new(0),
-            cleanup_requested: Arc::default(),
+            cleanup_wanted: watch::Sender::default(),
         }
     }
 
@@ -71,22 +67,22 @@ impl Hosted {
         missed == Position(0) || self.published.borrow().state.proves(&Snapshot::at(missed)).is_ok()
     }
 
-    /// Has the replica remove all that it can once it has the feed `through` a position, and waits
-    /// until it has or the time is up. One that is being built has nothing to remove yet.
-    pub async fn clean_up(&self, through: Position, until: Instant) -> Cleaned {
-        loop {
-            let state = self.published.borrow().state.clone();
-            let stats = state.stats();
-            let has_horizon = stats.position >= through;
-            if has_horizon {
-                self.cleanup_requested.notify_one();
-            }
-            let done = !stats.ready || (has_horizon && stats.removable_versions == 0);
-            if done || Instant::now() >= until {
-                return Cleaned { done, removable_versions: stats.removable_versions };
-            }
-            sleep(CLEANUP_POLL_INTERVAL).await;
+    /// Has the replica remove all that it can, if it is given a position to wait for first, and
+    /// waits until it has or the time is up. One that is being built has nothing to remove yet.
+    pub async fn clean_up(&self, through: Option<Position>, until: Instant) -> Cleaned {
+        let mut published = self.published.clone();
+        if !published.borrow().state.stats().ready {
+            return Cleaned { done: true, removable_versions: 0 };
         }
+        if through.is_some() {
+            self.cleanup_wanted.send_replace(through);
+        }
+        let cleaning = async {
+            let _ = self.cleanup_wanted.subscribe().wait_for(Option::is_none).await;
+            let _ = published.wait_for(|now| !now.is_cleaning).await;
+        };
+        let done = timeout_at(until, cleaning).await.is_ok();
+        Cleaned { done, removable_versions: published.borrow().state.stats().removable_versions }
     }
 
     /// How the replica is, once it has reached `expected` or the time is up.

@@ -152,7 +152,7 @@ impl Shards {
         let durable_position = replica.checkpoint().position;
         let published = watch::Sender::new(Published::of(&replica, durable_position));
         let hosted = Hosted::new(shard, group.clone(), published.subscribe());
-        let cleanup_requested = hosted.cleanup_requested.clone();
+        let cleanup_wanted = hosted.cleanup_wanted.clone();
         self.open.write().insert(shard, Arc::new(hosted));
         self.opened.send_replace(());
 
@@ -166,7 +166,7 @@ impl Shards {
             database: self.database.clone(),
             slots: self.slots.clone(),
             cleanup: self.cleanup.subscribe(),
-            cleanup_requested,
+            cleanup_wanted,
             jobs: JoinSet::new(),
             published,
         };
