@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bulk;
+mod cleanup;
 mod clients;
 mod command_line;
 mod differential;

@@ -1,0 +1,100 @@
+//! `cleanup`, `pins` and `vouch`, used as their help says.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use super::*;
+
+#[test]
+fn an_operator_can_find_the_pin_that_holds_cleanup_back_and_release_it() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).demo(ROWS).start()?;
+    let node = cluster.http(0);
+    let pin = node.pin("listings")?;
+    cluster.sql()?.run(UPDATE)?;
+    let holder = "a pin on [listings], with id 1";
+    assert!(run(&cluster, &["cleanup"])?.contains(holder));
+    assert!(run(&cluster, &["status"])?.contains(&format!("held back by {holder}")));
+    let series = format!(r#"snapdex_cleanup_held_seconds{{holder="{holder}"}}"#);
+    wait_for("the node to hear of it", || metric(&node, &series))?;
+    assert!(metric(&node, "snapdex_pinned_versions")? > 0);
+
+    let listed = run(&cluster, &["pins"])? + &run(&cluster, &["pins", "--json"])?;
+    assert!(listed.contains("listings") && !listed.contains(&pin), "{listed}");
+    expect_closed(&cluster, "1")?;
+    run(&cluster, &["pins", "--release", "1"])?;
+    expect_closed(&cluster, &pin)?;
+    assert!(run(&cluster, &["pins", "--release", "1"]).is_err());
+    assert!(run(&cluster, &["pins"])?.contains("No snapshot is pinned"));
+    assert!(run(&cluster, &["cleanup"])?.contains("No snapshot holds it back"));
+    expect_versions(&cluster, [ROWS, 0, 0])
+}
+
+#[test]
+fn cleanup_stays_off_through_a_restart_and_can_still_be_run_by_hand() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).demo(ROWS).start()?;
+    run(&cluster, &["cleanup", "--off"])?;
+    cluster.kill_all()?;
+    cluster.restart_all()?;
+    assert!(run(&cluster, &["status"])?.contains("Cleanup is off"));
+
+    // A checkpoint, with its seal, is when a replica would have cleaned up.
+    cluster.sql()?.run(UPDATE)?;
+    wait_for("every replica to checkpoint a horizon after the update", || {
+        let status = cluster.status()?;
+        ensure!(total(&status, "durable_position")? == total(&status, "position")?);
+        expect_versions(&cluster, [ROWS, 0, ROWS])
+    })?;
+    run(&cluster, &["cleanup"])?;
+    expect_versions(&cluster, [ROWS, 0, 0])?;
+
+    cluster.sql()?.run(UPDATE)?;
+    run(&cluster, &["cleanup", "--on"])?;
+    wait_for("cleanup to run by itself", || expect_versions(&cluster, [ROWS, 0, 0]))
+}
+
+#[test]
+fn a_cleanup_comes_to_an_end_while_writes_go_on() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).demo(ROWS).start()?;
+    let (mut sql, is_over) = (cluster.sql()?, AtomicBool::new(false));
+    sql.run(UPDATE)?;
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                sql.run(&format!("{UPDATE} WHERE id % 20 = 0"))?;
+            }
+            anyhow::Ok(())
+        });
+        let cleaned = cluster.http(0).post("/_cleanup?timeout=100s", "");
+        is_over.store(true, Relaxed);
+        ensure!(cleaned?.ok()?["done"] == true);
+        writer.join().expect("the writer does not panic")
+    })?;
+    cluster.verify("listings")
+}
+
+#[test]
+fn survivors_of_a_full_restart_go_on_once_an_operator_vouches_for_them() -> Result<()> {
+    let cluster = Cluster::options().demo(ROWS).start()?;
+    let needless = run(&cluster, &["vouch"]).expect_err("nobody is missing");
+    assert!(needless.to_string().contains("every member answers"), "{needless}");
+    cluster.sql()?.run("DELETE FROM listings WHERE id = 1")?;
+    cluster.kill_all()?;
+
+    let survivors = ["store-1", "store-2", "node-1", "node-2"];
+    survivors.into_iter().try_for_each(|name| cluster.restart(name))?;
+    let status = wait_for("the survivors to answer", || {
+        let status = cluster.status()?;
+        let members = each(&status["stores"]).chain(each(&status["nodes"]));
+        ensure!(members.filter(|member| member["up"] == true).count() == survivors.len());
+        Ok(status)
+    })?;
+    assert_eq!(status["health"], "red");
+
+    assert!(run(&cluster, &["vouch"])?.contains("stop waiting for store-3, node-3"));
+    wait_for("every group to have a leader", || {
+        ensure!(cluster.status()?["health"] == "yellow");
+        Ok(())
+    })?;
+    cluster.sql()?.run("DELETE FROM listings WHERE id = 2")?;
+    assert_eq!(cluster.http(0).get("/listings/_count")?.ok()?["count"], ROWS - 2);
+    cluster.verify("listings")
+}
