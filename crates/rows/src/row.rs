@@ -57,10 +57,13 @@ impl Row {
         self.packed().map(Packed::unpack).collect()
     }
 
-    /// Like [`values`](Self::values), but NULL in each column that is not `wanted`.
-    pub fn project(&self, wanted: impl Fn(usize) -> bool) -> Vec<Datum> {
-        let pick = |(at, value): (_, Packed)| if wanted(at) { value.unpack() } else { Datum::Null };
-        self.packed().enumerate().map(pick).collect()
+    /// Calls `each` with the place and value of each of these columns, which are in order.
+    pub fn project(&self, columns: &[usize], mut each: impl FnMut(usize, Datum)) {
+        let (mut packed, mut next) = (self.packed(), 0);
+        for &column in columns {
+            each(column, packed.nth(column - next).map_or(Datum::Null, Packed::unpack));
+            next = column + 1;
+        }
     }
 
     /// The value in one column.

@@ -101,9 +101,9 @@ pub(super) fn scan(
     let used = match &query.grouping {
         Some(grouping) => {
             let aggregated = grouping.aggregates.iter().flat_map(|it| [&it.argument, &it.filter]);
-            Columns::of(table, grouping.keys.iter().chain(aggregated))
+            Columns::of(grouping.keys.iter().chain(aggregated))
         }
-        None => Columns::of(table, &query.outputs),
+        None => Columns::of(&query.outputs),
     };
     let access = Access::choose(table, query.filter.as_ref(), order, env)?;
     let is_sorted = query.order.is_empty() || (order.is_some() && access.is_in_key_order());

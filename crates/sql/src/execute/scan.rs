@@ -17,39 +17,38 @@ pub(super) struct Scan {
     /// What is left of the path, last first.
     access: Access,
     /// The rows with the present key or value, or in the range.
-    rows: Found,
+    rows: Candidates,
     filtered: Columns,
     used: Columns,
     pace: Pace,
 }
 
-enum Found {
+enum Candidates {
     Keyed(Vec<Version>),
-    /// An index may offer rows that have another value, and would offer them again for that one.
+    /// With the column, and the value that was looked up.
     Valued(Box<Rows>, usize, Value),
     Ranged(Box<Rows>),
 }
 
-/// Which of a table's columns some expressions read.
-pub(super) struct Columns(Vec<bool>);
+/// The places of the columns that some expressions read, in order.
+pub(super) struct Columns(Vec<usize>);
 
 impl Columns {
-    pub fn of<'a>(table: &Table, exprs: impl IntoIterator<Item = &'a Expr>) -> Columns {
-        let mut is_read = vec![false; table.schema().columns.len()];
-        for node in exprs.into_iter().flat_map(Expr::nodes) {
-            if let Op::Column(place) = node.op {
-                is_read[place] = true;
-            }
-        }
-        Columns(is_read)
+    pub fn of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Columns {
+        let place = |node: &Expr| if let Op::Column(place) = node.op { Some(place) } else { None };
+        let mut places: Vec<_> =
+            exprs.into_iter().flat_map(Expr::nodes).filter_map(place).collect();
+        places.sort_unstable();
+        places.dedup();
+        Columns(places)
     }
 
-    /// The row, with NULL in the other columns.
-    pub fn unpack(&self, row: &Row) -> Vec<Value> {
-        if !self.0.contains(&true) {
-            return Vec::new();
-        }
-        row.project(|place| self.0[place]).into_iter().map(Value::from).collect()
+    /// The row as far as the last of these columns, with NULL in the others.
+    fn unpack(&self, row: &Row) -> Vec<Value> {
+        let mut values = Vec::new();
+        values.resize_with(self.0.last().map_or(0, |last| last + 1), Value::default);
+        row.project(&self.0, |place, datum| values[place] = datum.into());
+        values
     }
 }
 
@@ -65,15 +64,15 @@ impl Scan {
         filter: Option<&Expr>,
         used: Columns,
     ) -> Scan {
-        let mut rows = Found::Keyed(Vec::new());
+        let mut rows = Candidates::Keyed(Vec::new());
         match &mut access {
             Access::Keys(keys) => keys.reverse(),
             Access::Values(_, values) => values.reverse(),
             Access::Range(selection) => {
-                rows = Found::Ranged(Box::new(view.rows(selection.clone())))
+                rows = Candidates::Ranged(Box::new(view.rows(selection.clone())))
             }
         }
-        let filtered = Columns::of(table, filter);
+        let filtered = Columns::of(filter);
         Scan { table: table.clone(), view, access, rows, filtered, used, pace: Pace::default() }
     }
 
@@ -86,6 +85,7 @@ impl Scan {
         loop {
             self.pace.step().await;
             match self.rows.next() {
+                Some(version) if self.rows.is_stray(&version) => {}
                 Some(version) => {
                     if let Some(values) = self.admit(&version.row, filter, env)? {
                         return Ok(Some((version, values)));
@@ -105,29 +105,32 @@ impl Scan {
         Ok(passes.then(|| self.used.unpack(row)))
     }
 
-    fn look_up(&mut self) -> Option<Found> {
+    fn look_up(&mut self) -> Option<Candidates> {
         match &mut self.access {
-            Access::Keys(keys) => Some(Found::Keyed(self.view.get(&keys.pop()?).collect())),
+            Access::Keys(keys) => Some(Candidates::Keyed(self.view.get(&keys.pop()?).collect())),
             Access::Values(column, values) => {
                 let (column, value) = (*column, values.pop()?);
                 let end = Some(value.clone().into_datum(self.table.schema().columns[column].kind));
                 let rows =
                     self.view.rows(Selection::Values { column, low: end.clone(), high: end });
-                Some(Found::Valued(Box::new(rows), column, value))
+                Some(Candidates::Valued(Box::new(rows), column, value))
             }
             Access::Range(_) => None,
         }
     }
 }
 
-impl Found {
+impl Candidates {
     fn next(&mut self) -> Option<Version> {
         match self {
-            Found::Keyed(versions) => (!versions.is_empty()).then(|| versions.remove(0)),
-            Found::Valued(rows, column, value) => {
-                rows.find(|version| Value::from(version.row.get(*column)) == *value)
-            }
-            Found::Ranged(rows) => rows.next(),
+            Candidates::Keyed(versions) => (!versions.is_empty()).then(|| versions.remove(0)),
+            Candidates::Valued(rows, ..) | Candidates::Ranged(rows) => rows.next(),
         }
+    }
+
+    /// An index may offer a row that has another value, and would offer it again for that one.
+    fn is_stray(&self, version: &Version) -> bool {
+        let Candidates::Valued(_, column, value) = self else { return false };
+        Value::from(version.row.get(*column)) != *value
     }
 }

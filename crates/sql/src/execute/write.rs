@@ -94,7 +94,7 @@ impl Execution<'_> {
         tally: &mut Tally,
     ) -> Result<()> {
         let assigned = update.into_iter().flat_map(|update| &update.assignments);
-        let used = Columns::of(table, assigned.map(|(_, value)| value));
+        let used = Columns::of(assigned.map(|(_, value)| value));
         let access = Access::choose(table, filter, None, env)?;
         let scan = Scan::new(table, self.work.transaction.view(table), access, filter, used);
         let (mut search, timeout) =
