@@ -83,8 +83,9 @@ fn query(random: &mut Random) -> String {
         2 => format!("SELECT DISTINCT {column} FROM awkward WHERE {filter} ORDER BY 1 {direction}"),
         3 => format!("SELECT d * {value}, d / 3, n::float8 FROM awkward ORDER BY d, id {window}"),
         _ => format!(
-            "SELECT {column}, count(*), count(DISTINCT t), sum({value}), avg({value}), min(n), max(z) \
-             FROM awkward WHERE {filter} GROUP BY 1 ORDER BY 1 {direction} {window}"
+            "SELECT {column}, count(*), count(DISTINCT t), sum({value}), avg({value}), \
+             min(n), max(z) FROM awkward WHERE {filter} \
+             GROUP BY 1 ORDER BY 1 {direction} {window}"
         ),
     }
 }

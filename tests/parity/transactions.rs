@@ -3,10 +3,11 @@
 //! After each statement the test waits until every session is either done or *seen* to be blocked,
 //! so both servers get the same interleaving. Three things would still be left to chance:
 //!
-//! - The order in which a statement locks rows. PostgreSQL is kept to its index, and so to key order.
-//! - The victim of a deadlock. The stand-in picks whoever closes the circle. PostgreSQL picks whoever
-//!   looks first, so a session counts as blocked only once it has said that it looked and found none.
-//! - Which of two sessions that wait for the same one goes first. The later one is cancelled.
+//! - The order in which a statement locks rows. PostgreSQL is kept to its index, and so to the
+//!   order of keys.
+//! - The victim of a deadlock. The stand-in picks whoever closes the circle. PostgreSQL picks
+//!   whoever looks first, so a session counts as blocked only once it says that it has looked.
+//! - Which of two sessions that wait for the same one goes first. One of them is cancelled.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -203,7 +204,7 @@ fn statement(random: &mut Random, status: &str, step: usize) -> String {
         }
         ("Z T", 5..7) => "SAVEPOINT later".into(),
         // Only the outermost is released. Whoever waits for a write under a released savepoint goes
-        // on waiting in PostgreSQL even after an outer one is rolled back to; the stand-in does not.
+        // on waiting in PostgreSQL, but not here, after a rollback to an outer one.
         ("Z T", 7) if random.chance(0.3) => "RELEASE first".into(),
         _ => access(random, step),
     }

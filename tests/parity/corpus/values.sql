@@ -110,3 +110,16 @@ SELECT '{"b": [1, {"c": "x"}],  "a":null}'::json, '{"bb": 1.50, "c": [1,2], "a":
 SELECT '{"a": {"b": [1, "x"]}}'::json -> 'a' -> 'b' ->> 1, '[1, 2]'::json -> -1, '{"a": null}'::json ->> 'a', '{"a": 1}'::jsonb -> 'z', '{"a": [{"b": 2}]}'::json #>> '{a,0,b}'
 SELECT '{'::json
 SELECT '1'::json = '1'::json
+
+-- Spelling.
+SELECT 1=-1, 1<-1, 1>=-1, 1<=-1, 1>-1, 2*-1, 2/-1, 2+-1, 1<>-1, 1=+1, 3-+1, 1::int-1, 'a'||-1
+SELECT 5%-2
+SELECT-1,(2)+3,'a'||'b',ARRAY[-1,2],1.e1,- -1,-2^2,-1::text
+SELECT - 2 * 3, NOT false AND false, NOT true = false, 1 + 2 IN (3), 1 + 1 BETWEEN 1 AND 1 + 1, 'a' || 'b' LIKE 'a%', 'a' || 1 + 1, 1 + 1 IS NULL, 1 < 2 IS NOT NULL
+SELECT 1 ISNULL, 1 NOTNULL
+SELECT E'\u00e9\x41\101\'', e'\q', U&'\00e9', int8 '1', numeric '1.5', text 'a', bool 't', CAST('1' AS DOUBLE PRECISION), '{a}'::text ARRAY
+SELECT '1'::pg_catalog.int8, 'a'::pg_catalog.text, '1'::"int4"
+SELECT 1 AS "a""b", 2 AS é, 3 AS a$b, 4 AS _c, 5 AS select
+SELECT 1 WHERE 1 IN ()
+SELECT 1,
+SELECT top, directory, name, value, key FROM (VALUES (1, 2, 3, 4, 5)) AS v (top, directory, name, value, key)

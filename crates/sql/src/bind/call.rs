@@ -1,17 +1,16 @@
-//! Calls: of aggregates, of the conditional forms, of the session's services and of plain functions.
+//! Calls: of aggregates, conditional forms, the session's services and plain functions.
 
 use std::cmp::Ordering;
 
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::Binder;
 use super::expr::without_aggregate;
 use super::scope::Scope;
+use super::{Binder, catalogue_name};
 use crate::error::{self, Error, Result, SqlState};
 use crate::expr::{Aggregate, Comparison, Expr, Fold, Op};
 use crate::function;
 use crate::plan::{Hoisted, Reduction, Service};
-use crate::syntax::qualified_name;
 use crate::value::{Type, Value};
 
 const SERVICES: [(&str, Service, &[Type]); 9] = [
@@ -40,7 +39,7 @@ impl Service {
 
 impl Binder<'_> {
     pub(super) fn function(&mut self, call: &ast::Function, scope: &Scope) -> Result<Expr> {
-        let name = function_name(&call.name);
+        let name = catalogue_name(&call.name);
         let (args, is_distinct, has_clauses) = match &call.args {
             FunctionArguments::None => (&[][..], false, false),
             FunctionArguments::List(list) => (
@@ -187,11 +186,6 @@ impl Binder<'_> {
         ];
         Ok(Expr { op: Op::Aggregate(aggregate), args, kind })
     }
-}
-
-pub(super) fn function_name(name: &ast::ObjectName) -> String {
-    let name = qualified_name(name).join(".");
-    name.strip_prefix("pg_catalog.").map(str::to_owned).unwrap_or(name)
 }
 
 fn fold(name: &str) -> Option<Fold> {

@@ -2,7 +2,7 @@
 
 use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
 
-use super::Binder;
+use super::{Binder, catalogue_name};
 use crate::error::{self, Result, SqlState};
 use crate::expr::{Expr, Op};
 use crate::function::Volatility;
@@ -134,15 +134,18 @@ pub(super) fn named_type(name: &DataType) -> Result<(Type, Modifier)> {
         Sql::Array(
             ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _),
         ) => array_of(element)?,
-        Sql::Custom(name, _) if !name.to_string().to_lowercase().ends_with("serial") => {
-            return Err(
-                SqlState::UNDEFINED_OBJECT.because(format!("type \"{name}\" does not exist"))
-            );
-        }
+        Sql::Custom(name, modifiers) if modifiers.is_empty() => catalogued(&catalogue_name(name))?,
         Sql::Array(_) => return Err(error::unsupported("this spelling of an array type")),
         _ => return Err(error::unsupported(format!("the type {name}"))),
     };
     Ok((kind, Modifier::None))
+}
+
+fn catalogued(name: &str) -> Result<Type> {
+    error::refuse([(name.ends_with("serial"), "a serial column")])?;
+    Type::from_catalogue_name(name).ok_or_else(|| {
+        SqlState::UNDEFINED_OBJECT.because(format!("type \"{name}\" does not exist"))
+    })
 }
 
 fn array_of(element: &DataType) -> Result<Type> {

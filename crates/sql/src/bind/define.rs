@@ -56,7 +56,7 @@ impl Binder<'_> {
                 ColumnOption::NotNull => column.not_null = true,
                 ColumnOption::PrimaryKey(_) => keys.push(column.name.clone()),
                 ColumnOption::Default(value) => column.default = Some(value.to_string()),
-                _ => return Err(error::unsupported("a constraint but NOT NULL and PRIMARY KEY")),
+                _ => return Err(error::unsupported("a constraint other than NOT NULL or a key")),
             }
         }
         // A default is checked now, and must mean the same in every later statement.

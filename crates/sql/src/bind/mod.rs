@@ -1,4 +1,4 @@
-//! From a syntax tree to a plan: resolving names, checking types, and inferring those of parameters.
+//! From a syntax tree to a plan: resolving names, and checking or inferring types.
 //!
 //! Types flow upwards from columns and literals. A quoted literal or an undeclared parameter starts
 //! as [`Type::Unknown`], and takes the type that the first thing to use it asks for.
@@ -25,7 +25,7 @@ use crate::error::{self, Result};
 use crate::expr::{Env, Expr, Op};
 use crate::function::Context;
 use crate::plan::{Action, Hoisted, Plan, Query, Source};
-use crate::syntax::Statement;
+use crate::syntax::{Statement, qualified_name};
 use crate::value::Type;
 
 /// Binding and evaluation recurse, on the ordinary stack.
@@ -100,13 +100,10 @@ impl Binder<'_> {
     }
 
     fn finish(self, action: Action) -> Result<Plan> {
-        let has_effect = |hoisted: &Hoisted| matches!(hoisted, Hoisted::Call(service, _) if service.returns() == Type::Void);
-        // A hoisted call runs exactly once, which is right for these only if nothing is conditional.
+        // A hoisted call runs exactly once, whatever conditions surround it.
         let effects = self.hoisted.iter().filter(|hoisted| has_effect(hoisted)).count();
         if effects > 0 && effects != unconditional_effects(&action) {
-            return Err(error::unsupported(
-                "calling this function but as a column of a bare SELECT",
-            ));
+            return Err(error::unsupported("calling this function other than in a bare SELECT"));
         }
         let settled = |kind| if kind == Type::Unknown { Type::Text } else { kind };
         let parameters = self.parameters.into_iter().flatten().map(settled).collect();
@@ -148,6 +145,10 @@ impl Binder<'_> {
     }
 }
 
+fn has_effect(hoisted: &Hoisted) -> bool {
+    matches!(hoisted, Hoisted::Call(service, _) if service.returns() == Type::Void)
+}
+
 /// How many functions that return nothing are plain columns of a SELECT with no other clause.
 fn unconditional_effects(action: &Action) -> usize {
     let Action::Query(Query {
@@ -172,4 +173,10 @@ fn table_name(parts: &[String]) -> Result<&str> {
         _ => Err(SqlState::INVALID_SCHEMA_NAME
             .because(format!("\"{}\" is not in public, the only schema", parts.join(".")))),
     }
+}
+
+/// The name of a function or type, without the schema that PostgreSQL keeps its own in.
+fn catalogue_name(name: &ast::ObjectName) -> String {
+    let name = qualified_name(name).join(".");
+    name.strip_prefix("pg_catalog.").map(str::to_owned).unwrap_or(name)
 }

@@ -190,8 +190,7 @@ impl Binder<'_> {
 
 /// Refuses the clauses that are not carried out, and returns what follows GROUP BY.
 fn group_keys(select: &ast::Select) -> Result<&[ast::Expr]> {
-    let is_foreign = select.top.is_some()
-        || select.qualify.is_some()
+    let is_foreign = select.qualify.is_some()
         || select.prewhere.is_some()
         || !(select.lateral_views.is_empty() && select.connect_by.is_empty())
         || !(select.cluster_by.is_empty() && select.distribute_by.is_empty())

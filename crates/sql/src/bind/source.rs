@@ -2,10 +2,10 @@
 
 use sqlparser::ast::{self, TableFactor};
 
-use super::Binder;
-use super::call::{function_name, undefined};
+use super::call::undefined;
 use super::expr::without_aggregate;
 use super::scope::{self, Scope};
+use super::{Binder, catalogue_name};
 use crate::error::{self, Result, SqlState};
 use crate::expr::Expr;
 use crate::plan::{Field, Source};
@@ -31,7 +31,7 @@ impl Binder<'_> {
                 name, alias, args: Some(args), with_ordinality: false, ..
             } => {
                 let args = self.arguments(&args.args, &Scope::default())?;
-                self.row_function(&function_name(name), args, alias)
+                self.row_function(&catalogue_name(name), args, alias)
             }
             TableFactor::UNNEST { alias, array_exprs, with_ordinality: false, .. } => {
                 let args = self.exprs(array_exprs, &Scope::default())?;

@@ -11,8 +11,9 @@ mod words;
 
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 
 pub(crate) use command::{Assignment, Command};
 pub(crate) use copy::{CopyFormat, CopyIn, Csv};
@@ -81,11 +82,28 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     }
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
     let mut tokens = tokens.map_err(|error| depth::malformed(error.into()))?;
-    // The tokenizer takes the lines after `COPY … FROM STDIN;` for rows, as psql does in a script.
+    // The tokenizer takes the lines after `COPY … FROM STDIN;` for rows, as psql would.
     let is_blank = |token: &Token| match token {
         Token::CopyData { data, .. } => data.trim().is_empty(),
         token => matches!(token, Token::Whitespace(_)),
     };
     tokens.retain(|token| !is_blank(&token.token));
-    if tokens.len() > MAX_TOKENS { Err(too_long()) } else { Ok(tokens) }
+    if tokens.len() > MAX_TOKENS { Err(too_long()) } else { Ok(respell(tokens)) }
+}
+
+/// Mends the words that the parser would not read as PostgreSQL does.
+fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut respelt = Vec::with_capacity(tokens.len());
+    for mut token in tokens {
+        if let Token::Word(word @ Word { quote_style: None, .. }) = &mut token.token {
+            if matches!(word.keyword, Keyword::TOP | Keyword::DIRECTORY) {
+                word.keyword = Keyword::NoKeyword;
+            } else if word.value.eq_ignore_ascii_case("isnull") {
+                respelt.push(TokenWithSpan::new(Token::make_keyword("IS"), token.span));
+                token.token = Token::make_keyword("NULL");
+            }
+        }
+        respelt.push(token);
+    }
+    respelt
 }

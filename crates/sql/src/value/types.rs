@@ -92,6 +92,10 @@ impl Type {
         Some(if *scalar == oid { *kind } else { Type::Array(kind) })
     }
 
+    pub fn from_catalogue_name(name: &str) -> Option<Type> {
+        CATALOGUE.iter().find(|row| row.4 == name && row.2 != 0).map(|row| row.0)
+    }
+
     /// The catalogue's row for this type, or for its elements.
     fn entry(self) -> &'static (Type, u32, u32, i16, &'static str, &'static str) {
         let scalar = self.element().unwrap_or(self);

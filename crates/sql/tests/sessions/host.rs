@@ -99,12 +99,12 @@ async fn a_notice_arrives_while_its_call_runs() {
     let server = Server::start().await;
     let (client, mut connection) = tokio_postgres::connect(&server.config(), NoTls).await.unwrap();
     server.is_flowing.send_replace(false);
-    tokio::select! {
+    let mut messages = futures::stream::poll_fn(|context| connection.poll_message(context));
+    let message = tokio::select! {
         _ = client.simple_query("SELECT snapdex.create_index('t', '{}')") => panic!("it must wait"),
-        message = async { futures::stream::poll_fn(|cx| connection.poll_message(cx)).next().await } => {
-            assert!(matches!(message, Some(Ok(AsyncMessage::Notice(it))) if it.message() == "working"));
-        }
-    }
+        message = messages.next() => message,
+    };
+    assert!(matches!(message, Some(Ok(AsyncMessage::Notice(it))) if it.message() == "working"));
 }
 
 #[tokio::test]

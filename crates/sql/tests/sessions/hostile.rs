@@ -189,8 +189,8 @@ async fn damaged_messages_never_end_a_session() {
 async fn jumbled_statements_never_end_a_session() {
     let (server, mut random) = (Server::start().await, StdRng::seed_from_u64(2));
     let session = server.session().await;
-    let values = "id v NULL 0 -1 2147483647 -2147483648 -9223372036854775808 1e999 1e-999 0.5 '' 'é' 'year' \
-        '{a,NULL}' 'NaN'::float8 1e308::float8 '0001-01-01Z'::timestamptz '9999-12-31'::date \
+    let values = "id v NULL 0 -1 2147483647 -2147483648 -9223372036854775808 1e999 1e-999 0.5 '' 'é' \
+        'year' '{a,NULL}' 'NaN'::float8 1e308::float8 '0001-01-01Z'::timestamptz '9999-12-31'::date \
         '9999-12-31T23:59Z'::timestamptz '-178956970years'::interval '1mon'::interval ARRAY[id] \
         '[1]'::json 'Asia/Tokyo' true count(*) max(v)";
     let forms = "(#+#) (#-#) (#*#) (#/#) (#%#) (#||#) (#<#) (#=ANY(#)) (#->#) (#)[#] -(#) (#)::int \
