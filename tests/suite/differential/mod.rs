@@ -4,7 +4,8 @@
 //! keeps coming back to them. Every answer must be `snapdex.scan`'s at the same snapshot.
 //!
 //! A run has no set length. It goes on until it has done enough of everything that it claims to
-//! test, and until the nodes report that they have merged segments under the open pins.
+//! test, and until the nodes report that they have merged segments under the open pins. Then
+//! they are made to clean up, with the work still going on.
 //!
 //! `SNAPDEX_SEED=17` gives other data, statements and searches. How the sessions interleave is up
 //! to the machine, so a seed repeats the ingredients of a failure but not its timing.
@@ -29,6 +30,7 @@ use self::writer::Writer;
 use crate::status::{replicas, sum};
 
 const WRITERS: usize = 4;
+const CLEANUPS: usize = 5;
 /// Each is done once when the index has stopped changing, and again after a merge.
 const QUOTAS: [(Event, u64); 18] = [
     (Event::Commit, 150),
@@ -149,7 +151,13 @@ fn conduct(run: &Run, random: &mut Random) -> Result<()> {
     let mut segments = HashMap::new();
     run.wait_for_more(&quotas)?;
     run.wait_until("a merge", || Ok(has_merged(&run.cluster.status()?, &mut segments)))?;
-    run.wait_for_more(&quotas)
+    run.wait_for_more(&quotas)?;
+    for _ in 0..CLEANUPS {
+        let output = run.cluster.command(&["cleanup"])?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        run.wait_for_more(&[(Event::Commit, 30), (Event::OldPinAnswer, 30)])?;
+    }
+    Ok(())
 }
 
 /// Whether some replica has fewer segments than `before`, which only a merge can bring about.
