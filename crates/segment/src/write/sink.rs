@@ -11,6 +11,9 @@ use crate::segment::layout::{
 /// The file is written a whole huge page at a time, so that the kernel can cache it in those.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
+/// Commits wait for the log's fsyncs, which queue behind ours. So ours are kept short.
+const SYNC_EVERY_BYTES: usize = 8 << 20;
+
 /// How wide the lanes that lie among each other may be together. Wider records bring fields that
 /// nobody counts into the cache, and slow the scanning of any one lane: see `journal/segment-format.md`.
 const RECORD_BITS: u16 = 64;
@@ -144,6 +147,9 @@ impl<'a> Sink<'a> {
         if whole > 0 {
             self.checksum.update(&self.buffer[..whole]);
             self.file.write_all(&self.buffer[..whole])?;
+            if self.flushed_bytes % SYNC_EVERY_BYTES + whole >= SYNC_EVERY_BYTES {
+                self.file.sync_data()?;
+            }
             self.flushed_bytes += whole;
             self.buffer.drain(..whole);
         }
