@@ -3,11 +3,14 @@
 //! The database works an answer out by reading the whole table, which takes seconds of every core
 //! that it has. So under load the driver only keeps answers, each with a pin of its snapshot, and
 //! the scans come afterwards. What the driver can judge by itself, it judges at once.
+//!
+//! A scan gives the hits of one search. But it can give the totals and facets of many, each as a
+//! `filter` aggregation, so those are checked for a much larger sample.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -24,6 +27,8 @@ const FEWEST_TURNS: u32 = 3;
 pub enum Kind {
     /// A search with no token, sent while no commit was under way, against a scan.
     Fresh,
+    /// The totals and facets of many such searches, against one scan.
+    FreshCounts,
     /// A search at a pin that was taken among the commits, against a scan.
     Pinned,
     /// The finance report, against a scan.
@@ -36,7 +41,7 @@ pub enum Kind {
     Probe,
 }
 
-/// Answers to one request at one snapshot.
+/// Answers that one scan can check.
 pub struct Sample {
     pub kind: Kind,
     pub pin: Pin,
@@ -85,8 +90,12 @@ impl Evidence {
         for turn in 1.. {
             for Sample { kind, pin, body, answers } in waiting.values_mut().filter_map(Vec::pop) {
                 let expected = system.scan(&pin, &body).await.context("cannot scan")?;
-                for answer in answers {
-                    self.record(kind, compare(&body, &answer, &expected));
+                for (place, answer) in answers.iter().enumerate() {
+                    let verdict = match kind {
+                        Kind::FreshCounts => compare_counts(&body, place, answer, &expected),
+                        _ => compare(&body, answer, &expected),
+                    };
+                    self.record(kind, verdict);
                 }
             }
             waiting.retain(|_, samples| !samples.is_empty());
@@ -116,6 +125,7 @@ impl Kind {
     fn name(self) -> &'static str {
         match self {
             Kind::Fresh => "fresh_searches",
+            Kind::FreshCounts => "fresh_counts",
             Kind::Pinned => "pinned_searches",
             Kind::Report => "reports",
             Kind::Seller => "seller_searches",
@@ -133,6 +143,34 @@ impl Kind {
 pub fn compare(body: &str, answer: &[u8], expected: &[u8]) -> Result<()> {
     let (answer, expected) = (serde_json::from_slice(answer)?, serde_json::from_slice(expected)?);
     expect_same_answer(&answer, &expected).with_context(|| format!("searching for {body}"))
+}
+
+/// One request for the totals and facets of all these searches.
+pub fn counts_of<'a>(bodies: impl Iterator<Item = &'a str>) -> Result<String> {
+    let mut all = json!({});
+    for (place, body) in bodies.enumerate() {
+        let search: Value = serde_json::from_str(body)?;
+        let mut facets = search["aggs"].clone();
+        let ticked = search.get("post_filter").cloned().unwrap_or(json!({"match_all": {}}));
+        facets["hits"] = json!({"filter": ticked});
+        all[place.to_string()] = json!({"filter": search["query"], "aggs": facets});
+    }
+    Ok(json!({"size": 0, "aggs": all}).to_string())
+}
+
+/// Fails unless `answer` has the total and facets at its place in the response to [`counts_of`].
+fn compare_counts(body: &str, place: usize, answer: &[u8], all: &[u8]) -> Result<()> {
+    let part = |json, name: &str| {
+        anyhow::Ok(serde_json::from_slice::<Value>(json)?[name][place.to_string()].take())
+    };
+    let (search, expected) = (part(body.as_bytes(), "aggs")?, part(all, "aggregations")?);
+    let mut found = serde_json::from_slice::<Value>(answer)?["aggregations"].take();
+    found["hits"] = json!({"doc_count": total(answer)?});
+    for name in search["aggs"].as_object().context("no such search was scanned")?.keys() {
+        let (found, expected) = (&found[name], &expected[name]);
+        ensure!(found == expected, "{search}: {name} differ\nindex: {found}\n scan: {expected}");
+    }
+    Ok(())
 }
 
 /// The number of matches that a response states. It is found without parsing the rest, which
@@ -160,6 +198,22 @@ mod tests {
         for (old, new) in [("42", "43"), ("7", "8"), ("25", "26"), ("100", "101"), ("9", "10")] {
             assert!(with(old, new).is_err(), "{new} passed for {old}");
         }
+    }
+
+    #[test]
+    fn counts_are_compared_with_those_of_the_same_search() {
+        let search = r#"{"query":{"match_all":{}},"aggs":{"brands":{"terms":{"field":"brand"}}}}"#;
+        let body = counts_of([search; 3].into_iter()).unwrap();
+        let counts = |total, brand| {
+            let buckets = json!([{"key": "Birchwood", "doc_count": brand}]);
+            json!({"hits": {"doc_count": total}, "brands": {"buckets": buckets}})
+        };
+        let all =
+            json!({"aggregations": {"0": counts(42, 9), "1": counts(41, 9), "2": counts(42, 8)}});
+        let all = all.to_string();
+        let agrees =
+            |place| compare_counts(&body, place, ANSWER.as_bytes(), all.as_bytes()).is_ok();
+        assert_eq!([0, 1, 2].map(agrees), [true, false, false]);
     }
 
     #[test]

@@ -67,6 +67,7 @@ fn run_through(
         "rows": options.rows,
         "seed": seed,
         "hold_seconds": options.hold_seconds,
+        "fixed_rate": options.rate,
         "nodes": shape.nodes,
         "shards": shape.shards,
         "node_cores": cores.of_nodes(),
@@ -81,7 +82,8 @@ fn run_through(
         let playing = async {
             report.add(system.load(&catalogue).await.context("cannot load the catalogue")?);
             let traffic = Traffic::start(system.clone(), catalogue, seed, options.hold()).await?;
-            play(script, Run { traffic, cores, hold: options.hold() }, &mut report).await
+            let run = Run { traffic, cores, hold: options.hold(), fixed_rate: options.rate };
+            play(script, run, &mut report).await
         };
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {

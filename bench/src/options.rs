@@ -33,6 +33,9 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 60)]
     #[arg(value_parser = value_parser!(u64).range(1..=3600))]
     pub(crate) hold_seconds: u64,
+    /// Hold this many searches or transactions a second, whatever p99 does, and seek no peak
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub(crate) rate: Option<u32>,
     /// Shards in the index [default: as the scenario says]
     #[arg(long, value_name = "N")]
     pub(crate) shards: Option<u16>,

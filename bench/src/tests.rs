@@ -10,8 +10,9 @@ use tokio_postgres::Client;
 use super::*;
 use crate::system::{Counters, Pin, Processes};
 
-const CHECKS: [&str; 6] = [
+const CHECKS: [&str; 7] = [
     "fresh_searches",
+    "fresh_counts",
     "pinned_searches",
     "reports",
     "seller_searches",

@@ -15,7 +15,7 @@ use clap::ValueEnum;
 use serde_json::{Value, json};
 
 use crate::cores::Cores;
-use crate::peak::Attempt;
+use crate::peak::{self, Attempt};
 use crate::report::Report;
 use crate::system::Shape;
 use crate::traffic::{Goal, Rates, Step, Traffic};
@@ -24,6 +24,10 @@ use crate::usage;
 /// The driver was the limit if it used this much of its cores, or was this late with 1% of requests.
 const DRIVER_BUSY_SHARE: f64 = 0.8;
 const DRIVER_LATE_MILLIS: f64 = 10.0;
+
+/// The nodes are idle when they use less than this among them. They get so many chances to be.
+const IDLE_CORES: f64 = 0.5;
+const IDLE_GLANCES: u32 = 30;
 
 /// The scenarios, by name.
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -55,6 +59,7 @@ pub struct Run {
     pub traffic: Traffic,
     pub cores: Cores,
     pub hold: Duration,
+    pub fixed_rate: Option<u32>,
 }
 
 impl Scenario {
@@ -75,8 +80,40 @@ impl fmt::Display for Scenario {
 
 impl Run {
     async fn warm_up(&self, rates: Rates) -> Result<()> {
+        self.wait_until_idle().await?;
         println!("warming up");
         self.traffic.step(rates, self.hold / 12, Goal::None).await.map(drop)
+    }
+
+    /// A build leaves merges behind it, which are no part of any scenario.
+    async fn wait_until_idle(&self) -> Result<()> {
+        let nodes = self.traffic.system().processes()?.nodes;
+        let cpu_seconds = || nodes.iter().copied().map(usage::cpu_seconds).sum::<Result<f64>>();
+        let glance = self.hold / 60;
+        for _ in 0..IDLE_GLANCES {
+            let before = cpu_seconds()?;
+            tokio::time::sleep(glance).await;
+            if cpu_seconds()? - before < IDLE_CORES * glance.as_secs_f64() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The hold at the highest rate that meets `goal`, sought for at most `holds` holds' time.
+    async fn peak(
+        &self,
+        goal: Goal,
+        first_rate: f64,
+        holds: u32,
+        rates: impl Fn(f64) -> Rates,
+    ) -> Result<Step> {
+        if let Some(rate) = self.fixed_rate {
+            let step = self.traffic.step(rates(rate.into()), self.hold, Goal::None).await?;
+            return Ok(step.judged_by(goal));
+        }
+        let attempt = |rate, length| self.traffic.step(rates(rate), length, goal);
+        peak::find(first_rate, self.hold, self.hold * holds, attempt).await
     }
 
     /// Takes the samples that would have disturbed a measurement, under the same load.

@@ -9,7 +9,6 @@ use async_trait::async_trait;
 use serde_json::json;
 
 use super::{Run, Script, held_rate};
-use crate::peak;
 use crate::report::Report;
 use crate::series::{Series, millis};
 use crate::system::Shape;
@@ -32,20 +31,18 @@ impl Script for Slice {
     async fn play(&self, run: &Run, report: &mut Report) -> Result<()> {
         let Run { traffic, hold, .. } = run;
         let cores = run.cores.of_nodes() as f64;
-        let find_peak = |first_rate, writes, allowance| {
-            peak::find(first_rate, *hold, allowance, move |searches, length| {
-                traffic.step(Rates { searches, writes }, length, Goal::Searches)
-            })
+        let find_peak = |first_rate, writes, holds| {
+            run.peak(Goal::Searches, first_rate, holds, move |searches| Rates { searches, writes })
         };
         let per_core = |step: &Step| held_rate(step, step.search_millis.len()) / cores;
 
         let first_rate = FIRST_SEARCHES_PER_CORE * cores;
         run.warm_up(Rates { searches: first_rate, writes: 0.0 }).await?;
         println!("raising the search rate, with no writes");
-        let quiet = find_peak(first_rate, 0.0, *hold * 3).await?;
+        let quiet = find_peak(first_rate, 0.0, 3).await?;
 
         println!("raising the search rate, with writes");
-        let busy = find_peak(quiet.rates.searches / 2.0, WRITES_PER_SECOND, *hold * 4).await?;
+        let busy = find_peak(quiet.rates.searches / 2.0, WRITES_PER_SECOND, 4).await?;
 
         println!("timing a seller's search after a 1,000-row edit");
         let length = *hold / 3;

@@ -5,7 +5,6 @@ use async_trait::async_trait;
 use serde_json::json;
 
 use super::{Run, Script, held_rate};
-use crate::peak;
 use crate::report::Report;
 use crate::series::{Series, millis};
 use crate::system::Shape;
@@ -30,8 +29,7 @@ impl Script for Writes {
         run.warm_up(rates(FIRST_WRITES_PER_SECOND)).await?;
 
         println!("raising the write rate");
-        let attempt = |writes, length| traffic.step(rates(writes), length, Goal::Commits);
-        let held = peak::find(FIRST_WRITES_PER_SECOND, *hold, *hold * 6, attempt).await?;
+        let held = run.peak(Goal::Commits, FIRST_WRITES_PER_SECOND, 6, rates).await?;
 
         println!("timing commits of 5,000 rows");
         let edits = traffic.time_edits(5_000, LARGE_EDITS, *hold / 6);

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 
 use super::market::Market;
-use crate::check::{Kind, Sample};
+use crate::check::{Kind, Sample, counts_of};
 use crate::series::millis;
 use crate::system::Pin;
 
@@ -24,7 +24,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const PINNED_SAMPLES_A_MINUTE: u32 = 12;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const STILL_MOMENTS: u32 = 6;
-const SEARCHES_A_STILL_MOMENT: usize = 6;
+const SEARCHES_A_STILL_MOMENT: usize = 28;
+const WHOLE_ANSWERS_A_STILL_MOMENT: usize = 4;
 /// No rank leads to this row, so only probes write to it.
 const PROBE_ID: i64 = 0;
 
@@ -79,10 +80,18 @@ pub async fn sample_fresh_searches(market: &Market) -> Result<()> {
         let search = |body| market.attempt(market.system.search(body, None));
         let answers = join_all(bodies.iter().map(|each| search(&each.body))).await;
         let pin = market.system.pin().await?;
-        for (search, answer) in bodies.into_iter().zip(answers) {
-            let (pin, answers) = (pin.clone(), Vec::from_iter(answer));
-            market.evidence.keep(Sample { kind: Kind::Fresh, pin, body: search.body, answers });
-        }
+        let bodies = bodies.into_iter().map(|search| search.body);
+        let (bodies, answers): (Vec<_>, Vec<_>) =
+            bodies.zip(answers).filter_map(|(body, answer)| Some((body, answer?))).unzip();
+
+        let keep = |kind, body, answers: &[_]| {
+            market.evidence.keep(Sample { kind, pin: pin.clone(), body, answers: answers.into() });
+        };
+        // No answer is counted twice: some are checked in full, and the others in one scan.
+        let whole = WHOLE_ANSWERS_A_STILL_MOMENT.min(bodies.len());
+        (0..whole).for_each(|at| keep(Kind::Fresh, bodies[at].clone(), &answers[at..=at]));
+        let counts = counts_of(bodies[whole..].iter().map(String::as_str))?;
+        keep(Kind::FreshCounts, counts, &answers[whole..]);
     }
     Ok(())
 }

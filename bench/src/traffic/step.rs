@@ -26,6 +26,10 @@ const COMMIT_LIMIT_MILLIS: f64 = 25.0;
 /// A step is given up once this many seconds of its arrivals are unanswered.
 const BACKLOG_SECONDS: f64 = 5.0;
 
+/// A step that cannot pass still runs for this share of its length, or one stall could break a
+/// string of steps and drag the rate down with them.
+const LEAST_SHARE: u32 = 6;
+
 /// Arrivals a second.
 #[derive(Clone, Copy, Debug)]
 pub struct Rates {
@@ -79,6 +83,8 @@ struct Progress {
     goal: Goal,
     /// With more slow requests than this, p99 is sure to be over its limit.
     most_slow: f64,
+    began: Instant,
+    least_length: Duration,
     tally: Mutex<Tally>,
     requests: TaskTracker,
     given_up: CancellationToken,
@@ -149,6 +155,8 @@ impl Progress {
             rates,
             goal,
             most_slow: rate * length.as_secs_f64() / 100.0,
+            began: Instant::now(),
+            least_length: length / LEAST_SHARE,
             tally: Mutex::default(),
             requests: TaskTracker::new(),
             given_up: CancellationToken::new(),
@@ -229,7 +237,8 @@ impl Progress {
         tally.lateness_millis.push(millis(lateness));
         tally.slow += u64::from(is_slow);
         tally.failures += u64::from(has_failed);
-        if self.goal != Goal::None && (has_failed || tally.slow as f64 > self.most_slow) {
+        let is_lost = tally.failures > 0 || tally.slow as f64 > self.most_slow;
+        if is_lost && self.goal != Goal::None && self.began.elapsed() > self.least_length {
             self.given_up.cancel();
         }
     }
@@ -257,6 +266,13 @@ impl Meters {
             feed_messages: self.feed_messages - before.feed_messages,
             feed_bytes: self.feed_bytes - before.feed_bytes,
         }
+    }
+}
+
+impl Step {
+    /// The same step, as if it had had this goal.
+    pub fn judged_by(self, goal: Goal) -> Step {
+        Step { goal, ..self }
     }
 }
 
