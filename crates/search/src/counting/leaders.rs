@@ -24,7 +24,7 @@ use crate::deadline::Deadline;
 use crate::docs::Rows;
 use crate::label::Label;
 
-/// With fewer terms than this for each one wanted, it is as fast to read them all.
+/// With fewer terms than this for each one in a part's top, it is as fast to read them all.
 const TERMS_A_LEADER: usize = 4;
 
 type Text = SmallVec<[u8; 24]>;
@@ -54,7 +54,9 @@ impl<'a> Leaders<'a> {
     /// The counts of the `wanted` most frequent terms, of any that tie with them, and perhaps more.
     pub fn count(mut self, wanted: usize, descending: bool) -> Result<Counts> {
         let mut counts = Counts::of_all();
-        let is_worth_it = self.parts.iter().any(|(_, tally)| tally.len() / TERMS_A_LEADER > wanted);
+        let terms = || self.parts.iter().map(|(_, tally)| tally.len());
+        let in_tops: usize = terms().map(|terms| terms.min(wanted)).sum();
+        let is_worth_it = terms().sum::<usize>() > TERMS_A_LEADER * in_tops;
         let floor = if is_worth_it { self.floor(wanted) } else { 0 };
         if floor < 2 {
             for (view, tally) in &self.parts {
