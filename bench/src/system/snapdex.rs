@@ -71,11 +71,12 @@ impl System for Snapdex {
     }
 
     async fn search(&self, body: &str, pin: Option<&Pin>) -> Result<Bytes> {
-        let body = match pin {
-            Some(Pin(token)) => body.replacen('{', &format!(r#"{{"pit":{{"id":"{token}"}},"#), 1),
-            None => body.into(),
+        let Some(Pin(token)) = pin else {
+            return self.http.post("/listings/_search", body.into()).await;
         };
-        self.http.post("/listings/_search", body).await
+        let body = body.replacen('{', &format!(r#"{{"pit":{{"id":"{token}"}},"#), 1);
+        // The report of a large table may need more than the default time.
+        self.http.post("/listings/_search?timeout=30s", body).await
     }
 
     async fn search_within(&self, session: &Client, body: &str) -> Result<Bytes> {
