@@ -19,7 +19,6 @@ use snapdex_mvcc::{
 };
 use snapdex_query::{Body, Request};
 use snapdex_schema::Key;
-use snapdex_segment::{Doc, Trial, View};
 use tempfile::TempDir;
 
 const SHARD: ShardId = ShardId { generation: Generation(1), number: 0 };
@@ -42,11 +41,10 @@ struct Case {
 const PLAIN: Case =
     Case { name: "clean", cleanup: Cleanup::Automatic, round_percent: None, pin_ticks: None };
 
-const CASES: [Case; 8] = [
+const CASES: [Case; 7] = [
     PLAIN,
     Case { name: "cleaned", ..PLAIN },
     Case { name: "off", cleanup: Cleanup::Off, ..PLAIN },
-    Case { name: "in-place", cleanup: Cleanup::InPlace, pin_ticks: Some(TICKS), ..PLAIN },
     Case { name: "one-pin", pin_ticks: Some(TICKS), ..PLAIN },
     Case { name: "two-pins", round_percent: Some(100), pin_ticks: Some(100), ..PLAIN },
     Case { name: "five-pins", round_percent: Some(30), pin_ticks: Some(30), ..PLAIN },
@@ -77,7 +75,6 @@ fn main() {
     let searches: Vec<String> = searches.map(|search| search.body).collect();
     let fresh: Vec<_> = shards.iter().map(|shard| (shard, shard.now())).collect();
     compare("a fresh search", &fresh, &searches);
-    compare_trials(&shards, &searches);
 
     let pinned = shards.iter().flat_map(|shard| shard.pins.iter().map(move |pin| (shard, pin)));
     let pinned = pinned.map(|(shard, pin)| (shard, pin.clone()));
@@ -126,52 +123,6 @@ fn compare(what: &str, askers: &[(&Shard, Snapshot)], bodies: &[String]) {
             time.div_duration_f64(times[0]),
             views.len(),
         );
-    }
-}
-
-fn compare_trials(shards: &[Shard], bodies: &[String]) {
-    let views = |name| {
-        let shard = shards.iter().find(|shard| shard.case.name == name).unwrap();
-        shard.replica.state().views(&shard.now()).unwrap()
-    };
-    let with = |trial: fn(&View) -> Trial| -> Vec<View> {
-        views("in-place").iter().map(|view| view.clone().with_trial(trial(view))).collect()
-    };
-    let positions = with(|view| {
-        let life = |doc| [1, if view.contains(Doc(doc)) { u64::MAX } else { 2 }];
-        Trial::Positions((0..view.part().len()).map(life).collect(), 3)
-    });
-    let ids = with(|view| {
-        let docs = 0..view.part().len();
-        let dead = docs.clone().map(Doc).filter(|&doc| !view.contains(doc));
-        let side_records = dead.map(|doc| (doc, u64::from(doc.0) + 1)).collect();
-        Trial::Ids(docs.map(u64::from).collect(), side_records, (1 << 40..).take(100).collect())
-    });
-    let ways = [
-        ("clean", views("clean")),
-        ("ids", ids),
-        ("positions", positions),
-        ("bitmap", views("in-place")),
-        ("history segments", views("off")),
-    ];
-    let (mapping, mut times, mut matches) = (table::mapping(), [Duration::ZERO; 5], [0; 5]);
-    let deadline = Instant::now() + Duration::from_hours(1);
-    for bodies in bodies.chunks(100) {
-        let parse = |body: &String| Request::parse(&Body::parse(body).unwrap(), &mapping, 0);
-        let requests: Vec<Request> = bodies.iter().map(|body| parse(body).unwrap()).collect();
-        for (way, (_, views)) in ways.iter().enumerate() {
-            let total = |request| {
-                snapdex_search::answer(request, &mapping, views, deadline).unwrap().total()
-            };
-            matches[way] += timed(&mut times[way], || requests.iter().map(total).sum::<u64>());
-        }
-    }
-    println!("\nways of deciding visibility");
-    for (way, (name, _)) in ways.iter().enumerate() {
-        assert_eq!(matches[way], matches[0]);
-        let (searches, ratio) = (bodies.len() as u32, times[way].div_duration_f64(times[0]));
-        let (time, matches) = (times[way] / searches, matches[way] / u64::from(searches));
-        println!("  {name:16} {time:9.1?} {ratio:5.2}× {matches} matches");
     }
 }
 

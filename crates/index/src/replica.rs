@@ -254,10 +254,7 @@ impl Replica {
         let places = self.policy.choose(segments, self.state.limits.segment_docs)?;
         let inputs = places.into_iter().map(|place| ledgers[place].clone()).collect();
 
-        let plan = match self.policy.cleanup {
-            Cleanup::InPlace => self.plan(inputs, Census::together),
-            _ => self.plan(inputs, Census::apart),
-        };
+        let plan = self.plan(inputs, Census::apart);
         self.merging.extend(plan.inputs.iter().map(|input| input.id));
         self.merging.extend(plan.outputs.iter().map(|&(id, _)| id));
         Some(self.job(Task::Merge(plan)))

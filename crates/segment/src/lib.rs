@@ -34,5 +34,5 @@ pub use reader::Reader;
 pub use segment::Segment;
 pub use tail::Tail;
 pub use terms::{Postings, Terms};
-pub use view::{FieldTotals, Trial, View};
+pub use view::{FieldTotals, View};
 pub use write::{DocMap, write};

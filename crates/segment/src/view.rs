@@ -24,17 +24,6 @@ type Page = [u64; PAGE_WORDS];
 pub struct View {
     part: Part,
     visible: Arc<Visible>,
-    trial: Option<Arc<Trial>>,
-}
-
-/// Other ways of deciding whether a match is visible, for comparison. Scans and BM25's totals
-/// still use the bitmap, which flatters them.
-#[derive(Debug)]
-pub enum Trial {
-    /// Where each doc began and ended, and the snapshot's position.
-    Positions(Vec<[u64; 2]>, u64),
-    /// Each doc's writer, the writers of side records, and the writers that have not committed.
-    Ids(Vec<u64>, foldhash::HashMap<Doc, u64>, foldhash::HashSet<u64>),
 }
 
 #[derive(Clone, Debug)]
@@ -57,11 +46,7 @@ impl View {
     /// A view in which nothing is visible.
     pub fn none(part: Part) -> View {
         let totals = vec![FieldTotals::default(); part.mapping().fields.len()];
-        View {
-            trial: None,
-            part,
-            visible: Arc::new(Visible { pages: Vec::new(), count: 0, totals }),
-        }
+        View { part, visible: Arc::new(Visible { pages: Vec::new(), count: 0, totals }) }
     }
 
     /// A view of every doc that the part has now.
@@ -119,29 +104,9 @@ impl View {
         self.word(doc.index() / 64) >> (doc.0 % 64) & 1 == 1
     }
 
-    /// Whether it decides matches in another way.
-    pub fn has_trial(&self) -> bool {
-        self.trial.is_some()
-    }
-
-    /// The same view, deciding matches in another way.
-    pub fn with_trial(self, trial: Trial) -> View {
-        View { trial: Some(Arc::new(trial)), ..self }
-    }
-
     /// Keeps the docs that are visible.
     pub fn retain(&self, docs: &mut Vec<Doc>) {
-        match self.trial.as_deref() {
-            None => Doc::retain(docs, |doc| self.contains(doc)),
-            Some(Trial::Positions(lives, at)) => Doc::retain(docs, |doc| {
-                let [began, ended] = lives[doc.index()];
-                (began <= *at) & (*at < ended)
-            }),
-            Some(Trial::Ids(created, side_records, open)) => Doc::retain(docs, |doc| {
-                !open.contains(&created[doc.index()])
-                    && side_records.get(&doc).is_none_or(|writer| open.contains(writer))
-            }),
-        }
+        Doc::retain(docs, |doc| self.contains(doc));
     }
 
     /// One word of the bitmap, which goes on for ever with zeros.

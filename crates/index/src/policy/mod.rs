@@ -67,8 +67,6 @@ pub enum Cleanup {
     Automatic,
     /// It removes none. They are still moved out of the way of fresh searches.
     Off,
-    /// It removes none, and leaves them where they are.
-    InPlace,
 }
 
 /// A part's id, and what it holds.
@@ -138,11 +136,6 @@ impl Policy {
 
     /// The places of the segments to rewrite next.
     pub fn choose(&self, segments: &[Holding], segment_docs: u32) -> Option<Vec<usize>> {
-        if self.cleanup == Cleanup::InPlace {
-            let docs = |(_, all): &Holding| (all.current + all.pinned + all.removable) as u32;
-            let sizes: Vec<u32> = segments.iter().map(docs).collect();
-            return Some(tiers::choose_merge(&sizes, segment_docs)?.collect());
-        }
         let unread = places(segments, |&(id, census)| {
             census.kind() == Kind::Removable && (self.removes_from(id) || census.removable == 0)
         });

@@ -111,14 +111,8 @@ impl Weights<'_> {
 }
 
 fn visible(mut postings: Postings, view: &View) -> u64 {
-    let (mut count, mut docs) = (0, Vec::new());
+    let mut count = 0;
     while postings.next_block() {
-        if view.has_trial() {
-            postings.docs().clone_into(&mut docs);
-            view.retain(&mut docs);
-            count += docs.len() as u64;
-            continue;
-        }
         count += postings.docs().iter().filter(|&&doc| view.contains(doc)).count() as u64;
     }
     count
