@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p snapdex-index --example dead -- ROWS SEARCHES [CASE…]`
 //!
-//! Each case builds one shard, makes one and a half dead versions a row, and comes to rest. Updates
+//! Each case builds one shard, updates its rows, and comes to rest. Updates
 //! change no value, so every shard must give the clean one's totals at every snapshot. The shards
 //! then take turns at the same searches on one thread, which is timed by its own CPU clock.
 
@@ -18,7 +18,7 @@ use snapdex_mvcc::{
     Marks, Position, Serial, ShardId, Snapshot, Stamp, Writer,
 };
 use snapdex_query::{Body, Request};
-use snapdex_schema::Key;
+use snapdex_schema::{Key, Mapping};
 use tempfile::TempDir;
 
 const SHARD: ShardId = ShardId { generation: Generation(1), number: 0 };
@@ -31,6 +31,8 @@ const COMMIT_ROWS: u64 = 100;
 struct Case {
     name: &'static str,
     cleanup: Cleanup,
+    /// How many updates there are for every hundred rows.
+    update_percent: u64,
     /// The updates go round this many hundredths of the rows, which are scattered over the table.
     /// With none, each picks any row at random.
     round_percent: Option<u64>,
@@ -38,13 +40,20 @@ struct Case {
     pin_ticks: Option<u64>,
 }
 
-const PLAIN: Case =
-    Case { name: "clean", cleanup: Cleanup::Automatic, round_percent: None, pin_ticks: None };
+const PLAIN: Case = Case {
+    name: "cleaned",
+    cleanup: Cleanup::Automatic,
+    update_percent: 150,
+    round_percent: None,
+    pin_ticks: None,
+};
 
-const CASES: [Case; 7] = [
+const CASES: [Case; 8] = [
+    Case { name: "clean", update_percent: 0, ..PLAIN },
     PLAIN,
-    Case { name: "cleaned", ..PLAIN },
     Case { name: "off", cleanup: Cleanup::Off, ..PLAIN },
+    // Nearly as many dead as a shard at rest leaves in its live segments.
+    Case { name: "sprinkled", cleanup: Cleanup::Off, update_percent: 3, ..PLAIN },
     Case { name: "one-pin", pin_ticks: Some(TICKS), ..PLAIN },
     Case { name: "two-pins", round_percent: Some(100), pin_ticks: Some(100), ..PLAIN },
     Case { name: "five-pins", round_percent: Some(30), pin_ticks: Some(30), ..PLAIN },
@@ -74,14 +83,14 @@ fn main() {
     let searches = (0..arguments[1].parse().unwrap()).map(|_| catalogue.fresh_search(&mut random));
     let searches: Vec<String> = searches.map(|search| search.body).collect();
     let fresh: Vec<_> = shards.iter().map(|shard| (shard, shard.now())).collect();
-    compare("a fresh search", &fresh, &searches);
+    compare("a fresh search", &fresh, &searches, 3);
 
     let pinned = shards.iter().flat_map(|shard| shard.pins.iter().map(move |pin| (shard, pin)));
     let pinned = pinned.map(|(shard, pin)| (shard, pin.clone()));
     let old: Vec<_> = fresh[..1].iter().cloned().chain(pinned).collect();
-    compare("the first report", &old, &[FINANCE_REPORT.into()]);
-    compare("a later report", &old, &vec![FINANCE_REPORT.into(); 7]);
-    compare("a search at a pin", &old, &searches[..searches.len() / 5]);
+    compare("the first report", &old, &[FINANCE_REPORT.into()], 1);
+    compare("a later report", &old, &[FINANCE_REPORT.into()], 5);
+    compare("a search at a pin", &old, &searches[..searches.len() / 5], 3);
 
     for shard in &mut shards[1..] {
         shard.pins.clear();
@@ -92,36 +101,34 @@ fn main() {
 }
 
 /// Prints the mean CPU that each shard takes at its snapshot, and how that compares with the first.
-fn compare(what: &str, askers: &[(&Shard, Snapshot)], bodies: &[String]) {
+/// Only the quickest of several `tries` counts, since other work on the machine only ever adds.
+fn compare(what: &str, askers: &[(&Shard, Snapshot)], bodies: &[String], tries: usize) {
     let mapping = table::mapping();
     let mut times = vec![Duration::ZERO; askers.len()];
     // Each takes many searches in a row, or none would find anything in the processor's caches.
     for bodies in bodies.chunks(100) {
         let parse = |body: &String| Request::parse(&Body::parse(body).unwrap(), &mapping, 0);
         let requests: Vec<Request> = bodies.iter().map(|body| parse(body).unwrap()).collect();
-        let mut expected = None;
-        for ((shard, snapshot), time) in askers.iter().zip(&mut times) {
-            let (state, deadline) =
-                (shard.replica.state(), Instant::now() + Duration::from_hours(1));
-            let total = |request| {
-                let views = state.views(snapshot).unwrap();
-                snapdex_search::answer(request, &mapping, &views, deadline).unwrap().total()
-            };
-            let totals: Vec<u64> = timed(time, || requests.iter().map(total).collect());
-            assert_eq!(totals, *expected.get_or_insert_with(|| totals.clone()));
+        let (mut expected, mut least) = (None, vec![Duration::MAX; askers.len()]);
+        for _ in 0..tries {
+            for ((shard, snapshot), least) in askers.iter().zip(&mut least) {
+                let mut time = Duration::ZERO;
+                let totals = timed(&mut time, || shard.totals(snapshot, &mapping, &requests));
+                assert_eq!(totals, *expected.get_or_insert_with(|| totals.clone()));
+                *least = time.min(*least);
+            }
         }
+        times.iter_mut().zip(least).for_each(|(time, least)| *time += least);
     }
     println!("\n{what}");
     for ((shard, snapshot), time) in askers.iter().zip(&times) {
-        let views = shard.replica.state().views(snapshot).unwrap();
-        let docs: u32 = views.iter().map(|view| view.part().len()).sum();
+        let (docs, parts) = shard.searched(snapshot);
         println!(
-            "  {:10} at {:6} {:9.3} ms {:5.2}×  {docs:9} docs in {} parts",
+            "  {:10} at {:6} {:9.3} ms {:5.2}×  {docs:9} docs in {parts} parts",
             shard.case.name,
             snapshot.position,
             time.as_secs_f64() * 1e3 / bodies.len() as f64,
             time.div_duration_f64(times[0]),
-            views.len(),
         );
     }
 }
@@ -147,7 +154,7 @@ impl Shard {
         };
         shard.replica.set_cleanup(case.cleanup);
         shard.build(catalogue);
-        if case.name != PLAIN.name {
+        if case.update_percent > 0 {
             shard.in_jobs = Duration::ZERO;
             shard.churn(catalogue);
             shard.describe("busy");
@@ -173,16 +180,34 @@ impl Shard {
             Some(percent) => update % (rows * percent / 100),
             None => random.below(rows),
         });
+        let mut live_share = 0.0;
         for tick in 0..TICKS {
             if self.case.pin_ticks.is_some_and(|ticks| tick % ticks == 0) {
                 self.pins.push(self.now());
             }
-            for _ in 0..rows * 3 / 2 / TICKS / COMMIT_ROWS {
+            for _ in 0..rows * self.case.update_percent / 100 / TICKS / COMMIT_ROWS {
                 let ids = ranks.by_ref().map(|rank| catalogue.id_of_rank(rank));
                 self.update(catalogue, ids.take(COMMIT_ROWS as usize));
             }
             self.tick();
+            live_share += rows as f64 / f64::from(self.searched(&self.now()).0) / TICKS as f64;
         }
+        println!("{:10} live segments were {:.1}% live", self.case.name, 100.0 * live_share);
+    }
+
+    fn totals(&self, snapshot: &Snapshot, mapping: &Mapping, requests: &[Request]) -> Vec<u64> {
+        let (state, deadline) = (self.replica.state(), Instant::now() + Duration::from_hours(1));
+        let total = |request| {
+            let views = state.views(snapshot).unwrap();
+            snapdex_search::answer(request, mapping, &views, deadline).unwrap().total()
+        };
+        requests.iter().map(total).collect()
+    }
+
+    /// The docs and the parts that a search at `snapshot` goes through.
+    fn searched(&self, snapshot: &Snapshot) -> (u32, usize) {
+        let views = self.replica.state().views(snapshot).unwrap();
+        (views.iter().map(|view| view.part().len()).sum(), views.len())
     }
 
     fn update(&mut self, catalogue: &Catalogue, ids: impl Iterator<Item = i64>) {

@@ -159,6 +159,7 @@ fn a_pin_costs_one_more_version_a_row_and_gives_it_all_back() {
     settle(&mut shard.replica);
     let Stats { live_versions, pinned_versions, removable_versions, .. } = shard.stats();
     assert_eq!([live_versions, pinned_versions, removable_versions], [ROWS as u64, ROWS as u64, 0]);
+    println!("heap while pinned {}", shard.heap_bytes());
     assert!(shard.disk_bytes() <= 2.2 * fresh_disk, "{} of {fresh_disk}", shard.disk_bytes());
 
     let pin = shard.pins.remove(0);
