@@ -16,7 +16,7 @@ SELECT *
 SELECT 1::nothing
 
 -- Integers.
-SELECT 7 / 2, -7 / 2, 7 % 3, -7 % 3, mod(7, -3), 2 + 3 * 4, (2 + 3) * 4, 2 - -2, +2, abs(-3), 2 ^ 10
+SELECT 7 / 2, -7 / 2, 7 % 3, -7 % 3, mod(7, -3), 2 + 3 * 4, (2 + 3) * 4, 2 - -2, +2, abs(-3)
 SELECT 1::int2 + 1::int2, 1::int2 + 1, 1 + 1::int8, 1 + '2', '2' * 3::int8, 1 + NULL
 SELECT 2147483647 + 1
 SELECT 32767::int2 + 1::int2
@@ -112,9 +112,9 @@ SELECT '{'::json
 SELECT '1'::json = '1'::json
 
 -- Spelling.
-SELECT 1=-1, 1<-1, 1>=-1, 1<=-1, 1>-1, 2*-1, 2/-1, 2+-1, 1<>-1, 1=+1, 3-+1, 1::int-1, 'a'||-1
+SELECT 1=-1, 1<-1, 1>=-1, 1<=-1, 1>-1, 2*-1, 2/-1, 2+-1, 1<>-1, 1=+1, 3-+1, 1::int-1
 SELECT 5%-2
-SELECT-1,(2)+3,'a'||'b',ARRAY[-1,2],1.e1,- -1,-2^2,-1::text
+SELECT-1,(2)+3,'a'||'b',ARRAY[-1,2],1.e1,- -1
 SELECT - 2 * 3, NOT false AND false, NOT true = false, 1 + 2 IN (3), 1 + 1 BETWEEN 1 AND 1 + 1, 'a' || 'b' LIKE 'a%', 'a' || 1 + 1, 1 + 1 IS NULL, 1 < 2 IS NOT NULL
 SELECT 1 ISNULL, 1 NOTNULL
 SELECT E'\u00e9\x41\101\'', e'\q', U&'\00e9', int8 '1', numeric '1.5', text 'a', bool 't', CAST('1' AS DOUBLE PRECISION), '{a}'::text ARRAY

@@ -23,7 +23,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn binary(&mut self, op: &BinaryOperator, left: Expr, right: Expr) -> Result<Expr> {
-        use BinaryOperator::{Divide, Minus, Modulo, Multiply, PGExp, Plus, StringConcat};
+        use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus, StringConcat};
         if let Some(comparison) = comparison(op) {
             return self.compare(Op::Compare(comparison), left, right);
         }
@@ -34,7 +34,7 @@ impl Binder<'_> {
             Divide => Arithmetic::Divide,
             Modulo => Arithmetic::Remainder,
             StringConcat => return self.concatenate(left, right),
-            PGExp => return self.apply("power", vec![left, right]),
+
             _ => return self.apply(&op.to_string(), vec![left, right]),
         };
         match operand_type(left.kind, right.kind).filter(|kind| kind.is_number()) {

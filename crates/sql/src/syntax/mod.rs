@@ -91,19 +91,42 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     if tokens.len() > MAX_TOKENS { Err(too_long()) } else { Ok(respell(tokens)) }
 }
 
-/// Mends the words that the parser would not read as PostgreSQL does.
+/// Mends the tokens that the parser would not read as PostgreSQL does.
 fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut respelt = Vec::with_capacity(tokens.len());
-    for mut token in tokens {
-        if let Token::Word(word @ Word { quote_style: None, .. }) = &mut token.token {
-            if matches!(word.keyword, Keyword::TOP | Keyword::DIRECTORY) {
-                word.keyword = Keyword::NoKeyword;
-            } else if word.value.eq_ignore_ascii_case("isnull") {
-                respelt.push(TokenWithSpan::new(Token::make_keyword("IS"), token.span));
-                token.token = Token::make_keyword("NULL");
+    for TokenWithSpan { token, span } in tokens {
+        let mut push = |token| respelt.push(TokenWithSpan { token, span });
+        match &token {
+            Token::Word(Word { keyword: Keyword::TOP | Keyword::DIRECTORY, value, .. }) => {
+                let (value, keyword) = (value.clone(), Keyword::NoKeyword);
+                push(Token::Word(Word { value, quote_style: None, keyword }));
             }
+            Token::Word(Word { value, quote_style: None, .. })
+                if value.eq_ignore_ascii_case("isnull") =>
+            {
+                ["IS", "NULL"].map(Token::make_keyword).into_iter().for_each(push);
+            }
+            // The sign in `a>=-1` belongs to the number.
+            Token::CustomBinaryOperator(text) if let Some(tokens) = split_signs(text) => {
+                tokens.for_each(push);
+            }
+            _ => push(token),
         }
-        respelt.push(token);
     }
     respelt
+}
+
+fn split_signs(operator: &str) -> Option<impl Iterator<Item = Token>> {
+    let head = operator.trim_end_matches(['+', '-']);
+    let first = match head {
+        "" => None,
+        "<" => Some(Token::Lt),
+        ">" => Some(Token::Gt),
+        "<=" => Some(Token::LtEq),
+        ">=" => Some(Token::GtEq),
+        "<>" => Some(Token::Neq),
+        _ => return None,
+    };
+    let sign = |sign| if sign == '-' { Token::Minus } else { Token::Plus };
+    Some(first.into_iter().chain(operator[head.len()..].chars().map(sign)))
 }
