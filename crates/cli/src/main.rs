@@ -63,7 +63,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     let runtime = tokio::runtime::Runtime::new()?;
-    if matches!(command, Command::Store(_)) {
+    if matches!(command, Command::Store(_) | Command::Node(_)) {
         runtime.spawn(return_free_memory());
     }
     let done = |()| ExitCode::SUCCESS;
@@ -85,7 +85,7 @@ fn run(command: Command) -> Result<ExitCode> {
 }
 
 /// By itself the allocator gives memory back only while it is busy, and only in whole huge pages,
-/// so a store that fell idle after a large load would stay near its peak.
+/// so a process that fell idle after a large load or a cleanup would stay near its peak.
 async fn return_free_memory() {
     const HUGE_PAGES_MAY_BE_SPLIT: std::ffi::c_long = 1;
     // SAFETY: this stores a number that only steers purging, and either value of it is sound.
