@@ -87,7 +87,7 @@ impl Horizons<'_> {
     async fn advance(&self) -> Result<(), Deposed> {
         let _advancing = self.holders.advancing.lock().await;
         let (last, lease) = (self.state.retention(), self.holders.leases.oldest(Instant::now()));
-        let horizon = next(&last, &self.state.database().kept(), None);
+        let horizon = next(&last, &self.state.database().kept(), lease.map(|lease| lease.oldest));
         if horizon != *last.horizon {
             self.queue.push(Operation::Horizon(horizon.into())).await?;
         }
