@@ -67,7 +67,8 @@ the quieter and the busier run.
 The old snapshot is the weak spot, and the one case in which sets would win for a small search: it is rewound
 from the newest view by every search that uses it. That suits a report every ten seconds, and not paging through
 an old pin. Keeping a pin's views between searches would cure it. History is also held in memory, and grows
-until cleanup trims it.
+until cleanup trims it. (Both have since been done: see [deciding visibility](deciding-visibility.md) and
+[the cleanup policy](cleanup-policy.md).)
 
 ## Wrong guesses
 
