@@ -4,10 +4,10 @@
 //! finds its ports free when it comes back. A lock on a file reserves each range.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpStream};
 use std::ops::Range;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::wait_for;
 
@@ -40,8 +40,9 @@ impl Ports {
         fs::create_dir_all(&locks)?;
         let lock = File::create(locks.join(first.to_string()))?;
         lock.try_lock()?;
+        // A trial listener would not do: another thread's fork could keep it open for a while.
         for port in first..first + EACH {
-            TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
+            ensure!(TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err(), "{port} is in use");
         }
         Ok(Ports { first, _lock: lock })
     }

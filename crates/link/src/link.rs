@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_mvcc::{Generation, Incarnation, Position, Snapshot, Writer};
+use snapdex_protocol::Network;
 use snapdex_protocol::to_node::{ChangeMap, Report, Search};
-use snapdex_protocol::{Network, map};
 use snapdex_schema::{ErrorKind, IndexDefinition, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -64,7 +64,7 @@ impl Link {
         }
         let shared = link.0.clone();
         link.spawn(async move {
-            tokio::join!(map::follow(&shared.nodes.network, &shared.nodes.map), shared.upkeep());
+            tokio::join!(shared.nodes.map.follow(&shared.nodes.network), shared.upkeep());
         });
         link
     }
@@ -165,7 +165,7 @@ impl Shared {
 
             // No generation is on its way into the map while we decide.
             let not_adding = self.last_generation.lock().await;
-            let mut map = map::ClusterMap::clone(&self.nodes.map.borrow());
+            let mut map = Arc::unwrap_or_clone(self.nodes.map.get());
             let wanted: Vec<Generation> = self.indexes.lock().keys().copied().collect();
             let is_unwanted = |generation: &Generation| {
                 self.may_drop(*generation) && wanted.binary_search(generation).is_err()

@@ -7,9 +7,8 @@ use std::time::Duration;
 use snapdex_mvcc::Generation;
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::to_node::{ChangeMap, NotLeader, Search};
-use snapdex_protocol::{MemberId, Network, Request};
+use snapdex_protocol::{MapCopy, MemberId, Network, Request};
 use snapdex_schema::{ErrorKind, Result};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long the cluster may make no progress before whoever waits for it is failed.
@@ -22,7 +21,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// The connections to the nodes, and a copy of their map.
 pub struct Nodes {
     pub network: Network,
-    pub map: watch::Sender<Arc<ClusterMap>>,
+    pub map: MapCopy,
     next_coordinator: AtomicUsize,
 }
 
@@ -34,7 +33,7 @@ pub struct Leader {
 
 impl Nodes {
     pub fn new(network: Network) -> Self {
-        Nodes { network, map: watch::Sender::default(), next_coordinator: AtomicUsize::new(0) }
+        Nodes { network, map: MapCopy::default(), next_coordinator: AtomicUsize::new(0) }
     }
 
     /// Waits until the map says where `generation` lives.
@@ -57,7 +56,7 @@ impl Nodes {
                  are down",
             )
         })?;
-        map.clone().offer_to(&self.map);
+        self.map.offer(map.clone());
         Ok(map)
     }
 

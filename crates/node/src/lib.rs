@@ -28,7 +28,7 @@ use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, TryFutureExt};
 use snapdex_consensus::Consensus;
 use snapdex_protocol::upkeep::Vouch;
-use snapdex_protocol::{Cluster, Folder, Network, Router, bind};
+use snapdex_protocol::{Cluster, Folder, MapCopy, Network, Router, bind};
 use tokio::runtime::Runtime;
 
 use crate::database::Database;
@@ -67,7 +67,7 @@ pub async fn run(config: Config) -> Result<()> {
     let network = Network::new(&cluster);
     let database = Database::new(network.clone());
     let consensus = Consensus::open(&folder.path().join("log"), me, network.clone())?;
-    let map = map::Copy::default();
+    let map = MapCopy::default();
     let joined = cluster
         .map_members()
         .contains(&me)
@@ -103,7 +103,7 @@ pub async fn run(config: Config) -> Result<()> {
         tokio::join!(
             shards.feed.follow(&database, metrics),
             coordinator.in_flight.renew(me, &database, &shards.cleanup),
-            snapdex_protocol::map::follow(&network, &map)
+            map.follow(&network)
         );
         Ok(())
     });

@@ -7,6 +7,7 @@
 mod cluster;
 mod folder;
 pub mod map;
+mod map_copy;
 pub mod status;
 pub mod to_database;
 pub mod to_node;
@@ -15,4 +16,5 @@ pub mod upkeep;
 
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
 pub use folder::{Folder, FolderError, write_atomically};
+pub use map_copy::MapCopy;
 pub use transport::{BindError, CallError, Message, Network, Peer, Request, Router, bind};

@@ -6,15 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, ShardId};
 use snapdex_schema::IndexDefinition;
-use tokio::sync::watch;
 
-use crate::to_node::{LONG_POLL, WatchMap};
-use crate::{MemberId, Network};
+use crate::MemberId;
 
 /// One version of the map.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,17 +49,6 @@ impl ClusterMap {
     pub fn has_dropped(&self, generation: Generation) -> bool {
         generation <= self.latest && !self.layouts.contains_key(&generation)
     }
-
-    /// Makes this the map that `copy` holds, unless it holds a later one.
-    pub fn offer_to(self: Arc<Self>, copy: &watch::Sender<Arc<ClusterMap>>) {
-        copy.send_if_modified(|held| {
-            let is_later = self.version > held.version;
-            if is_later {
-                *held = self;
-            }
-            is_later
-        });
-    }
 }
 
 impl Layout {
@@ -71,19 +57,4 @@ impl Layout {
         let id = |number| ShardId { generation: self.generation, number };
         (0..).map(id).zip(self.shards.iter().map(Vec::as_slice))
     }
-}
-
-/// Keeps `copy` up to date with whichever of the map's members knows most. It never ends.
-pub async fn follow(network: &Network, copy: &watch::Sender<Arc<ClusterMap>>) {
-    let follow_one = |member| async move {
-        loop {
-            let request = WatchMap { after: copy.borrow().version };
-            match tokio::time::timeout(2 * LONG_POLL, network.call(member, &request)).await {
-                Ok(Ok(Some(map))) => map.offer_to(copy),
-                Ok(Ok(None)) => {}
-                _ => tokio::time::sleep(Duration::from_millis(50)).await,
-            }
-        }
-    };
-    futures::future::join_all(network.cluster().map_members().into_iter().map(follow_one)).await;
 }

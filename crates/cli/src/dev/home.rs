@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
 use super::Arguments;
-use super::processes::retry;
+use super::retry::retry;
 
 const SHAPE: &str = "dev.json";
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 
 use super::home::{Home, Shape};
-use super::processes::retry;
+use super::retry::retry;
 use crate::manifest::{Manifest, Process, Role};
 
 pub const NODES: RangeInclusive<i64> = 1..=200;

@@ -14,6 +14,7 @@ mod demo;
 mod home;
 mod layout;
 mod processes;
+mod retry;
 mod welcome;
 
 use std::path::PathBuf;
@@ -26,12 +27,12 @@ use tokio::time::{Instant, sleep};
 
 use self::home::{Demo, Home};
 use self::processes::Children;
+use self::retry::POLL_INTERVAL;
 use crate::client::Client;
 use crate::manifest::{DEFAULT_DIR, Manifest};
 use crate::terminal::{say, spinner, warn};
 use crate::upkeep::set_cleanup;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Run a local cluster, until Ctrl-C

@@ -14,10 +14,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, Signal, System, UpdateKind};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::POLL_INTERVAL;
 use super::home::Home;
+use super::retry::{POLL_INTERVAL, retry};
 use crate::manifest::Process;
 
 const TERMINATE_PATIENCE: Duration = Duration::from_secs(3);
@@ -142,20 +142,6 @@ impl Death {
 impl fmt::Display for Death {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} has ended ({}); see {}", self.name, self.status, self.log.display())
-    }
-}
-
-/// Repeats `attempt` until it succeeds, or returns its last error once `patience` is spent.
-pub async fn retry<T, E>(
-    patience: Duration,
-    mut attempt: impl FnMut() -> Result<T, E>,
-) -> Result<T, E> {
-    let deadline = Instant::now() + patience;
-    loop {
-        match attempt() {
-            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-            outcome => return outcome,
-        }
     }
 }
 

@@ -19,7 +19,7 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::status::GroupReport;
 use snapdex_protocol::to_node::{ChangeMap, NotLeader, Report};
-use snapdex_protocol::{Network, write_atomically};
+use snapdex_protocol::{MapCopy, Network, write_atomically};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
@@ -29,9 +29,6 @@ const GROUP: GroupId = GroupId(1);
 const FILE: &str = "map";
 /// How long a node may take to show that it is up, if it is to be given new shards.
 const ROLL_CALL: Duration = Duration::from_secs(1);
-
-/// A process's copy of the map.
-pub type Copy = watch::Sender<Arc<ClusterMap>>;
 
 #[derive(Serialize, Deserialize)]
 enum Edit {
@@ -43,7 +40,7 @@ enum Edit {
 pub struct MapMember {
     group: Group,
     network: Network,
-    copy: Copy,
+    copy: MapCopy,
     applied: watch::Receiver<u64>,
 }
 
@@ -60,7 +57,7 @@ impl MapMember {
         dir: &Path,
         consensus: &Consensus,
         network: Network,
-        copy: Copy,
+        copy: MapCopy,
     ) -> Result<(MapMember, impl Future<Output = Result<()>> + use<>)> {
         let path = dir.join(FILE);
         let saved = match Saved::read(&path) {
@@ -88,7 +85,7 @@ impl MapMember {
                 let nodes = &self.network.cluster().nodes;
                 let roll_call = Report { expected: Position(0) };
                 let up = self.network.survey(nodes, &roll_call, ROLL_CALL).await;
-                let turn = self.copy.borrow().version as usize;
+                let turn = self.copy.get().version as usize;
                 let shards = placement::place(&definition, nodes, |id| up.contains_key(&id), turn);
                 let witnesses = up.values().map(|report| report.boot).collect();
                 Edit::Add(Box::new(Layout { generation, definition, start, shards, witnesses }))
@@ -97,7 +94,7 @@ impl MapMember {
         let edit = postcard::to_stdvec(&edit).expect("plain data always encodes");
         let index = group::propose(&self.group, edit.into()).await?;
         let _ = self.applied.clone().wait_for(|applied| *applied >= index).await;
-        Ok(self.copy.borrow().clone())
+        Ok(self.copy.get())
     }
 
     pub async fn report(&self) -> GroupReport {
@@ -109,7 +106,7 @@ struct Applier {
     path: PathBuf,
     saved: Saved,
     group: Group,
-    copy: Copy,
+    copy: MapCopy,
     applied: watch::Sender<u64>,
 }
 
@@ -141,7 +138,7 @@ impl Applier {
     fn save(&self) -> Result<()> {
         block_in_place(|| self.saved.write(&self.path))?;
         self.group.checkpointed(self.saved.applied);
-        Arc::new(self.saved.map.clone()).offer_to(&self.copy);
+        self.copy.offer(Arc::new(self.saved.map.clone()));
         self.applied.send_replace(self.saved.applied);
         Ok(())
     }
