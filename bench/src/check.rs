@@ -31,14 +31,18 @@ pub enum Kind {
     FreshCounts,
     /// A search at a pin that was taken among the commits, against a scan.
     Pinned,
-    /// The finance report, against a scan.
+    /// The finance report, against a scan, or against an earlier answer that SQL bore out.
     Report,
+    /// The finance report, against `GROUP BY` at its snapshot.
+    ReportBySql,
     /// A seller's search, against a scan in the same statement.
     Seller,
     /// The total of a seller's search, against the number of rows edited.
     SellerTotal,
     /// A fresh search for a commit that was just acknowledged.
     Probe,
+    /// A fresh search of a shard with dead versions, against the same shard clean.
+    Twin,
 }
 
 /// Answers that one scan can check.
@@ -106,7 +110,8 @@ impl Evidence {
         Ok(self.figures())
     }
 
-    fn figures(&self) -> Value {
+    /// The verdicts so far.
+    pub fn figures(&self) -> Value {
         let verdicts = self.verdicts.lock();
         let each = |figure: fn(&Verdicts) -> u64| -> Value {
             verdicts.iter().map(|(kind, verdicts)| (kind.name(), figure(verdicts))).collect()
@@ -128,6 +133,8 @@ impl Kind {
             Kind::FreshCounts => "fresh_counts",
             Kind::Pinned => "pinned_searches",
             Kind::Report => "reports",
+            Kind::ReportBySql => "reports_against_sql",
+            Kind::Twin => "searches_against_the_clean_shard",
             Kind::Seller => "seller_searches",
             Kind::SellerTotal => "seller_totals",
             Kind::Probe => "freshness_probes",
@@ -135,7 +142,7 @@ impl Kind {
     }
 
     fn is_scanned(self) -> bool {
-        !matches!(self, Kind::SellerTotal | Kind::Probe)
+        !matches!(self, Kind::SellerTotal | Kind::Probe | Kind::Twin)
     }
 }
 

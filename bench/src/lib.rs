@@ -8,9 +8,11 @@
 //! ```
 //!
 //! A scenario is a short script over steps of traffic, and knows nothing of the system that it
-//! measures. A system knows nothing of scenarios but the shape that they ask for.
+//! measures. A system knows nothing of scenarios but the shape that they ask for. The two in
+//! `cleanup` are the exception, since they work Snapdex's own levers.
 
 mod check;
+mod cleanup;
 mod cores;
 mod options;
 mod peak;
@@ -33,7 +35,7 @@ use crate::cores::Cores;
 pub use crate::options::Options;
 use crate::options::SystemName;
 pub use crate::report::Report;
-use crate::scenarios::{Run, Script};
+use crate::scenarios::{Run, Scenario, Script};
 use crate::system::{Snapdex, System};
 use crate::traffic::Traffic;
 
@@ -48,18 +50,8 @@ fn run_through(
     wrap: impl FnOnce(Arc<dyn System>) -> Arc<dyn System>,
 ) -> Result<Report> {
     let began = Instant::now();
-    let script = options.scenario.script()?;
-    let start = match options.system {
-        SystemName::Snapdex => Snapdex::start,
-        other => bail!("the driver cannot run {other} yet; use --system snapdex"),
-    };
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let mut shape = script.shape(options.rows);
-    shape.shards = options.shards.unwrap_or(shape.shards);
-    let cores = Cores::share_out(&cores::allowed()?, shape.nodes);
     println!("{} on {}: {} rows, --seed {seed}", options.scenario, options.system, options.rows);
-    println!("{shape}\n{cores}");
-
     let mut report = Report::default();
     report.add(json!({
         "scenario": options.scenario.to_string(),
@@ -67,6 +59,36 @@ fn run_through(
         "rows": options.rows,
         "seed": seed,
         "hold_seconds": options.hold_seconds,
+    }));
+
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    match (options.scenario, options.system) {
+        (Scenario::Dead, SystemName::Snapdex) => cleanup::dead::run(options, seed, &mut report)?,
+        (Scenario::Report, SystemName::Snapdex) => {
+            cleanup::report::run(options, seed, &mut report)?
+        }
+        _ => run_script(options, seed, wrap, &mut report)?,
+    }
+    report.add(json!({"run_seconds": began.elapsed().as_secs()}));
+    Ok(report)
+}
+
+fn run_script(
+    options: &Options,
+    seed: u64,
+    wrap: impl FnOnce(Arc<dyn System>) -> Arc<dyn System>,
+    report: &mut Report,
+) -> Result<()> {
+    let script = options.scenario.script()?;
+    let start = match options.system {
+        SystemName::Snapdex => Snapdex::start,
+        other => bail!("the driver cannot run {other} yet; use --system snapdex"),
+    };
+    let mut shape = script.shape(options.rows);
+    shape.shards = options.shards.unwrap_or(shape.shards);
+    let cores = Cores::share_out(&cores::allowed()?, shape.nodes);
+    println!("{shape}\n{cores}");
+    report.add(json!({
         "fixed_rate": options.rate,
         "nodes": shape.nodes,
         "shards": shape.shards,
@@ -74,26 +96,31 @@ fn run_through(
         "pinned": cores.are_separate(),
     }));
 
-    rlimit::increase_nofile_limit(u64::MAX)?;
     let system = wrap(Arc::new(start(options, shape, &cores)?));
     let catalogue = Catalogue::new(seed, options.rows);
-    cores::pin_this_thread(&cores.driver)?;
+    drive(&cores.driver.clone(), || system.logs(), async {
+        report.add(system.load(&catalogue).await.context("cannot load the catalogue")?);
+        let traffic = Traffic::start(system.clone(), catalogue, seed, options.hold()).await?;
+        let run = Run { traffic, cores, hold: options.hold(), fixed_rate: options.rate };
+        play(script, run, report).await
+    })
+}
+
+/// Runs `playing` on the driver's `cores` until it ends or a signal comes. A failure shows `logs`.
+fn drive(
+    cores: &[usize],
+    logs: impl FnOnce() -> String,
+    playing: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    cores::pin_this_thread(cores)?;
     tokio::runtime::Runtime::new()?.block_on(async {
-        let playing = async {
-            report.add(system.load(&catalogue).await.context("cannot load the catalogue")?);
-            let traffic = Traffic::start(system.clone(), catalogue, seed, options.hold()).await?;
-            let run = Run { traffic, cores, hold: options.hold(), fixed_rate: options.rate };
-            play(script, run, &mut report).await
-        };
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
-            played = playing => played.inspect_err(|_| eprintln!("{}", system.logs())),
+            played = playing => played.inspect_err(|_| eprintln!("{}", logs())),
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
             _ = terminate.recv() => bail!("terminated"),
         }
-    })?;
-    report.add(json!({"run_seconds": began.elapsed().as_secs()}));
-    Ok(report)
+    })
 }
 
 async fn play(script: &dyn Script, run: Run, report: &mut Report) -> Result<()> {

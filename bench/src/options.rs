@@ -19,8 +19,9 @@ pub struct Options {
     /// What to measure
     #[arg(long, default_value = "snapdex")]
     pub(crate) system: SystemName,
-    /// How many listings to load
+    /// How many listings to load. For dead it is 33000000 unless given, and for report 200000
     #[arg(long, value_name = "N", default_value_t = 10_000_000)]
+    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000")])]
     #[arg(value_parser = value_parser!(u64).range(20_000..=1 << 40))]
     pub(crate) rows: u64,
     /// Turn off whatever the system keeps of earlier results
@@ -36,6 +37,9 @@ pub struct Options {
     /// Hold this many searches or transactions a second, whatever p99 does, and seek no peak
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub(crate) rate: Option<u32>,
+    /// How long the report lasts, in holds
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) minutes: u32,
     /// Shards in the index [default: as the scenario says]
     #[arg(long, value_name = "N")]
     pub(crate) shards: Option<u16>,
@@ -43,6 +47,9 @@ pub struct Options {
     #[arg(long, value_name = "PATH", env = "SNAPDEX_BENCH_DIR")]
     #[arg(default_value_os_t = std::env::temp_dir())]
     pub(crate) dir: PathBuf,
+    /// Keep the stores' folders here instead, such as on a RAM disk if the disk is too small
+    #[arg(long, value_name = "PATH")]
+    pub(crate) store_dir: Option<PathBuf>,
 }
 
 /// The systems that the benchmark compares.

@@ -47,8 +47,40 @@ fn writes_runs() {
 }
 
 #[test]
+fn dead_runs() {
+    let report = run(&options("dead")).unwrap();
+    let figures = last_line(&report);
+    assert!(report.exit_code() == 0 && figures["checked"].as_u64() > Some(0), "{report}");
+    assert!(figures["checks"]["searches_against_the_clean_shard"].as_u64() > Some(0), "{report}");
+    assert!(figures["dead_versions"].as_u64() > Some(30_000), "{report}");
+    assert!(figures["slowdown"].is_number(), "{report}");
+}
+
+#[test]
+fn a_report_outlasts_cleanup_and_a_restart() {
+    let report = run(&options("report --minutes 8")).unwrap();
+    let figures = last_line(&report);
+    let figure = |path: &str| figures.pointer(path).and_then(Value::as_u64).unwrap();
+    assert_eq!(report.exit_code(), 0, "{report}");
+    assert!(
+        figure("/checks/reports") > 3 && figure("/checks/reports_against_sql") == 4,
+        "{report}"
+    );
+    // The pin has kept some versions, but fewer than were ended: others have gone from under it.
+    let pinned = figure("/at_the_end/index/pinned_versions");
+    assert!(0 < pinned && pinned <= 20_001 && pinned < figure("/writes/commits"), "{report}");
+    assert_eq!(figure("/at_the_end/index/removable_versions"), 0, "{report}");
+    let live = figure("/released/index/live_versions");
+    assert!(figure("/at_the_end/store_versions") <= live + pinned, "{report}");
+    assert_eq!(figure("/released/store_versions"), live, "{report}");
+    for kind in ["pinned_versions", "removable_versions", "side_records"] {
+        assert_eq!(figure(&format!("/released/index/{kind}")), 0, "{report}");
+    }
+}
+
+#[test]
 fn what_is_not_there_yet_is_refused() {
-    for arguments in ["dead", "slice --system opensearch"] {
+    for arguments in ["full", "slice --system opensearch"] {
         assert!(run(&options(arguments)).unwrap_err().to_string().contains("yet"));
     }
 }

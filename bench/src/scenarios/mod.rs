@@ -36,8 +36,10 @@ pub enum Scenario {
     Slice,
     /// 60 shards on 6 nodes: the write rate rises until commit p99 breaks
     Writes,
-    /// Not yet
+    /// One shard with 50 M dead versions, against the same shard clean
     Dead,
+    /// A pinned report under writes, with cleanup and a restart: do memory and disk level off?
+    Report,
     /// Not yet
     Failover,
     /// Not yet
@@ -67,7 +69,8 @@ impl Scenario {
         match self {
             Scenario::Slice => Ok(&slice::Slice),
             Scenario::Writes => Ok(&writes::Writes),
-            other => bail!("the driver cannot run {other} yet; it has slice and writes"),
+            Scenario::Dead | Scenario::Report => bail!("{self} runs only with --system snapdex"),
+            other => bail!("the driver cannot run {other} yet"),
         }
     }
 }

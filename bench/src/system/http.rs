@@ -44,6 +44,17 @@ impl Http {
         self.send(&self.nodes[turn % self.nodes.len()], Method::POST, path, body).await
     }
 
+    /// The body of a successful response from one node.
+    pub async fn send_to(
+        &self,
+        node: usize,
+        method: Method,
+        path: &str,
+        body: String,
+    ) -> Result<Bytes> {
+        self.send(&self.nodes[node], method, path, body).await
+    }
+
     /// The body of a successful response from every node.
     pub async fn get_from_all(&self, path: &str) -> Result<Vec<Bytes>> {
         let get = |node| self.send(node, Method::GET, path, String::new());

@@ -4,6 +4,7 @@
 mod http;
 mod snapdex;
 mod table;
+mod upkeep;
 
 use std::fmt;
 
@@ -15,6 +16,7 @@ use snapdex_larkspur::Catalogue;
 use tokio_postgres::Client;
 
 pub use self::snapdex::Snapdex;
+pub use self::upkeep::{Holdings, Reading};
 
 /// The set-up that a scenario asks for.
 #[derive(Clone, Copy, Debug)]

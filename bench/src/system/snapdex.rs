@@ -1,13 +1,18 @@
 //! Snapdex beside its stand-in database, as `snapdex dev` runs them.
 
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::{Value, json};
 use snapdex_larkspur::{Catalogue, table};
 use snapdex_tests::{Cluster, Process};
+use tempfile::TempDir;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::http::Http;
@@ -17,9 +22,11 @@ use crate::cores::{Cores, pin_this_thread};
 use crate::options::Options;
 
 pub struct Snapdex {
-    cluster: Cluster,
+    pub(super) cluster: Arc<Cluster>,
     shape: Shape,
-    http: Http,
+    pub(super) http: Http,
+    /// Declared after the cluster, so that it goes when the stores have.
+    _store_dir: Option<TempDir>,
 }
 
 impl Snapdex {
@@ -31,6 +38,8 @@ impl Snapdex {
         pin_this_thread(&cores.stores)?;
         let cluster = Cluster::options().nodes(shape.nodes).stores(shape.stores);
         let cluster = cluster.under(&options.dir).start()?;
+        let store_dir =
+            options.store_dir.as_ref().map(|to| move_stores(&cluster, to)).transpose()?;
         for (node, cores) in cluster.nodes().into_iter().zip(&cores.nodes) {
             cluster.kill(&node.name)?;
             pin_this_thread(cores)?;
@@ -38,7 +47,15 @@ impl Snapdex {
             cluster.wait_for_green()?;
         }
         let http = Http::new(cluster.nodes().into_iter().map(|node| node.address.clone()));
-        Ok(Snapdex { cluster, shape, http })
+        Ok(Snapdex { cluster: cluster.into(), shape, http, _store_dir: store_dir })
+    }
+
+    /// A search's body, with the pin in it if there is one.
+    pub(super) fn at(pin: Option<&Pin>, body: &str) -> String {
+        match pin {
+            Some(Pin(token)) => body.replacen('{', &format!(r#"{{"pit":{{"id":"{token}"}},"#), 1),
+            None => body.into(),
+        }
     }
 
     async fn wait_for_green(&self) -> Result<()> {
@@ -71,12 +88,9 @@ impl System for Snapdex {
     }
 
     async fn search(&self, body: &str, pin: Option<&Pin>) -> Result<Bytes> {
-        let Some(Pin(token)) = pin else {
-            return self.http.post("/listings/_search", body.into()).await;
-        };
-        let body = body.replacen('{', &format!(r#"{{"pit":{{"id":"{token}"}},"#), 1);
         // The report of a large table may need more than the default time.
-        self.http.post("/listings/_search?timeout=30s", body).await
+        let path = pin.map_or("/listings/_search", |_| "/listings/_search?timeout=30s");
+        self.http.post(path, Snapdex::at(pin, body)).await
     }
 
     async fn search_within(&self, session: &Client, body: &str) -> Result<Bytes> {
@@ -128,6 +142,22 @@ impl System for Snapdex {
     fn logs(&self) -> String {
         self.cluster.logs()
     }
+}
+
+/// Moves each store's folder to a new one under `parent`, and leaves a link in its place.
+fn move_stores(cluster: &Cluster, parent: &Path) -> Result<TempDir> {
+    let dir = TempDir::with_prefix_in("snapdex-stores-", parent)?;
+    for store in cluster.stores() {
+        let moved = std::path::absolute(dir.path().join(&store.name))?;
+        cluster.kill(&store.name)?;
+        // Unlike a rename, `mv` can go from one file system to another.
+        let status = Command::new("mv").arg(&store.dir).arg(&moved).status()?;
+        ensure!(status.success(), "cannot move a store to {}", moved.display());
+        symlink(moved, &store.dir)?;
+        cluster.restart(&store.name)?;
+        cluster.wait_for_green()?;
+    }
+    Ok(dir)
 }
 
 /// Calls `snapdex.*` functions in one statement, and so at one snapshot.

@@ -29,14 +29,19 @@ const WHOLE_ANSWERS_A_STILL_MOMENT: usize = 4;
 /// No rank leads to this row, so only probes write to it.
 const PROBE_ID: i64 = 0;
 
-/// Starts the auditors that go on for the whole run.
-pub async fn start(market: &Arc<Market>) -> Result<()> {
+/// Starts the probes, which go on for the whole run.
+pub async fn start_probing(market: &Arc<Market>) -> Result<()> {
     let row = market.catalogue.listing(PROBE_ID).sql_values();
     let session = market.system.session().await?;
     session.batch_execute(&format!("INSERT INTO listings VALUES {row}")).await?;
+    market.tasks.spawn(keep_probing(market.clone(), session));
+    Ok(())
+}
+
+/// Starts the report and the sampling of pins, which do too.
+pub async fn start_pinning(market: &Arc<Market>) -> Result<()> {
     market.tasks.spawn(keep_reporting(market.clone(), market.system.pin().await?));
     market.tasks.spawn(keep_sampling_pins(market.clone()));
-    market.tasks.spawn(keep_probing(market.clone(), session));
     Ok(())
 }
 

@@ -37,8 +37,20 @@ impl Traffic {
         seed: u64,
         minute: Duration,
     ) -> Result<Traffic> {
+        let traffic = Traffic::start_unpinned(system, catalogue, seed, minute).await?;
+        auditors::start_pinning(&traffic.0).await?;
+        Ok(traffic)
+    }
+
+    /// The same without the report and the samples, whose pins would hold cleanup back.
+    pub async fn start_unpinned(
+        system: Arc<dyn System>,
+        catalogue: Catalogue,
+        seed: u64,
+        minute: Duration,
+    ) -> Result<Traffic> {
         let market = Arc::new(Market::open(system, catalogue, seed, minute).await?);
-        auditors::start(&market).await?;
+        auditors::start_probing(&market).await?;
         market.tasks.spawn(sellers::follow_the_write_rate(market.clone()));
         Ok(Traffic(market))
     }
