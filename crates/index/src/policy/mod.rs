@@ -1,10 +1,11 @@
 //! When to seal, and what to rewrite. Nothing here can change an answer.
 //!
-//! There are three reasons to rewrite segments, and the most pressing goes first:
+//! There are four reasons to rewrite segments, and the most pressing goes first:
 //!
 //! 1. Nobody reads one, so it can go without a byte being written.
 //! 2. There are too many of one kind: see [`tiers`].
 //! 3. Too much of one is *waste*, which its readers step over.
+//! 4. The replica is at rest, and a merge of less even segments would leave searches fewer to visit.
 //!
 //! Rewriting at a waste of one in n copies n versions for each that it clears. So a busy replica
 //! puts up with much more than one at rest, where the work is done once and the gain lasts. Once
@@ -15,6 +16,7 @@ mod census;
 mod tiers;
 
 pub use self::census::{Census, Kind, Output};
+use self::tiers::{BUSY_SKEW, RESTING_SKEW};
 use crate::folder::FileId;
 
 /// The most waste in a segment while the replica is busy.
@@ -142,14 +144,19 @@ impl Policy {
         if let Some(&place) = unread.first() {
             return Some(vec![place]);
         }
-        let crowded = Kind::ALL.into_iter().find_map(|kind| merge(segments, kind, segment_docs));
-        crowded.or_else(|| Some(vec![self.most_wasteful(segments)?]))
+        let merge = |kind, even_skew| merge(segments, kind, segment_docs, even_skew);
+        (Kind::ALL.into_iter().find_map(|kind| merge(kind, BUSY_SKEW)))
+            .or_else(|| Some(vec![self.most_wasteful(segments)?]))
+            .or_else(|| merge(Kind::Live, RESTING_SKEW).filter(|_| self.is_resting(segments)))
+    }
+
+    fn is_resting(&self, segments: &[Holding]) -> bool {
+        let current: u64 = segments.iter().map(|(_, census)| census.current).sum();
+        self.changes.iter().all(|changes| changes * RESTING_VERSIONS <= current)
     }
 
     fn most_wasteful(&self, segments: &[Holding]) -> Option<usize> {
-        let current: u64 = segments.iter().map(|(_, census)| census.current).sum();
-        let is_resting = self.changes.iter().all(|changes| changes * RESTING_VERSIONS <= current);
-        let limit = if is_resting { RESTING_WASTE } else { BUSY_WASTE };
+        let limit = if self.is_resting(segments) { RESTING_WASTE } else { BUSY_WASTE };
         let unclean = segments.iter().filter(|(_, census)| census.removable > 0);
         let copied: u64 = unclean.map(|(_, census)| census.current + census.pinned).sum();
         let is_paid_for =
@@ -168,10 +175,15 @@ impl Policy {
 }
 
 /// Neighbours among the segments of one kind that are worth merging, going by what would be left.
-fn merge(segments: &[Holding], kind: Kind, segment_docs: u32) -> Option<Vec<usize>> {
+fn merge(
+    segments: &[Holding],
+    kind: Kind,
+    segment_docs: u32,
+    even_skew: f64,
+) -> Option<Vec<usize>> {
     let places = places(segments, |(_, census)| census.kind() == kind);
     let sizes: Vec<u32> = places.iter().map(|&at| segments[at].1.count(kind) as u32).collect();
-    Some(places[tiers::choose_merge(&sizes, segment_docs)?].to_vec())
+    Some(places[tiers::choose_merge(&sizes, segment_docs, even_skew)?].to_vec())
 }
 
 fn places(segments: &[Holding], accept: impl Fn(&Holding) -> bool) -> Vec<usize> {

@@ -8,8 +8,11 @@
 
 use std::ops::Range;
 
-/// About four segments of one size.
-const EVEN_SKEW: f64 = 0.3;
+/// The most skew in an even run while the replica is busy: about four segments of one size.
+pub const BUSY_SKEW: f64 = 0.3;
+
+/// The same at rest, where the gain lasts: a segment, and others that come to a third of it.
+pub const RESTING_SKEW: f64 = 0.75;
 
 /// The most segments to put up with, apart from those that are too large to merge with their like.
 const SEGMENTS: usize = 8;
@@ -18,7 +21,7 @@ const SEGMENTS: usize = 8;
 const INPUTS: usize = 16;
 
 /// The run to merge next, given the number of docs in each segment, oldest first.
-pub fn choose_merge(sizes: &[u32], segment_docs: u32) -> Option<Range<usize>> {
+pub fn choose_merge(sizes: &[u32], segment_docs: u32, even_skew: f64) -> Option<Range<usize>> {
     let total = |run: &Range<usize>| sizes[run.clone()].iter().map(|&n| u64::from(n)).sum::<u64>();
     // A segment with only side records has no docs, and counts as having one.
     let skew = |run: &Range<usize>| {
@@ -30,7 +33,7 @@ pub fn choose_merge(sizes: &[u32], segment_docs: u32) -> Option<Range<usize>> {
         .filter(|run| total(run) <= u64::from(segment_docs))
         .min_by(|a, b| skew(a).total_cmp(&skew(b)))?;
     let crowded = sizes.iter().filter(|&&docs| docs <= segment_docs / 2).count() > SEGMENTS;
-    (crowded || skew(&best) <= EVEN_SKEW).then_some(best)
+    (crowded || skew(&best) <= even_skew).then_some(best)
 }
 
 #[cfg(test)]
@@ -46,7 +49,7 @@ mod tests {
         for docs in seals {
             sizes.push(docs);
             sealed += f64::from(docs);
-            while let Some(run) = choose_merge(&sizes, CAP) {
+            while let Some(run) = choose_merge(&sizes, CAP, BUSY_SKEW) {
                 let merged: u32 = sizes[run.clone()].iter().sum();
                 assert!(merged <= CAP);
                 rewritten += f64::from(merged);
@@ -71,12 +74,20 @@ mod tests {
 
     #[test]
     fn a_large_segment_is_not_rewritten_for_the_sake_of_small_ones() {
-        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP), None);
-        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP), Some(1..5));
+        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP, BUSY_SKEW), None);
+        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP, BUSY_SKEW), Some(1..5));
+    }
+
+    #[test]
+    fn at_rest_the_leftovers_are_merged_but_not_into_a_large_segment() {
+        let sizes = [5_000_000, 400_000, 400_000, 100_000];
+        assert_eq!(choose_merge(&sizes, CAP, BUSY_SKEW), None);
+        assert_eq!(choose_merge(&sizes, CAP, RESTING_SKEW), Some(1..4));
+        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, RESTING_SKEW), None);
     }
 
     #[test]
     fn segments_without_docs_are_merged_too() {
-        assert_eq!(choose_merge(&[0, 0, 0, 0], CAP), Some(0..4));
+        assert_eq!(choose_merge(&[0, 0, 0, 0], CAP, BUSY_SKEW), Some(0..4));
     }
 }
