@@ -24,9 +24,12 @@ pub struct DateSteps {
 /// The length of a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DateInterval {
-    /// A positive number of microseconds on the local clock, counted from 1970. Calendar seconds,
-    /// minutes and hours are of this kind too.
+    /// A positive number of microseconds on the local clock, counted from 1970. If the clock skips
+    /// the start of a step, the step starts where the clock lands.
     Fixed(i64),
+    /// A calendar second, minute or hour, in microseconds. It is like `Fixed`, except that a step
+    /// whose start was skipped is part of the one before.
+    Clock(i64),
     /// From one local midnight to another.
     Calendar(CalendarUnit),
 }
@@ -51,7 +54,9 @@ impl DateSteps {
     pub fn floor(&self, micros: i64) -> i64 {
         let micros = micros.saturating_sub(self.offset_micros).clamp(-REACH_MICROS, REACH_MICROS);
         let start = match self.interval {
-            DateInterval::Fixed(step_micros) => self.floor_fixed(micros, step_micros),
+            DateInterval::Fixed(step_micros) | DateInterval::Clock(step_micros) => {
+                self.floor_fixed(micros, step_micros)
+            }
             DateInterval::Calendar(unit) => self.floor_calendar(micros, unit),
         };
         start + self.offset_micros
@@ -61,7 +66,7 @@ impl DateSteps {
     pub fn next(&self, start: i64) -> i64 {
         const DAY: i64 = 86_400_000_000;
         let stride = match self.interval {
-            DateInterval::Fixed(step_micros) => step_micros,
+            DateInterval::Fixed(step_micros) | DateInterval::Clock(step_micros) => step_micros,
             DateInterval::Calendar(CalendarUnit::Day) => DAY,
             DateInterval::Calendar(CalendarUnit::Week) => 7 * DAY,
             DateInterval::Calendar(CalendarUnit::Month) => 31 * DAY,
@@ -79,12 +84,16 @@ impl DateSteps {
         }
     }
 
-    /// The last instant, up to `micros`, at which the local clock showed a multiple of the step.
+    /// The last instant, up to `micros`, at which the local clock reached a multiple of the step.
     fn floor_fixed(&self, mut micros: i64, step_micros: i64) -> i64 {
+        let counts_skips = matches!(self.interval, DateInterval::Fixed(_));
         loop {
-            let start = micros - (micros + self.utc_offset_micros(micros)).rem_euclid(step_micros);
+            let ahead = self.utc_offset_micros(micros);
+            let start = micros - (micros + ahead).rem_euclid(step_micros);
+            let skips = |change| start + ahead >= change + self.utc_offset_micros(change - 1);
             let change = self.zone.preceding(instant(micros + 1)).next();
             match change.map(|change| change.timestamp().as_microsecond()) {
+                Some(change) if change > start && counts_skips && skips(change) => return change,
                 Some(change) if change > start => micros = change - 1,
                 _ => return start,
             }

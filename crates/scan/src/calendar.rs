@@ -16,7 +16,11 @@ pub fn step_start(steps: &DateSteps, micros: i128) -> i128 {
     let offset = i128::from(steps.offset_micros);
     let micros = (micros - offset).clamp(-REACH_MICROS, REACH_MICROS) as i64;
     let start = match steps.interval {
-        DateInterval::Fixed(length) => last_round_time(&steps.zone, micros, length),
+        DateInterval::Fixed(length) => {
+            let round = last_round_time(&steps.zone, micros, length);
+            last_skip(&steps.zone, round, micros, length).unwrap_or(round)
+        }
+        DateInterval::Clock(length) => last_round_time(&steps.zone, micros, length),
         DateInterval::Calendar(unit) => first_midnight(&steps.zone, micros, unit),
     };
     i128::from(start) + offset
@@ -26,7 +30,7 @@ pub fn step_start(steps: &DateSteps, micros: i128) -> i128 {
 /// at which that clock was the one in force.
 fn last_round_time(zone: &TimeZone, micros: i64, length: i64) -> i64 {
     const TRIES: i64 = 4;
-    let ahead = |micros| i64::from(zone.to_offset(instant(micros)).seconds()) * 1_000_000;
+    let ahead = |micros| ahead_micros(zone, micros);
     let changes = zone.following(instant(micros - TRIES * length));
     let changes = changes.map(|change| change.timestamp().as_microsecond());
     let clocks = changes.take_while(|&change| change <= micros).map(|change| ahead(change - 1));
@@ -35,6 +39,17 @@ fn last_round_time(zone: &TimeZone, micros: i64, length: i64) -> i64 {
         (0..TRIES).map(move |back| latest - back * length).filter(move |&time| ahead(time) == clock)
     });
     round_times.max().unwrap_or(micros)
+}
+
+/// The last moment after `from`, and up to `to`, at which the clock jumped over a round time.
+fn last_skip(zone: &TimeZone, from: i64, to: i64, length: i64) -> Option<i64> {
+    let number = |micros| (micros + ahead_micros(zone, micros)).div_euclid(length);
+    let changes = zone.following(instant(from)).map(|change| change.timestamp().as_microsecond());
+    changes.take_while(|&change| change <= to).filter(|&at| number(at) > number(at - 1)).last()
+}
+
+fn ahead_micros(zone: &TimeZone, micros: i64) -> i64 {
+    i64::from(zone.to_offset(instant(micros)).seconds()) * 1_000_000
 }
 
 fn first_midnight(zone: &TimeZone, micros: i64, unit: CalendarUnit) -> i64 {

@@ -84,16 +84,16 @@ impl DateFormat {
 }
 
 fn math_unit(letter: char, amount: i32) -> Option<(Span, DateInterval)> {
-    use DateInterval::{Calendar, Fixed};
+    use DateInterval::{Calendar, Clock};
     let span = Span::new();
     let (span, interval) = match letter {
         'y' => (span.try_years(amount), Calendar(CalendarUnit::Year)),
         'M' => (span.try_months(amount), Calendar(CalendarUnit::Month)),
         'w' => (span.try_weeks(amount), Calendar(CalendarUnit::Week)),
         'd' => (span.try_days(amount), Calendar(CalendarUnit::Day)),
-        'h' | 'H' => (span.try_hours(amount), Fixed(3_600_000_000)),
-        'm' => (span.try_minutes(amount), Fixed(60_000_000)),
-        's' => (span.try_seconds(amount), Fixed(1_000_000)),
+        'h' | 'H' => (span.try_hours(amount), Clock(3_600_000_000)),
+        'm' => (span.try_minutes(amount), Clock(60_000_000)),
+        's' => (span.try_seconds(amount), Clock(1_000_000)),
         _ => return None,
     };
     Some((span.ok()?, interval))

@@ -77,9 +77,9 @@ fn date_interval(options: Options) -> Result<DateInterval> {
 
 fn calendar_interval(name: &str) -> Option<DateInterval> {
     Some(match name {
-        "second" | "1s" => DateInterval::Fixed(1_000_000),
-        "minute" | "1m" => DateInterval::Fixed(60_000_000),
-        "hour" | "1h" => DateInterval::Fixed(3_600_000_000),
+        "second" | "1s" => DateInterval::Clock(1_000_000),
+        "minute" | "1m" => DateInterval::Clock(60_000_000),
+        "hour" | "1h" => DateInterval::Clock(3_600_000_000),
         "day" | "1d" => DateInterval::Calendar(CalendarUnit::Day),
         "week" | "1w" => DateInterval::Calendar(CalendarUnit::Week),
         "month" | "1M" => DateInterval::Calendar(CalendarUnit::Month),

@@ -95,7 +95,8 @@ fn formats_print() {
 
 #[test]
 fn steps_follow_the_local_clock() {
-    const HOUR: DateInterval = DateInterval::Fixed(3_600_000_000);
+    const HOUR: DateInterval = DateInterval::Clock(3_600_000_000);
+    const FIXED_DAY: DateInterval = DateInterval::Fixed(86_400_000_000);
     const DAY: DateInterval = DateInterval::Calendar(CalendarUnit::Day);
     for (zone, interval, instant, start, next) in [
         // An hour that happens twice is two steps.
@@ -110,6 +111,20 @@ fn steps_follow_the_local_clock() {
         ),
         // This day had no midnight.
         ("America/Sao_Paulo", DAY, "2017-10-15T12:00Z", "2017-10-15T03:00Z", "2017-10-16T02:00Z"),
+        (
+            "America/Havana",
+            FIXED_DAY,
+            "2024-03-10T12:00Z",
+            "2024-03-10T05:00Z",
+            "2024-03-11T04:00Z",
+        ),
+        (
+            "America/Havana",
+            FIXED_DAY,
+            "2024-03-10T04:59Z",
+            "2024-03-09T05:00Z",
+            "2024-03-10T05:00Z",
+        ),
         // The day after this one was left out.
         ("Pacific/Apia", DAY, "2011-12-29T12:00Z", "2011-12-29T10:00Z", "2011-12-30T10:00Z"),
     ] {
