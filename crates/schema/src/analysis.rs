@@ -4,7 +4,7 @@
 //! emoji are words, and are lower-cased one character at a time, as Lucene's `StandardAnalyzer`
 //! does. Most text is ASCII, where the rules shrink to a few lines, so that case has its own loop.
 
-use unicode_properties::UnicodeEmoji;
+use unicode_properties::{GeneralCategory, UnicodeEmoji, UnicodeGeneralCategory};
 use unicode_segmentation::UnicodeSegmentation;
 
 /// A longer word is cut into pieces of this length.
@@ -16,9 +16,8 @@ pub fn words(text: &str, each: impl FnMut(&str)) {
 }
 
 fn unicode_words(text: &str, mut each: impl FnMut(&str)) {
-    let makes_word = |c: char| c.is_alphanumeric() || (!c.is_ascii() && c.is_emoji_char());
     let mut word = String::new();
-    for piece in text.split_word_bounds().filter(|piece| piece.chars().any(makes_word)) {
+    for piece in text.split_word_bounds().filter(|piece| is_word(piece)) {
         let mut chars = piece.chars().map(|c| c.to_lowercase().next().unwrap_or(c)).peekable();
         while chars.peek().is_some() {
             word.clear();
@@ -26,6 +25,20 @@ fn unicode_words(text: &str, mut each: impl FnMut(&str)) {
             each(&word);
         }
     }
+}
+
+/// Fractions, raised digits and marks with no letter under them make no word, though Unicode calls
+/// them numeric or alphabetic.
+fn is_word(piece: &str) -> bool {
+    use GeneralCategory::{NonspacingMark, OtherNumber, SpacingMark};
+    const KEYCAP: char = '\u{20e3}';
+    let makes_word = |c: char| match c {
+        _ if c.is_ascii() => c.is_ascii_alphanumeric(),
+        KEYCAP => piece.starts_with(['#', '*']),
+        _ if matches!(c.general_category(), OtherNumber | NonspacingMark | SpacingMark) => false,
+        _ => c.is_alphanumeric() || c.is_emoji_char(),
+    };
+    piece.chars().any(makes_word)
 }
 
 fn ascii_words(text: &str, mut each: impl FnMut(&str)) {
@@ -86,6 +99,11 @@ mod tests {
             ["levi's", "501", "w32", "l34", "1,299.50", "at", "a.p.c", "snake_case"]
         );
         assert_eq!(split("ÉTÉ İz ΟΔΟΣ 東京 ★ 👍!"), ["été", "iz", "οδοσ", "東", "京", "👍"]);
+    }
+
+    #[test]
+    fn only_what_lucene_keeps_is_a_word() {
+        assert_eq!(split("½ price 20 m² ① Ⅳ \u{903} ١٢ #️⃣"), ["price", "20", "m", "ⅳ", "١٢", "#️⃣"]);
     }
 
     #[test]
