@@ -28,10 +28,14 @@ pub struct Pit {
 
 /// Parameters that steer or loosen a search in OpenSearch, or lay out its response.
 const IDLE_PARAMETERS: &[&str] = &[
+    "allow_no_indices",
     "allow_partial_search_results",
     "batched_reduce_size",
+    "ccs_minimize_roundtrips",
     "error_trace",
+    "expand_wildcards",
     "human",
+    "ignore_throttled",
     "max_concurrent_shard_requests",
     "pre_filter_shard_size",
     "preference",
@@ -77,6 +81,7 @@ impl Body {
                 ("_source", self.source_with("includes", items().collect()))
             }
             "_source_excludes" => ("_source", self.source_with("excludes", items().collect())),
+            "ignore_unavailable" | "rest_total_hits_as_int" if value == "false" => return Ok(()),
             _ if IDLE_PARAMETERS.contains(&name) => return Ok(()),
             _ => refuse!("the parameter [{name}] is not supported"),
         };

@@ -24,7 +24,17 @@ impl<'a> Options<'a> {
 
     /// As [`Options::new`], for what is known to be an object.
     pub fn of(owner: &'a str, members: &'a Map<String, Value>, known: &str) -> Result<Self> {
-        let is_known = |name: &str| known.split_ascii_whitespace().any(|known| known == name);
+        Self::checked(owner, members, &[known])
+    }
+
+    /// As [`Options::new`], with several lists of names.
+    pub fn among(owner: &'a str, value: &'a Value, known: &[&str]) -> Result<Self> {
+        Self::checked(owner, object(owner, value)?, known)
+    }
+
+    fn checked(owner: &'a str, members: &'a Map<String, Value>, known: &[&str]) -> Result<Self> {
+        let names = || known.iter().flat_map(|names| names.split_ascii_whitespace());
+        let is_known = |name: &str| names().any(|known| known == name);
         if let Some(name) = members.keys().find(|name| !is_known(name)) {
             refuse!("[{owner}] does not support [{name}]");
         }

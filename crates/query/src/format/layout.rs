@@ -70,17 +70,29 @@ impl DateFormat {
 impl Layout {
     fn new(name: &str) -> Result<Layout> {
         let pattern = match name.strip_prefix("strict_").unwrap_or(name) {
-            "date_optional_time" | "date_optional_time_nanos" => return Ok(Layout::Iso),
+            "date_optional_time" | "date_optional_time_nanos" | "iso8601" => {
+                return Ok(Layout::Iso);
+            }
             "epoch_millis" => return Ok(Layout::Epoch { digits: 3 }),
             "epoch_second" => return Ok(Layout::Epoch { digits: 6 }),
             "basic_date" => "yyyyMMdd",
+            "basic_date_time" => "yyyyMMdd'T'HHmmss.SSSXX",
+            "basic_date_time_no_millis" => "yyyyMMdd'T'HHmmssXX",
+            "hour" => "HH",
+            "hour_minute" => "HH:mm",
+            "hour_minute_second" => "HH:mm:ss",
+            "ordinal_date" => "yyyy-DDD",
+            "weekyear" => "YYYY",
+            "weekyear_week" => "YYYY-'W'ww",
             "year" => "yyyy",
             "year_month" => "yyyy-MM",
             "date" | "year_month_day" => "yyyy-MM-dd",
             "date_hour" => "yyyy-MM-dd'T'HH",
             "date_hour_minute" => "yyyy-MM-dd'T'HH:mm",
             "date_hour_minute_second" => "yyyy-MM-dd'T'HH:mm:ss",
-            "date_hour_minute_second_millis" => "yyyy-MM-dd'T'HH:mm:ss.SSS",
+            "date_hour_minute_second_millis" | "date_hour_minute_second_fraction" => {
+                "yyyy-MM-dd'T'HH:mm:ss.SSS"
+            }
             "date_time" => "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
             "date_time_no_millis" => "yyyy-MM-dd'T'HH:mm:ssXXX",
             _ => name,

@@ -28,7 +28,9 @@ impl Format {
     /// a boolean is 0 or 1. Anything else, such as `NaN`, comes back as it is.
     pub fn print(&self, number: &str) -> String {
         let printed = match &self.0 {
-            Style::Boolean => Units::read(number, 0).map(|units| (units.floor != 0).to_string()),
+            Style::Boolean => {
+                Units::read(number, 0).map(|units| (units.ceiling() != 0).to_string())
+            }
             Style::Date(format) => Units::read(number, 3)
                 .and_then(|micros| i64::try_from(micros.floor).ok())
                 .map(|micros| format.print(micros)),

@@ -25,7 +25,8 @@ pub enum Rounding {
 
 /// The zone with this IANA name, or with an offset such as `+01:00`.
 pub fn time_zone(name: &str) -> Result<TimeZone> {
-    let mut input = Input(name);
+    let offset = ["UTC", "GMT", "UT"].iter().find_map(|prefix| name.strip_prefix(prefix));
+    let mut input = Input(offset.unwrap_or(name));
     match input.offset() {
         Some(offset) if input.0.is_empty() => Ok(TimeZone::fixed(offset)),
         _ => match TimeZone::get(name) {
@@ -169,7 +170,7 @@ impl Input<'_> {
             *part = Some(self.number(2, 2)?);
         }
         if parts.second.is_some() && (self.skip(".") || self.skip(",")) {
-            parts.nanos = Some(self.nanos(1, 9)?);
+            parts.nanos = Some(self.nanos()?);
         }
         if parts.hour.is_some() && !self.0.is_empty() {
             parts.offset = Some(self.offset()?);
@@ -193,7 +194,7 @@ impl Input<'_> {
                 Letter('a', _) => parts.afternoon = Some(self.name(&["AM", "PM"], 4)? == 1),
                 Letter('m', width) => parts.minute = Some(self.number(width, 2)?),
                 Letter('s', width) => parts.second = Some(self.number(width, 2)?),
-                Letter('S', width) => parts.nanos = Some(self.nanos(width, width)?),
+                Letter('S', _) => parts.nanos = Some(self.nanos()?),
                 Letter('X' | 'x' | 'Z', _) => parts.offset = Some(self.offset()?),
                 Letter(..) => return None,
             }
@@ -222,9 +223,9 @@ impl Input<'_> {
         Some(names.find(|(_, name)| self.skip(if width == 4 { name } else { &name[..3] }))?.0)
     }
 
-    fn nanos(&mut self, fewest_digits: usize, most_digits: usize) -> Option<i32> {
+    fn nanos(&mut self) -> Option<i32> {
         let before = self.0.len();
-        let fraction = self.number(fewest_digits, most_digits)?;
+        let fraction = self.number(1, 9)?;
         Some(fraction * 10_i32.pow(9 - (before - self.0.len()) as u32))
     }
 

@@ -50,7 +50,8 @@ fn sort_key<'a>(
 ) -> Result<(SortKey, Option<Field<'a>>)> {
     let options = field_options(options, "order");
     if let "_score" | "_id" | "_doc" = name {
-        let order = Options::new(name, &options, "order")?.read("order", descending)?;
+        let known = if name == "_id" { "order missing unmapped_type" } else { "order" };
+        let order = Options::new(name, &options, known)?.read("order", descending)?;
         let by = if name == "_score" { SortBy::Score } else { SortBy::Id };
         let descending = order.unwrap_or(name == "_score");
         return Ok((SortKey { by, descending, nulls: Nulls::Last, format: None }, None));
@@ -58,8 +59,10 @@ fn sort_key<'a>(
     let options = Options::new("sort", &options, "order missing mode format unmapped_type")?;
     let field = context.formatted(name, options)?;
     let descending = options.read("order", descending)?.unwrap_or(false);
-    let modes = [("min", false), ("max", true)];
-    let largest = options.read("mode", |name, mode| choice(name, mode, &modes))?;
+    // Only keywords can be arrays, and one number is its own sum, mean and median.
+    let modes = [("min", false), ("max", true), ("sum", true), ("avg", true), ("median", true)];
+    let modes = if field.is_string() { &modes[..2] } else { &modes };
+    let largest = options.read("mode", |name, mode| choice(name, mode, modes))?;
     let (nulls, missing) = match options.get("missing") {
         Some(missing) if missing == "_first" => (Nulls::First, None),
         Some(missing) if missing == "_last" => (Nulls::Last, None),

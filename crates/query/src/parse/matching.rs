@@ -16,6 +16,10 @@ const MATCH_PHRASE: &str = "query slop zero_terms_query analyzer boost";
 const MULTI_MATCH: &str = "query fields type tie_breaker operator minimum_should_match slop \
     zero_terms_query lenient analyzer boost";
 
+/// Java's clients always send these. They tune fuzziness and synonyms, of which there are none.
+const IDLE: &str =
+    "prefix_length max_expansions fuzzy_transpositions auto_generate_synonyms_phrase_query";
+
 /// A text, and how its words are to be looked for in any one field.
 struct Search<'a> {
     text: &'a Value,
@@ -39,13 +43,13 @@ pub fn in_one_field(context: &Context, kind: &str, body: &Value, boost: f32) -> 
     let (name, body) = single(kind, body)?;
     let body = field_options(body, "query");
     let phrase = kind == "match_phrase";
-    let options = Options::new(kind, &body, if phrase { MATCH_PHRASE } else { MATCH })?;
+    let options = Options::among(kind, &body, &[if phrase { MATCH_PHRASE } else { MATCH }, IDLE])?;
     Search::new(options, phrase)?.in_field(context, &context.field(name)?, boosted(options, boost)?)
 }
 
 /// `multi_match`.
 pub fn in_many_fields(context: &Context, body: &Value, boost: f32) -> Result<Query> {
-    let options = Options::new("multi_match", body, MULTI_MATCH)?;
+    let options = Options::among("multi_match", body, &[MULTI_MATCH, IDLE])?;
     let types =
         [("best_fields", (false, 0.0)), ("most_fields", (false, 1.0)), ("phrase", (true, 0.0))];
     let kind = options.read("type", |name, value| choice(name, value, &types))?;

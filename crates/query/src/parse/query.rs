@@ -6,7 +6,7 @@ use snapdex_schema::{FieldType, Key, KeyType, Result};
 use super::field::{Context, Field};
 use super::matching::{self, boosted, field_options, term};
 use crate::limits::MAX_TERMS;
-use crate::options::{Options, array, list, object, single, text};
+use crate::options::{Options, array, flag, list, object, single, text};
 use crate::{Bool, Query, Range, Scalar};
 
 pub use super::matching::constant;
@@ -76,7 +76,9 @@ fn boolean(context: &Context, body: &Value, boost: f32) -> Result<Query> {
         if clauses.must_not.is_empty() {
             return Ok(constant(Query::All, boost));
         }
+        // OpenSearch forgets `minimum_should_match` when there is only `must_not`.
         clauses.filter.push(Query::All);
+        return Ok(Query::Bool(clauses));
     }
     matching::with_minimum(clauses, options.read("minimum_should_match", text)?)
 }
@@ -166,11 +168,14 @@ fn ids(context: &Context, values: &[Value]) -> Result<Query> {
 
 fn range(context: &Context, body: &Value, boost: f32) -> Result<Query> {
     let (name, body) = single("range", body)?;
-    let options = Options::new("range", body, "gt gte lt lte format time_zone boost")?;
+    let known = "gt gte lt lte from to include_lower include_upper format time_zone boost";
+    let options = Options::new("range", body, known)?;
     let (field, boost) = (context.formatted(name, options)?, boosted(options, boost)?);
-    let at_least = |name| options.read(name, |_, value| field.at_least(value));
-    let above = |name| options.read(name, |_, value| field.above(value));
-    let (gte, gt, lt, lte) = (at_least("gte")?, above("gt")?, at_least("lt")?, above("lte")?);
+    let (gte, gt) = bounds(options, ["gte", "gt", "from", "include_lower"])?;
+    let (lte, lt) = bounds(options, ["lte", "lt", "to", "include_upper"])?;
+    let at_least = |bound: Bound| bound.map(|value| field.at_least(value)).transpose();
+    let above = |bound: Bound| bound.map(|value| field.above(value)).transpose();
+    let (gte, gt, lt, lte) = (at_least(gte)?, above(gt)?, at_least(lt)?, above(lte)?);
     if gt == Some(None) {
         return Ok(Query::None);
     }
@@ -182,6 +187,21 @@ fn range(context: &Context, body: &Value, boost: f32) -> Result<Query> {
         _ => Query::Range { field: field.id, range },
     };
     Ok(constant(query, boost))
+}
+
+type Bound<'a> = Option<&'a Value>;
+
+/// The closed and the open bound at one end of a range. Java's clients write a bound in an older
+/// way, as a value and a flag that says whether it is included.
+fn bounds<'a>(options: Options<'a>, names: [&str; 4]) -> Result<(Bound<'a>, Bound<'a>)> {
+    let [closed, open, old, included] = names;
+    match (options.get(closed), options.get(open), options.get(old), options.read(included, flag)?)
+    {
+        (closed, open, None, None) => Ok((closed, open)),
+        (None, None, bound, Some(false)) => Ok((None, bound)),
+        (None, None, bound, _) => Ok((bound, None)),
+        _ => refuse!("[range] takes [{closed}] or [{open}], or else [{old}] and [{included}]"),
+    }
 }
 
 fn check_count(kind: &str, values: &[Value]) -> Result<()> {

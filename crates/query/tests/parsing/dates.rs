@@ -63,6 +63,11 @@ fn dates_are_read_to_the_right_end() {
             "2026-03-04T16:35:00.000Z",
             "2027-01-15T08:00:00.000Z",
         ),
+        (
+            json!({"gte": "2026-03-04T05:06:07.5Z", "lt": "2026-03-04T05:06:08.000009Z", "format": "date_time"}),
+            "2026-03-04T05:06:07.500Z",
+            "2026-03-04T05:06:08.000009Z",
+        ),
     ] {
         assert_eq!(ends(range), [from, to]);
     }
@@ -75,6 +80,9 @@ fn formats_print() {
         ("date_time_no_millis", "UTC", "2027-01-04T10:30:00Z"),
         ("EEEE d MMMM ''yy, h a Z", "-11:00", "Sunday 3 January '27, 11 PM -1100"),
         ("YYYY-'W'ww QQQ DDD", "-11:00", "2026-W53 Q1 003"),
+        ("iso8601", "GMT+1", "2027-01-04T11:30:00.000250+01:00"),
+        ("basic_date_time", "UTC", "20270104T103000.000Z"),
+        ("strict_weekyear_week", "UTC-11:00", "2026-W53"),
         ("epoch_second", "UTC", "1799058600.00025"),
     ] {
         let metric = json!({"field": "listed", "format": format, "time_zone": zone});
@@ -89,6 +97,7 @@ fn formats_print() {
     ] {
         assert_eq!(printed(json!({"field": "weight", "format": format}), number), expected);
     }
+    assert_eq!(printed(json!({"field": "sold"}), "0.5"), "true");
     assert_eq!(iso_8601(-1), "1969-12-31T23:59:59.999999Z");
     assert_eq!(iso_8601(i64::MAX), "+294247-01-10T04:00:54.775807Z");
 }

@@ -2,7 +2,7 @@ use serde_json::{Value, json};
 use snapdex_query::{Query, Range, Scalar};
 use snapdex_schema::{FieldId, Key};
 
-use crate::request;
+use crate::{assert_refused, request};
 
 const TITLE: FieldId = FieldId(0);
 
@@ -91,4 +91,32 @@ fn minimum_should_match_takes_every_form() {
 fn ids_are_text() {
     let ids = json!({"ids": {"values": ["7", "07", "x", -2, 7]}});
     assert_eq!(filter(ids), Query::Ids(vec![Key::Int(-2), Key::Int(7)]));
+}
+
+#[test]
+fn the_spellings_of_java_clients_mean_the_same() {
+    let range = |bounds| json!({"range": {"stock": bounds}});
+    let not_red = json!({"term": {"brand": "red"}});
+    for (spelt, plain) in [
+        (range(json!({"from": 2, "to": 7})), range(json!({"gte": 2, "lte": 7}))),
+        (
+            range(json!({"from": 2, "to": null, "include_lower": false, "include_upper": true})),
+            range(json!({"gt": 2})),
+        ),
+        (range(json!({"to": 7, "include_upper": false})), range(json!({"lt": 7}))),
+        (
+            json!({"match": {"title": {"query": "red", "prefix_length": 0, "max_expansions": 50}}}),
+            json!({"match": {"title": "red"}}),
+        ),
+        (
+            json!({"bool": {"must_not": not_red, "minimum_should_match": 1}}),
+            json!({"bool": {"must_not": not_red}}),
+        ),
+    ] {
+        assert_eq!(query(spelt), query(plain));
+    }
+    let mixed = json!({"query": range(json!({"gte": 2, "include_lower": false}))});
+    assert_refused(request(&mixed.to_string()), "include_lower");
+    request(r#"{"sort": [{"stock": {"mode": "avg"}}, {"_id": {"missing": "_last"}}]}"#).unwrap();
+    assert_refused(request(r#"{"sort": {"tags": {"mode": "avg"}}}"#), "avg");
 }
