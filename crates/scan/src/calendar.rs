@@ -75,3 +75,30 @@ fn instant(micros: i64) -> Timestamp {
     let nearest = if micros < 0 { Timestamp::MIN } else { Timestamp::MAX };
     Timestamp::from_microsecond(micros).unwrap_or(nearest)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINUTE: i64 = 60_000_000;
+
+    #[test]
+    fn the_parser_agrees_wherever_a_clock_jumps() {
+        let fixed =
+            [45, 60, 90, 300, 720, 1440].map(|minutes| DateInterval::Fixed(minutes * MINUTE));
+        let others = [DateInterval::Clock(60 * MINUTE), DateInterval::Calendar(CalendarUnit::Day)];
+        for name in ["America/Havana", "America/Santiago", "Australia/Lord_Howe", "Pacific/Apia"] {
+            let zone = TimeZone::get(name).unwrap();
+            let jumps = zone.following("2011-01-01T00:00Z".parse().unwrap()).take(6);
+            let jumps: Vec<_> = jumps.map(|jump| jump.timestamp().as_microsecond()).collect();
+            let around = |jump| (-100..100).map(move |quarters| jump + quarters * 15 * MINUTE);
+            for interval in fixed.into_iter().chain(others) {
+                let steps = DateSteps { interval, zone: zone.clone(), offset_micros: 0 };
+                for micros in jumps.iter().flat_map(around) {
+                    let start = step_start(&steps, micros.into());
+                    assert_eq!(start, steps.floor(micros).into(), "{name} {interval:?} {micros}");
+                }
+            }
+        }
+    }
+}

@@ -118,6 +118,8 @@ impl<'a> Report<'a> {
             let key = json::scalar(value, self.kind(&terms.values));
             let head = Object::default().with("key", &key);
             let head = head.with_some("key_as_string", json::as_string(&key, &terms.format));
+            let head =
+                head.with_some("doc_count_error_upper_bound", terms.shows_errors.then_some(0));
             (Label::Value(value.clone()), String::new(), head)
         });
         let out = out.with("doc_count_error_upper_bound", 0);
@@ -138,7 +140,7 @@ impl<'a> Report<'a> {
         let heads = ordered.into_iter().map(|step| {
             let key = json::scalar(&buckets::key(steps, step), kind);
             let head = Object::default().with_some("key_as_string", json::as_string(&key, format));
-            let name = format.as_ref().map_or(key.clone(), |format| format.print(&key));
+            let name = histogram.bucket_name(&key);
             (Label::Value(step.clone()), name, head.with("key", key))
         });
         self.buckets(out, all, histogram.keyed, heads)

@@ -274,3 +274,15 @@ fn composites_page_through_every_combination() {
     );
     assert_eq!(page(json!({"x": null, "y": null})), "{buckets:[]}");
 }
+
+#[test]
+fn buckets_are_named_and_annotated_as_in_opensearch() {
+    let table = Table::new(MONEY, [Value::Decimal(1_500_000_000)]);
+    assert_eq!(
+        table.aggregate(json!({"histogram": {"field": "f", "interval": 1e7, "keyed": true}})),
+        "{buckets:{1.0E7:{key:10000000.0,doc_count:1}}}"
+    );
+    let terms =
+        table.aggregate(json!({"terms": {"field": "f", "show_term_doc_count_error": true}}));
+    assert!(terms.ends_with("[{key:15000000.00,doc_count_error_upper_bound:0,doc_count:1}]}"));
+}

@@ -73,3 +73,12 @@ impl NumberFormat {
         text.replacen(&self.prefix, "", 1).replace(',', "")
     }
 }
+
+/// A double as Java prints it, since clients look buckets up by keys such as `100.0-1.0E7`.
+pub fn java_double(number: f64) -> String {
+    if number == 0.0 || (1e-3..1e7).contains(&number.abs()) {
+        return format!("{number:?}");
+    }
+    let text = format!("{number:E}");
+    if text.contains('.') { text } else { text.replace('E', ".0E") }
+}

@@ -161,5 +161,6 @@ fn terms(context: &Context, body: &Value, subs: &[Aggregation]) -> Result<Terms>
         min_doc_count: options.read("min_doc_count", count)?.unwrap_or(1) as u64,
         order: order::parse(context, options.list("order"), Some(most_first), subs)?,
         format: field.format,
+        shows_errors: options.flag("show_term_doc_count_error")?,
     })
 }

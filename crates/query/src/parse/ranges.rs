@@ -8,6 +8,7 @@ use snapdex_schema::{FieldType, Result};
 
 use super::field::{Context, Field};
 use crate::decimal::print_trimmed;
+use crate::format::java_double;
 use crate::limits::MAX_BUCKETS;
 use crate::options::{Options, array, repeated, text};
 use crate::{Range, RangeBucket, Ranges, Scalar};
@@ -52,13 +53,4 @@ fn bucket(field: &Field, range: &Value) -> Result<RangeBucket> {
     let key = options.read("key", |name, key| repeated(name, text(name, key)?))?.map(str::to_owned);
     let key = key.unwrap_or_else(|| format!("{from_label}-{to_label}"));
     Ok(RangeBucket { key, range: Range { from, to }, bounds })
-}
-
-/// A double as Java prints it, since clients look buckets up by keys such as `100.0-1.0E7`.
-fn java_double(number: f64) -> String {
-    if number == 0.0 || (1e-3..1e7).contains(&number.abs()) {
-        return format!("{number:?}");
-    }
-    let text = format!("{number:E}");
-    if text.contains('.') { text } else { text.replace('E', ".0E") }
 }

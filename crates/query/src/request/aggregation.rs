@@ -5,6 +5,7 @@
 //! several values joins each of their buckets once.
 
 use super::{Nulls, Query, Range, Scalar, Values};
+use crate::format::java_double;
 use crate::{DateSteps, Format};
 
 /// One named aggregation.
@@ -92,6 +93,8 @@ pub struct Terms {
     pub order: Vec<Order>,
     /// If set, buckets have a `key_as_string`.
     pub format: Option<Format>,
+    /// Whether each bucket has a `doc_count_error_upper_bound` too, which is 0.
+    pub shows_errors: bool,
 }
 
 /// One key of the order of buckets.
@@ -160,6 +163,16 @@ pub struct Histogram {
     pub keyed: bool,
     /// If set, buckets have a `key_as_string`. It always is for dates.
     pub format: Option<Format>,
+}
+
+impl Histogram {
+    /// What a bucket is called if `keyed`, given its key as the response prints it.
+    pub fn bucket_name(&self, key: &str) -> String {
+        match &self.format {
+            Some(format) => format.print(key),
+            None => key.parse().map_or_else(|_| key.to_owned(), java_double),
+        }
+    }
 }
 
 /// How values are rounded down to a bucket's key.

@@ -106,6 +106,9 @@ impl Writer<'_> {
             if let Some(format) = &terms.format {
                 write_datum(json.name("key_as_string"), &key, field, Some(format));
             }
+            if terms.shows_errors {
+                json.name("doc_count_error_upper_bound").raw(0);
+            }
         });
     }
 
@@ -125,7 +128,7 @@ impl Writer<'_> {
             number_text(key_of(&histogram.steps, step), key_type(&histogram.steps))
         };
         let string = |bucket: &Bucket| Some(histogram.format.as_ref()?.print(&key(bucket)));
-        let name = |_: usize, bucket: &Bucket| string(bucket).unwrap_or_else(|| key(bucket));
+        let name = |_: usize, bucket: &Bucket| histogram.bucket_name(&key(bucket));
         self.buckets(json, histogram.keyed.then_some(name), |json, _, bucket| {
             if let Some(string) = string(bucket) {
                 json.name("key_as_string").string(&string);

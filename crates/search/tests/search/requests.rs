@@ -127,6 +127,7 @@ impl Requests {
     fn terms(&mut self, subs: &mut Value) -> Value {
         let mut terms = self.values(&SORTABLE);
         terms["size"] = self.pick(&[1, 2, 3, 10]).into();
+        self.maybe(&mut terms, 10, "show_term_doc_count_error", |_| json!(true));
         self.maybe(&mut terms, 30, "min_doc_count", |it| it.pick(&[0, 2, 5]).into());
         self.maybe(&mut terms, 50, "order", |it| it.order(subs));
         terms
