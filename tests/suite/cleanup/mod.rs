@@ -2,6 +2,7 @@
 
 mod in_flight;
 mod operators;
+mod space;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
