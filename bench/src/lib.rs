@@ -24,7 +24,7 @@ mod traffic;
 mod usage;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
@@ -38,6 +38,8 @@ pub use crate::report::Report;
 use crate::scenarios::{Run, Scenario, Script};
 use crate::system::{Snapdex, System};
 use crate::traffic::Traffic;
+
+const LOADING_10_MILLION_ROWS: Duration = Duration::from_secs(90);
 
 /// Starts a system, runs a scenario against it, and removes it again.
 pub fn run(options: &Options) -> Result<Report> {
@@ -96,12 +98,15 @@ fn run_script(
         "pinned": cores.are_separate(),
     }));
 
+    let began = Instant::now();
     let system = wrap(Arc::new(start(options, shape, &cores)?));
     let catalogue = Catalogue::new(seed, options.rows);
     drive(&cores.driver.clone(), || system.logs(), async {
         report.add(system.load(&catalogue).await.context("cannot load the catalogue")?);
         let traffic = Traffic::start(system.clone(), catalogue, seed, options.hold()).await?;
-        let run = Run { traffic, cores, hold: options.hold(), fixed_rate: options.rate };
+        let allowed = LOADING_10_MILLION_ROWS * options.rows.div_ceil(10_000_000) as u32;
+        let overrun = began.elapsed().saturating_sub(allowed);
+        let run = Run { traffic, cores, hold: options.hold(), fixed_rate: options.rate, overrun };
         play(script, run, report).await
     })
 }

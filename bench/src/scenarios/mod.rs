@@ -1,7 +1,8 @@
 //! The scenarios, and the figures that they all report.
 //!
 //! Every period is a multiple of the hold. With a hold of a minute they add up to less than ten,
-//! which leaves the rest of a run's twelve for loading.
+//! which leaves the rest of a run's twelve for loading. A load that takes longer leaves less time
+//! to seek peaks in.
 
 mod slice;
 mod writes;
@@ -24,6 +25,9 @@ use crate::usage;
 /// The driver was the limit if it used this much of its cores, or was this late with 1% of requests.
 const DRIVER_BUSY_SHARE: f64 = 0.8;
 const DRIVER_LATE_MILLIS: f64 = 10.0;
+
+/// The time that a scenario may spend on all its peaks.
+const HOLDS_FOR_PEAKS: u32 = 7;
 
 /// The nodes are idle when they use less than this among them. They get so many chances to be.
 const IDLE_CORES: f64 = 0.5;
@@ -62,6 +66,8 @@ pub struct Run {
     pub cores: Cores,
     pub hold: Duration,
     pub fixed_rate: Option<u32>,
+    /// How much longer the load took than is allowed for it.
+    pub overrun: Duration,
 }
 
 impl Scenario {
@@ -116,7 +122,8 @@ impl Run {
             return Ok(step.judged_by(goal));
         }
         let attempt = |rate, length| self.traffic.step(rates(rate), length, goal);
-        peak::find(first_rate, self.hold, self.hold * holds, attempt).await
+        let allowance = (self.hold * holds).saturating_sub(self.overrun * holds / HOLDS_FOR_PEAKS);
+        peak::find(first_rate, self.hold, allowance, attempt).await
     }
 
     /// Takes the samples that would have disturbed a measurement, under the same load.
