@@ -3,7 +3,7 @@
 ## What was run
 
 `bench/run` was the first thing to load a whole cluster heavily. The machine had 32 cores, and was shared with builds
-and tests that kept its load average between 80 and 260. In `slice` at 10 M rows the nodes never got more than
+and tests that kept its load average between 70 and 260. In `slice` at 10 M rows the nodes never got more than
 about 4 of their 12 cores. **So no rate or latency here is a result.** The verdicts on answers, and the comparisons
 made side by side, do count.
 
@@ -14,8 +14,9 @@ made side by side, do count.
 | `slice`, 10 M, 45 s holds, after them and with cleanup | 51 s; 131 s | 827/s held with writes; seller's search p99 75 ms | 106 | 0 |
 | `writes`, 10 M, 30 s holds | 68 s; 94 s | commit p99 was over 25 ms even at 10/s; stopped by hand | none | |
 | `writes`, 1 M, at a fixed 6,000/s for 40 s | 7 s; 9 s | 5,680 commits/s, a second behind | 168 | 0 |
+| `writes`, 1 M, 20 s holds | 4 s; 6 s | no hold passed: commit p50 was 8 to 10 ms and p99 mostly 27 to 35, from 95/s to 712/s | 172 | 0 |
 
-In the four runs that ended, no request failed, and all 2,664 freshness probes and 311 sellers' totals were right.
+In the five runs that ended, no request failed, and all 3,673 freshness probes and 339 sellers' totals were right.
 At 10 M rows a search matched 12,000 rows on average and 210,000 to 250,000 at p99. A copy of the index took 100
 bytes a row, a node at most 2.1 GiB, and a store 2.5 GiB. At 5,680 commits a second the stores used 0.8 cores among
 them, and the feed cost each node 82 messages a second and 19 bytes a commit.
