@@ -129,7 +129,11 @@ impl<'a> Report<'a> {
     fn histogram(&self, out: Object, histogram: &Histogram, all: &Buckets) -> Result<Object> {
         let Histogram { steps, format, extended_bounds, .. } = histogram;
         let kind = self.kind(&histogram.values);
-        let bounds = extended_bounds.iter().filter_map(|bound| buckets::step(steps, bound, kind));
+        let has_two_ends = extended_bounds.len() == 2 || all.values().next().is_some();
+        let bounds = extended_bounds
+            .iter()
+            .filter(|_| has_two_ends)
+            .filter_map(|bound| buckets::step(steps, bound, kind));
         let mut found: BTreeSet<Scalar> = all.values().cloned().chain(bounds).collect();
         if let (0, Some(first), Some(last)) = (histogram.min_doc_count, found.first(), found.last())
         {

@@ -228,6 +228,9 @@ fn ranges_filters_and_histograms() {
         "{buckets:[{key:-10.0,doc_count:1},{key:0.0,doc_count:2},{key:10.0,doc_count:0},\
          {key:20.0,doc_count:1},{key:30.0,doc_count:0}]}"
     );
+    let half_bounded =
+        json!({"histogram": {"field": "f", "interval": 10, "extended_bounds": {"max": 30}}});
+    assert_eq!(Table::new(MONEY, []).aggregate(half_bounded), "{buckets:[]}");
     let too_fine = json!({"aggs": {"a": {"histogram": {"field": "f", "interval": 1e-9}}}});
     assert!(table.search(too_fine).unwrap_err().reason.contains("65535"));
 }

@@ -155,7 +155,7 @@ pub struct Histogram {
     /// Buckets with fewer rows are left out. At 0, the gaps between buckets are filled.
     pub min_doc_count: u64,
     /// Values whose buckets exist even if empty: `Double`s for numbers, `Int`s for dates. There are
-    /// none unless `min_doc_count` is 0.
+    /// none unless `min_doc_count` is 0. One alone makes no bucket where there are no values.
     pub extended_bounds: Vec<Scalar>,
     /// The order. Its last key, and no other, is [`OrderBy::Key`].
     pub order: Vec<Order>,

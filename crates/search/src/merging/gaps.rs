@@ -12,6 +12,9 @@ use crate::steps::{next_step, step_of_bound};
 
 /// Adds a bucket for each step that has none, from the lowest step or bound to the highest.
 pub(super) fn fill(buckets: &mut Vec<Bucket>, of: &Histogram, budget: &mut Budget) -> Result<()> {
+    if buckets.is_empty() && of.extended_bounds.len() < 2 {
+        return Ok(());
+    }
     let present: BTreeSet<_> =
         buckets.iter().filter_map(|bucket| bucket.label.first_number()).collect();
     let bounds = of.extended_bounds.iter().filter_map(|bound| step_of_bound(&of.steps, bound));
