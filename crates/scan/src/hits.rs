@@ -92,8 +92,9 @@ impl Hit {
             SortBy::Score => print_score(Some(self.score)),
             SortBy::Id => id.clone(),
             SortBy::Field { values, .. } => rank.value().map_or(NULL.to_owned(), |value| {
-                let printed = json::scalar(value, mapping.field(values.field).kind);
-                json::as_string(&printed, &key.format).unwrap_or(printed)
+                let kind = mapping.field(values.field).kind;
+                let printed = json::scalar(value, kind);
+                key.as_string(&printed, kind).map_or(printed, |string| json::string(&string))
             }),
         };
         let sort = request.sort.iter().zip(&self.rank).map(sort_value);

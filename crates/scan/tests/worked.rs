@@ -289,3 +289,15 @@ fn buckets_are_named_and_annotated_as_in_opensearch() {
         table.aggregate(json!({"terms": {"field": "f", "show_term_doc_count_error": true}}));
     assert!(terms.ends_with("[{key:15000000.00,doc_count_error_upper_bound:0,doc_count:1}]}"));
 }
+
+#[test]
+fn a_date_that_a_double_would_round_is_quoted() {
+    let dates = [1_799_058_600_000_251, 253_402_300_799_999_000, 253_402_300_799_999_999];
+    let table = Table::new(FieldType::Date, dates.map(Value::Date));
+    let response = table.search(json!({"sort": "f"})).unwrap();
+    for sort in ["[1799058600000.251]", "[253402300799999]", r#"["253402300799999.999"]"#] {
+        assert!(response.contains(sort), "{response}");
+    }
+    let rest = json!({"sort": {"f": "desc"}, "search_after": ["253402300799999.999"]});
+    assert_eq!(table.hits(rest, "_score"), "2=null 1=null");
+}

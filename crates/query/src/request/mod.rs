@@ -7,7 +7,7 @@ mod scalar;
 pub use aggregation::*;
 pub use query::{Bool, Query};
 pub use scalar::{Range, Scalar};
-use snapdex_schema::FieldId;
+use snapdex_schema::{FieldId, FieldType};
 
 use crate::Format;
 
@@ -50,6 +50,22 @@ pub struct SortKey {
     pub nulls: Nulls,
     /// If set, the value is printed as a string in this format, not as a number.
     pub format: Option<Format>,
+}
+
+impl SortKey {
+    /// The string that stands for a field's sort value, if it is not to be printed as a number.
+    ///
+    /// Most clients read a number with decimals as a double. One that rounded a date, and sent it
+    /// back in `search_after`, would get the same page for ever.
+    pub fn as_string(&self, number: &str, field: FieldType) -> Option<String> {
+        // From here on, doubles of milliseconds are over a microsecond apart.
+        const FAR_MILLIS: u64 = 1 << 43;
+        if let Some(format) = &self.format {
+            return Some(format.print(number));
+        }
+        let (millis, _) = number.split_once('.').filter(|_| field == FieldType::Date)?;
+        (millis.parse::<i64>().ok()?.unsigned_abs() >= FAR_MILLIS).then(|| number.to_owned())
+    }
 }
 
 /// What hits are sorted by.

@@ -25,12 +25,7 @@ pub(super) fn write_all(
 }
 
 /// Writes a value of a field, as a string if it is a number with a format.
-pub(super) fn write_datum(
-    json: &mut Json,
-    datum: &Datum,
-    field: FieldType,
-    format: Option<&Format>,
-) {
+fn write_datum(json: &mut Json, datum: &Datum, field: FieldType, format: Option<&Format>) {
     match (datum, format) {
         (Datum::Null, _) => json.raw("null"),
         (Datum::Text(text), _) => json.string(text),

@@ -6,11 +6,11 @@ use snapdex_query::{Request, SortBy, SortKey};
 use snapdex_schema::Mapping;
 use snapdex_segment::number_to_double;
 
-use super::aggregations::{write_all, write_datum};
+use super::aggregations::write_all;
 use crate::label::Datum;
 use crate::merging::Tally;
 use crate::round::{Hit, Hits};
-use crate::text::{Json, score_text};
+use crate::text::{Json, number_text, score_text};
 
 /// The whole result of a search.
 #[derive(Debug)]
@@ -89,8 +89,13 @@ fn write_hit(json: &mut Json, hit: &Hit, request: &Request, mapping: &Mapping, i
 
 fn write_sort_value(json: &mut Json, value: Datum, key: &SortKey, mapping: &Mapping) {
     match (&key.by, value) {
-        (SortBy::Field { values, .. }, value) => {
-            write_datum(json, &value, mapping.field(values.field).kind, key.format.as_ref());
+        (SortBy::Field { values, .. }, Datum::Number(number)) => {
+            let field = mapping.field(values.field).kind;
+            let number = number_text(number, field);
+            match key.as_string(&number, field) {
+                Some(string) => json.string(&string),
+                None => json.number(&number),
+            }
         }
         (SortBy::Score, Datum::Number(score)) => {
             write_score(json, Some(number_to_double(score as i64) as f32));
