@@ -30,6 +30,8 @@ fn every_node_serves_every_endpoint() -> Result<()> {
         }
         assert_eq!(total(&http.get("/shop/_search?pretty")?.ok()?), ROWS);
         assert_eq!(http.get("/")?.ok()?["version"]["distribution"], "opensearch");
+        assert_eq!(http.request("HEAD", "/shop", "")?.status, 200);
+        assert_eq!(http.request("HEAD", "/no", "")?.status, 404);
         let mapping = http.get("/shop/_mapping")?.ok()?;
         assert_eq!(mapping["shop"]["mappings"]["properties"], shop::fields());
         assert_eq!(http.get("/_cluster/health")?.ok()?["active_shards"], 3);

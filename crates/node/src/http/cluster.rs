@@ -47,6 +47,14 @@ pub async fn mapping(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     call.reply(json!({index: {"mappings": mappings}}).to_string())
 }
 
+/// `HEAD /{index}`, which is how clients ask whether an index exists.
+pub async fn exists(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+    let deadline = Deadline::after(call.take_duration("timeout")?);
+    call.expect_no_more()?;
+    node.coordinator.present_layout(call.index.as_deref().unwrap_or_default(), deadline).await?;
+    call.reply("")
+}
+
 pub async fn health(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let deadline = Deadline::after(call.take_duration("timeout")?.or(Some(HEALTH_TIMEOUT)));
     let wanted = match call.take("wait_for_status") {

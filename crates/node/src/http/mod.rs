@@ -12,7 +12,7 @@ use axum::Router;
 use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::{Html, Response};
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, head, post};
 use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
 use tower_http::decompression::RequestDecompressionLayer;
@@ -34,6 +34,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> std::io::Result<()
         .route("/_cleanup", post(upkeep::clean_up).put(upkeep::set_cleanup))
         .route("/_vouch", post(upkeep::vouch))
         .route("/", get(cluster::welcome))
+        .route("/{index}", head(cluster::exists))
         .route("/{index}/_mapping", get(cluster::mapping))
         .route("/_cluster/health", get(cluster::health))
         .route("/_status", get(cluster::status))
