@@ -5,9 +5,10 @@
 //! so sizes its pools to them.
 
 use std::collections::BTreeSet;
-use std::fmt;
+use std::{fmt, fs};
 
 use anyhow::Result;
+use nix::errno::Errno;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
@@ -71,9 +72,26 @@ pub fn allowed() -> Result<Vec<usize>> {
 
 /// Confines this thread, and the threads and processes that it starts from now on.
 pub fn pin_this_thread(cores: &[usize]) -> Result<()> {
+    Ok(sched_setaffinity(THIS_THREAD, &set_of(cores)?)?)
+}
+
+/// Confines every thread of a running process. Its pools keep the sizes that they have.
+pub fn pin_process(pid: u32, cores: &[usize]) -> Result<()> {
+    for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
+        let thread = Pid::from_raw(thread?.file_name().to_string_lossy().parse()?);
+        match sched_setaffinity(thread, &set_of(cores)?) {
+            // It has ended since it was listed.
+            Err(Errno::ESRCH) => {}
+            outcome => outcome?,
+        }
+    }
+    Ok(())
+}
+
+fn set_of(cores: &[usize]) -> Result<CpuSet> {
     let mut set = CpuSet::new();
     cores.iter().try_for_each(|&core| set.set(core))?;
-    Ok(sched_setaffinity(THIS_THREAD, &set)?)
+    Ok(set)
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!   clean   load ─ build ───────────────────────────── rest ─┬─────────────────┬────────────┬─
-//!   dirty   load ─ build ─ pin ─ raise ─ pin ─ lower ─ rest ─┴─ off, release ──┴─ clean up ─┴─
+//!   dirty   load ───────── pin ─ raise ─ pin ─ lower ─ rest ─┴─ off, release ──┴─ clean up ─┴─
 //!                                                         pinned          cleanup off    cleaned
 //! ```
 //!
@@ -49,8 +49,8 @@ struct Twins {
 }
 
 pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
-    // Both nodes get the same cores, and while they are measured only one works at a time.
-    let cores = Cores::share_out(&cores::allowed()?, SHAPE.nodes);
+    let machine = cores::allowed()?;
+    let cores = Cores::share_out(&machine, SHAPE.nodes);
     println!("twice over, {SHAPE}\n{cores}");
     report.add(json!({"dir": options.dir, "store_dir": options.store_dir}));
     let twins = Twins {
@@ -62,26 +62,41 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
         hold: options.hold(),
         began: Instant::now(),
     };
-    crate::drive(&cores.driver, || twins.clean.logs() + &twins.dirty.logs(), twins.play(report))
+    crate::drive(&cores.driver, || twins.clean.logs() + &twins.dirty.logs(), async {
+        // The nodes share their cores when they take turns, but not while both are being filled.
+        twins.move_nodes(&machine)?;
+        let (clean, (pins, dead)) = tokio::try_join!(twins.make_clean(), twins.make_dirty(report))?;
+        report.add(json!({"dead_versions": dead, "clean": clean}));
+        let accounts = twins.settle(&pins, report).await?;
+        twins.move_nodes(&cores.nodes[0])?;
+        twins.measure(&pins, &accounts, dead, report).await
+    })
 }
 
 impl Twins {
-    async fn play(&self, report: &mut Report) -> Result<()> {
-        let (clean, (pins, dead)) = tokio::try_join!(self.make_clean(), self.make_dirty(report))?;
-        report.add(json!({"dead_versions": dead, "clean": clean}));
-
-        self.say("waiting for the node to rest, while the database checks some answers");
-        let samples = self.keep_samples(&pins).await?;
+    /// Waits for the dirty node to rest, and has the database work out some answers meanwhile.
+    async fn settle(&self, pins: &[Pin], report: &mut Report) -> Result<Vec<Accounts>> {
+        self.say("waiting for the node to rest");
+        let samples = self.keep_samples(pins).await?;
         let by_sql = try_join_all(pins.iter().map(|pin| Accounts::by_sql(&self.dirty, pin)));
         let scans = self.evidence.judge(&self.dirty, Duration::ZERO);
         let (settling, accounts, _) = tokio::try_join!(self.rest(), by_sql, scans)?;
         ensure!(accounts[0] != accounts[1], "the two pins see the same prices");
         self.dirty.release(&samples).await?;
+        report.add(json!({"seconds_to_rest": settling.as_secs_f64()}));
+        Ok(accounts)
+    }
 
+    async fn measure(
+        &self,
+        pins: &[Pin],
+        accounts: &[Accounts],
+        dead: u64,
+        report: &mut Report,
+    ) -> Result<()> {
         self.say("searching, with every dead version pinned");
         self.wait_until(|index| index.pinned_versions == dead).await?;
-        let (pinned, mut figures) = self.compare_searches().await?;
-        figures["seconds_to_rest"] = settling.as_secs().into();
+        let (pinned, figures) = self.compare_searches().await?;
         report.add(json!({"pinned": figures}));
         let mut reports = Vec::new();
         for (name, at) in [("report_at_first_pin", 0), ("report_at_second_pin", 1)] {
@@ -119,7 +134,9 @@ impl Twins {
 
     /// Returns the pins, and the number of dead versions.
     async fn make_dirty(&self, report: &mut Report) -> Result<(Vec<Pin>, u64)> {
-        report.add(self.dirty.load(&self.catalogue).await?);
+        self.dirty.load_through_index(&self.catalogue).await?;
+        self.say("loaded the shard that is to be dirty");
+        report.add(json!({"load_seconds": self.began.elapsed().as_secs_f64()}));
         let (began, mut pins, mut dead) = (Instant::now(), Vec::new(), 0);
         for cents in [1, -1] {
             pins.push(self.dirty.pin().await?);
@@ -252,6 +269,10 @@ impl Twins {
     /// A replica calls itself at rest after two ticks of 10 s, and half a minute is three.
     async fn rest(&self) -> Result<Duration> {
         rest(&self.dirty, self.hold / 2).await
+    }
+
+    fn move_nodes(&self, cores: &[usize]) -> Result<()> {
+        self.clean.move_nodes(cores).and(self.dirty.move_nodes(cores))
     }
 
     async fn wait_until(&self, is_done: impl Fn(&Holdings) -> bool) -> Result<()> {

@@ -16,9 +16,9 @@ use tempfile::TempDir;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::http::Http;
-use super::table::{connect, fill};
+use super::table::{connect, copy_all, fill};
 use super::{Counters, Pin, Processes, Shape, System};
-use crate::cores::{Cores, pin_this_thread};
+use crate::cores::{Cores, pin_process, pin_this_thread};
 use crate::options::Options;
 
 pub struct Snapdex {
@@ -48,6 +48,21 @@ impl Snapdex {
         }
         let http = Http::new(cluster.nodes().into_iter().map(|node| node.address.clone()));
         Ok(Snapdex { cluster: cluster.into(), shape, http, _store_dir: store_dir })
+    }
+
+    /// Loads the catalogue with the index in place, which is quicker than building it afterwards.
+    pub async fn load_through_index(&self, catalogue: &Catalogue) -> Result<()> {
+        let session = self.session().await?;
+        session.batch_execute(table::CREATE).await?;
+        session
+            .batch_execute(&table::create_index(self.shape.shards, self.shape.copies - 1))
+            .await?;
+        copy_all(&self.cluster.connection_string(), catalogue).await
+    }
+
+    /// Moves every node to `cores`.
+    pub fn move_nodes(&self, cores: &[usize]) -> Result<()> {
+        self.processes()?.nodes.into_iter().try_for_each(|pid| pin_process(pid, cores))
     }
 
     /// A search's body, with the pin in it if there is one.

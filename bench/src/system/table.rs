@@ -24,6 +24,11 @@ pub async fn connect(connection: &str) -> Result<Client> {
 /// Makes the table, and copies the whole catalogue into it.
 pub async fn fill(connection: &str, catalogue: &Catalogue) -> Result<()> {
     connect(connection).await?.batch_execute(table::CREATE).await?;
+    copy_all(connection, catalogue).await
+}
+
+/// Copies the whole catalogue into a table that is there already.
+pub async fn copy_all(connection: &str, catalogue: &Catalogue) -> Result<()> {
     let next_id = AtomicI64::new(catalogue.ids().start);
     try_join_all((0..SESSIONS).map(|_| copy(connection, catalogue, &next_id))).await?;
     Ok(())
