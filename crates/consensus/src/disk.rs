@@ -23,8 +23,12 @@ const HARD_KEY: &[u8] = b"hard";
 const OUTLINE_KEY: &[u8] = b"outline";
 /// To read one entry the engine reads the whole batch that it was written in.
 const BATCH_BYTES: usize = 256 << 10;
-const FILE_BYTES: u64 = 32 << 20;
-const FILES_BEFORE_PURGE: u64 = 16;
+const FILE_BYTES: u64 = 16 << 20;
+const FILES_BEFORE_PURGE: u64 = 4;
+/// A purge copies the entries that are still needed, and each group keeps some slack. So the log is
+/// left to grow by this much for each group, up to a limit, before it is purged.
+const UNPURGED_BYTES_A_GROUP: usize = 32 << 20;
+const MOST_UNPURGED_BYTES: usize = 512 << 20;
 const PURGE_PERIOD: Duration = Duration::from_secs(2);
 const READ_ATTEMPTS: usize = 3;
 
@@ -104,7 +108,10 @@ impl Disk {
     /// Frees the files that no group needs any more, until `stop` closes.
     pub fn keep_purging(&self, stop: &Receiver<()>) {
         while stop.recv_timeout(PURGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
-            if let Err(error) = self.0.purge_expired_files() {
+            let allowed = MOST_UNPURGED_BYTES.min(self.groups().count() * UNPURGED_BYTES_A_GROUP);
+            if self.0.get_used_size() > allowed
+                && let Err(error) = self.0.purge_expired_files()
+            {
                 self.halt("tidy", error);
             }
         }
