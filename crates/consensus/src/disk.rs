@@ -249,12 +249,8 @@ mod tests {
                 }
             }
             self.log.hard.commit = self.log.base().index;
-            Write {
-                reset: choice == 0,
-                entries,
-                hard: self.log.hard,
-                outline: self.log.take_outline(),
-            }
+            let outline = self.log.take_outline();
+            self.log.write(choice == 0, entries, outline)
         }
     }
 

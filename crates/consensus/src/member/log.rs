@@ -125,6 +125,15 @@ impl Log {
         std::mem::take(&mut self.outline_changed).then(|| self.outline.clone())
     }
 
+    /// The write that brings the disk up to this log.
+    ///
+    /// A log that has been cut to nothing is reset too. The disk may still hold entries that were
+    /// overwritten, and once those that replaced them are gone, nothing else would say so.
+    pub fn write(&self, was_reset: bool, entries: Vec<Entry>, outline: Option<Outline>) -> Write {
+        let is_emptied = outline.is_some() && self.last == self.base().index;
+        Write { reset: was_reset || is_emptied, entries, hard: self.hard, outline }
+    }
+
     /// Appends `entries`, in place of any at their indexes or later.
     pub fn append(&mut self, entries: &[Entry]) {
         let Some(first) = entries.first() else { return };

@@ -227,7 +227,8 @@ impl Member {
                 since: self.ticks,
                 promises: Vec::new(),
             });
-            self.effects.write = Some(Write { reset: restored.is_some(), entries, hard, outline });
+            self.effects.write =
+                Some(self.raft.store().write(restored.is_some(), entries, outline));
         }
     }
 
