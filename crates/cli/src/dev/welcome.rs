@@ -25,8 +25,9 @@ pub fn text(home: &Home, client: &Client, has_demo: bool) -> String {
     format!(
         "Snapdex is ready, with {nodes} and {stores} in {dir}
 
-  SQL     {psql}
-  Search  http://{all_nodes}
+  SQL      {psql}
+  Search   http://{all_nodes}
+  Console  http://{node}/_console
 
 {first_steps}
 

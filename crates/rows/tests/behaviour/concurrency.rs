@@ -1,7 +1,6 @@
 //! Many threads at once.
 
 use std::sync::mpsc;
-use std::time::Instant;
 
 use snapdex_larkspur::Random;
 use tokio::sync::oneshot;
@@ -67,13 +66,4 @@ async fn every_snapshot_balances_while_transfers_collide() {
     };
     assert!(deadlocks > 0, "the transfers should have collided");
     assert_eq!(database.position().0, 1 + 16_000 - deadlocks);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 16)]
-#[ignore = "a measurement"]
-async fn transfers_a_second() {
-    let database = accounts(1_000_000);
-    let started = Instant::now();
-    transfer(&database, 1_000_000, 64, 5000).await;
-    println!("{:.0} transactions/s", 320_000.0 / started.elapsed().as_secs_f64());
 }

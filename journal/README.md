@@ -1,0 +1,36 @@
+# The journal
+
+One page for each key decision: the problem, what was tried and its numbers, what was chosen, and what
+we guessed wrong. Pages are written at the time, so the code may have moved on. A design that lost is
+in the history, at the commit that its page names.
+
+**Visibility**
+
+- [A feed and bitmaps, against copied sets](feed-against-copied-sets.md)
+- [What a commit names, what a side record names, and where aborts go](marks-and-side-records.md)
+- [Four ways of deciding visibility](deciding-visibility.md)
+- [Building an index without waiting for writers](building-without-waiting.md)
+
+**Cleanup**
+
+- [Who holds the horizon, and how the stand-in cleans up](horizon.md)
+- [What cleanup remembers, and when it rewrites](cleanup-policy.md)
+
+**Replication**
+
+- [The Raft library, and one log for all groups](raft-library.md)
+- [The rejoin rule](rejoin-rule.md)
+
+**Storage and search**
+
+- [The segment format](segment-format.md)
+- [The tail, and the bitmap of a view](tail.md)
+- [Exact top terms](exact-top-terms.md)
+- [Scores that are exact at a snapshot](exact-scores.md)
+
+**Checks and measurements**
+
+- [One answer, from two implementations](one-answer.md)
+- [Checking the stand-in's SQL against PostgreSQL](sql-against-postgres.md)
+- [Can the scenarios fail?](scenarios.md)
+- [The first time under load](first-benchmark.md)
