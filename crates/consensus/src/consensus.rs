@@ -10,19 +10,23 @@ use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_protocol::{MemberId, Network, Router};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use crate::disk::{Disk, halt};
 use crate::driver::{self, Hosted, Inbox, Input, Seat, Surroundings};
 use crate::events;
 use crate::group::{Events, Group};
-use crate::member::{Member, Setup, Stored};
+use crate::member::{Member, Setup, Stored, TICK_MS};
 use crate::transfer::{self, Exporter, Fetcher};
 use crate::types::{Error, GroupId, Options, Origin};
+
+/// Time for a heartbeat to say what every member has, and for the cuts that follow to be written.
+const CUTTING: Duration = Duration::from_millis(6 * TICK_MS);
 
 /// Runs this process's members of Raft groups. It stops when its clones and all the handles on its
 /// groups have been dropped.
@@ -168,6 +172,18 @@ impl Consensus {
     /// The groups that have a log here, joined or not.
     pub fn stored_groups(&self) -> Vec<GroupId> {
         self.0.groups.lock().keys().copied().collect()
+    }
+
+    /// Gives back the space of entries that are checkpointed and that every member has, unless the
+    /// log is being written to. Left alone, the log does this a few seconds after its last write.
+    pub async fn shrink_log(&self) {
+        tokio::time::sleep(CUTTING).await;
+        let (disk, (done, ended)) = (self.0.disk.clone(), oneshot::channel::<()>());
+        spawn("raft-shrinker", move || {
+            disk.shrink();
+            drop((disk, done));
+        });
+        let _ = ended.await;
     }
 
     /// Takes an operator's word that the members which still answer have lost nothing, so that this

@@ -22,7 +22,7 @@ impl fmt::Display for GroupId {
 pub struct Options {
     /// Whether a leader hands over to the preferred member once that has caught up.
     pub return_to_preferred: bool,
-    /// How much of each group's log is kept behind its checkpoint, for members that lag.
+    /// How much of each group's log is kept behind its checkpoint, while some member lacks it.
     pub slack_bytes: u64,
 }
 

@@ -31,6 +31,9 @@ pub struct Applied {
     /// The caller has, or has been handed, everything up to here.
     delivered: u64,
     checkpointed: u64,
+    /// Every member had the log up to here, when a leader last looked. If that is no longer so, the
+    /// price is a transfer.
+    pub everywhere: u64,
     import: Importing,
 }
 
@@ -43,7 +46,12 @@ enum Importing {
 
 impl Applied {
     pub fn new(index: u64) -> Self {
-        Applied { delivered: index, checkpointed: index, import: Importing::Resting(0) }
+        Applied {
+            delivered: index,
+            checkpointed: index,
+            everywhere: 0,
+            import: Importing::Resting(0),
+        }
     }
 
     pub fn delivered(&self) -> u64 {
@@ -130,7 +138,8 @@ impl Member {
             };
             log.cut_keeping(limit, kept).max(follower.matched)
         });
-        let cut = cuts.fold(log.cut_keeping(limit, slack), u64::min);
+        let unwanted = log.cut_keeping(limit, slack).max(self.applied.everywhere.min(limit));
+        let cut = cuts.fold(unwanted, u64::min);
         self.raft.mut_store().cut(cut);
     }
 

@@ -343,6 +343,9 @@ impl Member {
             }
         }
         self.raft.ping();
+        let matched = self.raft.prs().iter().map(|(_, progress)| progress.matched);
+        self.applied.everywhere = matched.min().unwrap_or(0);
+        self.send_to(Session::is_open, Body::Everywhere { index: self.applied.everywhere });
     }
 
     fn tick_handover(&mut self) {

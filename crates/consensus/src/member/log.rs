@@ -89,6 +89,14 @@ pub struct Log {
     cold_reads: Cell<u8>,
 }
 
+impl Outline {
+    /// The size of the entries, give or take a span.
+    pub fn size_bytes(&self) -> u64 {
+        let ends = self.spans.first().zip(self.spans.last());
+        ends.map_or(0, |(first, last)| last.offset_bytes.saturating_sub(first.offset_bytes))
+    }
+}
+
 impl Stored {
     /// Whether its parts agree with one another.
     pub fn is_consistent(&self) -> bool {

@@ -41,6 +41,7 @@ impl Member {
             _ if self.rejoin.floor().is_none() => {}
             Body::Raft { term, message } => self.receive_raft(from, term, message),
             Body::Commit { term, index } => self.learn_commit(from, term, index),
+            Body::Everywhere { index } => self.applied.everywhere = index,
             Body::Poll { term, .. } | Body::PollReply { term, .. } if term != self.raft.term => {}
             Body::Poll { term, round } => self.send(from, Body::PollReply { term, round }),
             Body::PollReply { round, .. } => match &mut self.leadership {

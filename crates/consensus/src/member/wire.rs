@@ -55,6 +55,10 @@ pub enum Body {
         term: u64,
         index: u64,
     },
+    /// How far every member has the leader's log, so that the receiver need keep none of it for them.
+    Everywhere {
+        index: u64,
+    },
     /// "Is this still your term?"
     Poll {
         term: u64,

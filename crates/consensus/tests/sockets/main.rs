@@ -121,6 +121,41 @@ async fn a_member_that_the_log_cannot_help_imports_a_checkpoint() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn logs_at_rest_shrink_to_nothing_but_keep_what_a_member_lacks() {
+    let mut harness = Harness::new(3, SLACK);
+    let shrunk_to = async |harness: &Harness, at, limit_bytes| {
+        let files = || fs::read_dir(harness.dir(at).join("raft/log")).unwrap().flatten();
+        let size_bytes = || files().flat_map(|file| file.metadata()).map(|m| m.len()).sum::<u64>();
+        until("a log to shrink", async || size_bytes() < limit_bytes).await;
+    };
+    for _ in 0..12 {
+        harness.commit(noise(1 << 20)).await;
+    }
+    harness.agree().await;
+    harness.cut_logs().await;
+    harness.stop(2).await;
+    harness.commit(noise(1 << 20)).await;
+    harness.agree().await;
+    for at in 0..2 {
+        harness.process(at).group.checkpointed(harness.process(at).state.lock().checkpoint());
+        shrunk_to(&harness, at, 6 << 20).await;
+    }
+    harness.start(2);
+    let entries = harness.agree().await;
+    assert_eq!(harness.process(2).state.lock().imports, 0);
+
+    harness.cut_logs().await;
+    for at in 0..3 {
+        shrunk_to(&harness, at, 64 << 10).await;
+    }
+    for at in 0..3 {
+        harness.stop(at).await;
+    }
+    (0..3).for_each(|at| harness.start(at));
+    assert!(harness.agree().await == entries);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_member_in_turn_can_lose_its_folder_its_log_or_its_checkpoint() {
     let mut harness = Harness::new(3, 0);
     for (round, lost) in ["", "raft", "state"].into_iter().enumerate() {

@@ -1,0 +1,199 @@
+//! The log that all groups share, and the thread that writes it.
+//!
+//! The writer takes whatever has gathered while it was busy, from any groups, and ends with one
+//! fsync. So batches grow with the load and with the disk's slowness, and a lone write waits for
+//! nothing. Beside its entries each group has two small records: its hard state and its outline.
+//!
+//! After a failed write or fsync nobody knows what the disk holds, so the process stops.
+
+mod shrink;
+
+use std::fmt::Display;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+
+use parking_lot::Mutex;
+use raft::eraftpb::Entry;
+use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
+use serde::de::DeserializeOwned;
+
+use crate::member::{Archive, Hard, Outline, Stored, Write};
+use crate::types::GroupId;
+
+const HARD_KEY: &[u8] = b"hard";
+const OUTLINE_KEY: &[u8] = b"outline";
+/// To read one entry the engine reads the whole batch that it was written in.
+const BATCH_BYTES: usize = 256 << 10;
+const FILE_BYTES: u64 = 16 << 20;
+const FILES_BEFORE_PURGE: u64 = 4;
+const READ_ATTEMPTS: usize = 3;
+
+#[derive(Clone)]
+pub struct Disk {
+    engine: Arc<Engine>,
+    /// How many writes there have been. Whoever writes holds it throughout.
+    writes: Arc<Mutex<u64>>,
+    /// Held by whoever frees files.
+    purging: Arc<Mutex<()>>,
+}
+
+pub enum Change {
+    Write(Write),
+    Remove,
+}
+
+struct Indexed;
+
+impl MessageExt for Indexed {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+impl Disk {
+    pub fn open(dir: &Path) -> Result<Disk, String> {
+        Disk::open_sized(dir, FILE_BYTES)
+    }
+
+    fn open_sized(dir: &Path, file_bytes: u64) -> Result<Disk, String> {
+        let config = raft_engine::Config {
+            dir: dir.to_str().ok_or("its path is not UTF-8")?.into(),
+            target_file_size: ReadableSize(file_bytes),
+            purge_threshold: ReadableSize(file_bytes * FILES_BEFORE_PURGE),
+            // Files that are kept for reuse can never be given back.
+            enable_log_recycle: false,
+            ..Default::default()
+        };
+        // The engine asserts what it expects of its files, and a damaged folder may defy that.
+        let opened = std::panic::catch_unwind(|| Engine::open(config));
+        let engine = opened.map_err(|_| "its files contradict one another")?;
+        let engine = Arc::new(engine.map_err(|error| error.to_string())?);
+        Ok(Disk { engine, writes: Arc::default(), purging: Arc::default() })
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        let has_state = |id: &u64| self.engine.get(*id, HARD_KEY).is_some();
+        self.engine.raft_groups().into_iter().filter(has_state).map(GroupId)
+    }
+
+    /// What an earlier run left of `group`, which must not have been written to since.
+    pub fn load(&self, group: GroupId) -> Result<Stored, String> {
+        let hard: Hard = self.record(group, HARD_KEY)?;
+        let outline: Outline = self.record(group, OUTLINE_KEY)?;
+        let base = outline.base.index;
+        // Entries that were cut can come back, if the engine had moved them to another file.
+        let mut writes = self.writes.lock();
+        *writes += 1;
+        self.engine.compact_to(group.0, base + 1);
+        let last = self.engine.last_index(group.0).unwrap_or(0).max(base);
+        let stored = Stored { hard, outline, last };
+        let starts_at_base = self.engine.first_index(group.0).is_none_or(|first| first == base + 1);
+        if starts_at_base && stored.is_consistent() { Ok(stored) } else { Err(damaged(group)) }
+    }
+
+    pub fn archive(&self, group: GroupId) -> Box<dyn Archive> {
+        Box::new((self.clone(), group))
+    }
+
+    /// Makes the changes that `queue` brings, and hands their tags to `synced`, until it closes.
+    pub fn keep_writing<T>(
+        &self,
+        queue: &Receiver<Vec<(GroupId, Change, T)>>,
+        synced: impl Fn(Vec<T>),
+    ) {
+        while let Ok(first) = queue.recv() {
+            let changes: Vec<_> = [first].into_iter().chain(queue.try_iter()).flatten().collect();
+            match self.write(changes) {
+                Ok(tags) => synced(tags),
+                Err(error) => self.halt("write", error),
+            }
+        }
+    }
+
+    fn write<T>(&self, changes: Vec<(GroupId, Change, T)>) -> raft_engine::Result<Vec<T>> {
+        let mut writes = self.writes.lock();
+        *writes += 1;
+        let (mut batch, mut has_reset) = (LogBatch::default(), false);
+        let mut tags = Vec::with_capacity(changes.len());
+        for (group, change, tag) in changes {
+            // The last batch is never empty: the engine would skip its fsync.
+            if batch.approximate_size() >= BATCH_BYTES {
+                // A purge may make a reset durable at any time, so what follows it must be already.
+                self.engine.write(&mut batch, std::mem::take(&mut has_reset))?;
+            }
+            has_reset |= matches!(&change, Change::Write(write) if write.reset);
+            add(&mut batch, group, change)?;
+            tags.push(tag);
+        }
+        self.engine.write(&mut batch, true)?;
+        Ok(tags)
+    }
+
+    fn record<T: DeserializeOwned + Default>(
+        &self,
+        group: GroupId,
+        key: &[u8],
+    ) -> Result<T, String> {
+        let Some(bytes) = self.engine.get(group.0, key) else { return Ok(T::default()) };
+        postcard::from_bytes(&bytes).map_err(|_| damaged(group))
+    }
+
+    fn halt(&self, verb: &str, error: impl Display) -> ! {
+        halt(&format!(
+            "cannot {verb} the Raft log in {}: {error}; check that the disk is sound and has room",
+            self.engine.path()
+        ))
+    }
+}
+
+fn add(batch: &mut LogBatch, GroupId(id): GroupId, change: Change) -> raft_engine::Result<()> {
+    let Change::Write(write) = change else {
+        batch.add_command(id, Command::Clean);
+        return Ok(());
+    };
+    let unencodable = |error: postcard::Error| raft_engine::Error::Other(error.into());
+    if write.reset {
+        batch.add_command(id, Command::Clean);
+    }
+    batch.add_entries::<Indexed>(id, &write.entries)?;
+    batch.put(id, HARD_KEY.into(), postcard::to_stdvec(&write.hard).map_err(unencodable)?)?;
+    if let Some(outline) = write.outline {
+        batch.put(id, OUTLINE_KEY.into(), postcard::to_stdvec(&outline).map_err(unencodable)?)?;
+        batch.add_command(id, Command::Compact { index: outline.base.index + 1 });
+    }
+    Ok(())
+}
+
+fn damaged(group: GroupId) -> String {
+    format!("the records of group {group} contradict its entries")
+}
+
+impl Archive for (Disk, GroupId) {
+    fn read(&self, low: u64, high: u64, max_bytes: u64) -> Vec<Entry> {
+        let (disk, GroupId(id)) = self;
+        let max_bytes = usize::try_from(max_bytes).ok();
+        let mut problem = String::new();
+        // A purge can move an entry between the engine's finding it and reading it.
+        for _ in 0..READ_ATTEMPTS {
+            let mut entries = Vec::new();
+            match disk.engine.fetch_entries_to::<Indexed>(*id, low, high, max_bytes, &mut entries) {
+                Ok(1..) => return entries,
+                Ok(0) => problem = format!("entry {low} is missing"),
+                Err(error) => problem = error.to_string(),
+            }
+        }
+        disk.halt("read", problem)
+    }
+}
+
+/// Stops the process. A member that limps on would look alive to its peers, and be of no use.
+pub fn halt(reason: &str) -> ! {
+    eprintln!("error: stopping: {reason}");
+    std::process::exit(1)
+}
+
+#[cfg(test)]
+mod tests;

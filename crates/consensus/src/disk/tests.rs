@@ -1,0 +1,127 @@
+//! The shared log against plain lists, through purges, shrinking and restarts.
+
+use raft::Storage;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::member::{Log, Point};
+
+/// A group's log, and a plain list of what it should hold.
+struct Model {
+    log: Log,
+    entries: Vec<Entry>,
+}
+
+impl Model {
+    fn load(disk: &Disk, group: GroupId, entries: Vec<Entry>) -> Model {
+        let log = Log::new(Default::default(), disk.load(group).unwrap(), disk.archive(group));
+        let (mut read, end) = (Vec::new(), log.last_index().unwrap() + 1);
+        while log.first_index().unwrap() + (read.len() as u64) < end {
+            read.extend(log.read(log.first_index().unwrap() + read.len() as u64, end, 1000));
+        }
+        assert_eq!(read, entries);
+        assert!(entries.iter().all(|entry| log.term(entry.index) == Ok(entry.term)));
+        Model { log, entries }
+    }
+
+    /// Appends, overwrites, cuts or resets.
+    fn change(&mut self, random: &mut SmallRng) -> Write {
+        let (base, last) = (self.log.base().index, self.log.last_index().unwrap());
+        let (anywhere, choice) = (random.random_range(base..=last), random.random_range(0..40));
+        self.log.hard.term += u64::from(choice < 4 || last == 0);
+        let (term, mut entries) = (self.log.hard.term, Vec::new());
+        match choice {
+            0 => {
+                self.log.reset(Point { term, index: anywhere + 3 });
+                self.entries.clear();
+            }
+            4..8 => {
+                self.log.cut(anywhere);
+                self.entries.retain(|entry| entry.index > anywhere);
+            }
+            _ => {
+                let after = if choice < 4 { anywhere } else { last };
+                let data = bytes::Bytes::from_iter((0..200).map(|_| random.random::<u8>()));
+                let entry = |index| Entry { index, term, data: data.clone(), ..Entry::default() };
+                entries = (after + 1..after + 4).map(entry).collect();
+                self.log.append(&entries);
+                self.entries.retain(|entry| entry.index <= after);
+                self.entries.extend(entries.clone());
+            }
+        }
+        self.log.hard.commit = self.log.base().index;
+        let outline = self.log.take_outline();
+        self.log.write(choice == 0, entries, outline)
+    }
+}
+
+/// Groups with high numbers change rarely, so purges move their entries to other files.
+#[test]
+fn logs_read_back_the_same_after_purges_and_restarts() {
+    read_back(|disk, _| drop(disk.engine.purge_expired_files().unwrap()));
+}
+
+#[test]
+fn logs_read_back_the_same_after_shrinking_too() {
+    read_back(|disk, round| match round % 4 {
+        1 => disk.rewrite(),
+        _ => drop(disk.engine.purge_expired_files().unwrap()),
+    });
+}
+
+fn read_back(tidy: fn(&Disk, usize)) {
+    let (dir, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let mut expected = vec![Vec::new(); 8];
+    for _ in 0..30 {
+        // The engine caches a block for each thread, whichever engine it came from.
+        let run = || {
+            let disk = Disk::open_sized(dir.path(), 4 << 10).unwrap();
+            let load = |(entries, id)| Model::load(&disk, GroupId(id), entries);
+            let mut models: Vec<_> = expected.drain(..).zip(0..).map(load).collect();
+            for round in 0..10 {
+                let change = |_| {
+                    let at = (random.random::<u8>() | 0x80).trailing_zeros() as usize;
+                    let group = GroupId(at as u64);
+                    if random.random_bool(0.02) {
+                        let log =
+                            Log::new(Default::default(), Stored::default(), disk.archive(group));
+                        models[at] = Model { log, entries: Vec::new() };
+                        return (group, Change::Remove, ());
+                    }
+                    (group, Change::Write(models[at].change(&mut random)), ())
+                };
+                disk.write((0..20).map(change).collect()).unwrap();
+                tidy(&disk, round);
+            }
+            expected.extend(models.into_iter().map(|model| model.entries));
+        };
+        std::thread::scope(|scope| drop(scope.spawn(run)));
+    }
+    let files =
+        std::fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
+    assert!(files.sum::<u64>() < 2 << 20, "old files were never freed");
+}
+
+#[test]
+fn entries_that_were_moved_and_then_overwritten_never_come_back() {
+    let (dir, group) = (tempfile::tempdir().unwrap(), GroupId(1));
+    let disk = Disk::open(dir.path()).unwrap();
+    let mut log = Log::new(Default::default(), Stored::default(), disk.archive(group));
+    let mut write = |term, indexes: std::ops::Range<u64>, cut| {
+        let entries: Vec<_> =
+            indexes.map(|index| Entry { index, term, ..Entry::default() }).collect();
+        log.append(&entries);
+        log.cut(cut);
+        log.hard = Hard { term, vote: 0, commit: cut };
+        let outline = log.take_outline();
+        let write = log.write(false, entries, outline);
+        disk.write(vec![(group, Change::Write(write), ())]).unwrap();
+        // As a purge does, which leaves the files of moved entries as they are.
+        disk.engine.purge_manager().must_rewrite_append_queue(None, None);
+    };
+    write(1, 1..10, 0);
+    write(2, 3..5, 4);
+    drop((log, disk));
+    assert_eq!(Disk::open(dir.path()).unwrap().load(group).unwrap().last, 4);
+}
