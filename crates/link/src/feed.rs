@@ -76,7 +76,7 @@ impl Feed {
     }
 
     /// How many records are kept after `position`.
-    pub(crate) fn records_after(&self, position: Position) -> usize {
+    pub fn records_after(&self, position: Position) -> usize {
         let image = self.image.lock();
         image.records.len() - image.count_through(position)
     }

@@ -14,7 +14,7 @@ use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_query::Body;
 use snapdex_schema::Result;
 use snapdex_search::Partial;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::map::MapMember;
 use crate::metrics::Metrics;
@@ -75,6 +75,7 @@ impl Node {
     async fn clean_up(self: Arc<Self>, CleanUp { through }: CleanUp) -> Cleaned {
         let (hosted, until) = (self.shards.all(), Instant::now() + CLEANUP_ROUND);
         let each = join_all(hosted.iter().map(|hosted| hosted.clean_up(through, until))).await;
+        let _ = timeout_at(until, self.shards.shrink_log()).await;
         Cleaned {
             done: each.iter().all(|replica| replica.done),
             removable_versions: each.iter().map(|replica| replica.removable_versions).sum(),

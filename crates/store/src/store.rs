@@ -188,7 +188,7 @@ impl snapdex_link::Database for Store {
     }
 
     async fn clean_up(&self, through: Position) -> Cleaned {
-        self.cleaner.clean_now(through).await
+        self.cleaner.clean_now(through, self.replica.shrink()).await
     }
 
     async fn trim_feed(&self, through: Position) {

@@ -39,6 +39,15 @@ pub struct Published {
     pub stream: Applied,
     pub durable_position: Position,
     pub is_cleaning: bool,
+    pub errand: Errand,
+}
+
+/// How far an operator's cleanup has got. Space comes back only with the checkpoint that follows it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Errand {
+    None,
+    Removing,
+    Saving,
 }
 
 /// Everything that a replica's task works with.
@@ -55,12 +64,13 @@ pub struct Driver {
     pub cleanup: watch::Receiver<CleanupStatus>,
     /// An operator wants all that can be removed to go, once the replica has reached this position.
     pub cleanup_wanted: watch::Sender<Option<Position>>,
+    pub errand: Errand,
     pub jobs: JoinSet<Result<Done>>,
     pub published: watch::Sender<Published>,
 }
 
 impl Published {
-    pub fn of(replica: &Replica, durable_position: Position) -> Self {
+    pub fn of(replica: &Replica, durable_position: Position, errand: Errand) -> Self {
         let (incarnation, serial) = replica.stream();
         let stream = Applied { incarnation, serial };
         Published {
@@ -69,6 +79,7 @@ impl Published {
             stream,
             durable_position,
             is_cleaning: replica.is_cleaning(),
+            errand,
         }
     }
 }
@@ -124,6 +135,7 @@ impl Driver {
                 _ = cleanup_wanted.changed() => {}
             }
             self.start_wanted_cleanup();
+            self.advance_errand();
             if self.replica.seal_is_due() {
                 self.start_checkpoint();
             }
@@ -133,7 +145,7 @@ impl Driver {
 
     fn publish(&self) {
         let durable_position = self.published.borrow().durable_position;
-        self.published.send_replace(Published::of(&self.replica, durable_position));
+        self.published.send_replace(Published::of(&self.replica, durable_position, self.errand));
     }
 
     /// Whoever sees that the wish has been taken also sees that the work has begun.
@@ -141,10 +153,21 @@ impl Driver {
         let wanted = *self.cleanup_wanted.borrow();
         if wanted.is_some_and(|through| through <= self.replica.state().position()) {
             self.replica.request_cleanup();
+            self.errand = Errand::Removing;
             self.start_merge();
             self.publish();
             self.cleanup_wanted
                 .send_if_modified(|now| now.take_if(|at| Some(*at) == wanted).is_some());
+        }
+    }
+
+    fn advance_errand(&mut self) {
+        if self.errand == Errand::Removing && self.jobs.is_empty() && !self.replica.is_cleaning() {
+            self.start_checkpoint();
+            self.errand = Errand::Saving;
+        }
+        if self.errand == Errand::Saving && self.jobs.is_empty() {
+            self.errand = Errand::None;
         }
     }
 
@@ -243,7 +266,7 @@ impl Driver {
     fn note_checkpoint(&mut self) {
         let checkpoint = self.replica.checkpoint();
         self.group.checkpointed(checkpoint.log_index);
-        self.published.send_replace(Published::of(&self.replica, checkpoint.position));
+        self.published.send_replace(Published::of(&self.replica, checkpoint.position, self.errand));
     }
 
     fn spawn(&mut self, job: Job, slots: Slots) {

@@ -12,7 +12,7 @@ use snapdex_protocol::upkeep::Cleaned;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-use super::driver::Published;
+use super::driver::{Errand, Published};
 use crate::group;
 
 /// A handle on an open replica.
@@ -82,6 +82,8 @@ impl Hosted {
             let _ = published.wait_for(|now| !now.is_cleaning).await;
         };
         let done = timeout_at(until, cleaning).await.is_ok();
+        // Under writes there may always be another job to wait for, so this is not insisted on.
+        drop(timeout_at(until, published.wait_for(|now| now.errand == Errand::None)).await);
         Cleaned { done, removable_versions: published.borrow().state.stats().removable_versions }
     }
 

@@ -28,7 +28,7 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 use tokio_util::sync::CancellationToken;
 
-use self::driver::{Driver, Published};
+use self::driver::{Driver, Errand, Published};
 pub use self::feed::Feed;
 pub use self::hosted::Hosted;
 use self::jobs::JobSlots;
@@ -93,6 +93,11 @@ impl Shards {
         self.open.read().values().cloned().collect()
     }
 
+    /// Gives back the space in the node's log that the replicas' checkpoints have made needless.
+    pub async fn shrink_log(&self) {
+        self.consensus.shrink_log().await;
+    }
+
     /// Keeps the replicas in step with the map, running them on `runtime`. It ends only when one
     /// fails, which is the end of the node: its disk can no longer be trusted.
     pub async fn follow(
@@ -150,7 +155,7 @@ impl Shards {
         })?;
 
         let durable_position = replica.checkpoint().position;
-        let published = watch::Sender::new(Published::of(&replica, durable_position));
+        let published = watch::Sender::new(Published::of(&replica, durable_position, Errand::None));
         let hosted = Hosted::new(shard, group.clone(), published.subscribe());
         let cleanup_wanted = hosted.cleanup_wanted.clone();
         self.open.write().insert(shard, Arc::new(hosted));
@@ -167,6 +172,7 @@ impl Shards {
             slots: self.slots.clone(),
             cleanup: self.cleanup.subscribe(),
             cleanup_wanted,
+            errand: Errand::None,
             jobs: JoinSet::new(),
             published,
         };

@@ -2,6 +2,9 @@
 //!
 //! A checkpoint is due when the log since the last is as large as that checkpoint was. So each byte
 //! logged causes at most about two more to be written, and a restart replays no more than it loads.
+//!
+//! At rest there is time to do better. Then one is written if it would free a fair share of the
+//! folder: by letting the log be cut, or by leaving out what has been removed since the last.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
@@ -17,6 +20,10 @@ const DRAFT: &str = "checkpoint.draft";
 /// Less log than this is never worth a checkpoint.
 const MIN_LOG_BYTES: u64 = 16 << 20;
 
+/// At rest, a checkpoint is worth writing if it frees one part in this many, and at least so much.
+const WASTE_SHARE: u64 = 16;
+const MIN_WASTE_BYTES: u64 = 64 << 10;
+
 /// Flushing this often keeps the log's own fsyncs from queueing behind a gigabyte of ours.
 const SYNC_EVERY_BYTES: usize = 8 << 20;
 
@@ -26,6 +33,8 @@ pub struct Checkpoints {
     log_index: u64,
     size_bytes: u64,
     logged_since_bytes: u64,
+    /// About how many versions and records of the feed it holds.
+    items: u64,
 }
 
 /// A whole checkpoint file that is not yet the folder's.
@@ -43,8 +52,13 @@ impl Checkpoints {
     /// Reads the checkpoint in `dir`. If there is none it writes `empty`, so that there is always
     /// one to give a peer.
     pub fn open(dir: &Path, empty: Frozen) -> Result<(Checkpoints, Thawed)> {
-        let mut checkpoints =
-            Checkpoints { dir: dir.into(), log_index: 0, size_bytes: 0, logged_since_bytes: 0 };
+        let mut checkpoints = Checkpoints {
+            dir: dir.into(),
+            log_index: 0,
+            size_bytes: 0,
+            logged_since_bytes: 0,
+            items: 0,
+        };
         let _ = fs::remove_file(dir.join(DRAFT));
         if !checkpoints.path().try_exists()? {
             let draft = checkpoints.writer(empty)()?;
@@ -72,6 +86,19 @@ impl Checkpoints {
 
     pub fn is_due(&self) -> bool {
         self.logged_since_bytes >= self.size_bytes.max(MIN_LOG_BYTES)
+    }
+
+    /// Notes how many items the newest checkpoint holds, or will hold once it is written.
+    pub fn count_items(&mut self, items: u64) {
+        self.items = items;
+    }
+
+    /// Whether a checkpoint of so many `items` would free enough to be worth an idle store's while.
+    pub fn is_wasteful(&self, items: u64) -> bool {
+        let removed_bytes =
+            self.items.saturating_sub(items) * (self.size_bytes / self.items.max(1));
+        self.logged_since_bytes + removed_bytes
+            >= MIN_WASTE_BYTES.max(self.size_bytes / WASTE_SHARE)
     }
 
     /// The work of writing `frozen`, for another thread. Only one may run at a time.

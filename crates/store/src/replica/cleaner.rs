@@ -12,7 +12,7 @@ use snapdex_mvcc::Position;
 use snapdex_protocol::upkeep::{CLEANUP_ROUND, Cleaned};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout_at};
 
 use super::State;
 
@@ -42,13 +42,17 @@ impl Cleaner {
         }
     }
 
-    /// Cleans for an operator, once this store has applied the log `through` a position.
-    pub async fn clean_now(&self, through: Position) -> Cleaned {
+    /// Cleans for an operator, once this store has applied the log `through` a position, and then
+    /// waits for `shrinking` with what time is left.
+    pub async fn clean_now(&self, through: Position, shrinking: impl Future) -> Cleaned {
+        let until = tokio::time::Instant::now() + CLEANUP_ROUND;
         let cleaning = async {
             self.state.reaches_position(through).await;
             self.clean().await;
         };
-        let done = timeout(CLEANUP_ROUND, cleaning).await.is_ok();
+        let done = timeout_at(until, cleaning).await.is_ok();
+        // Under writes there is always another checkpoint to wait for, so this is not insisted on.
+        let _ = timeout_at(until, shrinking).await;
         Cleaned { done, removable_versions: self.state.database().census().removable }
     }
 

@@ -9,13 +9,15 @@ mod state;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
 use snapdex_consensus::{Consensus, Entry, Event, Events, Group, GroupId, Import, Origin};
 use snapdex_protocol::{Cluster, Member};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, block_in_place};
+use tokio::time::sleep;
 
 use self::checkpoints::{Checkpoints, Draft};
 pub use self::cleaner::Cleaner;
@@ -26,17 +28,27 @@ const GROUP: GroupId = GroupId(0);
 /// What an entry costs in the log, beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
+/// A store is at rest if it has logged less than this in such a period.
+const REST_BYTES: usize = 16 << 10;
+const REST_PERIOD: Duration = Duration::from_secs(5);
+
 /// This store's part in the database's Raft group.
 #[derive(Clone)]
 pub struct Replica {
     pub group: Group,
     pub state: Arc<State>,
+    consensus: Consensus,
+    /// Asks the applier for a checkpoint, if one would free space. It answers by hanging up.
+    shrinking: mpsc::Sender<oneshot::Sender<()>>,
 }
 
 struct Applier {
     replica: Replica,
     checkpoints: Checkpoints,
     writing: JoinSet<Result<Draft>>,
+    /// Whoever asked for the checkpoint that is being written.
+    asker: Option<oneshot::Sender<()>>,
+    logged_lately_bytes: usize,
 }
 
 impl Replica {
@@ -48,21 +60,29 @@ impl Replica {
         cluster: &Cluster,
     ) -> Result<(Replica, impl Future<Output = Error> + use<>)> {
         let state = Arc::new(State::default());
-        let (checkpoints, thawed) = block_in_place(|| Checkpoints::open(dir, state.freeze()))?;
+        let (mut checkpoints, thawed) = block_in_place(|| Checkpoints::open(dir, state.freeze()))?;
         state.restore(thawed);
+        checkpoints.count_items(state.items());
         let members: Vec<_> = cluster.stores.iter().map(Member::id).collect();
         // An empty folder may be one that was lost, so we never claim to be new.
         let (group, events) =
             consensus.join(GROUP, &members, state.log_index(), Origin::Unknown)?;
         group.checkpointed(state.log_index());
 
-        let replica = Replica { group, state };
-        let applier = Applier { replica: replica.clone(), checkpoints, writing: JoinSet::new() };
+        let (shrinking, askers) = mpsc::channel(1);
+        let replica = Replica { group, state, consensus: consensus.clone(), shrinking };
+        let applier = Applier {
+            replica: replica.clone(),
+            checkpoints,
+            writing: JoinSet::new(),
+            asker: None,
+            logged_lately_bytes: 0,
+        };
         let (runtime, (mut report, failure)) = (Handle::current(), oneshot::channel());
         std::thread::Builder::new().name("apply".into()).spawn(move || {
             let result = runtime.block_on(async {
                 tokio::select! {
-                    result = applier.run(events) => result,
+                    result = applier.run(events, askers) => result,
                     () = report.closed() => Ok(()),
                 }
             });
@@ -71,13 +91,42 @@ impl Replica {
         let panicked = |_| anyhow!("the thread that applies the log has stopped");
         Ok((replica, async move { failure.await.unwrap_or_else(panicked) }))
     }
+
+    /// Gives back the space that the checkpoint and the log waste, without waiting for a rest.
+    pub async fn shrink(&self) {
+        let (asker, answered) = oneshot::channel();
+        let _ = self.shrinking.send(asker).await;
+        let _ = answered.await;
+        self.consensus.shrink_log().await;
+    }
 }
 
 impl Applier {
-    async fn run(mut self, mut events: Events) -> Result<()> {
+    async fn run(
+        mut self,
+        mut events: Events,
+        mut askers: mpsc::Receiver<oneshot::Sender<()>>,
+    ) -> Result<()> {
+        let mut period_end = std::pin::pin!(sleep(REST_PERIOD));
         loop {
             tokio::select! {
-                Some(draft) = self.writing.join_next() => self.adopt(draft??)?,
+                Some(draft) = self.writing.join_next() => {
+                    self.adopt(draft??)?;
+                    self.asker = None;
+                }
+                Some(asker) = askers.recv(), if self.writing.is_empty() => {
+                    if self.checkpoints.is_wasteful(self.replica.state.items()) {
+                        self.asker = Some(asker);
+                        self.start_checkpoint();
+                    }
+                }
+                () = &mut period_end => {
+                    period_end.set(sleep(REST_PERIOD));
+                    let is_at_rest = std::mem::take(&mut self.logged_lately_bytes) < REST_BYTES;
+                    if is_at_rest && self.checkpoints.is_wasteful(self.replica.state.items()) {
+                        self.start_checkpoint();
+                    }
+                }
                 event = events.next() => match event {
                     Some(Event::Committed(entries)) => self.apply(&entries)?,
                     Some(Event::Export(export)) => {
@@ -87,9 +136,16 @@ impl Applier {
                     None => bail!("the store's Raft group has stopped"),
                 },
             }
-            if self.checkpoints.is_due() && self.writing.is_empty() {
-                self.writing.spawn_blocking(self.checkpoints.writer(self.replica.state.freeze()));
+            if self.checkpoints.is_due() {
+                self.start_checkpoint();
             }
+        }
+    }
+
+    fn start_checkpoint(&mut self) {
+        if self.writing.is_empty() {
+            self.checkpoints.count_items(self.replica.state.items());
+            self.writing.spawn_blocking(self.checkpoints.writer(self.replica.state.freeze()));
         }
     }
 
@@ -98,6 +154,7 @@ impl Applier {
             let applied = self.replica.state.apply(*index, data);
             applied.with_context(|| format!("cannot apply entry {index} of the log"))?;
             self.checkpoints.count_logged(data.len() + ENTRY_OVERHEAD_BYTES);
+            self.logged_lately_bytes += data.len();
         }
         Ok(())
     }
@@ -107,6 +164,7 @@ impl Applier {
             let (draft, thawed) = Draft::read(&import.dir)?;
             self.adopt(draft)?;
             self.replica.state.restore(thawed);
+            self.checkpoints.count_items(self.replica.state.items());
             tracing::info!("installed a peer's checkpoint, up to entry {}", import.index);
         }
         import.done();

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use snapdex_link::{Feed, FeedImage};
 use snapdex_mvcc::{Commit, Event, FeedRecord, Horizon, Incarnation, Position};
-use snapdex_rows::{self as rows, Checkpoint, Database, Record, Snapshot};
+use snapdex_rows::{self as rows, Census, Checkpoint, Database, Record, Snapshot};
 use tokio::sync::watch;
 
 use crate::token::Token;
@@ -157,6 +157,12 @@ impl State {
 
     pub fn retention(&self) -> Retention {
         self.retention.lock().clone()
+    }
+
+    /// How many versions and records of the feed a checkpoint would hold.
+    pub fn items(&self) -> u64 {
+        let Census { live, pinned, removable } = self.database().census();
+        live + pinned + removable + self.feed.records_after(Position(0)) as u64
     }
 
     /// The last entry applied.
