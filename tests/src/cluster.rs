@@ -23,6 +23,7 @@ pub struct Options {
     nodes: usize,
     stores: usize,
     demo_rows: Option<u64>,
+    flags: Vec<String>,
     parent: PathBuf,
     environment: Vec<(String, String)>,
 }
@@ -84,6 +85,12 @@ impl Options {
         Options { demo_rows: Some(rows), ..self }
     }
 
+    /// With this flag given to `dev` too.
+    pub fn flag(mut self, flag: &str) -> Self {
+        self.flags.push(flag.into());
+        self
+    }
+
     /// With its folder under `parent`, in place of the system's temporary folder.
     pub fn under(self, parent: impl Into<PathBuf>) -> Self {
         Options { parent: parent.into(), ..self }
@@ -116,7 +123,14 @@ impl Cluster {
     /// The way to start any other cluster.
     pub fn options() -> Options {
         let parent = std::env::temp_dir();
-        Options { nodes: 3, stores: 3, demo_rows: None, parent, environment: Vec::new() }
+        Options {
+            nodes: 3,
+            stores: 3,
+            demo_rows: None,
+            flags: Vec::new(),
+            parent,
+            environment: Vec::new(),
+        }
     }
 
     /// What `dev` was given as `--dir`.
@@ -222,6 +236,7 @@ impl Cluster {
         dev.arg("dev").arg("--dir").arg(self.dir()).arg(format!("--port={}", self.ports.first()));
         dev.args([format!("--nodes={nodes}"), format!("--stores={stores}")]);
         dev.args(demo_rows.map(|rows| format!("--demo={rows}")));
+        dev.args(&self.options.flags);
         let stale = self.manifest();
         self.spawn("dev", &mut dev)?;
 

@@ -2,6 +2,7 @@
 
 mod in_flight;
 mod operators;
+mod orphans;
 mod space;
 
 use anyhow::{Context, Result, ensure};

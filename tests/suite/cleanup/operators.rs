@@ -52,6 +52,20 @@ fn cleanup_stays_off_through_a_restart_and_can_still_be_run_by_hand() -> Result<
 }
 
 #[test]
+fn dev_can_start_with_cleanup_off() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).demo(ROWS).flag("--no-cleanup").start()?;
+    assert!(run(&cluster, &["status"])?.contains("Cleanup is off"));
+    cluster.sql()?.run(UPDATE)?;
+    wait_for("every replica to checkpoint a horizon after the update", || {
+        let status = cluster.status()?;
+        ensure!(total(&status, "durable_position")? == total(&status, "position")?);
+        expect_versions(&cluster, [ROWS, 0, ROWS])
+    })?;
+    run(&cluster, &["cleanup", "--on"])?;
+    wait_for("cleanup to run by itself", || expect_versions(&cluster, [ROWS, 0, 0]))
+}
+
+#[test]
 fn a_cleanup_comes_to_an_end_while_writes_go_on() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).demo(ROWS).start()?;
     let (mut sql, is_over) = (cluster.sql()?, AtomicBool::new(false));
