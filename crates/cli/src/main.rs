@@ -16,14 +16,13 @@ mod verify;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;
 
 /// Two libraries are hushed. One warns of corruption at every restart, on meeting the unwritten end
 /// of its file, and the other repeats the database's notices.
@@ -62,10 +61,8 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> Result<ExitCode> {
-    let runtime = tokio::runtime::Runtime::new()?;
-    if matches!(command, Command::Store(_) | Command::Node(_)) {
-        runtime.spawn(return_free_memory());
-    }
+    let runtime =
+        snapdex_memory::runtime(tokio::runtime::Builder::new_multi_thread().enable_all())?;
     let done = |()| ExitCode::SUCCESS;
     let outcome = runtime.block_on(async {
         match command {
@@ -82,18 +79,4 @@ fn run(command: Command) -> Result<ExitCode> {
     // A server that has failed must say so and end, whatever its other threads are stuck in.
     runtime.shutdown_background();
     outcome
-}
-
-/// By itself the allocator gives memory back only while it is busy, and only in whole huge pages,
-/// so a process that fell idle after a large load or a cleanup would stay near its peak.
-async fn return_free_memory() {
-    const HUGE_PAGES_MAY_BE_SPLIT: std::ffi::c_long = 1;
-    // SAFETY: this stores a number that only steers purging, and either value of it is sound.
-    unsafe {
-        mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_allow_thp, HUGE_PAGES_MAY_BE_SPLIT)
-    };
-    loop {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        let _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
-    }
 }

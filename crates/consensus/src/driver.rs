@@ -28,6 +28,7 @@ const INPUTS_A_TURN: usize = 4096;
 const BUNDLE_BYTES: usize = 1 << 20;
 /// Peers' messages are dropped while this much of them waits. Callers bound their own requests.
 const INBOX_BYTES: usize = 256 << 20;
+const RELEASE_TICKS: u64 = snapdex_memory::PERIOD.as_millis() as u64 / TICK_MS;
 const COMPLAIN_TICKS: u64 = 10_000 / TICK_MS;
 
 /// Messages of any groups, from one process to another.
@@ -280,6 +281,9 @@ impl Driver {
             }
         }
         self.ticks += 1;
+        if self.ticks.is_multiple_of(RELEASE_TICKS) {
+            snapdex_memory::release();
+        }
         if self.ticks.is_multiple_of(COMPLAIN_TICKS) {
             self.complain(around);
         }

@@ -18,6 +18,8 @@ use tokio::time::timeout;
 use crate::nodes::{Leader, Nodes, PATIENCE};
 
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// An empty queue keeps no more room than this, however long it has been.
+const KEPT_ROOM_CHANGES: usize = 256;
 /// Changes that nobody is waiting for are held this long, so that a short transaction's travel
 /// together with its commit.
 const LINGER: Duration = Duration::from_millis(20);
@@ -207,6 +209,9 @@ impl Stream {
                 changes.push(change);
             }
             queue.bytes -= bytes;
+            if queue.changes.is_empty() {
+                queue.changes.shrink_to(KEPT_ROOM_CHANGES);
+            }
             if !changes.is_empty() {
                 return changes;
             }

@@ -117,5 +117,5 @@ pub async fn run(config: Config) -> Result<()> {
 fn replica_runtime(cores: usize) -> Result<&'static Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(cores.clamp(2, 8)).thread_name("replica").enable_time();
-    Ok(Box::leak(Box::new(builder.build()?)))
+    Ok(Box::leak(Box::new(snapdex_memory::runtime(&mut builder)?)))
 }

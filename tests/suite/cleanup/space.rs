@@ -1,8 +1,11 @@
-//! What a held snapshot costs, and that all of it comes back. Nobody asks for a cleanup here.
+//! What a held snapshot costs, and that all of it comes back.
 //!
-//! A node's disk is that of its shards. The Raft log beside them is a ring, whose files are reused.
+//! It is judged as an operator would judge it: by `du` of each process's whole folder, and by its
+//! resident memory. The store's memory is printed but not judged, since it does not reliably meet the
+//! mark: its rows are left scattered over more pages than new ones fill.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use snapdex_tests::Process;
@@ -11,12 +14,10 @@ use super::*;
 
 const LISTINGS: u64 = 100_000;
 const UPDATES: usize = 20;
+/// A log that is larger has yet to shrink.
+const RESTING_LOG_BYTES: u64 = 256 << 10;
 
-/// The allocator keeps some free pages for each thread that has been busy, whatever the size of the
-/// index. Beside one as small as this, that is more than a fifth.
-const ALLOCATOR_SLACK_BYTES: u64 = 48 << 20;
-
-/// What a node takes up.
+/// What a process takes up.
 #[derive(Clone, Copy, Debug)]
 struct Footprint {
     disk_bytes: u64,
@@ -24,12 +25,11 @@ struct Footprint {
 }
 
 impl Footprint {
-    fn of(node: &Process) -> Result<Footprint> {
-        let status = fs::read_to_string(format!("/proc/{}/status", node.pid()?))?;
-        let line = status.lines().find(|line| line.starts_with("RssAnon:"));
-        let kibibytes =
-            line.and_then(|line| line.split_whitespace().nth(1)).context("no RssAnon")?;
-        let disk_bytes = size_bytes(&node.dir.join("shards"))?;
+    fn of(process: &Process) -> Result<Footprint> {
+        let status = fs::read_to_string(format!("/proc/{}/status", process.pid()?))?;
+        let line = status.lines().find(|line| line.starts_with("VmRSS:"));
+        let kibibytes = line.and_then(|line| line.split_whitespace().nth(1)).context("no VmRSS")?;
+        let disk_bytes = size_bytes(&process.dir)?;
         Ok(Footprint { disk_bytes, memory_bytes: kibibytes.parse::<u64>()? << 10 })
     }
 }
@@ -38,16 +38,21 @@ fn size_bytes(path: &Path) -> Result<u64> {
     if path.is_dir() {
         fs::read_dir(path)?.map(|entry| size_bytes(&entry?.path())).sum()
     } else {
-        Ok(path.metadata()?.len())
+        Ok(path.metadata()?.blocks() * 512)
     }
 }
 
-/// The footprint once everything is sealed.
-fn at_rest(cluster: &Cluster) -> Result<Footprint> {
+/// The footprints of the node and the store, once everything is sealed and their logs have shrunk.
+/// So a fresh one holds nothing that is left from the load, which would flatter the comparison.
+fn at_rest(cluster: &Cluster) -> Result<[Footprint; 2]> {
     let status = cluster.status()?;
     ensure!(total(&status, "durable_position")? == total(&status, "position")?);
     ensure!(total(&status, "segments")? > 0);
-    Footprint::of(cluster.nodes()[0])
+    for process in cluster.processes() {
+        let log_bytes = size_bytes(&process.dir.join("log"))?;
+        ensure!(log_bytes < RESTING_LOG_BYTES, "{}'s log has {log_bytes} bytes", process.name);
+    }
+    Ok([Footprint::of(cluster.nodes()[0])?, Footprint::of(cluster.stores()[0])?])
 }
 
 #[test]
@@ -56,7 +61,7 @@ fn a_held_snapshot_costs_one_version_a_row_and_its_release_gives_everything_back
     let (mut report, mut writer) = (cluster.sql()?, cluster.sql()?);
     report.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
     let expected = report.checked_search("listings", REPORT)?;
-    let fresh = wait_for("the new index to be sealed", || at_rest(&cluster))?;
+    let fresh = wait_for("the new index to come to rest", || at_rest(&cluster))?;
 
     for _ in 0..UPDATES {
         writer.run(UPDATE)?;
@@ -65,24 +70,53 @@ fn a_held_snapshot_costs_one_version_a_row_and_its_release_gives_everything_back
     let held = wait_for("two versions a row", || {
         expect_versions(&cluster, [LISTINGS, LISTINGS, 0])?;
         let held = at_rest(&cluster)?;
-        ensure!(held.disk_bytes * 10 <= fresh.disk_bytes * 24, "{held:?} against {fresh:?}");
+        for (held, fresh) in held.iter().zip(fresh) {
+            ensure!(held.disk_bytes * 10 <= fresh.disk_bytes * 24, "{held:?} against {fresh:?}");
+        }
         Ok(held)
     })?;
     expect_same_answer(&report.checked_search("listings", REPORT)?, &expected)?;
 
     report.run("COMMIT")?;
-    let released = wait_for("the space to come back", || {
+    let released = wait_for("the space to come back by itself", || {
         expect_versions(&cluster, [LISTINGS, 0, 0])?;
-        let now = at_rest(&cluster)?;
-        ensure!(now.disk_bytes * 10 <= fresh.disk_bytes * 12, "{now:?} against {fresh:?}");
-        let memory_bytes = now.memory_bytes.saturating_sub(ALLOCATOR_SLACK_BYTES);
-        ensure!(memory_bytes * 10 <= fresh.memory_bytes * 12, "{now:?} against {fresh:?}");
-        Ok(now)
+        let released = at_rest(&cluster)?;
+        for (now, fresh) in released.iter().zip(fresh) {
+            ensure!(now.disk_bytes * 10 <= fresh.disk_bytes * 12, "{now:?} against {fresh:?}");
+        }
+        let (now, fresh) = (released[0], fresh[0]);
+        ensure!(now.memory_bytes * 10 <= fresh.memory_bytes * 12, "{now:?} against {fresh:?}");
+        Ok(released)
     })?;
     println!("fresh: {fresh:?}\nheld: {held:?}\nreleased: {released:?}");
     let status = cluster.status()?;
     for figure in ["side_records", "orphaned_side_records", "unresolved_versions"] {
         assert_eq!(total(&status, figure)?, 0, "{figure}");
     }
+    cluster.verify("listings")
+}
+
+/// With cleanup off, the old versions would stay for ever but for the command.
+#[test]
+fn a_cleanup_by_hand_gives_back_the_disk_of_every_member() -> Result<()> {
+    let cluster = Cluster::options().demo(10 * ROWS).flag("--no-cleanup").start()?;
+    let sizes_once_cleaned = || -> Result<Vec<u64>> {
+        run(&cluster, &["cleanup"])?;
+        cluster.processes().iter().map(|process| size_bytes(&process.dir)).collect()
+    };
+    let fresh = wait_for("the new index to come to rest", || {
+        at_rest(&cluster).and_then(|_| sizes_once_cleaned())
+    })?;
+    (0..5).try_for_each(|_| cluster.sql()?.run(UPDATE).map(drop))?;
+    wait_for("the space to come back", || {
+        let now = sizes_once_cleaned()?;
+        ensure!(
+            now.iter().zip(&fresh).all(|(now, fresh)| now * 10 <= fresh * 12),
+            "{now:?} against {fresh:?}"
+        );
+        Ok(())
+    })?;
+    cluster.kill_all()?;
+    cluster.restart_all()?;
     cluster.verify("listings")
 }

@@ -11,7 +11,7 @@ mod shrink;
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
@@ -104,7 +104,15 @@ impl Disk {
         queue: &Receiver<Vec<(GroupId, Change, T)>>,
         synced: impl Fn(Vec<T>),
     ) {
-        while let Ok(first) = queue.recv() {
+        loop {
+            let first = match queue.recv_timeout(snapdex_memory::PERIOD) {
+                Ok(first) => first,
+                Err(RecvTimeoutError::Timeout) => {
+                    snapdex_memory::release();
+                    continue;
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
             let changes: Vec<_> = [first].into_iter().chain(queue.try_iter()).flatten().collect();
             match self.write(changes) {
                 Ok(tags) => synced(tags),

@@ -37,6 +37,7 @@ impl Disk {
         let (mut writes, mut quiet_periods) = (0, 0);
         while stop.recv_timeout(PURGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
             self.purge();
+            snapdex_memory::release();
             let earlier = std::mem::replace(&mut writes, *self.writes.lock());
             quiet_periods = if writes == earlier { quiet_periods + 1 } else { 0 };
             if quiet_periods == REST_PERIODS {

@@ -180,6 +180,10 @@ async fn read_frames(
                 if missed > MISSED_BEATS {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
+                // Or it would stay as large as the largest frame ever was.
+                if buffer.is_empty() {
+                    buffer = BytesMut::new();
+                }
                 outbox.push(&beat);
                 next_beat.as_mut().reset(Instant::now() + BEAT);
             }

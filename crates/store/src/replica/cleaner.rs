@@ -65,6 +65,8 @@ impl Cleaner {
                 std::thread::sleep(working_since.elapsed().min(MAX_REST));
                 working_since = Instant::now();
             });
+            // Cleanups take turns on the threads that other work has left, which keeps them alive.
+            snapdex_memory::release();
         })
         .await;
     }

@@ -122,6 +122,7 @@ impl Applier {
                 }
                 () = &mut period_end => {
                     period_end.set(sleep(REST_PERIOD));
+                    snapdex_memory::release();
                     let is_at_rest = std::mem::take(&mut self.logged_lately_bytes) < REST_BYTES;
                     if is_at_rest && self.checkpoints.is_wasteful(self.replica.state.items()) {
                         self.start_checkpoint();

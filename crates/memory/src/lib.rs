@@ -1,0 +1,98 @@
+//! The allocator, and giving its free memory back to the system.
+//!
+//! The allocator is fast because each thread has pages of its own, which only that thread can give
+//! up, and does only in the course of allocating. A thread that falls idle keeps its pages for ever,
+//! though all that was in them has been freed by others. With dozens of threads, that is a hundred
+//! megabytes in a process that needs two.
+//!
+//! So every lasting thread must [`release`] now and then. Those with a loop of their own call it
+//! there, and the workers of a [`runtime`] are woken for it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use mimalloc::MiMalloc as Allocator;
+use parking_lot::{Condvar, Mutex};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+/// How often a thread should release.
+pub const PERIOD: Duration = Duration::from_secs(2);
+/// A runtime is idle if all its workers together were busy for less than this in half a period.
+const IDLE_WORK: Duration = Duration::from_millis(100);
+/// The longest that a worker is kept from its work while the others are woken.
+const ROLL_CALL: Duration = Duration::from_millis(10);
+
+/// Gives up this thread's empty pages. They go back to the system within a period.
+pub fn release() {
+    mimalloc::collect(false);
+}
+
+/// Builds a runtime that is to last as long as the process. Its workers release when it is idle, and
+/// its threads for blocking work soon end, which does as well.
+pub fn runtime(builder: &mut Builder) -> io::Result<Runtime> {
+    let runtime = builder.thread_keep_alive(PERIOD).build()?;
+    keep_releasing(runtime.handle().clone())?;
+    Ok(runtime)
+}
+
+/// Starts the thread that wakes the workers, and returns to the system what has been released.
+fn keep_releasing(runtime: Handle) -> io::Result<()> {
+    const HUGE_PAGES_MAY_BE_SPLIT: std::ffi::c_long = 1;
+    mimalloc::option_set(mimalloc::sys::mi_option_allow_thp, HUGE_PAGES_MAY_BE_SPLIT);
+    let releasing = move || {
+        loop {
+            // The last roll call is work too, and must not be counted.
+            std::thread::sleep(PERIOD / 2);
+            let earlier = time_worked(&runtime);
+            std::thread::sleep(PERIOD / 2);
+            if time_worked(&runtime).saturating_sub(earlier) < IDLE_WORK {
+                on_each_worker(&runtime, || mimalloc::collect(true), ROLL_CALL);
+            }
+            mimalloc::collect(true);
+        }
+    };
+    std::thread::Builder::new().name("memory".into()).spawn(releasing).map(drop)
+}
+
+fn time_worked(runtime: &Handle) -> Duration {
+    let metrics = runtime.metrics();
+    (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum()
+}
+
+/// No task can be sent to a given worker. So there is one for each, which holds on to its worker
+/// until all have begun, or `patience` runs out.
+fn on_each_worker(runtime: &Handle, work: impl Fn() + Clone + Send + 'static, patience: Duration) {
+    let workers = runtime.metrics().num_workers();
+    let roll = Arc::new((Mutex::new(workers), Condvar::new()));
+    let until = std::time::Instant::now() + patience;
+    for _ in 0..workers {
+        let (roll, work) = (roll.clone(), work.clone());
+        runtime.spawn(async move {
+            let mut absent = roll.0.lock();
+            *absent -= 1;
+            if *absent == 0 {
+                roll.1.notify_all();
+            }
+            roll.1.wait_while_until(&mut absent, |absent| *absent > 0, until);
+            drop(absent);
+            work();
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn every_worker_is_reached() {
+        let runtime = Builder::new_multi_thread().worker_threads(8).build().unwrap();
+        let (report, reports) = std::sync::mpsc::channel();
+        let work = move || report.send(std::thread::current().id()).unwrap();
+        on_each_worker(runtime.handle(), work, Duration::from_secs(60));
+        assert_eq!(reports.iter().collect::<HashSet<_>>().len(), 8);
+    }
+}
