@@ -7,6 +7,7 @@ mod clients;
 mod command_line;
 mod differential;
 mod http;
+mod lost_disks;
 mod overload;
 mod shop;
 mod status;

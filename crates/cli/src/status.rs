@@ -49,6 +49,9 @@ fn describe(status: &ClusterStatus) -> String {
         vec![format!("Cluster {} is {}. {feed}", status.cluster, colour(status.health))];
     sections.push(members(status));
     sections.extend(status.indexes.iter().map(index));
+    sections.extend(status.broken_indexes.iter().map(|name| {
+        format!("Index {name} no longer matches its table: drop it and create it again.")
+    }));
     sections.push(snapshots(&status.snapshots));
     sections.extend(status.cleanup.iter().map(describe_cleanup));
     if status.lock_waits > 0 {
@@ -98,7 +101,12 @@ fn replica_row(shard: &ShardStatus, replica: &ReplicaStatus) -> Vec<String> {
         row.push("away".into());
         return row;
     };
-    row.push(format!("{}{}", part(report.group), if report.ready { "" } else { ", building" }));
+    let phase = match (report.failed, report.ready) {
+        (true, _) => ", failed",
+        (false, false) => ", building",
+        (false, true) => "",
+    };
+    row.push(format!("{}{phase}", part(report.group)));
     row.push(replica.lag.map_or("?".into(), |lag| HumanCount(lag).to_string()));
     let counts = [
         report.live_versions,

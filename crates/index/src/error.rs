@@ -17,7 +17,7 @@ pub enum Unproven {
     /// or it has been closed and cleanup no longer keeps it.
     #[error("the snapshot has been closed, or is older than the index")]
     Closed,
-    /// The database sent something impossible, so any answer might be wrong.
+    /// The database sent something impossible, or has another history, so any answer might be wrong.
     #[error("the index no longer matches its table ({0}); drop it and create it again")]
     Failed(Arc<str>),
 }

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{IndexError, Result};
 
 /// The version of the layout of every file but segments, which have their own.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 const STAGING: &str = "staging";
 

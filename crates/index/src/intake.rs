@@ -12,15 +12,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use snapdex_mvcc::{Change, Horizon, Incarnation, Position, RolledBack, Stamp, Writer};
+use snapdex_mvcc::{Change, Horizon, Position, RolledBack, Stamp, Succession, Writer};
 use snapdex_schema::{Key, Mapping, Row};
 use snapdex_segment::{Doc, Part};
 
 use crate::history::Effect;
 use crate::ledger::Ledger;
+use crate::lineage::Lineage;
 use crate::outcomes::{Outcome, Outcomes};
 use crate::replay::{Replay, find, replay};
-use crate::state::{Phase, State};
+use crate::state::{Phase, RESTORED, State};
 use crate::unresolved::{Address, Pending};
 
 /// What was impossible about a change or an outcome.
@@ -47,7 +48,7 @@ impl State {
                     self.fail_on(result);
                     self.forget(writer);
                 }
-                Outcome::Incarnation(incarnation) => self.begin_incarnation(incarnation),
+                Outcome::Incarnation(succession) => self.begin_incarnation(&succession),
                 Outcome::Horizon(horizon) => self.narrow(&horizon),
             }
         }
@@ -76,6 +77,7 @@ impl State {
                 }
                 Change::BaseComplete(base) => {
                     self.expect_base()?;
+                    self.progress.lineage = Lineage::starting_with(base.signature);
                     self.progress.phase = Phase::Ready { base: Arc::new(base) };
                 }
             }
@@ -150,7 +152,12 @@ impl State {
         }
     }
 
-    fn begin_incarnation(&mut self, incarnation: Incarnation) {
+    fn begin_incarnation(&mut self, succession: &Succession) {
+        match self.progress.lineage.extended(succession) {
+            Some(lineage) => self.progress.lineage = lineage,
+            None => self.fail_on(Err(RESTORED.into())),
+        }
+        let incarnation = succession.incarnation;
         self.progress.incarnation = self.progress.incarnation.max(incarnation);
         self.progress.streams.forget_before(incarnation);
         for ledger in &mut self.ledgers {

@@ -36,6 +36,7 @@ mod history;
 mod intake;
 mod job;
 mod ledger;
+mod lineage;
 mod outcomes;
 mod planted;
 mod policy;

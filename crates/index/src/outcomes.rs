@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
-    Event, FeedBatch, Horizon, Incarnation, Position, RolledBack, Serial, ShardId, Writer,
+    Event, FeedBatch, Horizon, Position, RolledBack, Serial, ShardId, Succession, Writer,
 };
 
 use crate::error::Gap;
@@ -30,7 +30,7 @@ pub enum Outcome {
     /// A writer committed, and its changes here end at `mark`.
     Commit { writer: Writer, rolled_back: RolledBack, mark: Serial },
     /// Writers of earlier incarnations that have not committed never will.
-    Incarnation(Incarnation),
+    Incarnation(Succession),
     /// No other snapshots than these will be asked about.
     Horizon(Arc<Horizon>),
 }
@@ -85,7 +85,7 @@ impl Outcome {
                 writer: commit.writer,
                 rolled_back: commit.rolled_back.clone(),
             },
-            Event::Incarnation(incarnation) => Outcome::Incarnation(*incarnation),
+            Event::Incarnation(succession) => Outcome::Incarnation(*succession),
             Event::Horizon(horizon) => Outcome::Horizon(Arc::new(horizon.clone())),
         })
     }

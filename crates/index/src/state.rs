@@ -1,13 +1,14 @@
 //! A replica at one instant: whether it may answer at a snapshot, and with which versions.
 //!
 //! Any replica may answer, leader or not, once it can prove that nothing the snapshot includes is
-//! still on its way. The proof uses no clock, and has four steps:
+//! still on its way. The proof uses no clock, and has five steps:
 //!
 //! 1. The base is complete, and the snapshot includes all of it.
-//! 2. The horizon keeps the snapshot, so cleanup has taken nothing that it sees.
-//! 3. Every record of the feed up to the snapshot's position has been applied. A commit is applied
+//! 2. The replica has followed the history of the incarnation that signed the snapshot.
+//! 3. The horizon keeps the snapshot, so cleanup has taken nothing that it sees.
+//! 4. Every record of the feed up to the snapshot's position has been applied. A commit is applied
 //!    only after the stream has reached its mark, so this covers the committed changes too.
-//! 4. The stream has reached the caller's own mark, and the caller's changes are still unresolved.
+//! 5. The stream has reached the caller's own mark, and the caller's changes are still unresolved.
 //!
 //! A state is immutable, so what was proved of it stays true for as long as a search holds it.
 
@@ -15,14 +16,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Horizon, Incarnation, Own, Position, Serial, ShardId, Snapshot, Writer};
+use snapdex_mvcc::{
+    Horizon, Incarnation, Own, Position, Serial, ShardId, Signature, Snapshot, Writer,
+};
 use snapdex_segment::{Part, View};
 
 use crate::error::Unproven;
 use crate::ledger::Ledger;
+use crate::lineage::Lineage;
 use crate::policy::{Kind, Limits};
 use crate::replay::replay;
 use crate::streams::Streams;
+
+/// Why a replica's history is not the database's.
+pub(crate) const RESTORED: &str = "the database has gone back to an older copy of itself";
 
 /// All that a search needs of a replica. A clone costs a reference count for each part.
 #[derive(Clone)]
@@ -43,6 +50,7 @@ pub(crate) struct Progress {
     pub streams: Streams,
     /// The last incarnation that the feed announced. Unresolved writers of earlier ones are gone.
     pub incarnation: Incarnation,
+    pub lineage: Lineage,
     /// The snapshots that can still be answered.
     pub horizon: Arc<Horizon>,
 }
@@ -101,6 +109,7 @@ impl State {
             Phase::Ready { base } if !snapshot.covers(base) => return Err(Unproven::Closed),
             Phase::Ready { .. } => {}
         }
+        self.proves_history(snapshot.signature)?;
         if !self.progress.horizon.keeps(snapshot) {
             return Err(Unproven::Closed);
         }
@@ -137,6 +146,11 @@ impl State {
         self.position
     }
 
+    /// Whether the base is complete, and the replica has not failed.
+    pub fn is_ready(&self) -> bool {
+        matches!(self.progress.phase, Phase::Ready { .. })
+    }
+
     /// Why the replica has stopped answering, if it has.
     pub fn failure(&self) -> Option<&str> {
         match &self.progress.phase {
@@ -147,9 +161,8 @@ impl State {
 
     /// The replica's figures. This takes time in proportion to its unresolved writers.
     pub fn stats(&self) -> Stats {
-        let ready = matches!(self.progress.phase, Phase::Ready { .. });
         let (position, horizon) = (self.position, self.progress.horizon.position());
-        let mut stats = Stats { position, horizon, ready, ..Stats::default() };
+        let mut stats = Stats { position, horizon, ready: self.is_ready(), ..Stats::default() };
         let mut writers = BTreeSet::new();
         for ledger in &self.ledgers {
             let census = ledger.census();
@@ -179,6 +192,16 @@ impl State {
     fn own<'a>(&self, snapshot: &'a Snapshot) -> Option<(&'a Own, Serial)> {
         let own = snapshot.own.as_ref()?;
         Some((own, own.marks.get(self.shard)?))
+    }
+
+    fn proves_history(&self, signature: Signature) -> Result<(), Unproven> {
+        if self.progress.lineage.contains(signature) {
+            Ok(())
+        } else if self.position < signature.since {
+            Err(Unproven::Behind)
+        } else {
+            Err(Unproven::Failed(RESTORED.into()))
+        }
     }
 
     fn proves_own(&self, writer: Writer, mark: Serial) -> Result<(), Unproven> {

@@ -115,12 +115,15 @@ fn is_horizon(record: &FeedRecord) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use snapdex_mvcc::{Horizon, Incarnation};
+    use snapdex_mvcc::{Horizon, Succession};
 
     use super::*;
 
     fn record(position: u64) -> FeedRecord {
-        FeedRecord { position: Position(position), event: Event::Incarnation(Incarnation(1)) }
+        FeedRecord {
+            position: Position(position),
+            event: Event::Incarnation(Succession::default()),
+        }
     }
 
     #[test]

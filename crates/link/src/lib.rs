@@ -14,7 +14,8 @@
 //! 2. It logs what [`Transaction::prepare`] returns in the same atomic step as the commit, and
 //!    releases the rows only when the commit has its position.
 //! 3. It appends to the [`Feed`] only from its committed log, beginning each incarnation with an
-//!    [`snapdex_mvcc::Event::Incarnation`], and starts one [`Link`] for that incarnation.
+//!    [`snapdex_mvcc::Event::Incarnation`], and starts one [`Link`] for that incarnation. Every
+//!    snapshot that it gives out, a base's too, bears that incarnation's signature.
 //! 4. An [`snapdex_mvcc::Event::Horizon`] that it appends keeps every snapshot that is open or can
 //!    yet be opened, and no more than the one before. It should keep what the [`Leases`] ask too.
 //!

@@ -160,7 +160,7 @@ impl Shared {
         loop {
             let _ = timeout(UPKEEP_INTERVAL, self.dropped_one.notified()).await;
             let network = &self.nodes.network;
-            let report = Report { expected: Position(0) };
+            let report = Report::default();
             let reports = network.survey(&network.cluster().nodes, &report, UPKEEP_INTERVAL).await;
 
             // No generation is on its way into the map while we decide.
@@ -177,7 +177,7 @@ impl Shared {
             drop(not_adding);
 
             // An old copy of the map may lack a generation that does need the feed.
-            if needless > trimmed && wanted.iter().all(|wanted| map.layouts.contains_key(wanted)) {
+            if needless > trimmed && wanted.iter().all(|wanted| *wanted <= map.latest) {
                 self.database.trim_feed(needless).await;
                 trimmed = needless;
             }

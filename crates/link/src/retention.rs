@@ -55,7 +55,7 @@ impl Retention {
 mod tests {
     use std::sync::Arc;
 
-    use snapdex_mvcc::{Event, FeedRecord, Generation, Incarnation};
+    use snapdex_mvcc::{Event, FeedRecord, Generation, Succession};
     use snapdex_protocol::map::{Boot, Layout};
     use snapdex_protocol::status::{GroupReport, ReplicaReport};
     use snapdex_schema::{IndexDefinition, KeyType, Mapping};
@@ -85,7 +85,7 @@ mod tests {
     }
 
     fn feed(records: u64) -> Feed {
-        let (feed, event) = (Feed::default(), Event::Incarnation(Incarnation(1)));
+        let (feed, event) = (Feed::default(), Event::Incarnation(Succession::default()));
         let record = |n| FeedRecord { position: Position(n), event: event.clone() };
         feed.append((1..=records).map(record), Position(records));
         feed
@@ -97,6 +97,7 @@ mod tests {
             shard: ShardId { generation: GENERATION, number: 0 },
             group: GroupReport { term: 1, leading: false, voting: true, whole: false },
             ready: true,
+            failed: false,
             position: feed.head(),
             durable_position: Position(durable),
             live_versions: 0,

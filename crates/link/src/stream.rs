@@ -54,7 +54,7 @@ enum State {
     Dropped,
     /// This incarnation is over.
     Fenced,
-    /// The shard has less than it once acknowledged.
+    /// The shard does not have what it was sent: its disks or the database's went back in time.
     Lost,
 }
 
@@ -120,7 +120,9 @@ impl Stream {
                 State::Durable(_) => {}
                 State::Dropped => return Ok(()),
                 State::Fenced => break "no longer hears this database, which has a new leader",
-                State::Lost => break "has lost changes; drop the index and create it again",
+                State::Lost => {
+                    break "has lost step with the database; drop the index and create it again";
+                }
             }
             if timeout(PATIENCE, state.changed()).await.is_err() {
                 break "cannot make changes durable; run `snapdex status` to see which nodes are down";
@@ -174,9 +176,11 @@ impl Stream {
             return State::Lost;
         };
         let mut leader = Leader::among(members.clone());
-        let mut sent = Serial(0);
+        // The first batch is empty, to learn that the shard is at 0. A restored database uses an
+        // incarnation twice, and its changes would be skipped as repeats of those that it forgot.
+        self.stirred_until(|queue| !queue.changes.is_empty()).await;
+        let (mut sent, mut changes) = (Serial(0), Vec::new());
         loop {
-            let changes = self.next_changes(sent).await;
             let first = Serial(sent.0 + 1);
             sent.0 += changes.len() as u64;
             let batch = postcard::to_stdvec(&Batch { incarnation, first, changes });
@@ -190,6 +194,7 @@ impl Stream {
                 return State::Lost;
             }
             self.advance(State::Durable(sent));
+            changes = self.next_changes(sent).await;
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Horizon, Incarnation, Marks, Position, RolledBack, Writer};
+use crate::{Horizon, Marks, Position, RolledBack, Succession, Writer};
 
 /// One record of the feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub enum Event {
     Commit(Commit),
     /// A new incarnation began, so earlier writers that have not committed never will. This
     /// concerns every shard.
-    Incarnation(Incarnation),
+    Incarnation(Succession),
     /// Only these snapshots will be asked about from now on. This concerns every shard.
     Horizon(Horizon),
 }

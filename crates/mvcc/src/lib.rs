@@ -18,11 +18,13 @@
 mod feed;
 mod horizon;
 mod ids;
+mod signature;
 mod snapshot;
 mod stream;
 
 pub use feed::{Commit, Event, FeedBatch, FeedRecord};
 pub use horizon::Horizon;
 pub use ids::{Command, Generation, Incarnation, Position, Serial, ShardId, Stamp, Writer};
+pub use signature::{Signature, Succession};
 pub use snapshot::{Outcome, Own, RolledBack, Running, Snapshot};
 pub use stream::{Batch, Change, Mark, Marks};

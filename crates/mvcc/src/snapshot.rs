@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Marks, Position, Stamp, Writer};
+use crate::{Command, Marks, Position, Signature, Stamp, Writer};
 
 /// What a query may see.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub struct Snapshot {
     pub running: Option<Running>,
     /// The caller's own changes, if it has made any.
     pub own: Option<Own>,
+    /// The incarnation that vouches for it now, which for a pin need not be the one that took it.
+    pub signature: Signature,
 }
 
 /// The writers that a snapshot treats as running, for a database such as PostgreSQL whose commits
@@ -61,9 +63,9 @@ pub enum Outcome<'a> {
 }
 
 impl Snapshot {
-    /// The snapshot of every commit up to `position`, and nothing else.
+    /// The snapshot of every commit up to `position`, and nothing else. It has yet to be signed.
     pub fn at(position: Position) -> Self {
-        Snapshot { position, running: None, own: None }
+        Snapshot { position, running: None, own: None, signature: Signature::default() }
     }
 
     /// Whether a version is visible, given its stamp, those of its side records, and what became

@@ -57,18 +57,19 @@ impl Node {
 
     async fn watch_map(self: Arc<Self>, watch: WatchMap) -> Option<Arc<ClusterMap>> {
         let mut map = self.coordinator.map.clone();
-        let later = timeout(LONG_POLL, map.wait_for(|map| map.version > watch.after)).await;
+        let later = timeout(LONG_POLL, map.wait_for(|map| map.rank() > watch.after)).await;
         Some(later.ok()?.ok()?.clone())
     }
 
     pub async fn report(self: Arc<Self>, Report { expected }: Report) -> NodeReport {
         let map_version = self.coordinator.map.borrow().version;
         let (hosted, until) = (self.shards.all(), Instant::now() + MOMENT);
+        let replicas = hosted.iter().map(|hosted| hosted.report(expected.as_ref(), until));
         NodeReport {
             boot: self.shards.boot(),
             map: OptionFuture::from(self.map_member.as_ref().map(MapMember::report)).await,
             map_version,
-            replicas: join_all(hosted.iter().map(|hosted| hosted.report(expected, until))).await,
+            replicas: join_all(replicas).await,
         }
     }
 

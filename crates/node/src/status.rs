@@ -4,15 +4,16 @@
 //! say that it votes, and its leader, in the same term, that all have caught up.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::status::{
     ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, NodeReport, ReplicaStatus,
-    ShardStatus,
+    ShardStatus, StoreReport,
 };
-use snapdex_protocol::to_database::Describe;
+use snapdex_protocol::to_database::{CatalogEntry, Describe, Grant};
 use snapdex_protocol::to_node::Report;
 use snapdex_protocol::{Cluster, Member, MemberId, Network};
 use tokio::sync::watch;
@@ -20,15 +21,13 @@ use tokio::sync::watch;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Asks every store and node how it is.
-pub async fn gather(
-    network: &Network,
-    map: &watch::Receiver<std::sync::Arc<ClusterMap>>,
-) -> ClusterStatus {
+pub async fn gather(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>) -> ClusterStatus {
     let cluster = network.cluster();
     let stores = network.survey(&cluster.stores, &Describe, PATIENCE).await;
-    let leader = stores.values().filter(|r| r.group.leading).max_by_key(|r| r.group.term);
-    let position = leader.map(|leader| leader.position);
-    let report = Report { expected: position.unwrap_or_default() };
+    let leader = leader(&stores);
+    let present = leader.and_then(|leader| leader.present.as_ref());
+    let position = present.map(|present| present.snapshot.position);
+    let report = Report { expected: present.map(|present| present.snapshot.clone()) };
     let nodes = network.survey(&cluster.nodes, &report, PATIENCE).await;
     let map = map.borrow().clone();
 
@@ -39,10 +38,16 @@ pub async fn gather(
     let knows_the_map = |node: &Member| {
         nodes.get(&node.id()).is_some_and(|report| report.map_version == map.version)
     };
+    let all_know_the_map = cluster.nodes.iter().all(knows_the_map);
+    let mut broken_indexes = failed_indexes(&indexes, present);
+    if let Some(present) = present.filter(|_| all_know_the_map) {
+        broken_indexes.extend(lost_indexes(network, present, &map).await);
+    }
     let health = [
         group_health(&store_groups.collect::<Vec<_>>()),
         group_health(&map_groups.collect::<Vec<_>>()),
-        if cluster.nodes.iter().all(knows_the_map) { Health::Green } else { Health::Yellow },
+        if all_know_the_map { Health::Green } else { Health::Yellow },
+        if broken_indexes.is_empty() { Health::Green } else { Health::Red },
     ];
     let shards = indexes.iter().flat_map(|index| &index.shards).map(|shard| shard.health);
 
@@ -62,10 +67,41 @@ pub async fn gather(
         stores: cluster.stores.iter().map(store).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
         indexes,
+        broken_indexes,
         snapshots: leader.map(|leader| leader.snapshots.clone()).unwrap_or_default(),
         cleanup: leader.and_then(|leader| leader.cleanup.clone()),
         lock_waits: leader.map_or(0, |leader| leader.lock_waits),
     }
+}
+
+fn leader(stores: &HashMap<MemberId, StoreReport>) -> Option<&StoreReport> {
+    stores.values().filter(|store| store.group.leading).max_by_key(|store| store.group.term)
+}
+
+/// The database's indexes that have a failed replica.
+fn failed_indexes(indexes: &[IndexStatus], present: Option<&Grant>) -> Vec<String> {
+    let is_wanted = |index: &&IndexStatus| {
+        present
+            .is_some_and(|present| present.generation(&index.name).ok() == Some(index.generation))
+    };
+    let has_failed = |index: &&IndexStatus| {
+        let replicas = index.shards.iter().flat_map(|shard| &shard.replicas);
+        replicas.filter_map(|replica| replica.report.as_ref()).any(|report| report.failed)
+    };
+    indexes.iter().filter(is_wanted).filter(has_failed).map(|index| index.name.clone()).collect()
+}
+
+/// The indexes that the database had `before` the map was read, and still has, but the map lacks.
+async fn lost_indexes(network: &Network, before: &Grant, map: &ClusterMap) -> Vec<String> {
+    let is_missing = |index: &&CatalogEntry| !map.layouts.contains_key(&index.generation);
+    let missing: Vec<_> = before.indexes.iter().filter(is_missing).collect();
+    if missing.is_empty() {
+        return Vec::new();
+    }
+    let stores = network.survey(&network.cluster().stores, &Describe, PATIENCE).await;
+    let now = leader(&stores).and_then(|leader| leader.present.as_ref());
+    let is_wanted = |index: &&CatalogEntry| now.is_none_or(|now| now.indexes.contains(index));
+    missing.into_iter().filter(is_wanted).map(|index| index.name.clone()).collect()
 }
 
 struct Picture<'a> {

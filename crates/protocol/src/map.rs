@@ -44,7 +44,17 @@ pub struct Layout {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Boot(pub u64);
 
+/// Orders maps. If all the map's members lose their disks, its versions start again from nothing,
+/// so the latest generation counts first: the next to be added puts the new map ahead of the old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank(Generation, u64);
+
 impl ClusterMap {
+    /// Its place among other copies.
+    pub fn rank(&self) -> Rank {
+        Rank(self.latest, self.version)
+    }
+
     /// Whether `generation` is gone for good, as opposed to not added yet.
     pub fn has_dropped(&self, generation: Generation) -> bool {
         generation <= self.latest && !self.layouts.contains_key(&generation)

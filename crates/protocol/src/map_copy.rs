@@ -30,7 +30,7 @@ impl MapCopy {
     /// Takes `map`, unless the copy is later already.
     pub fn offer(&self, map: Arc<ClusterMap>) {
         self.0.send_if_modified(|held| {
-            let is_later = map.version > held.version;
+            let is_later = map.rank() > held.rank();
             if is_later {
                 *held = map;
             }
@@ -42,7 +42,7 @@ impl MapCopy {
     pub async fn follow(&self, network: &Network) {
         let follow_one = |member| async move {
             loop {
-                let request = WatchMap { after: self.get().version };
+                let request = WatchMap { after: self.get().rank() };
                 match timeout(2 * LONG_POLL, network.call(member, &request)).await {
                     Ok(Ok(Some(map))) => self.offer(map),
                     Ok(Ok(None)) => {}

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, ShardId};
 
 use crate::map::Boot;
+use crate::to_database::Grant;
 
 /// The whole cluster: the body of `GET /_status`, and what `snapdex status --json` prints.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub struct ClusterStatus {
     pub nodes: Vec<MemberStatus>,
     /// The generations in the map, those being built among them.
     pub indexes: Vec<IndexStatus>,
+    /// The indexes that the nodes have lost, or that no longer match their tables.
+    pub broken_indexes: Vec<String>,
     /// The snapshots that the database holds open.
     pub snapshots: Vec<OpenSnapshot>,
     /// How cleanup stands, if the database has a leader.
@@ -32,7 +35,7 @@ pub struct ClusterStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// Some Raft group has no leader, or some shard no replica that can answer.
+    /// Some Raft group has no leader, or some index is broken.
     Red,
     /// Everything works, but some replica is away, behind or not voting.
     Yellow,
@@ -109,8 +112,8 @@ pub struct NodeReport {
 pub struct StoreReport {
     /// Its part in the database's group. It is `leading` only once it takes sessions.
     pub group: GroupReport,
-    /// The last position that it has applied.
-    pub position: Position,
+    /// Its present snapshot and indexes, if it leads.
+    pub present: Option<Grant>,
     /// The open snapshots, if it leads.
     pub snapshots: Vec<OpenSnapshot>,
     /// How cleanup stands, if it leads.
@@ -143,6 +146,8 @@ pub struct ReplicaReport {
     pub group: GroupReport,
     /// Whether its base is complete, so that it can answer.
     pub ready: bool,
+    /// Whether it will never answer again, because it does not match its table.
+    pub failed: bool,
     /// It has applied the feed up to here.
     pub position: Position,
     /// After a restart it would need the feed from here.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Incarnation, Position, Serial, ShardId, Snapshot};
 use snapdex_schema::{IndexDefinition, Result};
 
-use crate::map::ClusterMap;
+use crate::map::{ClusterMap, Rank};
 use crate::status::NodeReport;
 use crate::{MemberId, requests};
 
@@ -67,15 +67,15 @@ pub enum ChangeMap {
 /// Waits for a later map than the caller's, up to [`LONG_POLL`].
 #[derive(Serialize, Deserialize)]
 pub struct WatchMap {
-    /// The version that the caller has.
-    pub after: u64,
+    /// The map that the caller has.
+    pub after: Rank,
 }
 
 /// Asks a node how it and its replicas are.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Report {
-    /// Replicas are given a moment to reach this position, so that a busy one is not called late.
-    pub expected: Position,
+    /// Replicas are given a moment to prove this snapshot, so that a busy one is not called late.
+    pub expected: Option<Snapshot>,
 }
 
 /// Runs a search at a snapshot that the database vouches for. The reply is the response's JSON.

@@ -113,6 +113,12 @@ impl Database {
         self.0.catalogue.read().values().cloned().collect()
     }
 
+    /// Every committed table, and the position of the last commit, at one moment.
+    pub fn present(&self) -> (Vec<Table>, Position) {
+        let catalogue = self.0.catalogue.read();
+        (catalogue.values().cloned().collect(), self.position())
+    }
+
     /// Commits `record` at the next position, which even an empty record takes up. It fails only
     /// if the record is corrupt, and the database must not be used after that.
     pub fn apply(&self, record: &Record) -> Result<Position> {

@@ -202,7 +202,7 @@ impl snapdex_link::Database for Store {
         let Census { live, pinned, removable } = self.replica.state.database().census();
         StoreReport {
             group: GroupReport { leading: group.leading && self.is_leading(), ..group },
-            position: Position(self.replica.state.database().position().0),
+            present: self.leader().ok().map(|leader| leader.present()),
             snapshots: self.open_snapshots(),
             cleanup: self.leader().ok().map(|leader| leader.horizons().status()),
             versions: Versions { live, pinned, removable },

@@ -13,7 +13,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use snapdex_mvcc::{
     Change, Command, Commit, Event, FeedRecord, Horizon, Incarnation, Outcome, Own, Position,
-    RolledBack, Running, Serial, Snapshot, Stamp, Writer,
+    RolledBack, Running, Serial, Snapshot, Stamp, Succession, Writer,
 };
 use snapdex_schema::Key;
 
@@ -209,7 +209,7 @@ impl Database {
             }
             Running { since, from, writers }
         });
-        Snapshot { position: self.position, running, own: None }
+        Snapshot { running, ..Snapshot::at(self.position) }
     }
 
     fn begin(&mut self, rng: &mut StdRng) {
@@ -311,7 +311,7 @@ impl Database {
             self.open.clear();
             let incarnation = self.log.restart();
             self.next_writer = Writer { incarnation, id: 1 };
-            self.record(Event::Incarnation(incarnation));
+            self.record(Event::Incarnation(Succession { incarnation, ..Succession::default() }));
         }
     }
 

@@ -8,7 +8,7 @@ use goldenscript::{Context, Runner};
 use snapdex_index::{Cleanup, Done, Replica, Unproven};
 use snapdex_mvcc::{
     Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Horizon, Incarnation, Own,
-    Position, RolledBack, Running, Serial, Snapshot, Stamp, Writer,
+    Position, RolledBack, Running, Serial, Snapshot, Stamp, Succession, Writer,
 };
 use snapdex_schema::{Key, Row};
 use tempfile::TempDir;
@@ -75,7 +75,7 @@ impl Stage {
             Step::Snapshot { name, running, from } => {
                 let running = self.running(running.as_deref(), from.as_deref())?;
                 let own = writer.map(|writer| self.own(writer));
-                let snapshot = Snapshot { position: self.position(), running, own };
+                let snapshot = Snapshot { running, own, ..Snapshot::at(self.position()) };
                 self.snapshots.insert(name.clone(), snapshot);
             }
             Step::Build(rows) => {
@@ -90,7 +90,9 @@ impl Stage {
             }
             Step::Restart => {
                 self.streams.push(Default::default());
-                self.record(Event::Incarnation(self.incarnation()));
+                let succession =
+                    Succession { incarnation: self.incarnation(), ..Succession::default() };
+                self.record(Event::Incarnation(succession));
             }
             Step::Horizon(names) => {
                 let open = names.iter().map(|name| self.snapshots[name].span());

@@ -95,14 +95,17 @@ impl Delivery {
 
 fn node(node: &'static str, map: &Arc<ClusterMap>, delivered: mpsc::Sender<Delivery>) -> Router {
     Router::default()
-        .request_with(map, async |map, WatchMap { after }| match after < map.version {
+        .request_with(map, async |map, WatchMap { after }| match after < map.rank() {
             true => Some(map),
             false => std::future::pending().await,
         })
         .request(move |Append { shard, batch }| {
             let (delivered, (reply, replied)) = (delivered.clone(), oneshot::channel());
-            let batch = postcard::from_bytes(&batch).unwrap();
+            let batch: Batch = postcard::from_bytes(&batch).unwrap();
             async move {
+                if batch.changes.is_empty() {
+                    return Ok(Applied { incarnation: batch.incarnation, serial: Serial(0) });
+                }
                 _ = delivered.send(Delivery { node, shard: shard.number, batch, reply }).await;
                 replied.await.unwrap_or(Err(NotLeader::default()))
             }

@@ -7,7 +7,6 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
-use snapdex_mvcc::Position;
 use snapdex_protocol::status::{ClusterStatus, Health};
 use snapdex_protocol::to_node::Report;
 use snapdex_schema::ErrorKind;
@@ -105,7 +104,7 @@ pub async fn status(State(node): State<Arc<Node>>, call: Call) -> Reply {
 }
 
 pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
-    let report = node.clone().report(Report { expected: Position(0) }).await;
+    let report = node.clone().report(Report::default()).await;
     let cleanup = node.shards.cleanup.borrow().clone();
     let text = node.metrics.render(&node.coordinator.map.borrow(), &report.replicas, &cleanup);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()

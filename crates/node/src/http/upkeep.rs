@@ -66,7 +66,7 @@ pub async fn set_cleanup(State(node): State<Arc<Node>>, mut call: Call) -> Reply
 pub async fn vouch(State(node): State<Arc<Node>>, call: Call) -> Reply {
     call.expect_no_more()?;
     let network = &node.coordinator.network;
-    let (cluster, report) = (network.cluster(), Report { expected: Default::default() });
+    let (cluster, report) = (network.cluster(), Report::default());
     let members = members(cluster);
     let (stores, nodes) = tokio::join!(
         network.survey(&cluster.stores, &Describe, PATIENCE),

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use snapdex_consensus::{Consensus, Entry, Event, Events, Group, GroupId, Origin};
-use snapdex_mvcc::{Generation, Position};
+use snapdex_mvcc::Generation;
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::status::GroupReport;
 use snapdex_protocol::to_node::{ChangeMap, NotLeader, Report};
@@ -83,7 +83,7 @@ impl MapMember {
             ChangeMap::Add { generation, definition, start } => {
                 self.group.confirm().await.map_err(|_| group::not_leader(&self.group))?;
                 let nodes = &self.network.cluster().nodes;
-                let roll_call = Report { expected: Position(0) };
+                let roll_call = Report::default();
                 let up = self.network.survey(nodes, &roll_call, ROLL_CALL).await;
                 let turn = self.copy.get().version as usize;
                 let shards = placement::place(&definition, nodes, |id| up.contains_key(&id), turn);

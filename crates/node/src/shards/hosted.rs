@@ -55,7 +55,7 @@ impl Hosted {
                 verdict => return verdict.map(|()| state),
             }
             if !matches!(timeout_at(until, published.changed()).await, Ok(Ok(()))) {
-                self.missed.store(snapshot.position.0, Relaxed);
+                self.missed.store(snapshot.position.max(snapshot.signature.since).0, Relaxed);
                 return Err(Unproven::Behind);
             }
         }
@@ -64,14 +64,15 @@ impl Hosted {
     /// Whether it has made up for the last time that it was late. This only steers searches.
     pub fn seems_current(&self) -> bool {
         let missed = Position(self.missed.load(Relaxed));
-        missed == Position(0) || self.published.borrow().state.proves(&Snapshot::at(missed)).is_ok()
+        let state = &self.published.borrow().state;
+        missed == Position(0) || (state.is_ready() && state.position() >= missed)
     }
 
     /// Has the replica remove all that it can, if it is given a position to wait for first, and
     /// waits until it has or the time is up. One that is being built has nothing to remove yet.
     pub async fn clean_up(&self, through: Option<Position>, until: Instant) -> Cleaned {
         let mut published = self.published.clone();
-        if !published.borrow().state.stats().ready {
+        if !published.borrow().state.is_ready() {
             return Cleaned { done: true, removable_versions: 0 };
         }
         if through.is_some() {
@@ -88,16 +89,18 @@ impl Hosted {
     }
 
     /// How the replica is, once it has reached `expected` or the time is up.
-    pub async fn report(&self, expected: Position, until: Instant) -> ReplicaReport {
+    pub async fn report(&self, expected: Option<&Snapshot>, until: Instant) -> ReplicaReport {
         let mut published = self.published.clone();
-        let reached = published.wait_for(|now| now.state.position() >= expected);
+        let position = expected.map_or(Position(0), |snapshot| snapshot.position);
+        let reached = published.wait_for(|now| now.state.position() >= position);
         drop(timeout_at(until, reached).await);
         let Published { state, durable_position, .. } = published.borrow().clone();
-        let stats = state.stats();
+        let (stats, proof) = (state.stats(), expected.map(|snapshot| state.proves(snapshot)));
         ReplicaReport {
             shard: self.shard,
             group: self.group.report().await,
             ready: stats.ready,
+            failed: state.failure().is_some() || matches!(proof, Some(Err(Unproven::Failed(_)))),
             position: stats.position,
             durable_position,
             live_versions: stats.live_versions,

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_mvcc::{self as mvcc, Generation};
+use snapdex_mvcc::Generation;
 use snapdex_rows::{Command, Position, Result, Rows, Snapshot, SqlState, Table, View};
 use snapdex_schema::IndexDefinition;
 use snapdex_sql::Notices;
@@ -62,8 +62,7 @@ impl Build {
         (build.base, build._held) = (snapshot.position(), Some(snapshot.clone()));
         build.same_since = table.last_written().min(build.base);
         build.send_base(View::committed(table, &snapshot), notices).await?;
-        let base = mvcc::Snapshot::at(mvcc::Position(build.base.0));
-        build.capture.index.complete_base(&base).await?;
+        build.capture.index.complete_base(&leader.sign(build.base, None)).await?;
         Ok(build)
     }
 

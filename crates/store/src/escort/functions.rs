@@ -49,8 +49,7 @@ impl Escort {
         let table = transaction.open(name).await?;
         let (generation, position) = self.locate(transaction, &table)?;
         self.relay.catch_up(&self.leader, transaction).await?;
-        let own = self.relay.own(transaction);
-        let snapshot = mvcc::Snapshot { own, ..mvcc::Snapshot::at(mvcc::Position(position.0)) };
+        let snapshot = self.leader.sign(position, self.relay.own(transaction));
         let answer = self.leader.link.search(generation, snapshot, body).await;
         if answer.is_err() {
             // Shards refuse a deposed leader's snapshots, and then that is what the client must hear.

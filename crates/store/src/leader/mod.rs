@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_link::Link;
-use snapdex_mvcc::{self as mvcc, Generation, Own, Position};
+use snapdex_mvcc::{self as mvcc, Generation, Own, Position, Signature, Succession};
 use snapdex_protocol::Network;
 use snapdex_protocol::to_database::{CatalogEntry, Grant, Refusal};
 use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
@@ -46,6 +46,7 @@ pub struct Leader {
     pub exports: Mutex<HashMap<Token, Export>>,
     replica: Replica,
     term: u64,
+    signature: Signature,
     deadlines: Deadlines,
     holders: Holders,
     last_writer: AtomicU64,
@@ -69,8 +70,9 @@ impl Leader {
         network: Network,
         for_nodes: Arc<dyn snapdex_link::Database>,
     ) -> Result<Leader, Deposed> {
-        queue::log(&replica, term, &[Operation::Incarnation]).await?;
-        let (incarnation, database) = (replica.state.incarnation(), replica.state.database());
+        queue::log(&replica, term, &[Operation::Incarnation { random: rand::random() }]).await?;
+        let Succession { incarnation, signature, .. } = replica.state.succession();
+        let database = replica.state.database();
         let tables = database.tables();
         // Had we been deposed since our entry, what we have just read might be another's.
         confirm(&replica, term).await?;
@@ -86,6 +88,7 @@ impl Leader {
             deadlines: Deadlines::restart(&replica.state),
             replica,
             term,
+            signature,
             last_writer: AtomicU64::new(0),
             ended: CancellationToken::new(),
         };
@@ -156,13 +159,25 @@ impl Leader {
         Horizons { holders: &self.holders, state: &self.replica.state, queue: &self.queue }
     }
 
+    /// The snapshot at `position`, as the nodes hear of it.
+    pub fn sign(&self, position: rows::Position, own: Option<Own>) -> mvcc::Snapshot {
+        let position = Position(position.0);
+        mvcc::Snapshot { position, running: None, own, signature: self.signature }
+    }
+
     /// Leave to search at the present.
     pub async fn fresh(&self) -> Result<Grant, Deposed> {
         self.confirm().await?;
-        // In this order, every index listed has begun by the position.
-        let indexes = Arc::new(self.indexes().collect());
-        let snapshot = mvcc::Snapshot::at(Position(self.database.position().0));
-        Ok(Grant { snapshot, indexes, pinned_index: None })
+        Ok(self.present())
+    }
+
+    /// The present as this store has it, which nothing has shown to be current.
+    pub fn present(&self) -> Grant {
+        // Read apart, the position could be later than the drop of a listed index, which no longer
+        // hears of commits.
+        let (tables, position) = self.database.present();
+        let indexes = Arc::new(tables.iter().filter_map(catalog_entry).collect());
+        Grant { snapshot: self.sign(position, None), indexes, pinned_index: None }
     }
 
     /// The snapshot behind an open token of either kind, for SQL and for the nodes.
@@ -183,10 +198,11 @@ impl Leader {
             }
         };
         own_indexes.extend(self.indexes());
-        let at = mvcc::Snapshot { own, ..mvcc::Snapshot::at(Position(snapshot.position().0)) };
+        let at = self.sign(snapshot.position(), own);
         Ok((snapshot, Grant { snapshot: at, indexes: own_indexes.into(), pinned_index }))
     }
 
+    /// The committed indexes.
     fn indexes(&self) -> impl Iterator<Item = CatalogEntry> {
         self.database.tables().into_iter().filter_map(|table| catalog_entry(&table))
     }

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use snapdex_link::{Feed, FeedImage};
-use snapdex_mvcc::{Commit, Event, FeedRecord, Horizon, Incarnation, Position};
+use snapdex_mvcc::{
+    Commit, Event, FeedRecord, Horizon, Incarnation, Position, Signature, Succession,
+};
 use snapdex_rows::{self as rows, Census, Checkpoint, Database, Record, Snapshot};
 use tokio::sync::watch;
 
@@ -23,7 +25,9 @@ use crate::token::Token;
 #[derive(Serialize, Deserialize)]
 pub enum Operation {
     /// A leader takes over, which ends every writer that has not committed.
-    Incarnation,
+    Incarnation {
+        random: u64,
+    },
     /// A piece of a large commit. It does nothing until the rest has come.
     Stage {
         writer: u64,
@@ -100,7 +104,7 @@ pub struct State {
     pub pins: Mutex<BTreeMap<Token, Pin>>,
     last_pin: Mutex<u64>,
     retention: Mutex<Retention>,
-    incarnation: Mutex<Incarnation>,
+    succession: Mutex<Succession>,
     staged: Mutex<BTreeMap<u64, Vec<Bytes>>>,
     applied: watch::Sender<u64>,
 }
@@ -125,7 +129,7 @@ pub struct Thawed {
 #[derive(Serialize, Deserialize)]
 struct Rest {
     log_index: u64,
-    incarnation: Incarnation,
+    succession: Succession,
     feed: FeedImage,
     pins: Vec<(Token, rows::Position, PinDetails)>,
     last_pin: u64,
@@ -151,8 +155,9 @@ impl State {
         self.database.read().clone()
     }
 
-    pub fn incarnation(&self) -> Incarnation {
-        *self.incarnation.lock()
+    /// How the last incarnation began.
+    pub fn succession(&self) -> Succession {
+        *self.succession.lock()
     }
 
     pub fn retention(&self) -> Retention {
@@ -202,10 +207,9 @@ impl State {
         for operation in operations {
             let event = match operation {
                 Operation::Commit { for_feed, .. } => for_feed.take().map(Event::Commit),
-                Operation::Incarnation => {
-                    let mut incarnation = self.incarnation.lock();
-                    incarnation.0 += 1;
-                    Some(Event::Incarnation(*incarnation))
+                Operation::Incarnation { random } => {
+                    let signature = Signature { since: Position(position.0 + 1), random: *random };
+                    Some(Event::Incarnation(self.succeed(signature)))
                 }
                 Operation::Horizon(horizon) => {
                     self.retention.lock().horizon = horizon.clone();
@@ -222,9 +226,16 @@ impl State {
         self.feed.append(records, position);
     }
 
+    fn succeed(&self, signature: Signature) -> Succession {
+        let mut last = self.succession.lock();
+        let incarnation = Incarnation(last.incarnation.0 + 1);
+        *last = Succession { incarnation, signature, follows: last.signature };
+        *last
+    }
+
     fn perform(&self, database: &Database, operation: Operation) -> Result<()> {
         match operation {
-            Operation::Incarnation => {
+            Operation::Incarnation { .. } => {
                 self.staged.lock().clear();
                 database.apply(&Record::default())?;
             }
@@ -269,7 +280,7 @@ impl State {
             |(token, pin): (&Token, &Pin)| (*token, pin.snapshot.position(), pin.details.clone());
         let rest = Rest {
             log_index: self.log_index(),
-            incarnation: self.incarnation(),
+            succession: self.succession(),
             feed: self.feed.image(),
             pins: pins.iter().map(save).collect(),
             last_pin: *self.last_pin.lock(),
@@ -296,7 +307,7 @@ impl State {
         *self.last_pin.lock() = rest.last_pin;
         *self.retention.lock() = rest.retention;
         *self.staged.lock() = staged;
-        *self.incarnation.lock() = rest.incarnation;
+        *self.succession.lock() = rest.succession;
         self.feed.restore(rest.feed);
         let replaced = std::mem::replace(&mut *self.database.write(), database);
         self.applied.send_replace(rest.log_index);

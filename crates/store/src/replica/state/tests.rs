@@ -51,7 +51,7 @@ fn count(state: &State, snapshot: &Snapshot) -> usize {
 fn a_checkpoint_in_the_midst_of_a_commit_keeps_its_pieces_and_the_pins() {
     let (state, token) = (State::default(), Token::random().unwrap());
     let (stages, commit) = large_commit(1);
-    apply(&state, vec![Operation::Incarnation, pin(token)]);
+    apply(&state, vec![Operation::Incarnation { random: 0 }, pin(token)]);
     apply(&state, stages);
     let state = restarted(&state);
     assert!(state.database().table("t").is_none());
@@ -61,7 +61,7 @@ fn a_checkpoint_in_the_midst_of_a_commit_keeps_its_pieces_and_the_pins() {
     assert_eq!(count(&state, &state.database().snapshot("a test")), ROWS);
     assert_eq!(count(&state, &state.pins.lock()[&token].snapshot), 0);
     assert_eq!((state.feed.head().0, state.database().position().0), (2, 2));
-    assert_eq!((state.incarnation(), state.log_index()), (Incarnation(1), 3));
+    assert_eq!((state.succession().incarnation, state.log_index()), (Incarnation(1), 3));
 }
 
 #[test]
@@ -92,6 +92,6 @@ fn a_new_incarnation_does_not_inherit_the_pieces_of_a_writer_with_the_same_id() 
     let state = State::default();
     apply(&state, large_commit(1).0);
     let commit = Operation::Commit { writer: 1, last_piece: Bytes::new(), for_feed: None };
-    apply(&state, vec![Operation::Incarnation, commit]);
+    apply(&state, vec![Operation::Incarnation { random: 0 }, commit]);
     assert!(state.database().table("t").is_none());
 }

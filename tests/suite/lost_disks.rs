@@ -1,0 +1,127 @@
+//! More disks are lost than a cluster can survive. It must then refuse to answer, and be mendable.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use snapdex_tests::{Cluster, Sql, wait_for};
+
+use crate::shop::{self, ROWS, expect_error, expect_state, total};
+
+const REBUILD: &str = "drop it and create it again";
+
+#[test]
+fn nodes_that_are_ahead_of_a_restored_database_refuse_it() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    shop::create(&cluster, 0)?.run("CREATE TABLE other (id bigint PRIMARY KEY)")?;
+    let backup = back_up(&cluster, "store-1")?;
+    cluster.sql()?.run("DELETE FROM shop WHERE id <= 10")?;
+    assert_eq!(total(&cluster.http(0).search("shop", "{}")?), ROWS - 10);
+    restore(&cluster, "store-1", backup)?;
+
+    // The second restart is one that the nodes do hear of, at a position that is new to them.
+    for round in 0..2 {
+        let mut sql = cluster.sql()?;
+        for key in 0..20 {
+            sql.run(&format!("INSERT INTO other VALUES ({})", 20 * round + key))?;
+            expect_error(cluster.http(0).get("/shop/_search")?, 503, REBUILD)?;
+            expect_state(sql.search("shop", "{}"), "57014")?;
+        }
+        expect_broken(&cluster, &["shop"])?;
+        cluster.kill("store-1")?;
+        cluster.restart("store-1")?;
+    }
+    rebuild(&cluster, &mut cluster.sql()?)
+}
+
+/// Both sets of changes have the same incarnation and the same numbers.
+#[test]
+fn a_restored_database_does_not_take_its_forgotten_changes_for_new_ones() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    shop::create(&cluster, 0)?;
+    let backup = back_up(&cluster, "store-1")?;
+    cluster.sql()?.run("UPDATE shop SET price = 1000 WHERE id = 1")?;
+    restore(&cluster, "store-1", backup)?;
+    expect_state(cluster.sql()?.run("UPDATE shop SET price = 2000 WHERE id = 1"), "57014")?;
+    rebuild(&cluster, &mut cluster.sql()?)
+}
+
+#[test]
+fn a_lone_copy_with_an_older_disk_never_answers() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let mut sql = shop::create(&cluster, 0)?;
+    let backup = back_up(&cluster, "node-1")?;
+    sql.run("DELETE FROM shop WHERE id <= 50")?;
+    restore(&cluster, "node-1", backup)?;
+    expect_state(sql.run("DELETE FROM shop"), "57014")?;
+    expect_error(cluster.http(0).get("/shop/_search?timeout=2s")?, 503, "2s")?;
+    rebuild(&cluster, &mut sql)
+}
+
+#[test]
+fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    let mut sql = shop::create(&cluster, 2)?;
+    // The map that is lost is at a higher version than its successor will reach.
+    for _ in 0..30 {
+        sql.run("SELECT snapdex.drop_index('shop')")?;
+        create_index(&mut sql, "shop")?;
+    }
+    sql.run("CREATE TABLE other (id bigint PRIMARY KEY, title text, price bigint)")?;
+    create_index(&mut sql, "other")?;
+    let nodes = cluster.nodes();
+    for node in &nodes {
+        cluster.kill(&node.name).and_then(|()| cluster.wipe(&node.name))?;
+    }
+    nodes.iter().try_for_each(|node| cluster.restart(&node.name))?;
+
+    expect_error(cluster.http(0).get("/shop/_search?timeout=1s")?, 503, "snapdex status")?;
+    expect_state(sql.search("shop", r#"{"timeout": "1s"}"#), "57014")?;
+    expect_state(sql.run("DELETE FROM shop"), "57014")?;
+    expect_broken(&cluster, &["other", "shop"])?;
+
+    sql.run("SELECT snapdex.drop_index('shop')")?;
+    create_index(&mut sql, "shop")?;
+    sql.run("DELETE FROM shop WHERE id = 1")?;
+    cluster.verify("shop")?;
+    expect_broken(&cluster, &["other"])?;
+    sql.run("DROP TABLE other")?;
+    cluster.wait_for_green()
+}
+
+fn expect_broken(cluster: &Cluster, names: &[&str]) -> Result<()> {
+    wait_for("the status to name the broken indexes", || {
+        let status = cluster.status()?;
+        ensure!(status["health"] == "red" && status["broken_indexes"] == json!(names), "{status}");
+        Ok(())
+    })
+}
+
+/// Copies a process's folder between two of its runs.
+fn back_up(cluster: &Cluster, name: &str) -> Result<PathBuf> {
+    let (dir, backup) = (&cluster.process(name)?.dir, cluster.dir().join("backup"));
+    cluster.kill(name)?;
+    ensure!(Command::new("cp").arg("-a").arg(dir).arg(&backup).status()?.success());
+    cluster.restart(name)?;
+    Ok(backup)
+}
+
+fn restore(cluster: &Cluster, name: &str, backup: PathBuf) -> Result<()> {
+    cluster.kill(name).and_then(|()| cluster.wipe(name))?;
+    std::fs::rename(backup, &cluster.process(name)?.dir)?;
+    cluster.restart(name)
+}
+
+fn rebuild(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
+    sql.run("SELECT snapdex.drop_index('shop')")?;
+    create_index(sql, "shop")?;
+    sql.run("UPDATE shop SET price = price + 1")?;
+    cluster.wait_for_green()?;
+    cluster.verify("shop")
+}
+
+fn create_index(sql: &mut Sql, table: &str) -> Result<()> {
+    let body = json!({"mappings": {"properties": shop::fields()}});
+    sql.run(&format!("SELECT snapdex.create_index('{table}', '{body}')")).map(drop)
+}
