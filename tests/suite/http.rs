@@ -114,6 +114,18 @@ fn a_token_that_is_not_open_is_404_or_72000() -> Result<()> {
 }
 
 #[test]
+fn a_token_has_no_index_that_its_transaction_has_dropped() -> Result<()> {
+    let cluster = Cluster::start()?;
+    let (mut sql, http) = (shop::create(&cluster, 2)?, cluster.http(0));
+    let before = sql.value("BEGIN; SELECT snapdex.snapshot()")?;
+    sql.run("DROP TABLE shop; CREATE TABLE shop (id bigint PRIMARY KEY)")?;
+    let after = sql.value("SELECT snapdex.snapshot()")?;
+    expect_error(http.post("/shop/_search", &at(&after))?, 404, "no such index")?;
+    assert_eq!(total(&http.search("shop", &at(&before))?), ROWS);
+    Ok(())
+}
+
+#[test]
 fn a_shard_with_no_replica_up_is_503_or_57014() -> Result<()> {
     let cluster = Cluster::start()?;
     let (mut sql, http) = (shop::create(&cluster, 0)?, cluster.http(0));

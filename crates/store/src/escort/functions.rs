@@ -82,7 +82,13 @@ impl Escort {
             Some(CatalogEntry { since, ..entry })
         };
         let own_indexes = transaction.tables().iter().filter_map(own_index).collect();
-        let export = Export { snapshot, own: self.relay.own(transaction), own_indexes };
+        let is_dropped = |index: &CatalogEntry| {
+            let seen = transaction.table(&index.name).as_ref().and_then(catalog_entry);
+            seen.is_none_or(|seen| seen.generation != index.generation)
+        };
+        let own_drops =
+            self.leader.indexes().filter(is_dropped).map(|index| index.generation).collect();
+        let export = Export { snapshot, own: self.relay.own(transaction), own_indexes, own_drops };
         Ok(self.exports.token(transaction.last_change(), export)?.to_string())
     }
 

@@ -60,6 +60,8 @@ pub struct Export {
     pub own: Option<Own>,
     /// The indexes that the transaction has made, and nobody else knows of yet.
     pub own_indexes: Vec<CatalogEntry>,
+    /// Those that it has dropped, and everybody else still has.
+    pub own_drops: Vec<Generation>,
 }
 
 impl Leader {
@@ -189,21 +191,23 @@ impl Leader {
         self.confirm().await?;
         let token = Token::parse(token).ok_or_else(Token::refusal)?;
         let export = self.exports.lock().get(&token).cloned();
-        let (Export { snapshot, own, mut own_indexes }, pinned_index) = match export {
+        let (Export { snapshot, own, own_indexes, own_drops }, pinned_index) = match export {
             Some(export) => (export, None),
             None => {
                 let pin = self.pins().find(token, keep_alive).await?;
-                let export = Export { snapshot: pin.snapshot, own: None, own_indexes: Vec::new() };
+                let (own, own_indexes, own_drops) = Default::default();
+                let export = Export { snapshot: pin.snapshot, own, own_indexes, own_drops };
                 (export, Some(pin.details.index))
             }
         };
-        own_indexes.extend(self.indexes());
+        let committed = self.indexes().filter(|index| !own_drops.contains(&index.generation));
+        let indexes = Arc::new(own_indexes.into_iter().chain(committed).collect());
         let at = self.sign(snapshot.position(), own);
-        Ok((snapshot, Grant { snapshot: at, indexes: own_indexes.into(), pinned_index }))
+        Ok((snapshot, Grant { snapshot: at, indexes, pinned_index }))
     }
 
     /// The committed indexes.
-    fn indexes(&self) -> impl Iterator<Item = CatalogEntry> {
+    pub fn indexes(&self) -> impl Iterator<Item = CatalogEntry> {
         self.database.tables().into_iter().filter_map(|table| catalog_entry(&table))
     }
 }
