@@ -4,6 +4,7 @@
 //! work on other threads, and publishes each new state for searches to read without a lock.
 
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -109,9 +110,7 @@ impl Driver {
             let received = self.replica.received();
             let is_reading = reading.is_some();
             tokio::select! {
-                event = events.next(), if !self.replica.is_backlogged() => {
-                    self.take(event.context("its Raft group has stopped")?).await?;
-                }
+                event = events.next(), if !self.replica.is_backlogged() => self.take(event).await?,
                 batch = inbox.next(received), if !is_reading => {
                     if batch.is_none_or(|batch| self.replica.feed(&batch).is_err()) {
                         reading = Some(self.read_feed(Duration::ZERO));
@@ -121,7 +120,7 @@ impl Driver {
                     let taken = match reply {
                         FeedReply::Batch(batch) => self.replica.feed(&batch).is_ok(),
                         FeedReply::Trimmed(trimmed) => {
-                            self.copy_a_peer(&mut events).await?;
+                            self.copy_a_peer(trimmed, &mut events).await?;
                             self.replica.received() >= trimmed
                         }
                     };
@@ -171,8 +170,8 @@ impl Driver {
         }
     }
 
-    async fn take(&mut self, event: Event) -> Result<()> {
-        match event {
+    async fn take(&mut self, event: Option<Event>) -> Result<()> {
+        match event.context("its Raft group has stopped")? {
             Event::Committed(entries) => {
                 for entry in entries {
                     self.replica.apply(entry.index, postcard::from_bytes(&entry.data).ok());
@@ -191,17 +190,26 @@ impl Driver {
         Ok(())
     }
 
-    /// Tries to replace the replica with a peer's, because the feed that it needs is gone.
-    async fn copy_a_peer(&mut self, events: &mut Events) -> Result<()> {
-        tracing::warn!(
-            "shard {} needs feed that is no longer kept, so it copies a peer",
-            self.shard
-        );
-        let peer = self.peers.choose(&mut rand::rng()).copied();
-        if let Some(Ok(fetched)) = OptionFuture::from(peer.map(|peer| self.group.fetch(peer))).await
-            && self.install(&fetched.dir).await?
-        {
-            events.restart_after(self.replica.log_index());
+    /// Tries to replace the replica with a peer's, because the feed up to `trimmed` is gone.
+    ///
+    /// The group's events are taken meanwhile: commits wait for them if this replica leads, and so
+    /// does the peer if it is trying to copy this one.
+    async fn copy_a_peer(&mut self, trimmed: Position, events: &mut Events) -> Result<()> {
+        let Some(&peer) = self.peers.choose(&mut rand::rng()) else { return Ok(()) };
+        let (shard, group) = (self.shard, self.group.clone());
+        tracing::warn!("shard {shard} needs feed that is no longer kept, so it copies a peer");
+        let mut fetching = pin!(group.fetch(peer));
+        while self.replica.received() < trimmed {
+            tokio::select! {
+                fetched = &mut fetching => {
+                    if let Ok(fetched) = fetched && self.install(&fetched.dir).await? {
+                        events.restart_after(self.replica.log_index());
+                    }
+                    break;
+                }
+                event = events.next(), if !self.replica.is_backlogged() => self.take(event).await?,
+            }
+            self.publish();
         }
         Ok(())
     }
