@@ -150,6 +150,11 @@ impl Database {
         self.record(Event::Horizon(self.horizon.clone()));
     }
 
+    /// Whether the last horizon keeps `snapshot`, as every earlier one then did.
+    pub fn keeps(&self, snapshot: &Snapshot) -> bool {
+        self.horizon.keeps(snapshot)
+    }
+
     /// How many ended versions a replica that has heard everything must keep, and no more.
     pub fn pinned_versions(&self) -> u64 {
         let Build::Complete { base, .. } = &self.build else { return 0 };

@@ -7,8 +7,8 @@
 //!
 //! - An answer is exactly the model's, even at a snapshot that has been closed.
 //! - "Behind" comes only from a replica that really lacks something.
-//! - "Closed" comes only for a snapshot that has been closed, a transaction that has ended, or a
-//!   snapshot from before the build's.
+//! - "Closed" comes only for a closed snapshot that a horizon has let go, a transaction that has
+//!   ended, or a snapshot from before the build's.
 //!
 //! A replica must also pin exactly the versions that the horizon needs, and end with no others.
 //!
@@ -256,7 +256,8 @@ fn check(
         }
         Err(Unproven::Closed) => {
             let own_has_ended = own.is_some_and(|(writer, _)| !database.is_running(writer));
-            assert!(own_has_ended || !after_base || !is_open, "closed {snapshot:?}");
+            let is_let_go = !is_open && !database.keeps(snapshot);
+            assert!(own_has_ended || !after_base || is_let_go, "closed {snapshot:?}");
             tally.count_if("refusals after closing", !own_has_ended && *after_base);
             tally.count("refusals as closed");
         }
