@@ -136,15 +136,19 @@ fn a_shard_with_no_replica_up_is_503_or_57014() -> Result<()> {
     expect_error(http.get("/shop/_search?timeout=200ms")?, 503, "200ms")?;
     expect_error(http.get("/shop/_count?timeout=300ms")?, 503, "300ms")?;
     expect_error(http.post("/_search?timeout=200ms", &at(&pin))?, 503, "200ms")?;
-    let partial = "/shop/_search?timeout=8s&allow_partial_search_results=true";
-    expect_error(http.get(partial)?, 503, "shard")?;
     let several = http.post("/shop/_msearch?timeout=200ms", "{}\n{}\n")?.ok()?;
     assert_eq!(several["responses"][0]["status"], 503);
     expect_state(sql.search("shop", r#"{"timeout": "200ms"}"#), "57014")?;
     assert_eq!(http.get("/_cluster/health")?.ok()?["status"], "red");
     std::thread::scope(|scope| {
         let verify = scope.spawn(|| cluster.command(&["verify", "shop"]));
+        // With time enough to reach the shards, it is one of them that is blamed.
+        let partial = "/shop/_search?timeout=8s&allow_partial_search_results=true";
+        let fresh = scope.spawn(|| expect_error(http.get(partial)?, 503, "shard"));
+        let pinned = scope
+            .spawn(|| expect_error(http.post("/_search?timeout=8s", &at(&pin))?, 503, "shard"));
         expect_state(sql.run("DELETE FROM shop"), "57014")?;
+        fresh.join().unwrap().and(pinned.join().unwrap())?;
         ensure!(verify.join().unwrap()?.status.code() == Some(2), "verify could not have compared");
         Ok(())
     })?;
