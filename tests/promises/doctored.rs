@@ -238,12 +238,26 @@ fn a_token_that_is_refused_before_its_transaction_commits() {
 }
 
 #[test]
+fn a_token_that_is_refused_before_its_session_rolls_back_and_goes_on() {
+    expect(Promise::Tokens, "404", |record| {
+        let later = seen_commit(record).clone();
+        let (stamp, outcome) = (Stamp::MAX, Outcome::Aborted);
+        record.transactions.push(Transaction { stamp, outcome, began: 0, ..later });
+        let read = last(record, |read| read.token.is_some());
+        read.reply = Err(Refusal::Http(404, String::new()));
+        let life = Token { maker: Some(stamp), open_until: read.span.until, closed_from: None };
+        let token = read.token.unwrap();
+        record.tokens.insert(token, life);
+    });
+}
+
+#[test]
 fn a_token_that_is_refused_and_later_answered() {
     expect(Promise::Tokens, "404", |record| {
         let answered = last(record, |it| it.token.is_some() && it.snapshot.own.is_some()).clone();
         let maker = answered.snapshot.own.unwrap().0;
-        record.transactions.iter_mut().find(|it| it.stamp == maker).unwrap().outcome =
-            Outcome::Died;
+        let maker = record.transactions.iter_mut().find(|it| it.stamp == maker).unwrap();
+        (maker.outcome, maker.session) = (Outcome::Died, u64::MAX);
         let span = Span { from: 0, until: 1 };
         record.reads.push(Read { span, reply: Err(Refusal::Http(404, String::new())), ..answered });
     });

@@ -51,6 +51,8 @@ pub struct Record {
 pub struct Transaction {
     /// Its number.
     pub stamp: Stamp,
+    /// The number of the session that it ran in.
+    pub session: u64,
     /// When its first statement was about to be sent.
     pub began: Micros,
     /// The lanes that it locked, and the stamp that it found in the head of each.

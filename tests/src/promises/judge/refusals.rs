@@ -50,12 +50,15 @@ fn check_read(record: &Record, read: &Read, verdict: &mut Verdict) {
 /// Whether the token of `read` was certainly open when the reply came.
 ///
 /// A deposed leader may go on running a transaction that its successor has already aborted. So a
-/// transaction's token also needs proof that the transaction outlived the reply: its commit, or an
-/// answer that the true leader had to vouch for afterwards.
+/// transaction's token also needs proof that the leader outlived the reply: a commit by the same
+/// session, which ends with its leader, or an answer that the true leader had to vouch for.
 fn was_open(record: &Record, read: &Read, token: &Token) -> bool {
     let (replied, maker) = (read.span.until, token.maker);
-    let committed =
-        |it: &Transaction| Some(it.stamp) == maker && it.outcome == Outcome::Acknowledged;
+    let made_it = record.transactions.iter().find(|it| Some(it.stamp) == maker);
+    let committed = |later: &Transaction| {
+        later.outcome == Outcome::Acknowledged
+            && made_it.is_some_and(|it| it.session == later.session && it.began <= later.began)
+    };
     let vouched_for = |later: &Read| {
         let asked = if later.token.is_some() { later.span } else { later.snapshot.taken };
         later.snapshot.own.map(|(stamp, _)| stamp) == maker && replied < asked.from

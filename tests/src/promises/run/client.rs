@@ -47,6 +47,8 @@ pub struct Client<'a> {
     pub dice: StdRng,
     pub nodes: Vec<Http>,
     pub session: Option<Wire>,
+    /// Tells the latest session from every other.
+    pub session_number: u64,
     patience: Duration,
 }
 
@@ -65,7 +67,7 @@ impl<'a> Shared<'a> {
         Span { from, until: self.now() }
     }
 
-    /// A number for a transaction, a snapshot or a token, which nothing else has.
+    /// A number for a session, a transaction, a snapshot or a token, which nothing else has.
     pub fn number(&self) -> u64 {
         self.numbers.fetch_add(1, Ordering::Relaxed)
     }
@@ -100,7 +102,14 @@ impl<'a> Client<'a> {
     /// A client that gives up on a session after `patience` without a reply.
     pub fn new(shared: &'a Shared<'a>, seed: u64, patience: Duration) -> Self {
         let nodes = (0..shared.cluster.nodes().len()).map(|at| shared.cluster.http(at)).collect();
-        Client { shared, dice: StdRng::seed_from_u64(seed), nodes, session: None, patience }
+        Client {
+            shared,
+            dice: StdRng::seed_from_u64(seed),
+            nodes,
+            session: None,
+            session_number: 0,
+            patience,
+        }
     }
 
     pub fn any_node(&mut self) -> usize {
@@ -118,6 +127,7 @@ impl<'a> Client<'a> {
         let first = self.dice.random_range(0..stores.len());
         stores.rotate_left(first);
         self.session = self.session.take().or_else(|| {
+            self.session_number = self.shared.number();
             stores.iter().find_map(|store| {
                 let session = Wire::connect(&store.address, self.patience);
                 session.inspect_err(|it| self.shared.note_error(Request::Connect, it)).ok()

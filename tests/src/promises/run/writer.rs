@@ -82,7 +82,15 @@ impl Client<'_> {
         let (stamp, began) = (self.shared.number(), self.shared.now());
         let (parents, steps, end) =
             (BTreeMap::new(), Vec::new(), Span { from: began, until: began });
-        Transaction { stamp, began, parents, steps, end, outcome: Outcome::Died }
+        Transaction {
+            stamp,
+            session: self.session_number,
+            began,
+            parents,
+            steps,
+            end,
+            outcome: Outcome::Died,
+        }
     }
 }
 
