@@ -20,6 +20,7 @@ in the history, at the commit that its page names.
 
 - [The Raft library, and one log for all groups](raft-library.md)
 - [The rejoin rule](rejoin-rule.md)
+- [A database that comes back from a backup](restored-database.md)
 
 **Storage and search**
 
