@@ -13,7 +13,7 @@ use snapdex_protocol::status::{
     ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, NodeReport, ReplicaStatus,
     ShardStatus, StoreReport,
 };
-use snapdex_protocol::to_database::{CatalogEntry, Describe, Grant};
+use snapdex_protocol::to_database::{CatalogueEntry, Describe, Grant};
 use snapdex_protocol::to_node::Report;
 use snapdex_protocol::{Cluster, Member, MemberId, Network};
 use tokio::sync::watch;
@@ -93,14 +93,14 @@ fn failed_indexes(indexes: &[IndexStatus], present: Option<&Grant>) -> Vec<Strin
 
 /// The indexes that the database had `before` the map was read, and still has, but the map lacks.
 async fn lost_indexes(network: &Network, before: &Grant, map: &ClusterMap) -> Vec<String> {
-    let is_missing = |index: &&CatalogEntry| !map.layouts.contains_key(&index.generation);
+    let is_missing = |index: &&CatalogueEntry| !map.layouts.contains_key(&index.generation);
     let missing: Vec<_> = before.indexes.iter().filter(is_missing).collect();
     if missing.is_empty() {
         return Vec::new();
     }
     let stores = network.survey(&network.cluster().stores, &Describe, PATIENCE).await;
     let now = leader(&stores).and_then(|leader| leader.present.as_ref());
-    let is_wanted = |index: &&CatalogEntry| now.is_none_or(|now| now.indexes.contains(index));
+    let is_wanted = |index: &&CatalogueEntry| now.is_none_or(|now| now.indexes.contains(index));
     missing.into_iter().filter(is_wanted).map(|index| index.name.clone()).collect()
 }
 

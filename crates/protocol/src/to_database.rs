@@ -143,14 +143,14 @@ pub struct Grant {
     /// The snapshot.
     pub snapshot: Snapshot,
     /// The indexes that exist now.
-    pub indexes: Arc<Vec<CatalogEntry>>,
+    pub indexes: Arc<Vec<CatalogueEntry>>,
     /// For a pin, the index that it names.
     pub pinned_index: Option<String>,
 }
 
 /// An index, as the database knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CatalogEntry {
+pub struct CatalogueEntry {
     /// Its name.
     pub name: String,
     /// The generation that serves it.

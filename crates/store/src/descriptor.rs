@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position};
-use snapdex_protocol::to_database::CatalogEntry;
+use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_query as query;
 use snapdex_rows::bigdecimal::ToPrimitive;
 use snapdex_rows::{self as rows, ColumnType, Datum, Result, Schema, SqlState, Table};
@@ -36,11 +36,11 @@ impl Descriptor {
 }
 
 /// The table's index, as nodes hear of it. This is asked often, so it reads only the first field.
-pub fn catalog_entry(table: &Table) -> Option<CatalogEntry> {
+pub fn catalogue_entry(table: &Table) -> Option<CatalogueEntry> {
     let attachment = table.attachment()?;
     let (generation, _) = postcard::take_from_bytes(&attachment.descriptor).ok()?;
     let (name, since) = (table.schema().name.clone(), Position(attachment.since.0));
-    Some(CatalogEntry { name, generation, since })
+    Some(CatalogueEntry { name, generation, since })
 }
 
 /// Reads the body of `create_index`.

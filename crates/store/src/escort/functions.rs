@@ -1,14 +1,14 @@
 //! The `snapdex.*` functions.
 
 use snapdex_mvcc as mvcc;
-use snapdex_protocol::to_database::CatalogEntry;
+use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_rows::{Error, Position, Result, SqlState, Table, Transaction};
 use snapdex_schema::ErrorKind;
 use snapdex_sql::Notices;
 
 use super::build::Build;
 use super::{Escort, scan};
-use crate::descriptor::{Descriptor, Projection, catalog_entry, parse_definition};
+use crate::descriptor::{Descriptor, Projection, catalogue_entry, parse_definition};
 use crate::leader::Export;
 
 impl Escort {
@@ -77,13 +77,13 @@ impl Escort {
         let snapshot = transaction.snapshot();
         self.relay.catch_up(&self.leader, transaction).await?;
         let own_index = |table: &Table| {
-            let entry = catalog_entry(table)?;
+            let entry = catalogue_entry(table)?;
             let since = mvcc::Position(self.own_build(entry.generation)?.base.0);
-            Some(CatalogEntry { since, ..entry })
+            Some(CatalogueEntry { since, ..entry })
         };
         let own_indexes = transaction.tables().iter().filter_map(own_index).collect();
-        let is_dropped = |index: &CatalogEntry| {
-            let seen = transaction.table(&index.name).as_ref().and_then(catalog_entry);
+        let is_dropped = |index: &CatalogueEntry| {
+            let seen = transaction.table(&index.name).as_ref().and_then(catalogue_entry);
             seen.is_none_or(|seen| seen.generation != index.generation)
         };
         let own_drops =
@@ -99,8 +99,8 @@ impl Escort {
         table: &Table,
     ) -> Result<(mvcc::Generation, Position)> {
         let name = &table.schema().name;
-        let CatalogEntry { generation, since, .. } =
-            catalog_entry(table).ok_or_else(|| no_index(name))?;
+        let CatalogueEntry { generation, since, .. } =
+            catalogue_entry(table).ok_or_else(|| no_index(name))?;
         // A builder's own snapshot precedes its base, which will do if the table has not changed.
         let (since, base) = match self.own_build(generation) {
             Some(build) => (build.same_since, build.base),

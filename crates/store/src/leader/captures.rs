@@ -13,7 +13,7 @@ use snapdex_link::{Index, Link};
 use snapdex_mvcc::Generation;
 use snapdex_rows::{Database, TableId};
 
-use crate::descriptor::{Projection, catalog_entry};
+use crate::descriptor::{Projection, catalogue_entry};
 
 /// One generation, and how to feed it.
 pub struct Capture {
@@ -64,7 +64,7 @@ impl Captures {
         // The tables are read under the lock, or they might predate a commit whose builder has
         // since let go.
         let mut captures = self.0.write();
-        let attached: Vec<_> = database.tables().iter().filter_map(catalog_entry).collect();
+        let attached: Vec<_> = database.tables().iter().filter_map(catalogue_entry).collect();
         captures.retain_mut(|(capture, keeper)| {
             let generation = capture.generation();
             if finished == Some(generation) {

@@ -20,7 +20,7 @@ use snapdex_rows::{self as rows, Kept};
 use tokio::time::sleep;
 
 use super::queue::{Deposed, Queue};
-use crate::replica::{Operation, Retention, State};
+use crate::replica::{CleanupState, Operation, State};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -44,7 +44,7 @@ pub struct Horizons<'a> {
 
 impl Holders {
     pub fn inherit(cluster: &Cluster, state: &State) -> Holders {
-        let leases = Leases::inherit(cluster, state.retention().horizon.position(), Instant::now());
+        let leases = Leases::inherit(cluster, state.cleanup().horizon.position(), Instant::now());
         let (oldest, advancing) = Default::default();
         Holders { cluster: cluster.clone(), leases, oldest, advancing }
     }
@@ -64,7 +64,7 @@ impl Horizons<'_> {
     /// Gives the leases time to catch up with the present, and returns a position by which the feed
     /// has the horizon that results.
     pub async fn settle(&self) -> Result<Position, Deposed> {
-        let (target, give_up) = (self.state.retention().last_change, Instant::now() + LEASE);
+        let (target, give_up) = (self.state.cleanup().last_change, Instant::now() + LEASE);
         let is_held = |now| self.holders.leases.oldest(now).is_some_and(|l| l.oldest < target);
         while Instant::now() < give_up && is_held(Instant::now()) {
             sleep(LEASE_POLL_INTERVAL).await;
@@ -79,14 +79,14 @@ impl Horizons<'_> {
     }
 
     pub fn status(&self) -> CleanupStatus {
-        let Retention { horizon, is_off, .. } = self.state.retention();
+        let CleanupState { horizon, is_off, .. } = self.state.cleanup();
         let held_by = self.holders.oldest.lock().clone();
         CleanupStatus { automatic: !is_off, horizon: horizon.position(), held_by }
     }
 
     async fn advance(&self) -> Result<(), Deposed> {
         let _advancing = self.holders.advancing.lock().await;
-        let (last, lease) = (self.state.retention(), self.holders.leases.oldest(Instant::now()));
+        let (last, lease) = (self.state.cleanup(), self.holders.leases.oldest(Instant::now()));
         let horizon = next(&last, &self.state.database().kept(), lease.map(|lease| lease.oldest));
         if horizon != *last.horizon {
             self.queue.push(Operation::Horizon(horizon.into())).await?;
@@ -118,7 +118,7 @@ pub fn describe(snapshot: rows::OpenSnapshot) -> OpenSnapshot {
 
 /// The horizon to follow the `last`. It takes nothing back: a lease that ran out may be renewed too
 /// late, and a checkpoint may have begun while this store followed, unknown to its leader.
-fn next(last: &Retention, kept: &Kept, leased: Option<Position>) -> Horizon {
+fn next(last: &CleanupState, kept: &Kept, leased: Option<Position>) -> Horizon {
     let present = Position(kept.present.0).min(last.last_change);
     let position = leased.map_or(present, |leased| leased.min(present));
     let open = kept.open.iter().map(|open| Position(open.0));
@@ -136,7 +136,7 @@ mod tests {
     fn a_horizon_keeps_what_is_held_takes_nothing_back_and_comes_to_rest() {
         let database = Database::new();
         let commit = |count| (0..count).for_each(|_| _ = database.apply(&Record::default()));
-        let mut last = Retention { last_change: Position(9), ..Retention::default() };
+        let mut last = CleanupState { last_change: Position(9), ..CleanupState::default() };
         let mut advance = |leased: Option<u64>| {
             last.horizon = next(&last, &database.kept(), leased.map(Position)).into();
             let keeps = |at: &u64| last.horizon.keeps(&Snapshot::at(Position(*at)));

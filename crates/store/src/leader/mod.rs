@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use snapdex_link::Link;
 use snapdex_mvcc::{self as mvcc, Generation, Own, Position, Signature, Succession};
 use snapdex_protocol::Network;
-use snapdex_protocol::to_database::{CatalogEntry, Grant, Refusal};
+use snapdex_protocol::to_database::{CatalogueEntry, Grant, Refusal};
 use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
 use tokio_util::sync::CancellationToken;
 
@@ -32,7 +32,7 @@ use self::horizons::{Holders, Horizons};
 use self::pins::{Deadlines, Pins};
 pub use self::queue::Deposed;
 use self::queue::Queue;
-use crate::descriptor::{Descriptor, Projection, catalog_entry};
+use crate::descriptor::{Descriptor, Projection, catalogue_entry};
 use crate::replica::{Operation, Replica};
 use crate::token::Token;
 
@@ -59,7 +59,7 @@ pub struct Export {
     pub snapshot: Snapshot,
     pub own: Option<Own>,
     /// The indexes that the transaction has made, and nobody else knows of yet.
-    pub own_indexes: Vec<CatalogEntry>,
+    pub own_indexes: Vec<CatalogueEntry>,
     /// Those that it has dropped, and everybody else still has.
     pub own_drops: Vec<Generation>,
 }
@@ -178,7 +178,7 @@ impl Leader {
         // Read apart, the position could be later than the drop of a listed index, which no longer
         // hears of commits.
         let (tables, position) = self.database.present();
-        let indexes = Arc::new(tables.iter().filter_map(catalog_entry).collect());
+        let indexes = Arc::new(tables.iter().filter_map(catalogue_entry).collect());
         Grant { snapshot: self.sign(position, None), indexes, pinned_index: None }
     }
 
@@ -207,8 +207,8 @@ impl Leader {
     }
 
     /// The committed indexes.
-    pub fn indexes(&self) -> impl Iterator<Item = CatalogEntry> {
-        self.database.tables().into_iter().filter_map(|table| catalog_entry(&table))
+    pub fn indexes(&self) -> impl Iterator<Item = CatalogueEntry> {
+        self.database.tables().into_iter().filter_map(|table| catalogue_entry(&table))
     }
 }
 

@@ -36,7 +36,7 @@ impl Cleaner {
     pub async fn run(&self) {
         loop {
             sleep(INTERVAL).await;
-            if !self.state.retention().is_off {
+            if !self.state.cleanup().is_off {
                 self.clean().await;
             }
         }

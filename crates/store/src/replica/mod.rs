@@ -21,7 +21,7 @@ use tokio::time::sleep;
 
 use self::checkpoints::{Checkpoints, Draft};
 pub use self::cleaner::Cleaner;
-pub use self::state::{Operation, Pin, Retention, State};
+pub use self::state::{CleanupState, Operation, Pin, State};
 
 const GROUP: GroupId = GroupId(0);
 

@@ -87,7 +87,7 @@ pub struct PinDetails {
 
 /// What the log has said that bears on cleanup.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Retention {
+pub struct CleanupState {
     /// The last that was logged.
     pub horizon: Arc<Horizon>,
     /// The last commit that changed an index.
@@ -103,7 +103,7 @@ pub struct State {
     pub feed: Feed,
     pub pins: Mutex<BTreeMap<Token, Pin>>,
     last_pin: Mutex<u64>,
-    retention: Mutex<Retention>,
+    cleanup: Mutex<CleanupState>,
     succession: Mutex<Succession>,
     staged: Mutex<BTreeMap<u64, Vec<Bytes>>>,
     applied: watch::Sender<u64>,
@@ -133,7 +133,7 @@ struct Rest {
     feed: FeedImage,
     pins: Vec<(Token, rows::Position, PinDetails)>,
     last_pin: u64,
-    retention: Retention,
+    cleanup: CleanupState,
     writers_of_pieces: Vec<u64>,
 }
 
@@ -160,8 +160,8 @@ impl State {
         *self.succession.lock()
     }
 
-    pub fn retention(&self) -> Retention {
-        self.retention.lock().clone()
+    pub fn cleanup(&self) -> CleanupState {
+        self.cleanup.lock().clone()
     }
 
     /// How many versions and records of the feed a checkpoint would hold.
@@ -212,14 +212,14 @@ impl State {
                     Some(Event::Incarnation(self.succeed(signature)))
                 }
                 Operation::Horizon(horizon) => {
-                    self.retention.lock().horizon = horizon.clone();
+                    self.cleanup.lock().horizon = horizon.clone();
                     Some(Event::Horizon(Horizon::clone(horizon)))
                 }
                 _ => continue,
             };
             position.0 += 1;
             if matches!(event, Some(Event::Commit(_))) {
-                self.retention.lock().last_change = position;
+                self.cleanup.lock().last_change = position;
             }
             records.extend(event.map(|event| FeedRecord { position, event }));
         }
@@ -264,7 +264,7 @@ impl State {
             }
             Operation::TrimFeed(through) => self.feed.trim(through),
             Operation::Horizon(_) => _ = database.apply(&Record::default())?,
-            Operation::SetCleanup { automatic } => self.retention.lock().is_off = !automatic,
+            Operation::SetCleanup { automatic } => self.cleanup.lock().is_off = !automatic,
             Operation::Barrier => {}
         }
         Ok(())
@@ -284,7 +284,7 @@ impl State {
             feed: self.feed.image(),
             pins: pins.iter().map(save).collect(),
             last_pin: *self.last_pin.lock(),
-            retention: self.retention(),
+            cleanup: self.cleanup(),
             writers_of_pieces,
         };
         let (database, owner) = (self.database(), Arc::<str>::from("checkpoint"));
@@ -305,7 +305,7 @@ impl State {
             .map(|(token, position, details)| (token, Pin::new(&database, position, details)));
         *self.pins.lock() = pins.collect();
         *self.last_pin.lock() = rest.last_pin;
-        *self.retention.lock() = rest.retention;
+        *self.cleanup.lock() = rest.cleanup;
         *self.staged.lock() = staged;
         *self.succession.lock() = rest.succession;
         self.feed.restore(rest.feed);
