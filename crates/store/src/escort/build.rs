@@ -26,19 +26,22 @@ use crate::replica::Operation;
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SENDERS: usize = 4;
 
-/// A generation that an open transaction is answerable for. When this is dropped, so is the
-/// generation, unless a committed table has it by then.
+/// A generation whose base an open transaction has sent.
 pub struct Build {
-    leader: Arc<Leader>,
-    capture: Arc<Capture>,
+    claim: Claim,
     /// The command that created it.
     pub command: Command,
-    /// The snapshot that was scanned.
-    pub base: Position,
-    /// The builder searches at the base, however long it goes on, so cleanup must keep that.
-    _held: Option<Snapshot>,
+    /// The snapshot that was scanned. The builder searches at it, however long it goes on.
+    pub base: Snapshot,
     /// Snapshots from here to the base saw the same rows in the table.
     pub same_since: Position,
+}
+
+/// A builder's hold on its generation. When this is dropped, so is the generation, unless a
+/// committed table has it by then.
+struct Claim {
+    leader: Arc<Leader>,
+    capture: Arc<Capture>,
 }
 
 impl Build {
@@ -54,27 +57,27 @@ impl Build {
         let index = leader.link.create_generation(definition).await?;
         let capture = Arc::new(Capture { table: table.id(), index, projection });
         leader.captures.start(capture.clone(), Keeper::Builder);
-        let (base, _held, same_since) = Default::default();
-        let mut build = Build { leader: leader.clone(), capture, command, base, _held, same_since };
+        let claim = Claim { leader: leader.clone(), capture };
 
         leader.queue.push(Operation::Barrier).await?;
-        let snapshot = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
-        (build.base, build._held) = (snapshot.position(), Some(snapshot.clone()));
-        build.same_since = table.last_written().min(build.base);
-        build.send_base(View::committed(table, &snapshot), notices).await?;
-        build.capture.index.complete_base(&leader.sign(build.base, None)).await?;
-        Ok(build)
+        let base = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
+        let same_since = table.last_written().min(base.position());
+        claim.send_base(View::committed(table, &base), notices).await?;
+        claim.capture.index.complete_base(&leader.sign(base.position(), None)).await?;
+        Ok(Build { claim, command, base, same_since })
     }
 
     pub fn generation(&self) -> Generation {
-        self.capture.generation()
+        self.claim.capture.generation()
     }
 
     pub fn descriptor(&self) -> Descriptor {
-        let definition = self.capture.index.definition().clone();
+        let definition = self.claim.capture.index.definition().clone();
         Descriptor { generation: self.generation(), definition }
     }
+}
 
+impl Claim {
     async fn send_base(&self, view: View, notices: &Notices) -> Result<()> {
         let pieces = Arc::new(Mutex::new(view.split().into_iter()));
         let sent = Arc::new(AtomicUsize::new(0));
@@ -102,9 +105,9 @@ impl Build {
     }
 }
 
-impl Drop for Build {
+impl Drop for Claim {
     fn drop(&mut self) {
-        self.leader.sweep_generations(Some(self.generation()));
+        self.leader.sweep_generations(Some(self.capture.generation()));
     }
 }
 

@@ -78,7 +78,7 @@ impl Escort {
         self.relay.catch_up(&self.leader, transaction).await?;
         let own_index = |table: &Table| {
             let entry = catalogue_entry(table)?;
-            let since = mvcc::Position(self.own_build(entry.generation)?.base.0);
+            let since = mvcc::Position(self.own_build(entry.generation)?.base.position().0);
             Some(CatalogueEntry { since, ..entry })
         };
         let own_indexes = transaction.tables().iter().filter_map(own_index).collect();
@@ -103,7 +103,7 @@ impl Escort {
             catalogue_entry(table).ok_or_else(|| no_index(name))?;
         // A builder's own snapshot precedes its base, which will do if the table has not changed.
         let (since, base) = match self.own_build(generation) {
-            Some(build) => (build.same_since, build.base),
+            Some(build) => (build.same_since, build.base.position()),
             None => (Position(since.0), Position(since.0)),
         };
         match transaction.snapshot().position() {
