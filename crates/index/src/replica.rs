@@ -279,8 +279,7 @@ impl Replica {
                 }
                 self.durable = manifest;
                 self.forget_saved_news();
-                // Deleting a large file can take a tenth of a second, which searches would wait
-                // for.
+                // Deleting a large file can take a tenth of a second, so that is left to a job.
                 let (segments, small): (_, Vec<_>) =
                     self.strays().into_iter().partition(|path| is_segment(path));
                 self.spent = segments;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdex_mvcc::{Generation, Incarnation, Position, Snapshot, Writer};
 use snapdex_protocol::Network;
+use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::to_node::{ChangeMap, Report, Search};
 use snapdex_schema::{ErrorKind, IndexDefinition, Result};
 use tokio::runtime::Handle;
@@ -88,7 +89,8 @@ impl Link {
     }
 
     /// Places an empty generation on the nodes. Start capturing changes, send the base, and then
-    /// call [`Index::complete_base`]. If this call fails or is cancelled, nothing is left behind.
+    /// call [`Index::complete_base`]. If this call fails or is cancelled, upkeep removes what it
+    /// left.
     pub async fn create_generation(&self, definition: IndexDefinition) -> Result<Index> {
         let mut last = self.0.last_generation.lock().await;
         let generation = Generation(last.0 + 1);
@@ -157,27 +159,21 @@ impl Shared {
     /// Removes unwanted generations from the map, and needless records from the feed.
     async fn upkeep(&self) {
         let (mut retention, mut trimmed) = (Retention::default(), Position(0));
+        let (network, report) = (&self.nodes.network, Report::default());
         loop {
             let _ = timeout(UPKEEP_INTERVAL, self.dropped_one.notified()).await;
-            let network = &self.nodes.network;
-            let report = Report::default();
             let reports = network.survey(&network.cluster().nodes, &report, UPKEEP_INTERVAL).await;
 
             // No generation is on its way into the map while we decide.
             let not_adding = self.last_generation.lock().await;
-            let mut map = Arc::unwrap_or_clone(self.nodes.map.get());
-            let wanted: Vec<Generation> = self.indexes.lock().keys().copied().collect();
-            let is_unwanted = |generation: &Generation| {
-                self.may_drop(*generation) && wanted.binary_search(generation).is_err()
-            };
-            let unwanted: Vec<_> = map.layouts.keys().copied().filter(is_unwanted).collect();
-            map.layouts.retain(|generation, _| !unwanted.contains(generation));
+            let (map, unwanted) = self.split_map();
             retention.update(&map, reports);
+            // An old copy of the map may lack a generation that does need the feed.
+            let is_current = self.indexes.lock().keys().all(|wanted| *wanted <= map.latest);
             let needless = retention.needless_through(&map, self.database.feed());
             drop(not_adding);
 
-            // An old copy of the map may lack a generation that does need the feed.
-            if needless > trimmed && wanted.iter().all(|wanted| *wanted <= map.latest) {
+            if is_current && needless > trimmed {
                 self.database.trim_feed(needless).await;
                 trimmed = needless;
             }
@@ -185,5 +181,15 @@ impl Shared {
                 let _ = self.nodes.change_map(&ChangeMap::Drop(unwanted)).await;
             }
         }
+    }
+
+    /// The map as it should be, and the generations that must go to make it so.
+    fn split_map(&self) -> (ClusterMap, Vec<Generation>) {
+        let (mut map, wanted) = (Arc::unwrap_or_clone(self.nodes.map.get()), self.indexes.lock());
+        let unwanted = map.layouts.extract_if(.., |generation, _| {
+            self.may_drop(*generation) && !wanted.contains_key(generation)
+        });
+        let unwanted = unwanted.map(|(generation, _)| generation).collect();
+        (map, unwanted)
     }
 }

@@ -12,7 +12,7 @@ use snapdex_protocol::to_node::{
 };
 use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_query::Body;
-use snapdex_schema::Result;
+use snapdex_schema::{ErrorKind, Result};
 use snapdex_search::Partial;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -84,23 +84,21 @@ impl Node {
     }
 
     async fn search(self: Arc<Self>, search: Search) -> Result<String> {
+        self.metrics.count_search(self.answer_for_sql(search)).await
+    }
+
+    async fn answer_for_sql(&self, search: Search) -> Result<String> {
         let Search { generation, body, snapshot } = search;
-        let answering = async {
-            let body = Body::parse(&body)?;
-            if body.pit()?.is_some() {
-                return Err(snapdex_schema::ErrorKind::Invalid.because(
-                    "[pit] cannot be used in SQL, which searches at the statement's snapshot; \
-                     use SET TRANSACTION SNAPSHOT",
-                ));
-            }
-            let deadline = Deadline::after(body.timeout()?);
-            Ok(self
-                .coordinator
-                .search_at(generation, &body, snapshot, deadline)
-                .await?
-                .to_json(None))
-        };
-        self.metrics.count_search(answering).await
+        let body = Body::parse(&body)?;
+        if body.pit()?.is_some() {
+            return Err(ErrorKind::Invalid.because(
+                "[pit] cannot be used in SQL, which searches at the statement's snapshot; \
+                 use SET TRANSACTION SNAPSHOT",
+            ));
+        }
+        let deadline = Deadline::after(body.timeout()?);
+        let answered = self.coordinator.search_at(generation, &body, snapshot, deadline).await?;
+        Ok(answered.to_json(None))
     }
 
     async fn search_share(self: Arc<Self>, share: SearchShare) -> Result<Partial, Setback> {

@@ -13,6 +13,7 @@ use snapdex_protocol::{MemberId, Network};
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{Answer, Envelope, Gather, Partial, Round, Step};
+use snapdex_segment::View;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -207,10 +208,8 @@ impl Search<'_> {
     async fn run(&self) -> Result<Answer> {
         for attempts in 1.. {
             let promising = |node, shard| self.is_promising(node, shard);
-            match self
-                .attempt(&cover::choose(&self.layout.shards, self.coordinator.me, promising))
-                .await
-            {
+            let cover = cover::choose(&self.layout.shards, self.coordinator.me, promising);
+            match self.attempt(&cover).await {
                 Ok(answer) => return Ok(answer),
                 Err(Setback::Failed(error)) => return Err(error),
                 Err(Setback::Behind(_)) => {}
@@ -288,7 +287,7 @@ impl Search<'_> {
     async fn locally<T: Send + 'static>(
         &self,
         share: &Share,
-        work: impl FnOnce(&[snapdex_segment::View]) -> Result<T> + Send + 'static,
+        work: impl FnOnce(&[View]) -> Result<T> + Send + 'static,
     ) -> Result<T, Setback> {
         let executor = &self.coordinator.executor;
         executor.run(self.layout.generation, &share.shards, self.snapshot.clone(), work).await
