@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Cluster, Member};
 
 /// The version of the folder's layout.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const IDENTITY: &str = "identity.json";
 
 /// A folder that this process holds.
