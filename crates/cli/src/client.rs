@@ -20,6 +20,8 @@ use crate::manifest::{Manifest, Role};
 pub const SEARCH_TIMEOUT: &str = "timeout=60s";
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(70);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A store whose machine loses power closes nothing. Only a probe shows that no answer will come.
+const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const SLOW: Duration = Duration::from_secs(2);
 
 pub struct Client {
@@ -120,6 +122,7 @@ async fn connect(store: &str) -> Result<tokio_postgres::Client> {
     let (host, port) = split_address(store)?;
     let mut config = tokio_postgres::Config::new();
     config.host(host).port(port).user("postgres").dbname("postgres").application_name("snapdex");
+    config.keepalives_idle(PROBE_INTERVAL).keepalives_interval(PROBE_INTERVAL);
     let (session, connection) = timeout(CONNECT_TIMEOUT, config.connect(NoTls)).await??;
     tokio::spawn(connection);
     Ok(session)
