@@ -27,6 +27,8 @@ const MOST_UNPURGED_BYTES: usize = 512 << 20;
 const PURGE_PERIOD: Duration = Duration::from_secs(2);
 /// The log is at rest after this many periods without a write.
 const REST_PERIODS: u64 = 2;
+/// The engine moves a group's old entries only at the tenth purge that finds them in the way.
+const PURGES_TO_INSIST: usize = 10;
 const NEGLIGIBLE_BYTES: u64 = 64 << 10;
 /// The engine's way to say "copy, but free nothing".
 const STOP_AFTER_COPYING: Option<u64> = Some(2);
@@ -35,8 +37,10 @@ impl Disk {
     /// Frees the files that no group needs any more, until `stop` closes.
     pub fn keep_purging(&self, stop: &Receiver<()>) {
         let (mut writes, mut quiet_periods) = (0, 0);
+        // A restart begins the engine's count again, so short lives would never free anything.
+        let mut purges = PURGES_TO_INSIST;
         while stop.recv_timeout(PURGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
-            self.purge();
+            (0..std::mem::replace(&mut purges, 1)).for_each(|_| self.purge());
             snapdex_memory::release();
             let earlier = std::mem::replace(&mut writes, *self.writes.lock());
             quiet_periods = if writes == earlier { quiet_periods + 1 } else { 0 };
