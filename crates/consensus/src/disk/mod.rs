@@ -1,14 +1,19 @@
 //! The log that all groups share, and the thread that writes it.
 //!
-//! The writer takes whatever has gathered while it was busy, from any groups, and ends with one
+//! The writer takes whatever has gathered while it was busy, from any groups, as one batch with one
 //! fsync. So batches grow with the load and with the disk's slowness, and a lone write waits for
 //! nothing. Beside its entries each group has two small records: its hard state and its outline.
+//!
+//! A batch is synced before the next is written. A power cut can lose any unsynced page, not only
+//! the last ones, and on opening the engine checks the entries of its last batch alone.
 //!
 //! After a failed write or fsync nobody knows what the disk holds, so the process stops.
 
 mod shrink;
 
 use std::fmt::Display;
+use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -24,7 +29,7 @@ use crate::types::GroupId;
 const HARD_KEY: &[u8] = b"hard";
 const OUTLINE_KEY: &[u8] = b"outline";
 /// To read one entry the engine reads the whole batch that it was written in.
-const BATCH_BYTES: usize = 256 << 10;
+const BATCH_BYTES: usize = 1 << 20;
 const FILE_BYTES: u64 = 16 << 20;
 const FILES_BEFORE_PURGE: u64 = 4;
 const READ_ATTEMPTS: usize = 3;
@@ -63,7 +68,7 @@ impl Disk {
             dir: dir.to_str().ok_or("its path is not UTF-8")?.into(),
             target_file_size: ReadableSize(file_bytes),
             purge_threshold: ReadableSize(file_bytes * FILES_BEFORE_PURGE),
-            // Files that are kept for reuse can never be given back.
+            // Files that are kept for reuse can never be given back, and a crash loses track of them.
             enable_log_recycle: false,
             ..Default::default()
         };
@@ -71,6 +76,7 @@ impl Disk {
         let opened = std::panic::catch_unwind(|| Engine::open(config));
         let engine = opened.map_err(|_| "its files contradict one another")?;
         let engine = Arc::new(engine.map_err(|error| error.to_string())?);
+        sync_files(dir).map_err(|error| error.to_string())?;
         Ok(Disk { engine, writes: Arc::default(), purging: Arc::default() })
     }
 
@@ -114,30 +120,30 @@ impl Disk {
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             let changes: Vec<_> = [first].into_iter().chain(queue.try_iter()).flatten().collect();
-            match self.write(changes) {
-                Ok(tags) => synced(tags),
-                Err(error) => self.halt("write", error),
+            if let Err(error) = self.write(changes, &synced) {
+                self.halt("write", error);
             }
         }
     }
 
-    fn write<T>(&self, changes: Vec<(GroupId, Change, T)>) -> raft_engine::Result<Vec<T>> {
+    fn write<T>(
+        &self,
+        changes: Vec<(GroupId, Change, T)>,
+        synced: impl Fn(Vec<T>),
+    ) -> raft_engine::Result<()> {
         let mut writes = self.writes.lock();
         *writes += 1;
-        let (mut batch, mut has_reset) = (LogBatch::default(), false);
-        let mut tags = Vec::with_capacity(changes.len());
-        for (group, change, tag) in changes {
-            // The last batch is never empty: the engine would skip its fsync.
-            if batch.approximate_size() >= BATCH_BYTES {
-                // A purge may make a reset durable at any time, so what follows it must be already.
-                self.engine.write(&mut batch, std::mem::take(&mut has_reset))?;
-            }
-            has_reset |= matches!(&change, Change::Write(write) if write.reset);
+        let (mut batch, mut tags) = (LogBatch::default(), Vec::new());
+        let mut changes = changes.into_iter().peekable();
+        while let Some((group, change, tag)) = changes.next() {
             add(&mut batch, group, change)?;
             tags.push(tag);
+            if batch.approximate_size() >= BATCH_BYTES || changes.peek().is_none() {
+                self.engine.write(&mut batch, true)?;
+                synced(std::mem::take(&mut tags));
+            }
         }
-        self.engine.write(&mut batch, true)?;
-        Ok(tags)
+        Ok(())
     }
 
     fn record<T: DeserializeOwned + Default>(
@@ -173,6 +179,13 @@ fn add(batch: &mut LogBatch, GroupId(id): GroupId, change: Change) -> raft_engin
         batch.add_command(id, Command::Compact { index: outline.base.index + 1 });
     }
     Ok(())
+}
+
+/// A process that was killed may have left a batch in the page cache alone. The next one finds it
+/// there, and will tell its peers that those entries are durable.
+fn sync_files(dir: &Path) -> io::Result<()> {
+    fs::read_dir(dir)?.try_for_each(|file| File::open(file?.path())?.sync_all())?;
+    File::open(dir)?.sync_all()
 }
 
 fn damaged(group: GroupId) -> String {

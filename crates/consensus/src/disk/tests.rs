@@ -91,7 +91,7 @@ fn read_back(tidy: fn(&Disk, usize)) {
                     }
                     (group, Change::Write(models[at].change(&mut random)), ())
                 };
-                disk.write((0..20).map(change).collect()).unwrap();
+                disk.write((0..20).map(change).collect(), drop).unwrap();
                 tidy(&disk, round);
             }
             expected.extend(models.into_iter().map(|model| model.entries));
@@ -99,7 +99,7 @@ fn read_back(tidy: fn(&Disk, usize)) {
         std::thread::scope(|scope| drop(scope.spawn(run)));
     }
     let files =
-        std::fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
+        fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
     assert!(files.sum::<u64>() < 2 << 20, "old files were never freed");
 }
 
@@ -116,7 +116,7 @@ fn entries_that_were_moved_and_then_overwritten_never_come_back() {
         log.hard = Hard { term, vote: 0, commit: cut };
         let outline = log.take_outline();
         let write = log.write(false, entries, outline);
-        disk.write(vec![(group, Change::Write(write), ())]).unwrap();
+        disk.write(vec![(group, Change::Write(write), ())], drop).unwrap();
         // As a purge does, which leaves the files of moved entries as they are.
         disk.engine.purge_manager().must_rewrite_append_queue(None, None);
     };
@@ -124,4 +124,80 @@ fn entries_that_were_moved_and_then_overwritten_never_come_back() {
     write(2, 3..5, 4);
     drop((log, disk));
     assert_eq!(Disk::open(dir.path()).unwrap().load(group).unwrap().last, 4);
+}
+
+#[test]
+fn crashes_leave_no_files_behind_for_good() {
+    let files = |dir: &Path| fs::read_dir(dir).unwrap().map(|file| file.unwrap());
+    let (mut dir, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let mut entries = Vec::new();
+    for _ in 0..20 {
+        let run = || {
+            let disk = Disk::open_sized(dir.path(), 4 << 10).unwrap();
+            let mut model = Model::load(&disk, GroupId(0), std::mem::take(&mut entries));
+            for _ in 0..100 {
+                let change = Change::Write(model.change(&mut random));
+                disk.write(vec![(GroupId(0), change, ())], drop).unwrap();
+            }
+            disk.engine.purge_expired_files().unwrap();
+            // The engine tidies up when it is dropped, which a crash gives it no time to do.
+            let crashed = tempfile::tempdir().unwrap();
+            for file in files(dir.path()) {
+                fs::copy(file.path(), crashed.path().join(file.file_name())).unwrap();
+            }
+            entries = model.entries;
+            crashed
+        };
+        dir = std::thread::scope(|scope| scope.spawn(run).join().unwrap());
+    }
+    let kept = files(dir.path()).count();
+    assert!(kept < 20, "{kept} files are kept");
+}
+
+/// Until an fsync returns, any page may be missing, though later ones have reached the disk.
+#[test]
+fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
+    const PAGE_BYTES: usize = 4096;
+    const FILE: &str = "0000000000000001.raftlog";
+    let (dir, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let disk = Disk::open(dir.path()).unwrap();
+    let data = bytes::Bytes::from_iter((0..BATCH_BYTES).map(|_| random.random::<u8>()));
+    let entries = vec![Entry { index: 1, term: 1, data, ..Entry::default() }];
+    let change = |id| {
+        let mut log = Model::load(&disk, GroupId(id), Vec::new()).log;
+        log.append(&entries);
+        let outline = log.take_outline();
+        (GroupId(id), Change::Write(log.write(false, entries.clone(), outline)), GroupId(id))
+    };
+    let (queue, changes) = std::sync::mpsc::channel();
+    queue.send((0..3).map(change).collect()).unwrap();
+    drop(queue);
+
+    let image = || fs::read(dir.path().join(FILE)).unwrap();
+    let (mut before, mut durable) = (image(), Vec::new());
+    let (syncs, synced) = std::sync::mpsc::channel();
+    disk.keep_writing(&changes, |groups| syncs.send((image(), groups)).unwrap());
+    for (after, groups) in synced.try_iter() {
+        before.resize(after.len(), 0);
+        let pages = (0..after.len() / PAGE_BYTES).map(|n| n * PAGE_BYTES..(n + 1) * PAGE_BYTES);
+        for page in pages.filter(|page| before[page.clone()] != after[page.clone()]).step_by(63) {
+            let (cut, mut torn) = (tempfile::tempdir().unwrap(), after.clone());
+            torn[page.clone()].copy_from_slice(&before[page]);
+            fs::write(cut.path().join(FILE), torn).unwrap();
+            let restart = || {
+                let disk = Disk::open(cut.path()).unwrap();
+                assert!(durable.iter().all(|&kept| disk.groups().any(|group| group == kept)));
+                for GroupId(id) in disk.groups() {
+                    assert_eq!(
+                        disk.engine.get_entry::<Indexed>(id, 1).unwrap(),
+                        entries.last().cloned()
+                    );
+                }
+            };
+            std::thread::scope(|scope| drop(scope.spawn(restart)));
+        }
+        before = after;
+        durable.extend(groups);
+    }
+    assert_eq!(durable.len(), 3);
 }
