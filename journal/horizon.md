@@ -76,14 +76,16 @@ at exactly two versions a row, and one after the release.
 | the node's anonymous memory, in three runs | 87, 87 and 105 MB | 217, 184 and 195 MB | 134, 101 and 119 MB |
 | the node's Raft log | 13 MiB | 231 MiB | 231 MiB |
 
-**Memory misses 1.2× at this size**: 1.54, 1.16 and 1.14. (The second run had two worker threads in
+Both misses below were taken up later, in [Giving space back](giving-space-back.md).
+
+**Memory missed 1.2× at this size**: 1.54, 1.16 and 1.14. (The second run had two worker threads in
 place of 32. Without huge pages it was 42 and then 106 MB.) At first nodes gave nothing back to the
 system, and stood at 279 MB. What is left seems to be free pages that the allocator keeps for each
 thread: it falls when threads end, and twenty more updates took the third run only from 119 to
-122 MB. The test allows 48 MiB for it. It has not been measured on a large index.
+122 MB. The test allowed 48 MiB for it.
 
-**The Raft log does not come back.** Its library frees no file until there are 512 MiB, and then
-reuses them. That is a bound, but beside a small index it is most of the folder.
+**The Raft log did not come back.** Its library freed no file until there were 512 MiB, and then
+reused them. That is a bound, but beside a small index it was most of the folder.
 
 ## What failed
 

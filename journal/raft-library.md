@@ -72,11 +72,11 @@ a connection with large entries; on a slow network, that is where to look first.
 The log is `raft-engine` 0.4.2. We did not write another to compare. Its traps:
 
 - Entries that were cut come back after a restart, if a purge had moved them. We cut again on
-  loading; the test in `disk.rs` fails without that.
+  loading; the test in `disk/tests.rs` fails without that.
 - So do entries that were *overwritten*, if a purge had moved them and all that replaced them have
   since been cut. We reset a log that is cut to nothing. The same test had passed by the luck of its
   seed: it failed on 5 of 60 runs with other seeds and purge thresholds, and on none of 600 after.
-  A running group keeps 16 MiB of slack, so it should never have met this.
+  Groups kept 16 MiB of slack then. Now [every idle log](giving-space-back.md) is cut to nothing.
 - A failed fsync is a panic in the writing thread. We catch it and stop the process (tried by
   injecting `EIO`).
 - Read, not run: `sync()` does nothing, because an empty batch returns early; reading one entry

@@ -1,0 +1,86 @@
+# Giving space back
+
+After a held snapshot is released, disk and memory should return to within 1.2× of a fresh index. An
+operator judges that by `du` of a whole folder and by resident memory, and
+[at first](horizon.md#a-held-snapshot-end-to-end) we missed on both.
+
+The machine was shared, and its 32 cores had a load of 55 to 125. Sizes are in MB.
+
+## Where it stands
+
+One node and one store, a release build, every listing updated 20 times under one snapshot. Each cell
+is fresh → 30 s after the release, and nobody asked for a cleanup.
+
+| listings | node's folder | node's memory | store's folder | store's memory |
+|---|---|---|---|---|
+| 100,000 | 16.3 → 16.3 | 62 → 68 (1.10) | 14.2 → 14.2 | 64 → 77 (1.20) |
+| | 16.3 → 16.4 | 63 → 73 (1.16) | 14.2 → 14.2 | 66 → 81 (**1.24**) |
+| | 16.3 → 16.3 | 63 → 68 (1.07) | 14.2 → 14.2 | 64 → 82 (**1.28**) |
+| 1,000,000 | 127 → 130 | 183 → 191 (1.04) | 142 → 143 | 270 → 374 (**1.39**) |
+| | 127 → 129 | 179 → 184 (1.03) | 142 → 143 | 274 → 371 (**1.35**) |
+| | 128 → 129 | 178 → 184 (1.03) | 143 → 143 | 270 → 371 (**1.37**) |
+
+Resident memory includes the program and the mapped segments. The node's anonymous memory alone came
+back to 1.16–1.35× of 29 MB at the smaller size, and to 1.07–1.15× of 36 MB at the larger.
+
+**The store's memory misses.** At 100,000 rows it has about 25 MB allocated, before and after, so the
+rest is room between allocations. We think that each row's last version lies among the holes that
+the others left. Rows would have to be kept in slabs that can be compacted, which the stand-in is
+not worth. The test judges both folders and the node's memory, and only prints the store's.
+
+## The log
+
+Three things held it at 231 MiB beside a 16 MB index.
+
+- **Slack.** Each group kept 16 MiB behind its checkpoint, since a follower could not know that
+  nobody needed it. Now each heartbeat says how far every member has got. A member that loses its disk
+  therefore copies a checkpoint, where a young cluster could once have replayed the log to it.
+- **The engine frees files only when there are many.** A log that has had no write for four seconds
+  is now rewritten whole, which leaves 20 kB. That takes steps which the engine exports only as
+  internals, and which are unsafe beside a writer (`disk/shrink.rs`).
+- **Files were kept for reuse.** We expected to pay for giving that up, and could not measure a price.
+  Run side by side, with six groups and 4 kB entries, before and after made 10,189 and 10,304 commits
+  a second, then 7,853 and 7,702, 6,967 and 6,652, and 7,801 and 7,867.
+
+A store at rest also writes a checkpoint if that would free a sixteenth of the last one's size.
+
+A lone node or a lone store was killed 87 times just as its log began to shrink. Each time it came
+back with every commit, and `verify` passed. That was `kill -9`: loss of power was not tried.
+
+**What failed.** Logs are now often cut to nothing, which [resets them](raft-library.md). We tried
+to avoid the reset by ignoring, on loading, whatever the engine held for an empty log. The model test
+failed on 2 of 150 seeds: overwritten entries can come back with a gap before them. With the reset it
+passed on 600, shrinking included.
+
+## Memory
+
+We suspected caches and buffers. A counting allocator said otherwise: a node with 143 MB of anonymous
+memory had **1.5 MB** allocated, and had had 1.4 MB when fresh. These are single runs at
+`opt-level = 1`, with 100,000 listings:
+
+| who gives up free pages | updates | fresh | released |
+|---|---|---|---|
+| one thread, for all | 20 | 90 | 143 |
+| the same, without huge pages | 20 | 41 | 118 |
+| the same, and with the allocator told to retain less | 8 | 37 | 85 |
+| glibc's allocator, with `malloc_trim` (after 15 s, not 30) | 20 | 39 | 113 |
+| the main runtime's workers | 20 | 99 | 92 |
+| every thread, made to by a signal | 8 | 28 | 33 |
+| the same, without huge pages | 8 | 14 | 16 |
+
+Only a page's own thread can give it up, and an idle thread never does. So it must be all of them. A
+signal is no way to do that in earnest: each thread does it in its own loop, and the workers of an
+idle runtime are woken for it (`crates/memory`). Two buffers also stayed at their largest size, a
+connection's and a stream's, and now shrink.
+
+Huge pages stay on, since we have not measured what they gain. The kernel may in time fill in the
+holes in them, which we have not watched for; `MIMALLOC_ALLOW_THP=0` rules it out.
+
+## The feed, while a majority of a shard is down
+
+It still grows without limit. That shard needs only its own records and the incarnations, so the rest
+could go. But a reader does not say which shard it reads for, and takes a batch to be complete. A
+replica of *another* shard that came back with an old disk would read the thinned stretch, miss its
+commits, and prove itself caught up. To be safe, the feed would need a trimmed position for each
+shard, in its replicated state and in the protocol. That is not a small change, and a mistake in it
+gives wrong answers, so it is left.
