@@ -15,6 +15,7 @@ in the history, at the commit that its page names.
 
 - [Who holds the horizon, and how the stand-in cleans up](horizon.md)
 - [What cleanup remembers, and when it rewrites](cleanup-policy.md)
+- [What dead versions cost, and what a long report holds](dead-versions.md)
 - [Giving space back](giving-space-back.md)
 
 **Replication**

@@ -6,6 +6,7 @@
 
 mod cluster;
 mod folder;
+mod grant;
 pub mod map;
 mod map_copy;
 pub mod status;

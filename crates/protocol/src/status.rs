@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, ShardId};
 
+use crate::grant::Grant;
 use crate::map::Boot;
-use crate::to_database::Grant;
 
 /// The whole cluster: the body of `GET /_status`, and what `snapdex status --json` prints.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,13 +3,13 @@
 //! The database alone knows which snapshots are open. A token means nothing to a node: it is a
 //! secret that the database looks up, so it can be neither forged nor used once it is closed.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{FeedBatch, Generation, Position, Snapshot};
-use snapdex_schema::{Error, ErrorKind, Result};
+use snapdex_mvcc::{FeedBatch, Position};
+use snapdex_schema::{Error, Result};
 
+pub use crate::grant::{CatalogueEntry, Grant};
 use crate::status::{CleanupStatus, PinStatus, StoreReport};
 use crate::{MemberId, requests};
 
@@ -135,38 +135,4 @@ pub enum FeedReply {
     Batch(FeedBatch),
     /// The feed is kept only after this position. A replica from before it must copy a peer.
     Trimmed(Position),
-}
-
-/// Leave to search at a snapshot.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Grant {
-    /// The snapshot.
-    pub snapshot: Snapshot,
-    /// The indexes that exist now.
-    pub indexes: Arc<Vec<CatalogueEntry>>,
-    /// For a pin, the index that it names.
-    pub pinned_index: Option<String>,
-}
-
-/// An index, as the database knows it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CatalogueEntry {
-    /// Its name.
-    pub name: String,
-    /// The generation that serves it.
-    pub generation: Generation,
-    /// Snapshots before this position do not have it.
-    pub since: Position,
-}
-
-impl Grant {
-    /// The generation that serves the index `name` at this snapshot.
-    pub fn generation(&self, name: &str) -> Result<Generation> {
-        match self.indexes.iter().find(|entry| entry.name == name) {
-            Some(entry) if entry.since <= self.snapshot.position => Ok(entry.generation),
-            Some(_) => Err(ErrorKind::NoIndex
-                .because(format!("index [{name}] was created after this snapshot was taken"))),
-            None => Err(ErrorKind::NoIndex.because(format!("no such index [{name}]"))),
-        }
-    }
 }

@@ -1,0 +1,41 @@
+//! What the database gives a node to search with: a snapshot, and the indexes that it may ask.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Generation, Position, Snapshot};
+use snapdex_schema::{ErrorKind, Result};
+
+/// Leave to search at a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    /// The snapshot.
+    pub snapshot: Snapshot,
+    /// The indexes that exist now.
+    pub indexes: Arc<Vec<CatalogueEntry>>,
+    /// For a pin, the index that it names.
+    pub pinned_index: Option<String>,
+}
+
+/// An index, as the database knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogueEntry {
+    /// Its name.
+    pub name: String,
+    /// The generation that serves it.
+    pub generation: Generation,
+    /// Snapshots before this position do not have it.
+    pub since: Position,
+}
+
+impl Grant {
+    /// The generation that serves the index `name` at this snapshot.
+    pub fn generation(&self, name: &str) -> Result<Generation> {
+        match self.indexes.iter().find(|entry| entry.name == name) {
+            Some(entry) if entry.since <= self.snapshot.position => Ok(entry.generation),
+            Some(_) => Err(ErrorKind::NoIndex
+                .because(format!("index [{name}] was created after this snapshot was taken"))),
+            None => Err(ErrorKind::NoIndex.because(format!("no such index [{name}]"))),
+        }
+    }
+}
