@@ -334,13 +334,17 @@ impl Member {
     }
 
     fn beat(&mut self) {
-        // A follower ignores a snapshot until it has the files, so it is offered again and again.
-        for (_, progress) in self.raft.mut_prs().iter_mut() {
-            if progress.state == ProgressState::Snapshot {
-                progress.snapshot_failure();
-                progress.become_probe();
-                progress.pause();
+        let Some(leadership) = &self.leadership else { return };
+        for (&id, progress) in self.raft.mut_prs().iter_mut() {
+            match progress.state {
+                // A follower ignores a snapshot until it has the files, so it is offered again.
+                ProgressState::Snapshot => progress.snapshot_failure(),
+                // What a silent one was sent is lost, and Raft writes off one message a heartbeat.
+                ProgressState::Replicate if !leadership.is_live(MemberId(id)) => {}
+                _ => continue,
             }
+            progress.become_probe();
+            progress.pause();
         }
         self.raft.ping();
         let matched = self.raft.prs().iter().map(|(_, progress)| progress.matched);

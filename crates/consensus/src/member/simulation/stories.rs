@@ -1,7 +1,7 @@
 //! Particular histories: those too rare for chance to find, and those about simulated time.
 
 use super::machine::Disk;
-use super::world::{Fate, Packet, World, id};
+use super::world::{Fate, Packet, STEPS_A_SECOND, World, id};
 use crate::member::wire::{Body, RaftMessage};
 use crate::types::{Options, Origin};
 
@@ -317,4 +317,22 @@ fn a_leader_whose_own_disk_has_stopped_makes_way() {
     world.commit();
     world.run_until(|world| world.leads(B) || world.leads(C));
     world.recover();
+}
+
+#[test]
+fn a_follower_that_was_cut_off_does_not_wait_for_what_was_lost() {
+    let mut world = settled(3);
+    split(&mut world, &[&[A, B]]);
+    for _ in 0..100 {
+        world.commit();
+    }
+    // So far behind, its window is narrowed to less than what has been sent.
+    let large = raft::eraftpb::Entry { data: vec![0; 5 << 20].into(), ..Default::default() };
+    assert!(world.member(A).unwrap().raft.append_entry(&mut [large]));
+    world.commit();
+    world.run(2);
+    split(&mut world, &[&[A, B, C]]);
+    let last = world.member(A).unwrap().progress().last;
+    let steps = world.run_until(|world| world.member(C).unwrap().progress().last >= last);
+    assert!(steps < 2 * STEPS_A_SECOND, "it took {steps} steps");
 }
