@@ -36,4 +36,5 @@ in the history, at the commit that its page names.
 - [One answer, from two implementations](one-answer.md)
 - [Checking the stand-in's SQL against PostgreSQL](sql-against-postgres.md)
 - [Can the scenarios fail?](scenarios.md)
+- [Separate hosts, and cutting their power](power-loss.md)
 - [The first time under load](first-benchmark.md)

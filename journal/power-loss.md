@@ -1,0 +1,71 @@
+# Separate hosts, and cutting their power
+
+`kill -9` keeps the page cache, so no test had ever depended on an fsync. Nor had Snapdex left
+loopback, where a dead peer always closes its connections.
+
+## What was run
+
+Two clusters, on virtual machines of two cores with one process each: three nodes and three stores,
+and one node and one store, which have no peer to heal from. Each was started from one file, as
+[the guide](../docs/operations.md#on-several-hosts) says, and that worked as written. A power cut
+killed a machine's processes without closing their connections, and dropped its unsynced writes.
+
+The client was a throw-away script on a ninth machine. Six writers inserted, updated and deleted up
+to 400 rows each way in a transaction, over four shards, and recorded every outcome. Each kept a
+model of its rows. Every fresh search had to show, for each writer, exactly the count and sum of one
+commit, no older than the last that was acknowledged or seen. A pin was read throughout, and another
+index was built and dropped again and again. Every few seconds a *full check* waited for green,
+compared the models row by row with SQL and with each node, read the pin by HTTP and by SQL, and ran
+`verify`. Now and then a cut came before the last one's check had ended.
+
+| | three of each | one of each |
+|---|---|---|
+| cuts of every machine at once | 38 | 39 |
+| … of which with disks held to 400 operations a second | 11 | 11 |
+| cuts of one node | 5 | 7 |
+| cuts of one store | 7, at least 5 of the leader | 10 |
+| cuts of a node and a store | 13 | |
+| partitions | 11 | 1 |
+| machines replaced by empty ones | a node, a store | |
+| builds of an index that a fault cut short | 13 | 12 |
+| commits acknowledged (rows changed) | 123,407 (13 million) | 176,434 (19 million) |
+| commits refused | 31 | 36 |
+| commits unknown: found committed, found aborted | 17, 166 | 11, 216 |
+| fresh searches judged | 48,487 | 48,177 |
+| full checks | 239 | 349 |
+| besides: new clusters cut within about a second of a member's first start | 9 | 6 |
+
+These are sums over several runs, between which the faults below were mended. After the last change
+to the log's writing, each cluster had 17 cuts of every machine.
+
+**No acknowledged commit was lost, no answer was wrong, no pin changed, and no log named a damaged
+file.** To see that the cuts bit, we made `fdatasync` do nothing. After one cut the lone store had
+lost its tables, and the lone node refused to start.
+
+## What was found
+
+| fault | how we knew | now |
+|---|---|---|
+| `verify` waited on a store that had lost power, for what would have been TCP's two hours. | It hung twice. | Its session is probed after 3 s. No test: loopback cannot fall silent. It did not hang again. |
+| Each crash leaked the log files that the engine was keeping for reuse. | A node's log was 1.7 GB after 18 cuts, against a promised 512 MiB. | Reuse had just been turned off for another reason. A test, which fails with reuse, keeps it so. |
+| A process that kept dying young never purged its log: the engine moves an idle group's entries at the tenth attempt, 20 s after a start. | A lone node's log reached 2.2 GB. On the slow disk it then could not open it between cuts, and was away for 124 s. | The first purge makes all ten attempts. No test. After eight cuts 13 s apart, logs were 223 MB at most, though other changes to purging share the credit. |
+| After a partition, some replicas applied nothing for 10 s. The leader had lost a window of 64 messages, narrowed it to 4, and wrote off one a heartbeat. | Green came about 12 s after a partition of 6 s had healed. | A silent follower is probed afresh, and a simulated story tests it. Three such partitions were green and checked within 3 s. |
+| A long write was several batches with one fsync, but on opening the engine checks only the last batch's entries. A page missing from an earlier one would stop the process when it was read, at every start. | By reading. A test that withholds single pages then showed it. | Every batch is synced before the next, and may be 1 MiB instead of 256 KiB. |
+| After `kill -9`, entries that were only in the page cache were taken as durable. A power cut just afterwards could lose what had been acknowledged. | By reading; never seen. | The log's files are synced on opening. No test. |
+
+Syncing each batch may cost something under bulk load. These are commits a second in three runs of 3 s
+of the `load` example, with six groups on one virtual machine of four cores, whose speed varied:
+
+| entries | before | after |
+|---|---|---|
+| 500 bytes | 55,147, 45,682, 47,699 | 46,936, 48,497, 49,412 |
+| 500 kB | 476, 825, 745 | 639, 659, 640 |
+
+## What this does not show
+
+- On these machines any fsync saved every earlier create and rename. So a missing sync of a *folder*
+  could not show, and those were only read.
+- No block was ever half written, and we could not choose which unsynced pages survived. The engine
+  writes its own copies of old entries several batches to an fsync, so the missing page above could
+  still happen there.
+- We expected to find a missing fsync. Every fault that a cut exposed was about time or space.
