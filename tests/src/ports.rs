@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpStream};
 use std::ops::Range;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
@@ -36,8 +37,9 @@ impl Ports {
     }
 
     fn reserve_at(first: u16) -> Result<Ports> {
-        let locks = std::env::temp_dir().join("snapdex-test-ports");
-        fs::create_dir_all(&locks)?;
+        // Ports belong to the whole machine, so their locks must not follow `TMPDIR`.
+        let locks = Path::new("/tmp/snapdex-test-ports");
+        fs::create_dir_all(locks)?;
         let lock = File::create(locks.join(first.to_string()))?;
         lock.try_lock()?;
         // A trial listener would not do: another thread's fork could keep it open for a while.

@@ -48,6 +48,10 @@ impl Deadline {
         Instant::now() >= self.instant()
     }
 
+    fn has_passed(self) -> bool {
+        self.began.elapsed() >= self.timeout
+    }
+
     /// Waits for the database to answer `call`.
     pub async fn database<T>(self, call: impl Future<Output = Result<T>>) -> Result<T> {
         let late = |_| self.missed("the database has no leader that could confirm a snapshot");
@@ -169,8 +173,12 @@ impl Coordinator {
             deadline,
             failed: Mutex::default(),
         };
-        let answer = timeout_at(deadline.instant(), search.run()).await;
-        let answer = answer.map_err(|_| search.lateness())??;
+        let answer = match timeout_at(deadline.instant(), search.run()).await {
+            // A share watches the same deadline, and may be the first to notice it.
+            Ok(Err(error)) if error.kind == ErrorKind::Unavailable && deadline.has_passed() => None,
+            outcome => outcome.ok(),
+        };
+        let answer = answer.ok_or_else(|| search.lateness())??;
         Ok(Answered { answer, request, layout, began: deadline.began })
     }
 
