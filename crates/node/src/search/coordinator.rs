@@ -48,10 +48,6 @@ impl Deadline {
         Instant::now() >= self.instant()
     }
 
-    fn has_passed(self) -> bool {
-        self.began.elapsed() >= self.timeout
-    }
-
     /// Waits for the database to answer `call`.
     pub async fn database<T>(self, call: impl Future<Output = Result<T>>) -> Result<T> {
         let late = |_| self.missed("the database has no leader that could confirm a snapshot");
