@@ -38,3 +38,4 @@ in the history, at the commit that its page names.
 - [Can the scenarios fail?](scenarios.md)
 - [Separate hosts, and cutting their power](power-loss.md)
 - [The first time under load](first-benchmark.md)
+- [The baseline](baseline.md)
