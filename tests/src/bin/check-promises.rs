@@ -57,7 +57,7 @@ fn main() -> Result<ExitCode> {
 }
 
 fn fault(name: &str) -> Result<Fault> {
-    let mut all = Fault::DRAWN.into_iter().chain([Fault::KillEach]);
+    let mut all = Fault::DRAWN.into_iter().chain([Fault::KillEach, Fault::Lull]);
     all.find(|fault| format!("{fault:?}") == name)
-        .with_context(|| format!("expected KillEach, or one of {:?}", Fault::DRAWN))
+        .with_context(|| format!("expected KillEach, Lull, or one of {:?}", Fault::DRAWN))
 }

@@ -26,6 +26,8 @@ pub struct Shared<'a> {
     /// Set once the index exists. Until then, clients only write.
     pub indexed: AtomicBool,
     pub stopping: AtomicBool,
+    /// While set, clients begin nothing new.
+    pub resting: AtomicBool,
     /// The latest tokens of transactions, for others to use while they end and afterwards.
     offered: Mutex<VecDeque<Held>>,
     record: Mutex<Record>,
@@ -54,9 +56,9 @@ pub struct Client<'a> {
 
 impl<'a> Shared<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
-        let (indexed, stopping, offered, record) = Default::default();
+        let (indexed, stopping, resting, offered, record) = Default::default();
         let (numbers, start) = (AtomicU64::new(1), Instant::now());
-        Shared { cluster, indexed, stopping, offered, record, numbers, start }
+        Shared { cluster, indexed, stopping, resting, offered, record, numbers, start }
     }
 
     pub fn now(&self) -> Micros {

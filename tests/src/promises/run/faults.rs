@@ -7,6 +7,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::Ordering;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
@@ -93,6 +94,7 @@ impl<'a> Saboteur<'a> {
                 self.cut_for_a_time(fault, ways)
             }
             Fault::Rebuild => self.rebuild(one),
+            Fault::Lull => self.lull(),
         }
         .and_then(|()| self.recover())
         .with_context(|| format!("after {fault:?}, at {}", self.shared.now()))
@@ -230,6 +232,22 @@ impl<'a> Saboteur<'a> {
         });
         shared.record().rebuilds.push(shared.since(from));
         built
+    }
+
+    /// Lets the cluster come to rest, perhaps cleans it, and strikes before the clients are back.
+    fn lull(&mut self) -> Result<()> {
+        self.note(Fault::Lull, &[]);
+        self.shared.resting.store(true, Ordering::SeqCst);
+        thread::sleep(3 * HASTY);
+        if self.dice.random() {
+            self.probe.clean();
+        }
+        self.idle(15_000);
+        let blows = [Fault::KillAll, Fault::KillLeader, Fault::EmptyDisk, Fault::OlderDisk];
+        let blow = blows[self.dice.random_range(0..blows.len())];
+        let struck = self.inject(blow);
+        self.shared.resting.store(false, Ordering::SeqCst);
+        struck
     }
 
     /// Waits for a commit, and for an answer from each node that is not `away`.

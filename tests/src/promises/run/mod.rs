@@ -100,7 +100,10 @@ fn start<'a>(
 ) {
     scope.spawn(move || {
         while !client.shared.stopping.load(Ordering::SeqCst) {
-            turn(&mut client);
+            match client.shared.resting.load(Ordering::SeqCst) {
+                true => client.think(100),
+                false => turn(&mut client),
+            }
             client.think(think_ms);
         }
     });

@@ -63,6 +63,8 @@ pub enum Fault {
     Tangle,
     /// The index is dropped and built again, while a process is killed.
     Rebuild,
+    /// The clients fall quiet, so that processes come to rest and give space back. Then some crash.
+    Lull,
 }
 
 impl Fault {
