@@ -118,3 +118,13 @@ have not measured what the earlier purges do to commit latency.
 
 The lower threshold also made the log's model test fail, and it turned out to fail at the old one
 with other seeds: see [the engine's traps](raft-library.md), and `b78959a`.
+
+### A third run, after the changes to the log and to memory
+
+At `8550314`, seed 591521714: 2,205,085 commits, 370 of 370 reports the same, and 4 of 4 equal to
+`GROUP BY`. A node's folder peaked at 170, 170, 178 and 160 MiB in the four quarters, and its memory at
+187, 317, 212 and 197 MiB. After the release the index's files were 1.17 times their size when built.
+
+**Its `levels_off` was false,** on side records alone: 7,912, 6,115, 7,460 and 9,092. Those belong to open
+writers, mostly the two sellers' edits of up to 5,000 rows each, and there were none once writes stopped.
+So we take it for the luck of the draw, but the verdict is left as it is.
