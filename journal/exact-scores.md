@@ -16,7 +16,7 @@ with the number of shards. Ours must be over exactly the rows of the whole index
 
 ## What it costs
 
-`crates/search/examples/larkspur.rs`: 10 M rows in 48 parts, 6,000 fresh searches on one core, with no network. One doc
+The example `larkspur` as it then was: 10 M rows in 48 parts, 6,000 fresh searches on one core, with no network. One doc
 in 50 is hidden, so no part takes the short cut. Each cell has three runs, made side by side on a shared and busy
 machine, where the same work varied by up to a third.
 

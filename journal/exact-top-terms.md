@@ -21,7 +21,7 @@ a share's top should be.
 
 ## The options
 
-`crates/search/examples/larkspur.rs`: 10 M rows in 48 parts, 6,000 fresh searches with 12,200 matches on average.
+The example `larkspur` as it then was: 10 M rows in 48 parts, 6,000 fresh searches with 12,200 matches on average.
 Bytes are those of all partials of a search, hits included. "Another round" is the share of all searches; the last
 two columns count facets. These figures are the same on every run.
 

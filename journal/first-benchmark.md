@@ -27,7 +27,7 @@ them, and the feed cost each node 82 messages a second and 19 bytes a commit.
 of brands in each part, to return ten. Now a share takes a floor from its parts' own tops, and reads only the terms
 that could reach it (`crates/search/src/counting/leaders.rs`; 8fef465). A facet on numbers labels only its largest groups.
 
-CPU seconds for 3,000 searches of `crates/search/examples/larkspur.rs`, at 10 M rows in 48 parts. Each pair ran at
+CPU seconds for 3,000 searches of the example `larkspur` as it then was, at 10 M rows in 48 parts. Each pair ran at
 the same time on one core; only the two figures of a pair can be compared.
 
 | | one share: before, after | three shares: before, after |

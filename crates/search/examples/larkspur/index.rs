@@ -1,0 +1,127 @@
+//! An index as it is under writes: a few large segments, several small ones, and a tail.
+//!
+//! The large segments hold the rows as they were loaded. The small ones and the tail hold newer
+//! versions of the rows that are written most, whose older versions are hidden.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use snapdex_larkspur::{Catalogue, Random, Zipf};
+use snapdex_schema::{Key, Mapping};
+use snapdex_segment::{Part, Segment, Tail, View, write};
+
+/// Where each loaded segment ends, in hundredths of the rows: what merging by fours leaves.
+const LOADED_ENDS: [u64; 4] = [64, 80, 96, 100];
+/// The versions in each later part, for every 10,000 rows. The last is the tail.
+const WRITTEN: [u64; 5] = [200, 50, 12, 12, 6];
+/// Segments are merged from seals of this many rows.
+const SEAL_ROWS: usize = 100_000;
+
+pub struct Index<'a> {
+    catalogue: &'a Catalogue,
+    /// Each shard's views, oldest first.
+    shards: Vec<Vec<View>>,
+}
+
+impl<'a> Index<'a> {
+    /// Opens the segments in `dir`, and builds those that are missing or of another format.
+    pub fn open(dir: &Path, catalogue: &'a Catalogue, mapping: &Arc<Mapping>, shards: u64) -> Self {
+        std::fs::create_dir_all(dir).expect("a folder for the segments");
+        let ids = ids_by_part(catalogue.rows());
+        let shard = |shard: u64| {
+            let part = |(place, all): (usize, &Vec<i64>)| {
+                let own = all.iter().copied().filter(|&id| id as u64 % shards == shard);
+                let own: Vec<_> = own.collect();
+                if place + 1 == ids.len() {
+                    return View::all(tail(catalogue, mapping, &own));
+                }
+                let path = dir.join(format!("{}-{shard}-of-{shards}-{place}", catalogue.rows()));
+                View::all(segment(&path, catalogue, mapping, &own))
+            };
+            let mut views: Vec<_> = ids.par_iter().enumerate().map(part).collect();
+            let written = ids[LOADED_ENDS.len()..].iter().flatten();
+            let own = written.filter(|&&id| id as u64 % shards == shard);
+            own.for_each(|&id| hide_all_but_newest(&mut views, id));
+            views
+        };
+        Index { catalogue, shards: (0..shards).into_par_iter().map(shard).collect() }
+    }
+
+    /// Gives one row a new version.
+    pub fn write(&mut self, random: &mut Random) {
+        let id = written_id(self.catalogue.rows(), random);
+        let shard = id as usize % self.shards.len();
+        let views = &mut self.shards[shard];
+        let last = views.last_mut().expect("a tail");
+        let Part::Tail(tail) = last.part() else { unreachable!("the last part is a tail") };
+        let doc = tail.push(&self.catalogue.listing(id).to_row());
+        last.show(doc);
+        hide_all_but_newest(views, id);
+    }
+
+    /// The views, with the shards dealt out among so many shares.
+    pub fn shares(&self, shares: usize) -> Vec<Vec<View>> {
+        let share = |first| self.shards.iter().skip(first).step_by(shares).flatten().cloned();
+        (0..shares).map(|first| share(first).collect()).collect()
+    }
+
+    /// The size of the segments, for each version in them.
+    pub fn bytes_a_version(&self) -> f64 {
+        let sizes = self.shards.iter().flatten().filter_map(|view| match view.part() {
+            Part::Segment(segment) => Some((segment.size_bytes(), u64::from(segment.len()))),
+            Part::Tail(_) => None,
+        });
+        let (bytes, versions) = sizes.fold((0, 0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
+        bytes as f64 / versions as f64
+    }
+}
+
+fn ids_by_part(rows: u64) -> Vec<Vec<i64>> {
+    let end = |hundredths: u64| (rows * hundredths / 100) as i64 + 1;
+    let starts = [0].into_iter().chain(LOADED_ENDS);
+    let loaded = starts.zip(LOADED_ENDS).map(|(from, to)| Range::collect(end(from)..end(to)));
+    let mut random = Random::new(3);
+    let written = WRITTEN
+        .map(|share| (0..rows * share / 10_000).map(|_| written_id(rows, &mut random)).collect());
+    loaded.chain(written).collect()
+}
+
+/// The rows that are written most lie all over the table.
+fn written_id(rows: u64, random: &mut Random) -> i64 {
+    (Zipf::new(rows, 1000).draw(random) * 2_654_435_761 % rows) as i64 + 1
+}
+
+fn hide_all_but_newest(views: &mut [View], id: i64) {
+    let mut versions = Vec::new();
+    for (place, view) in views.iter().enumerate() {
+        view.part().find(&Key::Int(id), |doc| versions.push((place, doc)));
+    }
+    versions.sort_unstable();
+    versions.pop();
+    versions.into_iter().for_each(|(place, doc)| views[place].hide(doc));
+}
+
+fn tail(catalogue: &Catalogue, mapping: &Arc<Mapping>, ids: &[i64]) -> Part {
+    let tail = Tail::new(mapping.clone());
+    for &id in ids {
+        tail.push(&catalogue.listing(id).to_row());
+    }
+    Part::Tail(Arc::new(tail))
+}
+
+fn segment(path: &Path, catalogue: &Catalogue, mapping: &Arc<Mapping>, ids: &[i64]) -> Part {
+    let merge = |path: &Path, inputs: &[Part]| {
+        write(path, mapping, inputs, |_, _| true).expect("room for a segment").0
+    };
+    let seal = |(number, ids): (usize, &[i64])| {
+        let path = path.with_extension(number.to_string());
+        let sealed = merge(&path, &[tail(catalogue, mapping, ids)]);
+        std::fs::remove_file(path).expect("a file that was just written");
+        Part::Segment(Arc::new(sealed))
+    };
+    let build =
+        |_| merge(path, &ids.par_chunks(SEAL_ROWS).enumerate().map(seal).collect::<Vec<_>>());
+    Part::Segment(Arc::new(Segment::open(path, mapping.clone()).unwrap_or_else(build)))
+}

@@ -1,0 +1,199 @@
+//! What Larkspur's searches cost on one core, from the body's text to the response's, with no network.
+//!
+//! `cargo run --release -p snapdex-search --example larkspur -- DIR`, and `--help` for the rest.
+//!
+//! The segments are kept in `DIR` for the next run. The last line is a digest of all the responses,
+//! which no gain in speed may change.
+
+mod index;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random, table};
+use snapdex_query::{Body, Request};
+use snapdex_schema::Mapping;
+use snapdex_search::{Answer, Envelope, Gather, Step, answer, execute};
+use snapdex_segment::View;
+
+use self::index::Index;
+
+#[global_allocator]
+static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;
+
+/// Requests that visit every row.
+const HEAVY: [(&str, &str); 6] = [
+    ("finance report", FINANCE_REPORT),
+    ("distinct dates", r#"{"size":0,"aggs":{"n":{"cardinality":{"field":"listed_at"}}}}"#),
+    ("all brands", r#"{"size":0,"aggs":{"n":{"terms":{"field":"brand"}}}}"#),
+    ("all tags", r#"{"size":0,"aggs":{"n":{"terms":{"field":"tags"}}}}"#),
+    ("all sellers", r#"{"size":0,"aggs":{"n":{"terms":{"field":"seller_id"}}}}"#),
+    ("page by _id", r#"{"size":10000,"sort":["_id"],"search_after":["500000"]}"#),
+];
+
+#[derive(Parser)]
+struct Options {
+    /// Where the segments are kept.
+    dir: PathBuf,
+    #[arg(long, default_value_t = 10_000_000)]
+    rows: u64,
+    #[arg(long, default_value_t = 1)]
+    shards: u64,
+    /// Among how many nodes the shards are dealt out. Their costs are added up.
+    #[arg(long, default_value_t = 1)]
+    shares: usize,
+    /// How many searches of the mix are timed.
+    #[arg(long, default_value_t = 10_000)]
+    searches: usize,
+    /// How many go before those.
+    #[arg(long, default_value_t = 1000)]
+    warm_up: usize,
+    #[arg(long, default_value_t = 2)]
+    seed: u64,
+    /// How many searches in a hundred come after a write.
+    #[arg(long, default_value_t = 25)]
+    writes: u64,
+    /// Only searches of this kind, as the table names it.
+    #[arg(long)]
+    kind: Option<String>,
+    /// Leaves the aggregations out.
+    #[arg(long)]
+    no_facets: bool,
+    /// Asks for no hits.
+    #[arg(long)]
+    no_hits: bool,
+    /// Runs each request that visits every row so many times, after the searches.
+    #[arg(long, default_value_t = 0)]
+    heavy: usize,
+}
+
+/// What one search took.
+#[derive(Default)]
+struct Cost {
+    parse: Duration,
+    search: Duration,
+    print: Duration,
+    rounds: usize,
+    bytes: usize,
+    matches: u64,
+}
+
+struct Runner<'a> {
+    options: &'a Options,
+    mapping: &'a Mapping,
+    digest: DefaultHasher,
+}
+
+fn main() {
+    let options = Options::parse();
+    let (catalogue, mapping) = (Catalogue::new(1, options.rows), Arc::new(table::mapping()));
+    let mut index = Index::open(&options.dir, &catalogue, &mapping, options.shards);
+    let mut runner = Runner { options: &options, mapping: &mapping, digest: DefaultHasher::new() };
+    let (mut random, mut writes) = (Random::new(options.seed), Random::new(options.seed + 1));
+
+    let mix = std::iter::repeat_with(|| catalogue.search(&mut random));
+    let mix = mix.map(|search| (format!("{:?}", search.kind), search.body));
+    let mix = mix.filter(|(kind, _)| options.kind.as_ref().is_none_or(|only| only == kind));
+    let mix: Vec<_> = mix.take(options.warm_up + options.searches).collect();
+    let mut run = |body: &str| {
+        if writes.percent(options.writes) {
+            index.write(&mut writes);
+        }
+        runner.run(body, &index.shares(options.shares))
+    };
+    let costs: Vec<_> = mix.iter().map(|(kind, body)| (kind, run(body))).collect();
+    let costs = &costs[options.warm_up..];
+
+    println!(
+        "kind             count  matches   mean µs    p50 µs    p99 µs  parse  print rounds  bytes"
+    );
+    let mut kinds = BTreeMap::<_, Vec<_>>::new();
+    costs.iter().for_each(|(kind, cost)| kinds.entry(kind).or_default().push(cost));
+    kinds.into_iter().for_each(|(kind, costs)| report(kind, costs));
+    report("all", costs.iter().map(|(_, cost)| cost).collect());
+    for (name, body) in HEAVY {
+        let costs: Vec<_> = (0..options.heavy).map(|_| run(body)).collect();
+        report(name, costs.iter().collect());
+    }
+    let digest = runner.digest.finish();
+    println!("{:.1} bytes a version; digest {digest:016x}", index.bytes_a_version());
+}
+
+impl Runner<'_> {
+    fn run(&mut self, body: &str, shares: &[Vec<View>]) -> Cost {
+        let start = Instant::now();
+        let mut request = Request::parse(&Body::parse(body).unwrap(), self.mapping, 0).unwrap();
+        if self.options.no_facets {
+            request.aggregations.clear();
+        }
+        if self.options.no_hits {
+            (request.size, request.max_score) = (0, false);
+        }
+        let mut cost = Cost { parse: start.elapsed(), ..Cost::default() };
+        let answer = self.search(&request, shares, &mut cost);
+        cost.search = start.elapsed() - cost.parse;
+        let envelope =
+            Envelope { index: table::NAME, shards: 1, took: Duration::ZERO, pit_id: None };
+        let response = answer.to_json(&request, self.mapping, &envelope);
+        cost.print = start.elapsed() - cost.search - cost.parse;
+        response.hash(&mut self.digest);
+        Cost { matches: answer.total(), ..cost }
+    }
+
+    /// With several shares, their partials are encoded and decoded.
+    fn search(&self, request: &Request, shares: &[Vec<View>], cost: &mut Cost) -> Answer {
+        let deadline = Instant::now() + Duration::from_secs(600);
+        if let [views] = shares {
+            return answer(request, self.mapping, views, deadline).unwrap();
+        }
+        let (mut gather, mut round) = Gather::new(request, self.mapping, shares.len());
+        loop {
+            let partials = shares.iter().map(|views| {
+                let partial = execute(request, self.mapping, &round, views, deadline).unwrap();
+                let bytes = postcard::to_stdvec(&partial).unwrap();
+                cost.bytes += bytes.len();
+                postcard::from_bytes(&bytes).unwrap()
+            });
+            let step = gather.absorb(partials.collect()).unwrap();
+            cost.rounds += 1;
+            match step {
+                Step::Again(next) => round = next,
+                Step::Done(answer) => return answer,
+            }
+        }
+    }
+}
+
+impl Cost {
+    fn micros(&self) -> f64 {
+        micros(self.parse + self.search + self.print)
+    }
+}
+
+fn micros(time: Duration) -> f64 {
+    time.as_secs_f64() * 1e6
+}
+
+fn report(name: &str, mut costs: Vec<&Cost>) {
+    if costs.is_empty() {
+        return;
+    }
+    costs.sort_by(|a, b| a.micros().total_cmp(&b.micros()));
+    let count = costs.len();
+    let mean = |of: fn(&Cost) -> f64| costs.iter().map(|cost| of(cost)).sum::<f64>() / count as f64;
+    println!(
+        "{name:15} {count:6} {:8.0} {:9.1} {:9.1} {:9.1} {:6.1} {:6.1} {:6.2} {:6.0}",
+        mean(|cost| cost.matches as f64),
+        mean(Cost::micros),
+        costs[count / 2].micros(),
+        costs[count * 99 / 100].micros(),
+        mean(|cost| micros(cost.parse)),
+        mean(|cost| micros(cost.print)),
+        mean(|cost| cost.rounds as f64),
+        mean(|cost| cost.bytes as f64),
+    );
+}
