@@ -63,7 +63,7 @@ fn describe(status: &ClusterStatus) -> String {
 fn members(status: &ClusterStatus) -> String {
     let row = |member: &MemberStatus, group: &str| {
         let state = if member.up { "up" } else { "down" };
-        let part = member.group.map(|report| format!("{} of the {group}", part(report)));
+        let part = member.group.as_ref().map(|report| format!("{} of the {group}", part(report)));
         let counts = member.versions.into_iter().flat_map(|v| [v.live, v.pinned, v.removable]);
         [member.name.clone(), member.address.clone(), state.into(), part.unwrap_or_default()]
             .into_iter()
@@ -106,7 +106,7 @@ fn replica_row(shard: &ShardStatus, replica: &ReplicaStatus) -> Vec<String> {
         (false, false) => ", building",
         (false, true) => "",
     };
-    row.push(format!("{}{phase}", part(report.group)));
+    row.push(format!("{}{phase}", part(&report.group)));
     row.push(replica.lag.map_or("?".into(), |lag| HumanCount(lag).to_string()));
     let counts = [
         report.live_versions,
@@ -150,7 +150,7 @@ pub fn table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> String {
     Table::new().load_style(presets::NOTHING).set_header(header).add_rows(rows).trim_fmt()
 }
 
-fn part(report: GroupReport) -> &'static str {
+fn part(report: &GroupReport) -> &'static str {
     match report {
         GroupReport { leading: true, .. } => "leader",
         GroupReport { voting: true, .. } => "follower",

@@ -72,6 +72,8 @@ impl Consensus {
         let disk = Disk::open(&dir.join("log")).map_err(failed)?;
         let (fetcher, exporter) = transfer::open(&dir.join("transfer"), network.clone())
             .map_err(|error| failed(error.to_string()))?;
+        fetcher.throttle.set(options.copy_bytes_a_second);
+        exporter.throttle.set(options.copy_bytes_a_second);
         let (inbox, inputs) = Inbox::new();
         let (writer, changes) = mpsc::channel();
         let (writing, writer_ended) = mpsc::channel::<()>();
@@ -184,6 +186,12 @@ impl Consensus {
             drop((disk, done));
         });
         let _ = ended.await;
+    }
+
+    /// Changes [`Options::copy_bytes_a_second`], also for the copies that are under way.
+    pub fn limit_copying(&self, bytes_a_second: u64) {
+        self.0.fetcher.throttle.set(bytes_a_second);
+        self.0.exporter.throttle.set(bytes_a_second);
     }
 
     /// Takes an operator's word that the members which still answer have lost nothing, so that this

@@ -64,6 +64,7 @@ pub enum Call {
     Propose(Proposal),
     Confirm(Confirmation),
     Checkpointed(u64),
+    AimFor(Vec<MemberId>),
     Progress(oneshot::Sender<Progress>),
     RestartAfter { index: u64, epoch: u64 },
     MadeRoom,
@@ -124,6 +125,7 @@ impl Hosted {
             Call::Propose(proposal) => self.member.propose(proposal),
             Call::Confirm(reply) => self.member.confirm(reply),
             Call::Checkpointed(index) => self.member.checkpointed(index),
+            Call::AimFor(members) => self.member.aim_for(members),
             Call::Progress(reply) => drop(reply.send(self.member.progress())),
             Call::RestartAfter { index, epoch } => {
                 self.member.restart_after(index);

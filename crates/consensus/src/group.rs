@@ -66,6 +66,15 @@ impl Group {
         self.inbox.call(self.seat, Call::Checkpointed(index));
     }
 
+    /// Names the members that the group should come to have, the preferred leader first.
+    ///
+    /// Every member may be told, again and again, and forgets when it stops. Whichever leads takes
+    /// one safe step at a time, and [`Progress::membership`] shows how far it has got. A list that
+    /// is empty or names somebody twice is ignored.
+    pub fn aim_for(&self, members: &[MemberId]) {
+        self.inbox.call(self.seat, Call::AimFor(members.into()));
+    }
+
     /// The member's place in the group, which changes rarely.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.clone()
@@ -80,11 +89,11 @@ impl Group {
 
     /// How this member is, for the cluster's health.
     pub async fn report(&self) -> GroupReport {
-        let members = self.progress().await.members;
+        let Progress { members, membership, .. } = self.progress().await;
         let Status { term, voting, .. } = *self.status.borrow();
         let leading = !members.is_empty();
         let whole = leading && members.iter().all(|member| member.caught_up && member.voting);
-        GroupReport { term, leading, voting, whole }
+        GroupReport { term, leading, voting, whole, membership }
     }
 
     /// Copies the checkpoint of the member `from`. A caller that installs it then calls

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use snapdex_protocol::MemberId;
+use snapdex_protocol::{MemberId, Membership};
 
 /// Names a Raft group, the same on all its members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,21 +24,29 @@ pub struct Options {
     pub return_to_preferred: bool,
     /// How much of each group's log is kept behind its checkpoint, while some member lacks it.
     pub slack_bytes: u64,
+    /// How fast checkpoints may be copied to this process, and how fast from it. 0 is no limit.
+    pub copy_bytes_a_second: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Options { return_to_preferred: true, slack_bytes: 16 << 20 }
+        Options { return_to_preferred: true, slack_bytes: 16 << 20, copy_bytes_a_second: 0 }
     }
 }
 
 /// What the caller knows of this member's past in a group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Origin {
-    /// It surely never took part, so it has no promises to keep.
+    /// It is one of the founders and surely never took part, so it has no promises to keep.
     New,
     /// It may have taken part, and its disk may not say so. It starts as a suspect.
     Unknown,
+    /// The same, and the group is known to have committed this membership, with or without it. If
+    /// it is not a member, it waits until the leader adds it.
+    ///
+    /// A member whose log was ever deleted must join this way, with a membership no older than the
+    /// one that left it out. Otherwise it counts as one that has lost its disk.
+    Joining(Membership),
 }
 
 /// A committed entry.
@@ -81,6 +89,8 @@ pub struct Progress {
     pub commit: u64,
     /// The last index in its log.
     pub last: u64,
+    /// The newest membership that this member knows to be committed.
+    pub membership: Membership,
     /// On a leader, every member, itself included. Elsewhere it is empty.
     pub members: Vec<MemberProgress>,
 }

@@ -95,7 +95,7 @@ mod tests {
     fn needless(retention: &mut Retention, feed: &Feed, heard: &[(u64, Option<u64>)]) -> Position {
         let replica = |durable| ReplicaReport {
             shard: ShardId { generation: GENERATION, number: 0 },
-            group: GroupReport { term: 1, leading: false, voting: true, whole: false },
+            group: GroupReport { term: 1, voting: true, ..GroupReport::default() },
             ready: true,
             failed: false,
             position: feed.head(),

@@ -33,8 +33,9 @@ pub async fn gather(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>) -
 
     let picture = Picture { cluster, nodes: &nodes, position };
     let indexes: Vec<_> = map.layouts.values().map(|layout| picture.index(layout)).collect();
-    let store_groups = cluster.stores.iter().map(|store| Some(stores.get(&store.id())?.group));
-    let map_groups = cluster.map_members().into_iter().map(|id| nodes.get(&id)?.map);
+    let store_groups =
+        cluster.stores.iter().map(|store| Some(stores.get(&store.id())?.group.clone()));
+    let map_groups = cluster.map_members().into_iter().map(|id| nodes.get(&id)?.map.clone());
     let knows_the_map = |node: &Member| {
         nodes.get(&node.id()).is_some_and(|report| report.map_version == map.version)
     };
@@ -58,8 +59,9 @@ pub async fn gather(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>) -
         group: report.flatten(),
         versions: stores.get(&member.id()).map(|report| report.versions),
     };
-    let store = |store| member(store, stores.get(&store.id()).map(|report| Some(report.group)));
-    let node = |node| member(node, nodes.get(&node.id()).map(|report| report.map));
+    let store =
+        |store| member(store, stores.get(&store.id()).map(|report| Some(report.group.clone())));
+    let node = |node| member(node, nodes.get(&node.id()).map(|report| report.map.clone()));
     ClusterStatus {
         cluster: cluster.name.clone(),
         health: shards.chain(health).min().unwrap_or(Health::Red),
@@ -121,7 +123,8 @@ impl Picture<'_> {
 
     fn shard(&self, shard: ShardId, holders: &[MemberId]) -> ShardStatus {
         let replicas: Vec<_> = holders.iter().map(|&node| self.replica(shard, node)).collect();
-        let group = |replica: &ReplicaStatus| replica.report.as_ref().map(|report| report.group);
+        let group =
+            |replica: &ReplicaStatus| replica.report.as_ref().map(|report| report.group.clone());
         let is_current = |replica: &ReplicaStatus| {
             replica.lag == Some(0) && replica.report.as_ref().is_some_and(|report| report.ready)
         };
@@ -150,7 +153,7 @@ fn group_health(members: &[Option<GroupReport>]) -> Health {
     let leaders = members.iter().flatten().filter(|member| member.leading);
     let Some(leader) = leaders.max_by_key(|leader| leader.term) else { return Health::Red };
     let follows = |member: &Option<GroupReport>| {
-        member.is_some_and(|member| member.voting && member.term == leader.term)
+        member.as_ref().is_some_and(|member| member.voting && member.term == leader.term)
     };
     if leader.whole && members.iter().all(follows) { Health::Green } else { Health::Yellow }
 }

@@ -5,6 +5,7 @@ use snapdex_mvcc::{Generation, Position, ShardId};
 
 use crate::grant::Grant;
 use crate::map::Boot;
+use crate::membership::Membership;
 
 /// The whole cluster: the body of `GET /_status`, and what `snapdex status --json` prints.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,7 +126,7 @@ pub struct StoreReport {
 }
 
 /// What one member of a Raft group says of its part in it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GroupReport {
     /// The term that it is in.
     pub term: u64,
@@ -135,6 +136,8 @@ pub struct GroupReport {
     pub voting: bool,
     /// For a leader, whether every member is live, caught up and voting.
     pub whole: bool,
+    /// The newest membership that it knows to be committed.
+    pub membership: Membership,
 }
 
 /// What a replica of a shard says of itself.

@@ -142,7 +142,15 @@ impl Member {
     pub fn progress(&self) -> Progress {
         let log = &self.raft.raft_log;
         let (base, commit, last) = (log.first_index() - 1, log.committed, log.last_index());
-        Progress { base, commit, last, members: self.member_progress() }
+        let membership = snapdex_protocol::Membership::founding(&self.members);
+        Progress { base, commit, last, membership, members: self.member_progress() }
+    }
+
+    /// So far only the order of the same members can change.
+    pub fn aim_for(&mut self, members: Vec<MemberId>) {
+        if members.len() == self.members.len() && self.members.iter().all(|m| members.contains(m)) {
+            self.members = members;
+        }
     }
 
     /// The silent peers that keep this member a suspect.

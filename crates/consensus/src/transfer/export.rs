@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::messages::{CHUNK_BYTES, Chunk, Close, Offer, OfferedFile, Open, PROVIDE_TIMEOUT, Read};
 use super::scratch::Scratch;
+use super::throttle::Throttle;
 use crate::types::GroupId;
 
 const MAX_TRANSFERS: usize = 64;
@@ -40,6 +41,7 @@ struct Held {
 pub struct Exporter {
     dir: PathBuf,
     transfers: Mutex<HashMap<u64, Arc<Held>>>,
+    pub throttle: Throttle,
 }
 
 impl Export {
@@ -80,7 +82,7 @@ impl Held {
 
 impl Exporter {
     pub fn new(dir: &Path) -> Self {
-        Exporter { dir: dir.into(), transfers: Mutex::default() }
+        Exporter { dir: dir.into(), transfers: Mutex::default(), throttle: Throttle::default() }
     }
 
     /// Serves peers, with `ask` to pass their wishes to the owners of the groups.
@@ -119,6 +121,7 @@ impl Exporter {
     async fn read(self: Arc<Self>, read: Read) -> Result<Chunk, String> {
         let held = self.transfers.lock().get(&read.transfer).cloned();
         let held = held.ok_or("it has given up the transfer")?;
+        self.throttle.pass(CHUNK_BYTES).await;
         let chunk = spawn_blocking(move || held.read(read.file, read.offset_bytes)).await;
         chunk
             .map_err(io::Error::other)

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::messages::{CHUNK_BYTES, Close, Offer, Open, PROVIDE_TIMEOUT, Read};
 use super::scratch::Scratch;
+use super::throttle::Throttle;
 use crate::types::{Error, GroupId};
 
 /// Transfers share connections and disks with the log, so only a few run at once.
@@ -36,6 +37,7 @@ pub struct Fetcher {
     dir: PathBuf,
     network: Network,
     slots: Semaphore,
+    pub throttle: Throttle,
 }
 
 /// Tells the peer when a transfer is over, however it ends.
@@ -46,7 +48,12 @@ struct Transfer {
 
 impl Fetcher {
     pub fn new(dir: &Path, network: Network) -> Self {
-        Fetcher { dir: dir.into(), network, slots: Semaphore::new(TRANSFERS_AT_ONCE) }
+        Fetcher {
+            dir: dir.into(),
+            network,
+            slots: Semaphore::new(TRANSFERS_AT_ONCE),
+            throttle: Throttle::default(),
+        }
     }
 
     pub async fn fetch(
@@ -73,7 +80,7 @@ impl Fetcher {
         }
         let scratch = Scratch::new(&self.dir)?;
         for file in 0..files.len() {
-            transfer.copy(file, scratch.path()).await?;
+            transfer.copy(file, scratch.path(), &self.throttle).await?;
         }
         File::open(scratch.path()).await?.sync_all().await?;
         Ok(Fetched { dir: scratch.path().into(), index: *index, _scratch: scratch })
@@ -81,10 +88,11 @@ impl Fetcher {
 }
 
 impl Transfer {
-    async fn copy(&self, file: usize, dir: &Path) -> Result<(), Problem> {
+    async fn copy(&self, file: usize, dir: &Path, throttle: &Throttle) -> Result<(), Problem> {
         let (transfer, offered) = (self.offer.transfer, &self.offer.files[file]);
         let mut copy = File::create_new(dir.join(&offered.name)).await?;
-        let read = |offset_bytes| async move {
+        let read = |offset_bytes: u64| async move {
+            throttle.pass((offered.size_bytes - offset_bytes).min(CHUNK_BYTES)).await;
             (
                 offset_bytes,
                 call(&self.peer, &Read { transfer, file, offset_bytes }, CHUNK_TIMEOUT).await,

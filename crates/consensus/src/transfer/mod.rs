@@ -16,6 +16,7 @@ mod export;
 mod fetch;
 mod messages;
 mod scratch;
+mod throttle;
 
 use std::io;
 use std::path::Path;

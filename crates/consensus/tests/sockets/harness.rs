@@ -100,7 +100,7 @@ impl Harness {
             processes: (0..size).map(|_| None).collect(),
             cluster: Cluster { name: "test".into(), nodes, stores: Vec::new() },
             listeners,
-            options: Options { return_to_preferred: false, slack_bytes },
+            options: Options { return_to_preferred: false, slack_bytes, ..Options::default() },
             root: TempDir::new().unwrap(),
         };
         (0..size).for_each(|at| harness.start(at));

@@ -27,7 +27,11 @@ struct Chaos {
 impl Chaos {
     fn new(seed: u64, size: usize) -> Chaos {
         let slack_bytes = if seed.is_multiple_of(2) { 0 } else { 1 << 20 };
-        let options = Options { return_to_preferred: !seed.is_multiple_of(3), slack_bytes };
+        let options = Options {
+            return_to_preferred: !seed.is_multiple_of(3),
+            slack_bytes,
+            ..Options::default()
+        };
         let origin = if seed.is_multiple_of(5) { Origin::New } else { Origin::Unknown };
         let mut world = World::new(seed, size, options, origin);
         let fury = *[0.005, 0.02, 0.06].choose(&mut world.random).unwrap();

@@ -65,7 +65,7 @@ impl World {
             imports: 0,
             now: 0,
         };
-        (0..size).for_each(|at| world.start_as(at, origin));
+        (0..size).for_each(|at| world.start_as(at, origin.clone()));
         world
     }
 

@@ -1,0 +1,55 @@
+//! Who the members of a Raft group are.
+//!
+//! A group records each membership in its own log. Whoever else holds one, as the map does, holds a
+//! fact about the past: the group had these members once, and may have moved on.
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::MemberId;
+
+/// A group's members from one entry of its log until the next change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Membership {
+    /// The index of the entry that made it. Of two committed ones, the higher is the later.
+    pub index: u64,
+    /// That entry's term.
+    pub term: u64,
+    /// Those of whom a majority elects and commits.
+    pub voters: Vec<MemberId>,
+    /// Those who are sent the log and do not count yet.
+    pub learners: Vec<MemberId>,
+}
+
+impl Membership {
+    /// The most members that a group can have.
+    pub const MAX_MEMBERS: usize = 64;
+
+    /// The members that a group is made with, before its log has any entry.
+    pub fn founding(voters: &[MemberId]) -> Self {
+        Membership { voters: voters.into(), ..Membership::default() }
+    }
+
+    /// The voters, and then the learners.
+    pub fn members(&self) -> impl Iterator<Item = MemberId> + Clone {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    /// Whether `id` is a voter or a learner.
+    pub fn includes(&self, id: MemberId) -> bool {
+        self.members().any(|member| member == id)
+    }
+
+    /// Whether those whom `counts` accepts are a majority of the voters.
+    pub fn has_majority(&self, mut counts: impl FnMut(MemberId) -> bool) -> bool {
+        2 * self.voters.iter().filter(|&&id| counts(id)).count() > self.voters.len()
+    }
+
+    /// Whether a group could have it: there is a voter, and nobody is named twice.
+    pub fn is_well_formed(&self) -> bool {
+        let is_new =
+            |(at, id)| id != MemberId(0) && !self.members().take(at).any(|seen| seen == id);
+        !self.voters.is_empty()
+            && self.voters.len() + self.learners.len() <= Self::MAX_MEMBERS
+            && self.members().enumerate().all(is_new)
+    }
+}
