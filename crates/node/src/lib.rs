@@ -91,7 +91,7 @@ pub async fn run(config: Config) -> Result<()> {
     tracing::info!("{} serves HTTP on {http}", node.name);
 
     let mut parts = tokio::task::JoinSet::<Result<()>>::new();
-    let router = node.routes(consensus.routes(Router::default()));
+    let router = node.routes(consensus.routes(Router::of(me)));
     let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
     let replicas = replica_runtime(cores)?;
     let (following_map, following_feed) = (map.subscribe(), node.clone());

@@ -95,3 +95,26 @@ async fn a_silent_peer_fails_its_calls_and_is_reached_again() {
     tokio::spawn(echoing().serve(listener, &cluster));
     assert_eq!(echo(&network, "again").await.unwrap(), "again");
 }
+
+#[tokio::test]
+async fn a_peer_is_found_at_its_new_address_though_another_has_the_old() {
+    let ((old, cluster), (new, moved)) = (listen().await, listen().await);
+    let answering = |name: &'static str| {
+        Router::of(MemberId::of(name)).request(move |Echo(_)| async move { name.into() })
+    };
+    tokio::spawn(answering("usurper").serve(old, &cluster));
+    tokio::spawn(answering("a").serve(new, &cluster));
+    let (network, echo) = (Network::new(&cluster), Echo(Default::default()));
+    let refusal = network.call(MemberId::of("a"), &echo).await.unwrap_err();
+    assert!(refusal.to_string().contains("another member's"), "{refusal}");
+
+    network.learn(&moved.nodes[0]);
+    let reply = loop {
+        if let Ok(reply) = network.call(MemberId::of("a"), &echo).await {
+            break reply;
+        }
+    };
+    assert_eq!(reply, "a");
+    let anybody = Network::call_at("shop", &cluster.nodes[0].address, &echo).await;
+    assert_eq!(anybody.unwrap(), "usurper");
+}

@@ -61,7 +61,7 @@ pub async fn run(config: Config) -> Result<()> {
     let consensus = Consensus::open_with(&log_dir, member.id(), network.clone(), options)?;
     let (replica, applying) = Replica::join(folder.path(), &consensus, &cluster).await?;
     let store = Arc::new(Store::new(member.id(), replica, network));
-    let router = snapdex_link::routes(consensus.routes(Router::default()), store.clone());
+    let router = snapdex_link::routes(consensus.routes(Router::of(member.id())), store.clone());
     let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
     tracing::info!("{name} serves SQL on {sql}");
 

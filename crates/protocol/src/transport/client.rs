@@ -1,13 +1,16 @@
 //! The calling side: a connection to each peer, opened on first use and reopened when it fails.
+//!
+//! Peers are learnt while the process runs, and may move. Nobody can tell which of two addresses for
+//! a peer is the later, so a few are kept and tried in turn, and the greeting shows which is right.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -19,6 +22,8 @@ use crate::{Cluster, Member, MemberId};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PEERS: usize = 4096;
+const MAX_ADDRESSES: usize = 3;
 
 /// Why a call has no reply. The peer may have acted on it all the same.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -32,7 +37,8 @@ pub struct CallError {
 #[derive(Clone)]
 pub struct Network {
     cluster: Arc<Cluster>,
-    peers: Arc<HashMap<MemberId, Peer>>,
+    runtime: Handle,
+    peers: Arc<RwLock<HashMap<MemberId, Peer>>>,
 }
 
 /// One member, as something to call.
@@ -40,7 +46,9 @@ pub struct Network {
 pub struct Peer(Arc<Connection>);
 
 struct Connection {
-    member: Member,
+    name: String,
+    /// The first is in use, or is the next to be tried.
+    addresses: Mutex<VecDeque<String>>,
     cluster: String,
     runtime: Handle,
     started: Once,
@@ -53,11 +61,63 @@ struct Connection {
 impl Network {
     /// Prepares connections, which will run on the current Tokio runtime.
     pub fn new(cluster: &Cluster) -> Self {
-        let peer = |member: &Member| {
+        let (runtime, peers) = (Handle::current(), Arc::default());
+        let network = Network { cluster: Arc::new(cluster.clone()), runtime, peers };
+        cluster.members().for_each(|member| network.learn(member));
+        network
+    }
+
+    /// The cluster as this process was told of it. The map's roster says which nodes it has now.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Adds a peer, or another address at which to look for one.
+    pub fn learn(&self, member: &Member) {
+        let peer = self.peer(member.id()).or_else(|| self.add(member));
+        let Some(Peer(connection)) = peer else { return };
+        let mut addresses = connection.addresses.lock();
+        if !addresses.contains(&member.address) {
+            addresses.truncate(MAX_ADDRESSES - 1);
+            addresses.insert(1, member.address.clone());
+        }
+    }
+
+    /// As [`Network::learn`], unless this process was told where the member is. That may be a way to
+    /// it which is this process's own, such as a tunnel.
+    pub fn learn_unless_told(&self, member: &Member) {
+        let is_told = self.cluster.members().any(|told| told.name == member.name);
+        if !is_told || self.peer(member.id()).is_none() {
+            self.learn(member);
+        }
+    }
+
+    /// Stops trying to reach a peer.
+    pub fn forget(&self, id: MemberId) {
+        self.peers.write().remove(&id);
+    }
+
+    /// Every node that this process has been told of or has learnt of, by name.
+    pub fn nodes(&self) -> Vec<Member> {
+        let member = |Peer(to): &Peer| Member { name: to.name.clone(), address: to.address() };
+        let mut nodes: Vec<Member> = self.peers.read().values().map(member).collect();
+        nodes.retain(|node| self.cluster.stores.iter().all(|store| store.name != node.name));
+        nodes.sort_by(|a, b| a.name.cmp(&b.name));
+        nodes
+    }
+
+    /// The name of the member `id`, for people to read.
+    pub fn name_of(&self, id: MemberId) -> String {
+        self.peer(id).map_or_else(|| id.to_string(), |peer| peer.0.name.clone())
+    }
+
+    fn add(&self, member: &Member) -> Option<Peer> {
+        let peer = || {
             Peer(Arc::new(Connection {
-                member: member.clone(),
-                cluster: cluster.name.clone(),
-                runtime: Handle::current(),
+                name: member.name.clone(),
+                addresses: Mutex::new([member.address.clone()].into()),
+                cluster: self.cluster.name.clone(),
+                runtime: self.runtime.clone(),
                 started: Once::new(),
                 down: AtomicBool::new(false),
                 outbox: Arc::default(),
@@ -65,26 +125,39 @@ impl Network {
                 calls: Mutex::default(),
             }))
         };
-        let peers = cluster.members().map(|member| (member.id(), peer(member))).collect();
-        Network { cluster: Arc::new(cluster.clone()), peers: Arc::new(peers) }
-    }
-
-    /// The cluster that this network spans.
-    pub fn cluster(&self) -> &Cluster {
-        &self.cluster
+        let mut peers = self.peers.write();
+        (peers.len() < MAX_PEERS).then(|| peers.entry(member.id()).or_insert_with(peer).clone())
     }
 
     /// The member `id`, if there is one.
     pub fn peer(&self, id: MemberId) -> Option<Peer> {
-        self.peers.get(&id).cloned()
+        self.peers.read().get(&id).cloned()
     }
 
     /// Calls the member `id`.
     pub async fn call<R: Request>(&self, id: MemberId, request: &R) -> Result<R::Reply, CallError> {
-        match self.peers.get(&id) {
+        match self.peer(id) {
             Some(peer) => peer.call(request).await,
             None => Err(CallError { peer: id.to_string(), reason: "it is not a member".into() }),
         }
+    }
+
+    /// Calls whichever member of `cluster` is at `address`, over a connection of its own.
+    pub async fn call_at<R: Request>(
+        cluster: &str,
+        address: &str,
+        request: &R,
+    ) -> io::Result<R::Reply> {
+        let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        frame::greet(&mut stream, cluster, None).await?;
+        let (outbox, mut reply) = (Outbox::default(), None);
+        outbox.push(&frame::encode(Kind::Request, R::METHOD, 0, request).unwrap_or_default());
+        let receive = |frame: Frame| {
+            reply = postcard::from_bytes(&frame.body).ok().filter(|_| frame.kind == Kind::Reply);
+            Err(io::Error::other("it gave no answer that could be read"))
+        };
+        let error = frame::converse(stream, &outbox, receive).await;
+        reply.ok_or(error)
     }
 
     /// Calls all of `members` at once, and returns the replies that come within `patience`.
@@ -102,7 +175,7 @@ impl Network {
 
     /// Whether the last attempt to reach `id` failed. It is a hint for choosing among peers.
     pub fn is_down(&self, id: MemberId) -> bool {
-        self.peers.get(&id).is_none_or(|peer| peer.0.down.load(Relaxed))
+        self.peers.read().get(&id).is_none_or(|peer| peer.0.down.load(Relaxed))
     }
 }
 
@@ -110,7 +183,7 @@ impl Peer {
     /// Sends `request`, and waits until it is answered or the connection fails. A peer that is
     /// alive may take as long as it likes, so callers bring their own deadline.
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
-        let failed = |reason: String| CallError { peer: self.0.member.name.clone(), reason };
+        let failed = |reason: String| CallError { peer: self.0.name.clone(), reason };
         let call = Call { connection: &self.0, id: self.0.next_call.fetch_add(1, Relaxed) };
         let frame = frame::encode(Kind::Request, R::METHOD, call.id, request)
             .ok_or_else(|| failed("the request is too large to send".into()))?;
@@ -172,16 +245,20 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
 }
 
 impl Connection {
+    fn address(&self) -> String {
+        self.addresses.lock()[0].clone()
+    }
+
     async fn connect(&self) -> io::Result<TcpStream> {
-        let connecting = TcpStream::connect(&self.member.address);
+        let connecting = TcpStream::connect(self.address());
         let mut stream = timeout(CONNECT_TIMEOUT, connecting).await??;
         // Dialling a free local port can pick that same port, which would keep its owner out.
         if stream.local_addr()? == stream.peer_addr()? {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
-        frame::greet(&mut stream, &self.cluster).await?;
+        frame::greet(&mut stream, &self.cluster, Some(MemberId::of(&self.name))).await?;
         if self.down.swap(false, Relaxed) {
-            tracing::info!("reached {}", self.member.name);
+            tracing::info!("reached {}", self.name);
         }
         Ok(stream)
     }
@@ -200,9 +277,9 @@ impl Connection {
 
     fn fail(&self, error: &io::Error) {
         if !self.down.swap(true, Relaxed) {
-            let Member { name, address } = &self.member;
-            tracing::warn!("cannot reach {name} at {address}: {error}");
+            tracing::warn!("cannot reach {} at {}: {error}", self.name, self.address());
         }
+        self.addresses.lock().rotate_left(1);
         // In this order, a call whose frame is thrown away is always among those that fail.
         self.outbox.clear();
         for (_, caller) in self.calls.lock().drain() {

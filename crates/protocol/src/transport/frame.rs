@@ -1,7 +1,7 @@
 //! What goes over a connection: a greeting each way, and then frames.
 //!
 //! ```text
-//! greeting   "SNAPDEX\n" | version u16 | hash of the cluster's name u64
+//! greeting   "SNAPDEX\n" | version u16 | hash of the cluster's name u64 | the callee's id u64
 //! frame      length u32 | crc32 u32 | kind u8 | method u16 | call u64 | postcard body
 //! ```
 
@@ -17,10 +17,10 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::stable_hash;
+use crate::{MemberId, stable_hash};
 
 const MAGIC: &[u8; 8] = b"SNAPDEX\n";
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 const PREFIX_BYTES: usize = 8;
 const HEADER_BYTES: usize = 11;
 const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -89,11 +89,17 @@ fn decode(buffer: &mut BytesMut) -> io::Result<Option<Frame>> {
     Ok(Some(Frame { kind, method: body.get_u16_le(), call: body.get_u64_le(), body }))
 }
 
-/// Exchanges greetings, and fails unless the other side belongs to the same cluster.
-pub async fn greet(stream: &mut TcpStream, cluster: &str) -> io::Result<()> {
+/// Exchanges greetings, and fails unless the other side belongs to the same cluster. An address may
+/// have passed to another member, so the two must also agree on the `callee`, if both name one.
+pub async fn greet(
+    stream: &mut TcpStream,
+    cluster: &str,
+    callee: Option<MemberId>,
+) -> io::Result<()> {
     let mut ours = MAGIC.to_vec();
     ours.put_u16_le(VERSION);
     ours.put_u64_le(stable_hash(cluster.as_bytes()));
+    ours.put_u64_le(callee.map_or(0, |callee| callee.0));
     let mut theirs = vec![0; ours.len()];
     stream.set_nodelay(true)?;
     stream.write_all(&ours).await?;
@@ -102,7 +108,9 @@ pub async fn greet(stream: &mut TcpStream, cluster: &str) -> io::Result<()> {
         None => return Ok(()),
         Some(0..8) => "it does not speak Snapdex's peer protocol; check the port",
         Some(8..10) => "it speaks another version of the peer protocol; run the same release",
-        Some(_) => "it belongs to another cluster; check the cluster's name and addresses",
+        Some(10..18) => "it belongs to another cluster; check the cluster's name and addresses",
+        Some(_) if callee.is_none() || theirs[18..] == [0; 8] => return Ok(()),
+        Some(_) => "the address is now another member's",
     };
     Err(io::Error::new(io::ErrorKind::InvalidData, problem))
 }

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use super::frame::{self, Frame, Kind, Outbox};
 use super::{Message, Request};
-use crate::Cluster;
+use crate::{Cluster, MemberId};
 
 /// Requests that one connection may have in progress.
 const MAX_REQUESTS: usize = 16 << 10;
@@ -25,6 +25,7 @@ type Replying = BoxFuture<'static, Option<Vec<u8>>>;
 #[derive(Default)]
 pub struct Router {
     handlers: HashMap<u16, Handler>,
+    member: Option<MemberId>,
 }
 
 /// Why a process cannot listen.
@@ -49,6 +50,11 @@ pub async fn bind(address: &str) -> Result<TcpListener, BindError> {
 }
 
 impl Router {
+    /// A router that turns away whoever was looking for any member but this.
+    pub fn of(member: MemberId) -> Self {
+        Router { member: Some(member), ..Router::default() }
+    }
+
     /// Answers requests of type `R`, each in a task that runs on even if the caller goes away.
     pub fn request<R: Request, F>(self, answer: impl Fn(R) -> F + Send + Sync + 'static) -> Self
     where
@@ -124,7 +130,7 @@ impl Router {
     }
 
     async fn serve_connection(&self, mut stream: TcpStream, cluster: &str) -> io::Error {
-        if let Err(error) = frame::greet(&mut stream, cluster).await {
+        if let Err(error) = frame::greet(&mut stream, cluster, self.member).await {
             return error;
         }
         let replies = Arc::new(Replies::default());
