@@ -1,32 +1,45 @@
-//! Giving up in time, without reading the clock for every doc.
+//! Giving up in time, or giving way to other searches, without reading the clock for every doc.
 
 use std::cell::Cell;
 use std::time::Instant;
 
 use snapdex_schema::{ErrorKind, Result};
 
-/// About how many docs or terms are handled between two readings of the clock.
+/// About how many docs or terms are handled between two checks.
 const WORK_BETWEEN_CHECKS: usize = 8192;
 
-/// When a share must stop working.
-pub(crate) struct Deadline {
-    at: Instant,
-    unchecked: Cell<usize>,
+/// Whoever decides when a share may work. An [`Instant`] lets it work until then.
+pub trait Pace: 'static {
+    /// Fails if the share must stop. It may block for a while first, so the caller holds no lock
+    /// but a tail's.
+    fn check(&self) -> Result<()>;
 }
 
-impl Deadline {
-    pub fn new(at: Instant) -> Self {
-        Deadline { at, unchecked: Cell::new(0) }
-    }
-
-    /// Fails if the time is up.
-    pub fn check(&self) -> Result<()> {
-        self.unchecked.set(0);
-        if Instant::now() < self.at {
+impl Pace for Instant {
+    fn check(&self) -> Result<()> {
+        if Instant::now() < *self {
             return Ok(());
         }
         Err(ErrorKind::Unavailable
             .because("the search did not finish in time; narrow it, or raise its timeout"))
+    }
+}
+
+/// Counts a share's work, and asks its [`Pace`] now and then.
+pub(crate) struct Deadline {
+    pace: Box<dyn Pace>,
+    unchecked: Cell<usize>,
+}
+
+impl Deadline {
+    pub fn new(pace: impl Pace) -> Self {
+        Deadline { pace: Box::new(pace), unchecked: Cell::new(0) }
+    }
+
+    /// Fails if the share must stop.
+    pub fn check(&self) -> Result<()> {
+        self.unchecked.set(0);
+        self.pace.check()
     }
 
     /// Notes some work, and [checks](Self::check) if enough has been done since the last time.

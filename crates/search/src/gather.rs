@@ -4,12 +4,11 @@
 //! 2. Each share finds its best hits, and begins the aggregations.
 //! 3. Further rounds go deeper into the aggregations, or settle what the shares' tops left open.
 
-use std::time::Instant;
-
 use snapdex_query::Request;
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::View;
 
+use crate::deadline::Pace;
 use crate::hits;
 use crate::json::Answer;
 use crate::merging::Merger;
@@ -87,7 +86,7 @@ pub fn answer(
     request: &Request,
     mapping: &Mapping,
     views: &[View],
-    deadline: Instant,
+    deadline: impl Pace,
 ) -> Result<Answer> {
     let mut share = Share::new(request, mapping, views, deadline);
     let (mut gather, mut round) = Gather::new(request, mapping, 1);

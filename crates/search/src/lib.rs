@@ -33,6 +33,7 @@ mod steps;
 mod sum;
 mod text;
 
+pub use deadline::Pace;
 pub use gather::{Gather, Step, answer};
 pub use json::{Answer, Envelope};
 pub use round::{Partial, Round};

@@ -3,14 +3,12 @@
 //! The parts are searched one after another. Each block of matches is put by for the aggregations,
 //! and then narrowed by `post_filter`, scored, and offered as hits.
 
-use std::time::Instant;
-
 use snapdex_query::{Query, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::View;
 
 use crate::counting::reply_to;
-use crate::deadline::Deadline;
+use crate::deadline::{Deadline, Pace};
 use crate::docs::Rows;
 use crate::hits::{Collector, SortColumns, wanted};
 use crate::matching::{Compiler, Filter, each_match};
@@ -23,7 +21,7 @@ pub fn execute(
     mapping: &Mapping,
     round: &Round,
     views: &[View],
-    deadline: Instant,
+    deadline: impl Pace,
 ) -> Result<Partial> {
     Share::new(request, mapping, views, deadline).reply(round)
 }
@@ -39,7 +37,12 @@ pub(crate) struct Share<'a> {
 }
 
 impl<'a> Share<'a> {
-    pub fn new(request: &'a Request, mapping: &'a Mapping, views: &'a [View], by: Instant) -> Self {
+    pub fn new(
+        request: &'a Request,
+        mapping: &'a Mapping,
+        views: &'a [View],
+        by: impl Pace,
+    ) -> Self {
         Share { request, mapping, views, deadline: Deadline::new(by), matches: None }
     }
 

@@ -87,6 +87,11 @@ impl Tail {
         contents.keys.size_bytes() + fields
     }
 
+    /// Whether this thread has a reader of any tail open, and so keeps an appender waiting.
+    pub fn is_held_by_this_thread() -> bool {
+        GUARDS_HELD.get() > 0
+    }
+
     pub(crate) fn mapping(&self) -> &Arc<Mapping> {
         &self.mapping
     }
