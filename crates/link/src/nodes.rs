@@ -4,18 +4,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use snapdex_mvcc::Generation;
 use snapdex_protocol::map::{ClusterMap, Layout};
-use snapdex_protocol::to_node::{ChangeMap, NotLeader, Search};
-use snapdex_protocol::{MapCopy, MemberId, Network, Request};
+use snapdex_protocol::to_node::{ChangeMap, NotLeader, Ping, Search};
+use snapdex_protocol::{Canvass, MapCopy, MemberId, Network, Request};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long the cluster may make no progress before whoever waits for it is failed.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 
-/// How long one node may think before the next is tried.
-const ATTEMPT: Duration = Duration::from_secs(3);
+/// How long a node may be silent before another is asked as well.
+const SILENCE: Duration = Duration::from_millis(150);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// The connections to the nodes, and a copy of their map.
@@ -28,7 +30,7 @@ pub struct Nodes {
 /// Finds, and then remembers, the leader of a Raft group.
 pub struct Leader {
     members: Vec<MemberId>,
-    guess: usize,
+    guess: MemberId,
 }
 
 impl Nodes {
@@ -60,17 +62,27 @@ impl Nodes {
         Ok(map)
     }
 
-    /// Has the next node that is up coordinate a search.
+    /// Has the next node that is up coordinate a search. If it falls silent, another does too.
     pub async fn search(&self, search: &Search) -> Result<String> {
-        let nodes = &self.network.cluster().nodes;
         let give_up = Instant::now() + PATIENCE;
+        let ask = |node| async move { (node, self.network.call(node, search).await) };
+        let (mut asked, mut calls) = (Vec::new(), FuturesUnordered::new());
         loop {
-            let first = self.next_coordinator.fetch_add(1, Relaxed);
-            let in_turn = |n: usize| nodes[(first + n) % nodes.len()].id();
-            let up = (0..nodes.len()).map(in_turn).find(|&id| !self.network.is_down(id));
-            match self.network.call(up.unwrap_or(in_turn(0)), search).await {
+            if let Some(node) = self.next_coordinator(&asked) {
+                asked.push(node);
+                calls.push(ask(node));
+            }
+            let Some(&latest) = asked.last() else {
+                return Err(ErrorKind::Unavailable.because("the cluster has no search nodes"));
+            };
+            let (node, reply) = tokio::select! {
+                Some(ended) = calls.next() => ended,
+                () = self.falls_silent(latest) => continue,
+            };
+            asked.retain(|&other| other != node);
+            match reply {
                 Ok(answer) => return answer,
-                Err(error) if Instant::now() >= give_up => {
+                Err(error) if asked.is_empty() && Instant::now() >= give_up => {
                     return Err(ErrorKind::Unavailable
                         .because(format!("no search node can be reached: {error}")));
                 }
@@ -78,11 +90,28 @@ impl Nodes {
             }
         }
     }
+
+    /// The node whose turn it is, passing over those that are down if it can. While a node that was
+    /// asked is not known to have failed, only one other is.
+    fn next_coordinator(&self, asked: &[MemberId]) -> Option<MemberId> {
+        let nodes = &self.network.cluster().nodes;
+        let first = self.next_coordinator.fetch_add(1, Relaxed);
+        let in_turn = (0..nodes.len()).map(|n| nodes[(first + n) % nodes.len()].id());
+        let free = in_turn.filter(|node| asked.len() < 2 && !asked.contains(node));
+        free.min_by_key(|&node| self.network.is_down(node))
+    }
+
+    async fn falls_silent(&self, node: MemberId) {
+        sleep(SILENCE).await;
+        while timeout(SILENCE, self.network.call(node, &Ping)).await.is_ok() {
+            sleep(SILENCE).await;
+        }
+    }
 }
 
 impl Leader {
     pub fn among(members: Vec<MemberId>) -> Self {
-        Leader { members, guess: 0 }
+        Leader { guess: members[0], members }
     }
 
     /// Repeats `request` until a leader answers it, however long that takes.
@@ -90,28 +119,9 @@ impl Leader {
     where
         R: Request<Reply = Result<T, NotLeader>>,
     {
-        let mut failures = 0;
-        loop {
-            let hint = match timeout(ATTEMPT, network.call(self.members[self.guess], request)).await
-            {
-                Ok(Ok(Ok(reply))) => return reply,
-                Ok(Ok(Err(NotLeader { hint }))) => hint,
-                Ok(Err(_)) | Err(_) => None,
-            };
-            self.guess_again(network, hint);
-            failures += 1;
-            if failures > 1 {
-                sleep(RETRY_PAUSE).await;
-            }
-        }
-    }
-
-    /// Follows the hint, or else moves on to the next member, passing over those that are down.
-    fn guess_again(&mut self, network: &Network, hint: Option<MemberId>) {
-        let count = self.members.len();
-        let hinted = self.members.iter().position(|&member| Some(member) == hint);
-        let following = (1..=count).map(|step| (self.guess + step) % count);
-        let up = hinted.into_iter().chain(following).find(|&at| !network.is_down(self.members[at]));
-        self.guess = up.unwrap_or((self.guess + 1) % count);
+        let canvass = Canvass { members: &self.members, guess: self.guess, patience: SILENCE };
+        let (leader, reply) = canvass.call(network, request, |reply| reply).await;
+        self.guess = leader;
+        reply
     }
 }

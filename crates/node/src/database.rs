@@ -7,18 +7,17 @@ use futures::future::join_all;
 use snapdex_mvcc::Position;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
-    FeedReply, Fresh, Grant, LEASE, Lease, ListPins, Pin, ReadFeed, Refusal, ReleasePin, Resolve,
+    FeedReply, Fresh, Grant, Lease, ListPins, Pin, ReadFeed, Refusal, ReleasePin, Resolve,
     SetCleanup, SettleHorizon, Terms, Unpin,
 };
-use snapdex_protocol::to_node::LONG_POLL;
-use snapdex_protocol::{Network, Request};
+use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
+use snapdex_protocol::{Canvass, Member, MemberId, Network, Request};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-/// How long a store may take over a read before the next is tried. It may have been paused.
-const READ_PATIENCE: Duration = Duration::from_millis(500);
-const WRITE_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a store may take before the others are asked as well. It may have been paused.
+const PATIENCE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const MAX_WAITING: usize = 4096;
 const MAX_RESOLVING: usize = 256;
@@ -34,13 +33,15 @@ pub struct Database {
 
 struct Stores {
     network: Network,
-    /// Which of the stores is thought to lead.
-    guess: watch::Sender<usize>,
+    members: Vec<MemberId>,
+    /// Which of them is thought to lead.
+    guess: watch::Sender<MemberId>,
 }
 
 impl Database {
     pub fn new(network: Network) -> Self {
-        let stores = Arc::new(Stores { network, guess: watch::Sender::new(0) });
+        let members: Vec<_> = network.cluster().stores.iter().map(Member::id).collect();
+        let stores = Arc::new(Stores { network, guess: watch::Sender::new(members[0]), members });
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
         tokio::spawn(grant_in_rounds(stores.clone(), waiters));
         Database { stores, waiting }
@@ -55,12 +56,12 @@ impl Database {
 
     /// The snapshot behind a token, if it is open.
     pub async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant> {
-        self.stores.call(&Resolve { token: token.into(), keep_alive }, READ_PATIENCE).await
+        self.stores.call(&Resolve { token: token.into(), keep_alive }, PATIENCE).await
     }
 
     /// Pins a fresh snapshot, and returns its token.
     pub async fn pin(&self, index: String, keep_alive: Duration) -> Result<String> {
-        self.stores.call(&Pin { index, keep_alive }, WRITE_PATIENCE).await
+        self.stores.call(&Pin { index, keep_alive }, PATIENCE).await
     }
 
     /// Releases pins, and says of each whether it was open. That is asked first, because a release
@@ -71,42 +72,42 @@ impl Database {
             let grants = join_all(some.iter().map(|token| self.resolve(token, None))).await;
             were_open.extend(grants.into_iter().map(|g| g.is_ok_and(|g| g.pinned_index.is_some())));
         }
-        self.stores.call(&Unpin { tokens }, WRITE_PATIENCE).await?;
+        self.stores.call(&Unpin { tokens }, PATIENCE).await?;
         Ok(were_open)
     }
 
     /// The open pins.
     pub async fn list_pins(&self) -> Result<Vec<PinStatus>> {
-        self.stores.call(&ListPins, WRITE_PATIENCE).await
+        self.stores.call(&ListPins, PATIENCE).await
     }
 
     /// Releases the pin with this id, and says whether it was open.
     pub async fn release_pin(&self, id: u64) -> Result<bool> {
         let was_open = self.list_pins().await?.iter().any(|pin| pin.id == id);
-        self.stores.call(&ReleasePin { id }, WRITE_PATIENCE).await?;
+        self.stores.call(&ReleasePin { id }, PATIENCE).await?;
         Ok(was_open)
     }
 
     /// Renews this node's lease.
     pub async fn renew(&self, lease: Lease) -> Result<Terms> {
-        self.stores.call(&lease, READ_PATIENCE).await
+        self.stores.call(&lease, PATIENCE).await
     }
 
     /// A position by which the feed has a horizon that is as far on as it can be.
     pub async fn settle_horizon(&self) -> Result<Position> {
-        self.stores.call(&SettleHorizon, LEASE + WRITE_PATIENCE).await
+        self.stores.call(&SettleHorizon, PATIENCE).await
     }
 
     /// Turns cleanup on or off, for the whole cluster.
     pub async fn set_cleanup(&self, automatic: bool) -> Result<()> {
-        self.stores.call(&SetCleanup { automatic }, WRITE_PATIENCE).await
+        self.stores.call(&SetCleanup { automatic }, PATIENCE).await
     }
 
     /// The feed after a position. If there is nothing yet, it waits a while for something.
     pub async fn read_feed(&self, after: Position) -> FeedReply {
         let request = ReadFeed { after };
         loop {
-            // A long wait looks just like a paused leader, so we rely on searches to notice one.
+            // A long wait looks just like a paused leader, so we rely on other calls to notice one.
             let mut guess = self.stores.guess.subscribe();
             tokio::select! {
                 reply = self.stores.call(&request, 2 * LONG_POLL) => match reply {
@@ -124,7 +125,7 @@ impl Database {
 async fn grant_in_rounds(stores: Arc<Stores>, mut waiters: mpsc::Receiver<Waiter>) {
     let mut round = Vec::new();
     while waiters.recv_many(&mut round, MAX_WAITING).await > 0 {
-        let grant = stores.call(&Fresh, READ_PATIENCE).await;
+        let grant = stores.call(&Fresh, PATIENCE).await;
         for waiter in round.drain(..) {
             let _ = waiter.send(grant.clone());
         }
@@ -136,31 +137,17 @@ impl Stores {
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
-        let stores = &self.network.cluster().stores;
-        loop {
-            let guess = *self.guess.borrow();
-            match timeout(patience, self.network.call(stores[guess].id(), request)).await {
-                Ok(Ok(Ok(reply))) => return Ok(reply),
-                Ok(Ok(Err(Refusal::Failed(error)))) => return Err(error),
-                Ok(Ok(Err(Refusal::NotLeading)) | Err(_)) | Err(_) => {}
-            }
-            sleep(RETRY_PAUSE).await;
-            self.move_on_from(guess);
+        let guess = *self.guess.borrow();
+        let judge = |reply| match reply {
+            Ok(reply) => Ok(Ok(reply)),
+            Err(Refusal::Failed(error)) => Ok(Err(error)),
+            Err(Refusal::NotLeading) => Err(NotLeader::default()),
+        };
+        let canvass = Canvass { members: &self.members, guess, patience };
+        let (leader, reply) = canvass.call(&self.network, request, judge).await;
+        if leader != guess {
+            self.guess.send_if_modified(|guess| std::mem::replace(guess, leader) != leader);
         }
-    }
-
-    /// Guesses the next store that is up, unless another caller has moved on already.
-    fn move_on_from(&self, failed: usize) {
-        let stores = &self.network.cluster().stores;
-        let following = |step| (failed + step) % stores.len();
-        let is_up = |&at: &usize| !self.network.is_down(stores[at].id());
-        let next = (1..=stores.len()).map(following).find(is_up).unwrap_or(following(1));
-        self.guess.send_if_modified(|guess| {
-            let moves = *guess == failed && next != failed;
-            if moves {
-                *guess = next;
-            }
-            moves
-        });
+        reply
     }
 }

@@ -8,7 +8,7 @@ use snapdex_protocol::Router;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::NodeReport;
 use snapdex_protocol::to_node::{
-    Append, Applied, ChangeMap, LONG_POLL, NotLeader, Report, Search, WatchMap,
+    Append, Applied, ChangeMap, LONG_POLL, NotLeader, Ping, Report, Search, WatchMap,
 };
 use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_query::Body;
@@ -42,6 +42,7 @@ impl Node {
             .request_with(self, Node::watch_map)
             .request_with(self, Node::report)
             .request_with(self, Node::clean_up)
+            .request(async |Ping| ())
             .request_with(self, Node::search)
             .request_with(self, Node::search_share)
     }

@@ -4,6 +4,7 @@
 //! requests and messages between them. [`to_node`] and [`to_database`] are everything that the
 //! cluster and a database say to each other: whatever speaks them can take the stand-in's place.
 
+mod canvass;
 mod cluster;
 mod folder;
 mod grant;
@@ -16,6 +17,7 @@ pub mod to_node;
 mod transport;
 pub mod upkeep;
 
+pub use canvass::Canvass;
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
 pub use folder::{Folder, FolderError, write_atomically};
 pub use map_copy::MapCopy;

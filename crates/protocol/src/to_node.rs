@@ -21,6 +21,7 @@ requests! {
     WatchMap = 22 => Option<Arc<ClusterMap>>;
     Report = 23 => NodeReport;
     Search = 24 => Result<String>;
+    Ping = 39 => ();
 }
 
 /// Puts a batch in a shard's log. The reply comes once a majority has it on disk.
@@ -88,3 +89,7 @@ pub struct Search {
     /// The snapshot, which stays open until the reply has come.
     pub snapshot: Snapshot,
 }
+
+/// Tells a node that is busy with a long request from one that is paused or cut off.
+#[derive(Serialize, Deserialize)]
+pub struct Ping;
