@@ -23,7 +23,8 @@ use serde::{Deserialize, Serialize};
 pub struct Doc(pub u32);
 
 /// A term's place among those of one field of one part.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
+#[repr(transparent)]
 pub struct Ordinal(pub u32);
 
 impl Doc {

@@ -3,6 +3,8 @@
 //! An array is kept once, as it was written, because `_source` needs its order, repeats and NULLs.
 //! Counting wants none of those, so each element says whether it is to be counted.
 
+use bytemuck::{cast_slice, cast_slice_mut};
+
 use super::lane::Lane;
 use super::strings::Spans;
 use crate::ids::{Doc, Ordinal};
@@ -49,13 +51,34 @@ impl Keywords<'_> {
     /// Replaces `ordinals` with each doc's [`first`](Self::first), or [`Ordinal::NULL`]. The loads
     /// overlap, so this is the way to read scattered docs.
     pub fn gather(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>) {
-        let codes = self.codes;
-        ordinals.clear();
         if self.is_array() {
-            ordinals.extend(docs.iter().map(|&doc| self.first(doc).unwrap_or(Ordinal::NULL)));
-        } else {
-            ordinals.extend(docs.iter().map(|doc| Ordinal(codes.get(doc.index()) as u32)));
+            ordinals.clear();
+            return ordinals
+                .extend(docs.iter().map(|&doc| self.first(doc).unwrap_or(Ordinal::NULL)));
         }
+        ordinals.resize(docs.len(), Ordinal::NULL);
+        self.codes.gather_low(cast_slice(docs), cast_slice_mut(ordinals));
+    }
+
+    /// Replaces `ordinals` with the distinct values of each doc in turn, among which there may be
+    /// any number of [`Ordinal::NULL`]s.
+    pub fn gather_all(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>) {
+        let Some(spans) = &self.spans else { return self.gather(docs, ordinals) };
+        let Some(places) = spans.places(cast_slice(docs)) else {
+            ordinals.clear();
+            return docs.iter().for_each(|&doc| self.each(doc, |ordinal| ordinals.push(ordinal)));
+        };
+        ordinals.resize(places.len(), Ordinal::NULL);
+        self.codes.gather_low(&places, cast_slice_mut(ordinals));
+        for ordinal in ordinals {
+            *ordinal = Element::from_code(ordinal.0.into()).counted().unwrap_or(Ordinal::NULL);
+        }
+    }
+
+    /// Starts to fetch what a gather of these docs will read first.
+    #[inline]
+    pub fn prefetch(&self, docs: &[Doc]) {
+        self.spans.as_ref().map_or(&self.codes, |spans| &spans.ends).prefetch(cast_slice(docs));
     }
 
     /// An array as it was written.
@@ -113,8 +136,7 @@ impl Lengths<'_> {
 
     /// Replaces `lengths` with each doc's.
     pub fn gather(&self, docs: &[Doc], lengths: &mut Vec<u32>) {
-        let lane = self.lengths;
-        lengths.clear();
-        lengths.extend(docs.iter().map(|doc| lane.get(doc.index()) as u32));
+        lengths.resize(docs.len(), 0);
+        self.lengths.gather_low(cast_slice(docs), lengths);
     }
 }

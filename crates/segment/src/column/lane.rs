@@ -17,12 +17,12 @@ use super::bits::Coding;
 /// A lane does not know its length. Reading past its end gives some integer, and never panics.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lane<'a> {
-    bytes: &'a [u8],
-    stride_bits: usize,
-    offset_bits: usize,
-    mask: u64,
-    base: i64,
-    step: i64,
+    pub(super) bytes: &'a [u8],
+    pub(super) stride_bits: usize,
+    pub(super) offset_bits: usize,
+    pub(super) mask: u64,
+    pub(super) base: i64,
+    pub(super) step: i64,
 }
 
 impl<'a> Lane<'a> {

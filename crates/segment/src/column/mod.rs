@@ -5,6 +5,7 @@
 //! so nothing that reads a column asks where it came from.
 
 mod bits;
+mod gather;
 mod keys;
 mod keywords;
 mod lane;

@@ -16,6 +16,7 @@
 
 use std::ops::RangeInclusive;
 
+use bytemuck::cast_slice;
 use snapdex_schema::{FieldType, Value};
 
 use super::lane::{GrowingLane, Lane, partition_point};
@@ -75,9 +76,20 @@ impl<'a> Numbers<'a> {
     /// Replaces `numbers` with [`narrow`](Self::narrow) of each doc. The loads overlap, so this is
     /// the way to read scattered docs.
     pub fn gather(&self, docs: &[Doc], numbers: &mut Vec<i64>) {
-        let low = self.low;
-        numbers.clear();
-        numbers.extend(docs.iter().map(|doc| low.get(doc.index())));
+        numbers.resize(docs.len(), 0);
+        self.low.gather(cast_slice(docs), numbers);
+    }
+
+    /// The same for the lowest 32 bits of each, which is quicker.
+    pub fn gather_low(&self, docs: &[Doc], numbers: &mut Vec<u32>) {
+        numbers.resize(docs.len(), 0);
+        self.low.gather_low(cast_slice(docs), numbers);
+    }
+
+    /// Starts to fetch what a gather of these docs will read.
+    #[inline]
+    pub fn prefetch(&self, docs: &[Doc]) {
+        self.low.prefetch(cast_slice(docs));
     }
 
     /// Keeps the docs whose number is in `range`.
@@ -89,10 +101,17 @@ impl<'a> Numbers<'a> {
         if !range.contains(&least.into()) {
             return docs.clear();
         }
-        let low = self.low;
-        Doc::retain(docs, |doc| {
-            low.get(doc.index()).wrapping_sub(least) as u64 <= most.abs_diff(least)
-        });
+        let (mut numbers, mut kept) = ([0; 128], 0);
+        for first in (0..docs.len()).step_by(numbers.len()) {
+            let numbers = &mut numbers[..(docs.len() - first).min(128)];
+            self.low.gather(cast_slice(&docs[first..][..numbers.len()]), numbers);
+            let docs = &mut docs[..];
+            for (number, at) in numbers.iter().zip(first..) {
+                docs[kept] = docs[at];
+                kept += usize::from(number.wrapping_sub(least) as u64 <= most.abs_diff(least));
+            }
+        }
+        docs.truncate(kept);
     }
 
     /// The docs whose number is in `range`, by number and then by doc, if the part can find them

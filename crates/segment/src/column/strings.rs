@@ -26,6 +26,38 @@ impl<'a> Spans<'a> {
         index.checked_sub(1).map_or(0, |before| self.end(before))..self.end(index)
     }
 
+    /// All that lies in some spans, one after another, unless 32 bits cannot number it.
+    pub fn places(&self, spans: &[u32]) -> Option<Vec<u32>> {
+        // Most spans are no longer than this. Writing so many places for each, and stepping back
+        // over those too many, saves a branch that cannot be predicted.
+        const SHORT: usize = 8;
+        u32::try_from(self.end(*spans.iter().max()? as usize)).ok()?;
+        let before: Vec<_> = spans.iter().map(|span| span.saturating_sub(1)).collect();
+        let (mut starts, ends) = (self.low_ends(&before), self.low_ends(spans));
+        starts.iter_mut().zip(spans).for_each(|(start, &span)| *start *= u32::from(span > 0));
+        let runs =
+            || starts.iter().zip(&ends).map(|(&start, &end)| (start, end.saturating_sub(start)));
+        let mut places = vec![0; runs().map(|(_, len)| len as usize).sum::<usize>() + SHORT];
+        let mut filled = 0;
+        for (start, len) in runs() {
+            let first: [u32; SHORT] = std::array::from_fn(|at| start.wrapping_add(at as u32));
+            places[filled..][..SHORT].copy_from_slice(&first);
+            (SHORT as u32..len).for_each(|at| places[filled + at as usize] = start + at);
+            filled += len as usize;
+        }
+        places.truncate(filled);
+        Some(places)
+    }
+
+    fn low_ends(&self, spans: &[u32]) -> Vec<u32> {
+        let blocks: Vec<_> = spans.iter().map(|span| span / Self::BLOCK as u32).collect();
+        let (mut bases, mut ends) = (vec![0; spans.len()], vec![0; spans.len()]);
+        self.bases.gather_low(&blocks, &mut bases);
+        self.ends.gather_low(spans, &mut ends);
+        ends.iter_mut().zip(bases).for_each(|(end, base)| *end = end.wrapping_add(base));
+        ends
+    }
+
     #[inline]
     fn end(&self, index: usize) -> usize {
         self.bases.get(index / Self::BLOCK).wrapping_add(self.ends.get(index)) as usize

@@ -16,7 +16,7 @@ const SYNC_EVERY_BYTES: usize = 8 << 20;
 
 /// How wide the lanes that lie among each other may be together. Wider records bring fields that
 /// nobody counts into the cache, and slow the scanning of any one lane: see `journal/segment-format.md`.
-const RECORD_BITS: u16 = 64;
+const RECORD_BITS: u16 = 96;
 
 /// Lanes wider than this lie alone. They are ids and measurements, and seldom what is counted.
 const SHARED_LANE_BITS: u8 = 32;

@@ -138,6 +138,11 @@ fn check_numbers(numbers: Numbers<'_>, values: &[&Value]) {
 fn check_keywords(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&Value]) {
     let (keywords, terms) = (reader.keywords(field), reader.terms(field));
     let (docs, mut gathered) = (docs(values.len()), Vec::new());
+    let mut all = Vec::new();
+    docs.iter().for_each(|&doc| keywords.each(doc, |ordinal| all.push(ordinal)));
+    keywords.gather_all(&docs, &mut gathered);
+    gathered.retain(|&ordinal| ordinal != Ordinal::NULL);
+    assert_eq!(gathered, all);
     keywords.gather(&docs, &mut gathered);
     for (&doc, value) in docs.iter().zip(values) {
         let mut found = Vec::new();
