@@ -13,6 +13,7 @@
 //! A state is immutable, so what was proved of it stays true for as long as a search holds it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -144,6 +145,14 @@ impl State {
     /// How far the feed has been applied.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// Moves to the end of `lull`, a stretch of the feed with no record for this shard, if all that
+    /// came before it has been applied.
+    pub fn pass(&mut self, lull: Range<Position>) {
+        if lull.contains(&self.position) {
+            self.position = lull.end;
+        }
     }
 
     /// Whether the base is complete, and the replica has not failed.

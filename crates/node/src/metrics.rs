@@ -22,6 +22,7 @@ pub struct Metrics {
     feed_batches: Counter,
     feed_records: Counter,
     feed_bytes: Counter,
+    feed_deliveries: Counter,
 }
 
 impl Default for Metrics {
@@ -33,6 +34,7 @@ impl Default for Metrics {
             feed_batches: Counter::default(),
             feed_records: Counter::default(),
             feed_bytes: Counter::default(),
+            feed_deliveries: Counter::default(),
         }
     }
 }
@@ -48,7 +50,8 @@ impl Metrics {
         result
     }
 
-    pub fn count_feed(&self, batch: &FeedBatch) {
+    pub fn count_feed(&self, batch: &FeedBatch, deliveries: usize) {
+        self.feed_deliveries.inc_by(deliveries as u64);
         self.feed_batches.inc();
         self.feed_records.inc_by(batch.records.len() as u64);
         self.feed_bytes.inc_by(postcard::experimental::serialized_size(batch).unwrap_or(0) as u64);
@@ -69,6 +72,8 @@ impl Metrics {
         registry.register("feed_batches", "Batches of the feed", self.feed_batches.clone());
         registry.register("feed_records", "Records in those batches", self.feed_records.clone());
         registry.register("feed_bytes", "Size of those batches", self.feed_bytes.clone());
+        let woken = "Times that a replica was woken for one";
+        registry.register("feed_deliveries", woken, self.feed_deliveries.clone());
 
         let mut each_replica = |name, help, figure: fn(&ReplicaReport) -> u64| {
             let family = Family::<Labels, Gauge>::default();

@@ -3,6 +3,7 @@
 //! It hands the replica its two inputs, the shard's Raft log and the feed, runs the replica's disk
 //! work on other threads, and publishes each new state for searches to read without a lock.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use rand::seq::IndexedRandom;
 use snapdex_consensus::{Event, Events, Group};
 use snapdex_index::{Cleanup, Done, IndexError, Job, Replica, State};
-use snapdex_mvcc::{Position, ShardId};
+use snapdex_mvcc::{FeedBatch, Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::status::CleanupStatus;
 use snapdex_protocol::to_database::FeedReply;
@@ -24,7 +25,7 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::feed::Inbox;
+use super::feed::{Inbox, Lull};
 use super::jobs::{JobSlots, Slots};
 use crate::database::Database;
 
@@ -106,9 +107,10 @@ impl Driver {
         let mut reading: Option<BoxFuture<FeedReply>> = None;
         let mut cleanup_wanted = self.cleanup_wanted.subscribe();
         cleanup_wanted.mark_changed();
+        let mut lull = inbox.lull.clone();
         loop {
             let received = self.replica.received();
-            let is_reading = reading.is_some();
+            let (is_reading, is_awaited) = (reading.is_some(), cleanup_wanted.borrow().is_some());
             tokio::select! {
                 event = events.next(), if !self.replica.is_backlogged() => self.take(event).await?,
                 batch = inbox.next(received), if !is_reading => {
@@ -128,12 +130,14 @@ impl Driver {
                 }
                 Some(done) = self.jobs.join_next() => self.finish(done??)?,
                 _ = checkpoints.tick() => {
+                    self.pass(&mut lull);
                     self.start_checkpoint();
                     self.start_merge();
                 }
                 _ = cleanup_wanted.changed() => {}
+                () = lull.changed(), if is_awaited => {}
             }
-            self.start_wanted_cleanup();
+            self.start_wanted_cleanup(&mut lull);
             self.advance_errand();
             if self.replica.seal_is_due() {
                 self.start_checkpoint();
@@ -147,16 +151,22 @@ impl Driver {
         self.published.send_replace(Published::of(&self.replica, durable_position, self.errand));
     }
 
+    /// Moves the replica past the feed that it was not sent, unless it has yet to get that far.
+    fn pass(&mut self, lull: &mut Lull) {
+        let Range { start: after, end: through } = lull.stretch();
+        let _ = self.replica.feed(&FeedBatch { after, through, records: Vec::new() });
+    }
+
     /// Whoever sees that the wish has been taken also sees that the work has begun.
-    fn start_wanted_cleanup(&mut self) {
-        let wanted = *self.cleanup_wanted.borrow();
-        if wanted.is_some_and(|through| through <= self.replica.state().position()) {
+    fn start_wanted_cleanup(&mut self, lull: &mut Lull) {
+        let Some(through) = *self.cleanup_wanted.borrow() else { return };
+        self.pass(lull);
+        if through <= self.replica.state().position() {
             self.replica.request_cleanup();
             self.errand = Errand::Removing;
             self.start_merge();
             self.publish();
-            self.cleanup_wanted
-                .send_if_modified(|now| now.take_if(|at| Some(*at) == wanted).is_some());
+            self.cleanup_wanted.send_if_modified(|now| now.take_if(|at| *at == through).is_some());
         }
     }
 

@@ -1,10 +1,25 @@
 //! The node's one subscription to the feed, dealt out to its replicas.
 //!
+//! A replica is sent only the records that concern it, and is not even woken for a batch that has
+//! none. Yet it must prove that it has missed nothing up to a snapshot's position. So the node keeps
+//! one position for all, how far it has dealt, and one for each, where it last dealt to that replica.
+//! Between the two lies the replica's *lull*:
+//!
+//! ```text
+//!   the feed     ─▪──▫──▫──▪──▫─┃─▫──▫──▫──▫─┃        ▪ concerns the shard
+//!                             since        dealt
+//! ```
+//!
+//! Whoever finds a replica at the start of its lull may take it to be at the end. The work for a
+//! batch is thus in proportion to its commits, however many replicas the node has.
+//!
 //! Each replica has its own position, which is saved with its files. One that has fallen behind the
 //! subscription, by restarting or by overflowing its inbox, sees a gap and reads the feed by itself
-//! until it is level again. So nothing here needs to be reliable.
+//! until it is level again. So an inbox need not be reliable.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -21,18 +36,26 @@ const INBOX_BATCHES: usize = 1024;
 #[derive(Default)]
 pub struct Feed {
     subscribers: Mutex<HashMap<ShardId, Subscriber>>,
-    /// Every inbox has been offered the feed up to here.
+    /// Every inbox has been offered its records up to here. It moves under the lock.
     dealt: watch::Sender<Position>,
 }
 
 struct Subscriber {
     inbox: mpsc::Sender<FeedBatch>,
+    lull_since: Arc<AtomicU64>,
     records: Vec<Arc<FeedRecord>>,
 }
 
 /// One replica's part of the subscription.
 pub struct Inbox {
     batches: mpsc::Receiver<FeedBatch>,
+    pub lull: Lull,
+}
+
+/// The latest stretch of the feed, as far back as it has no record for one shard.
+#[derive(Clone)]
+pub struct Lull {
+    since: Arc<AtomicU64>,
     dealt: watch::Receiver<Position>,
 }
 
@@ -40,8 +63,12 @@ impl Feed {
     /// Starts dealing to `shard`, until the inbox is dropped.
     pub fn subscribe(&self, shard: ShardId) -> Inbox {
         let (inbox, batches) = mpsc::channel(INBOX_BATCHES);
-        self.subscribers.lock().insert(shard, Subscriber { inbox, records: Vec::new() });
-        Inbox { batches, dealt: self.dealt.subscribe() }
+        let mut subscribers = self.subscribers.lock();
+        let since = Arc::new(AtomicU64::new(self.dealt.borrow().0));
+        subscribers.retain(|_, subscriber| !subscriber.inbox.is_closed());
+        let subscriber = Subscriber { inbox, lull_since: since.clone(), records: Vec::new() };
+        subscribers.insert(shard, subscriber);
+        Inbox { batches, lull: Lull { since, dealt: self.dealt.subscribe() } }
     }
 
     /// Follows the feed from the present on. It never ends.
@@ -53,33 +80,61 @@ impl Feed {
                 FeedReply::Batch(batch) => batch,
                 FeedReply::Trimmed(at) => FeedBatch { after: at, through: at, records: Vec::new() },
             };
-            metrics.count_feed(&batch);
-            self.deal(&batch);
+            metrics.count_feed(&batch, self.deal(&batch));
             reply = database.read_feed(batch.through).await;
         }
     }
 
-    fn deal(&self, batch: &FeedBatch) {
+    /// Returns how many replicas it woke.
+    fn deal(&self, batch: &FeedBatch) -> usize {
         let mut subscribers = self.subscribers.lock();
+        if batch.after > *self.dealt.borrow() {
+            subscribers.values_mut().for_each(|each| each.skip_to(batch.after));
+        }
+        let mut concerned = Vec::new();
+        let mut add = |shard: ShardId, subscriber: &mut Subscriber, record: &Arc<FeedRecord>| {
+            concerned.extend(subscriber.records.is_empty().then_some(shard));
+            subscriber.records.push(record.clone());
+        };
         for record in &batch.records {
-            match &record.event {
-                Event::Commit(commit) => {
-                    for mark in commit.marks.iter() {
-                        if let Some(subscriber) = subscribers.get_mut(&mark.shard) {
-                            subscriber.records.push(record.clone());
-                        }
+            if let Event::Commit(commit) = &record.event {
+                for mark in commit.marks.iter() {
+                    if let Some(subscriber) = subscribers.get_mut(&mark.shard) {
+                        add(mark.shard, subscriber, record);
                     }
                 }
-                Event::Incarnation(_) | Event::Horizon(_) => {
-                    subscribers.values_mut().for_each(|each| each.records.push(record.clone()));
-                }
+            } else {
+                subscribers.iter_mut().for_each(|(shard, each)| add(*shard, each, record));
             }
         }
-        subscribers.retain(|_, Subscriber { inbox, records }| {
-            let _ = inbox.try_send(FeedBatch { records: std::mem::take(records), ..*batch });
-            !inbox.is_closed()
-        });
+        for shard in &concerned {
+            subscribers.entry(*shard).and_modify(|subscriber| subscriber.offer(batch.through));
+        }
         self.dealt.send_replace(batch.through);
+        concerned.len()
+    }
+}
+
+impl Subscriber {
+    /// Sends the records that have gathered, and begins a new lull whether or not they arrive.
+    fn offer(&mut self, through: Position) {
+        let after = Position(self.lull_since.load(SeqCst));
+        let records = std::mem::take(&mut self.records);
+        let _ = self.inbox.try_send(FeedBatch { after, through, records });
+        self.lull_since.store(through.0, SeqCst);
+    }
+
+    /// The subscription has missed what came before `position`. The replica is woken to notice.
+    fn skip_to(&mut self, position: Position) {
+        self.lull_since.store(position.0, SeqCst);
+        self.offer(position);
+    }
+}
+
+impl Drop for Subscriber {
+    /// Nobody looks out for the shard's records any more, so a lull that is still held is over.
+    fn drop(&mut self) {
+        self.lull_since.store(u64::MAX, SeqCst);
     }
 }
 
@@ -87,11 +142,110 @@ impl Inbox {
     /// The next batch for a replica that has the feed up to `received`, or `None` if it must read
     /// the feed by itself. It is cancel-safe.
     pub async fn next(&mut self, received: Position) -> Option<FeedBatch> {
-        // The position is read first: batches are in the inbox before it moves.
-        let dealt = *self.dealt.borrow();
-        if received < dealt && self.batches.is_empty() {
+        // The lull is read first: batches are in the inbox before it moves.
+        if received.0 < self.lull.since.load(SeqCst) && self.batches.is_empty() {
             return None;
         }
         self.batches.recv().await.filter(|batch| batch.after <= received)
+    }
+}
+
+impl Lull {
+    /// No record after its start and through its end concerns the shard.
+    pub fn stretch(&mut self) -> Range<Position> {
+        // In this order, the start is at least as new as the end.
+        let dealt = *self.dealt.borrow_and_update();
+        Position(self.since.load(SeqCst))..dealt
+    }
+
+    /// Waits until the feed has moved on from the last [`stretch`](Self::stretch).
+    pub async fn changed(&mut self) {
+        if self.dealt.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use proptest::prelude::*;
+    use snapdex_mvcc::{Commit, Generation, Horizon, Incarnation, Marks, Serial, Writer};
+
+    use super::*;
+
+    fn shard(number: u16) -> ShardId {
+        ShardId { generation: Generation(1), number }
+    }
+
+    /// A commit to one shard, or else a horizon.
+    fn record(position: u64, to: Option<u16>) -> Arc<FeedRecord> {
+        let event = to.map_or(Event::Horizon(Horizon::default()), |number| {
+            let mut marks = Marks::default();
+            marks.advance(shard(number), Serial(position));
+            let writer = Writer { incarnation: Incarnation(1), id: position };
+            Event::Commit(Commit { writer, rolled_back: Default::default(), marks })
+        });
+        Arc::new(FeedRecord { position: Position(position), event })
+    }
+
+    fn batch(position: u64, to: Option<u16>) -> FeedBatch {
+        let (after, through) = (Position(position - 1), Position(position));
+        FeedBatch { after, through, records: vec![record(position, to)] }
+    }
+
+    #[test]
+    fn a_commit_wakes_only_the_replicas_that_it_changed() {
+        let feed = Feed::default();
+        let mut inboxes: Vec<_> = (0..1000).map(|number| feed.subscribe(shard(number))).collect();
+        assert_eq!(feed.deal(&batch(1, Some(7))), 1);
+        assert_eq!(inboxes.iter().filter(|inbox| !inbox.batches.is_empty()).count(), 1);
+        assert_eq!(inboxes[8].lull.stretch(), Position(0)..Position(1));
+    }
+
+    #[test]
+    fn a_replica_whose_inbox_overflowed_has_no_lull_and_reads_by_itself() {
+        let (feed, last) = (Feed::default(), INBOX_BATCHES as u64 + 1);
+        let mut inbox = feed.subscribe(shard(0));
+        (1..=last).for_each(|position| _ = feed.deal(&batch(position, Some(0))));
+        feed.deal(&batch(last + 1, Some(1)));
+        let mut received = Position(0);
+        while let Some(batch) = inbox.next(received).now_or_never().expect("it must not wait") {
+            received = batch.through;
+        }
+        assert_eq!((received.0, inbox.lull.stretch().start.0), (last - 1, last));
+    }
+
+    proptest! {
+        /// Each step is a record, whether the subscription misses it, and whether the shard is
+        /// subscribed anew.
+        #[test]
+        fn neither_a_lull_nor_a_batch_hides_a_record(
+            steps in prop::collection::vec(
+                (prop::option::weighted(0.9, 0..4_u16), prop::bool::weighted(0.1), prop::bool::weighted(0.05)),
+                1..100,
+            ),
+        ) {
+            let (feed, mut ours, mut lulls) = (Feed::default(), Vec::new(), Vec::new());
+            let mut inbox = feed.subscribe(shard(0));
+            for ((to, is_missed, is_reopened), position) in steps.into_iter().zip(1..) {
+                ours.extend(to.is_none_or(|number| number == 0).then_some(Position(position)));
+                let within = |after: Position, through: Position| {
+                    ours.iter().copied().filter(move |at| after < *at && *at <= through)
+                };
+                if is_reopened {
+                    lulls.push(std::mem::replace(&mut inbox, feed.subscribe(shard(0))).lull);
+                }
+                if !is_missed {
+                    feed.deal(&batch(position, to));
+                }
+                while let Ok(FeedBatch { after, through, records }) = inbox.batches.try_recv() {
+                    prop_assert!(records.iter().map(|it| it.position).eq(within(after, through)));
+                }
+                for stretch in lulls.iter_mut().chain([&mut inbox.lull]).map(Lull::stretch) {
+                    prop_assert_eq!(within(stretch.start, stretch.end).count(), 0);
+                }
+            }
+        }
     }
 }

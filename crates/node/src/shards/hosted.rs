@@ -10,9 +10,10 @@ use snapdex_protocol::status::ReplicaReport;
 use snapdex_protocol::to_node::{Applied, NotLeader};
 use snapdex_protocol::upkeep::Cleaned;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::driver::{Errand, Published};
+use super::feed::Lull;
 use crate::group;
 
 /// A handle on an open replica.
@@ -20,17 +21,24 @@ pub struct Hosted {
     shard: ShardId,
     group: Group,
     published: watch::Receiver<Published>,
+    lull: Lull,
     /// The last position at which it kept a search waiting in vain.
     missed: AtomicU64,
     pub(super) cleanup_wanted: watch::Sender<Option<Position>>,
 }
 
 impl Hosted {
-    pub(super) fn new(shard: ShardId, group: Group, published: watch::Receiver<Published>) -> Self {
+    pub(super) fn new(
+        shard: ShardId,
+        group: Group,
+        published: watch::Receiver<Published>,
+        lull: Lull,
+    ) -> Self {
         Hosted {
             shard,
             group,
             published,
+            lull,
             missed: AtomicU64::new(0),
             cleanup_wanted: watch::Sender::default(),
         }
@@ -47,16 +55,28 @@ impl Hosted {
 
     /// Waits for a state that proves itself caught up to `snapshot`.
     pub async fn proven(&self, snapshot: &Snapshot, until: Instant) -> Result<State, Unproven> {
-        let mut published = self.published.clone();
+        let state =
+            self.state(until, |state| state.proves(snapshot) != Err(Unproven::Behind)).await;
+        let verdict = state.proves(snapshot);
+        if verdict == Err(Unproven::Behind) {
+            self.missed.store(snapshot.position.max(snapshot.signature.since).0, Relaxed);
+        }
+        verdict.map(|()| state)
+    }
+
+    /// The first state that `will_do`, or the latest when the time is up.
+    async fn state(&self, until: Instant, will_do: impl Fn(&State) -> bool) -> State {
+        let (mut published, mut lull) = (self.published.clone(), self.lull.clone());
         loop {
-            let state = published.borrow_and_update().state.clone();
-            match state.proves(snapshot) {
-                Err(Unproven::Behind) => {}
-                verdict => return verdict.map(|()| state),
+            let mut state = published.borrow_and_update().state.clone();
+            state.pass(lull.stretch());
+            if will_do(&state) {
+                return state;
             }
-            if !matches!(timeout_at(until, published.changed()).await, Ok(Ok(()))) {
-                self.missed.store(snapshot.position.max(snapshot.signature.since).0, Relaxed);
-                return Err(Unproven::Behind);
+            tokio::select! {
+                Ok(()) = published.changed() => {}
+                () = lull.changed() => {}
+                () = sleep_until(until) => return state,
             }
         }
     }
@@ -64,8 +84,11 @@ impl Hosted {
     /// Whether it has made up for the last time that it was late. This only steers searches.
     pub fn seems_current(&self) -> bool {
         let missed = Position(self.missed.load(Relaxed));
-        let state = &self.published.borrow().state;
-        missed == Position(0) || (state.is_ready() && state.position() >= missed)
+        missed == Position(0) || {
+            let mut state = self.published.borrow().state.clone();
+            state.pass(self.lull.clone().stretch());
+            state.is_ready() && state.position() >= missed
+        }
     }
 
     /// Has the replica remove all that it can, if it is given a position to wait for first, and
@@ -90,11 +113,9 @@ impl Hosted {
 
     /// How the replica is, once it has reached `expected` or the time is up.
     pub async fn report(&self, expected: Option<&Snapshot>, until: Instant) -> ReplicaReport {
-        let mut published = self.published.clone();
         let position = expected.map_or(Position(0), |snapshot| snapshot.position);
-        let reached = published.wait_for(|now| now.state.position() >= position);
-        drop(timeout_at(until, reached).await);
-        let Published { state, durable_position, .. } = published.borrow().clone();
+        let state = self.state(until, |state| state.position() >= position).await;
+        let durable_position = self.published.borrow().durable_position;
         let (stats, proof) = (state.stats(), expected.map(|snapshot| state.proves(snapshot)));
         ReplicaReport {
             shard: self.shard,

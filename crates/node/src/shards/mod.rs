@@ -156,7 +156,8 @@ impl Shards {
 
         let durable_position = replica.checkpoint().position;
         let published = watch::Sender::new(Published::of(&replica, durable_position, Errand::None));
-        let hosted = Hosted::new(shard, group.clone(), published.subscribe());
+        let inbox = self.feed.subscribe(shard);
+        let hosted = Hosted::new(shard, group.clone(), published.subscribe(), inbox.lull.clone());
         let cleanup_wanted = hosted.cleanup_wanted.clone();
         self.open.write().insert(shard, Arc::new(hosted));
         self.opened.send_replace(());
@@ -176,7 +177,7 @@ impl Shards {
             jobs: JoinSet::new(),
             published,
         };
-        driver.run(events, self.feed.subscribe(shard), stop).await?;
+        driver.run(events, inbox, stop).await?;
         self.open.write().remove(&shard);
         block_in_place(|| self.delete(shard))
     }
