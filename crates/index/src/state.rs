@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
     Horizon, Incarnation, Own, Position, Serial, ShardId, Signature, Snapshot, Writer,
 };
-use snapdex_segment::{Part, View};
+use snapdex_segment::{Part, Segment, View, are_sound};
 
 use crate::error::Unproven;
 use crate::ledger::Ledger;
@@ -140,6 +140,17 @@ impl State {
         }
         views.retain(|view| view.count() > 0);
         Ok(views)
+    }
+
+    /// Whether its segments are still as they were written. Ask before reading them, and again
+    /// before using what was read.
+    pub fn is_sound(&self) -> bool {
+        are_sound(self.segments())
+    }
+
+    /// The segments that it reads.
+    pub fn segments(&self) -> impl Iterator<Item = &Segment> {
+        self.ledgers.iter().filter_map(|ledger| ledger.part().segment())
     }
 
     /// How far the feed has been applied.

@@ -31,7 +31,7 @@ pub use error::SegmentError;
 pub use ids::{Doc, Ordinal};
 pub use part::Part;
 pub use reader::Reader;
-pub use segment::Segment;
+pub use segment::{Segment, are_sound};
 pub use tail::Tail;
 pub use terms::{Postings, Terms};
 pub use view::{FieldTotals, View};

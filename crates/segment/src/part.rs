@@ -29,6 +29,14 @@ impl Part {
         }
     }
 
+    /// The segment, if it is one.
+    pub fn segment(&self) -> Option<&Segment> {
+        match self {
+            Part::Tail(_) => None,
+            Part::Segment(segment) => Some(segment),
+        }
+    }
+
     /// The mapping that its rows follow.
     pub fn mapping(&self) -> &Arc<Mapping> {
         match self {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use snapdex_index::Unproven;
+use snapdex_index::{State, Unproven};
 use snapdex_mvcc::{Generation, ShardId, Snapshot};
 use snapdex_protocol::map::Layout;
 use snapdex_protocol::requests;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{Partial, Round};
-use snapdex_segment::View;
+use snapdex_segment::{View, are_sound};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
@@ -113,19 +113,32 @@ impl Executor {
         if !behind.is_empty() {
             return Err(Setback::Behind(behind));
         }
+        expect_sound(shards, &states)?;
 
         let core = self.cores.clone().acquire_owned().await;
+        let read = states.clone();
         let result = tokio::task::spawn_blocking(move || {
             let _core = core;
             let mut views = Vec::new();
-            for state in states {
+            for state in read {
                 views.extend(state.views(&snapshot).map_err(refusal)?);
             }
             work(&views)
         });
         let failed = |_| ErrorKind::Unavailable.because("the search failed; see the node's log");
-        Ok(result.await.map_err(failed)??)
+        let result = result.await;
+        expect_sound(shards, &states)?;
+        Ok(result.map_err(failed)??)
     }
+}
+
+/// Whatever came of reading a damaged segment is thrown away, and other replicas are tried.
+fn expect_sound(shards: &[u16], states: &[State]) -> Result<(), Setback> {
+    if are_sound(states.iter().flat_map(State::segments)) {
+        return Ok(());
+    }
+    let damaged = shards.iter().zip(states).filter(|(_, state)| !state.is_sound());
+    Err(Setback::Behind(damaged.map(|(&number, _)| number).collect()))
 }
 
 fn refusal(unproven: Unproven) -> Error {

@@ -10,13 +10,14 @@
 //! which its words cannot give back, is kept a second time.
 //!
 //! The checksum covers the whole file and is verified on opening, so reads after that need not
-//! return errors.
+//! return errors. Whoever reads a segment asks afterwards whether it [is still sound](are_sound).
 
 pub(crate) mod key_table;
 pub(crate) mod layout;
+mod tripwire;
 
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use memmap2::Mmap;
@@ -26,6 +27,7 @@ use self::key_table::KeyTable;
 use self::layout::{
     FORMAT, FieldLayout, KeysLayout, LaneId, Layout, MAGIC, SpansLayout, StringsLayout, TermsLayout,
 };
+use self::tripwire::{Look, Tripwire};
 use crate::column::{KeyRef, Keys, Keywords, Lane, Lengths, Numbers, Spans, Stored, Strings};
 use crate::error::SegmentError;
 use crate::ids::Doc;
@@ -36,24 +38,41 @@ pub struct Segment {
     bytes: Mmap,
     layout: Layout,
     mapping: Arc<Mapping>,
+    path: PathBuf,
+    tripwire: Tripwire,
 }
 
 impl Segment {
     /// Opens the file, and verifies that it is whole and was written for `mapping`.
     pub fn open(path: &Path, mapping: Arc<Mapping>) -> Result<Segment, SegmentError> {
         let file = File::open(path).map_err(SegmentError::io(path))?;
-        // SAFETY: nothing writes to a segment's file once it is complete. `write` replaces a file
-        // by unlinking it, which leaves this one's contents alone.
+        // SAFETY: we never write to a segment's file once it is complete. `write` replaces a file
+        // by unlinking it, which leaves this one's contents alone. If another program writes to
+        // it, what was read meanwhile is thrown away.
         let bytes = unsafe { Mmap::map(&file) }.map_err(SegmentError::io(path))?;
         // Matches are scattered, so with small pages most of them would miss the TLB. This is a
         // hint, and a kernel that refuses it is only slower.
         #[cfg(target_os = "linux")]
         let _ = bytes.advise(memmap2::Advice::HugePage);
+        let tripwire = Tripwire::set(path, file).map_err(SegmentError::io(path))?;
         let layout = read_layout(path, &bytes)?;
         if layout.mapping != *mapping || layout.fields.len() != mapping.fields.len() {
             return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));
         }
-        Ok(Segment { bytes, layout, mapping })
+        Ok(Segment { bytes, layout, mapping, path: path.into(), tripwire })
+    }
+
+    /// Verifies the checksum again, unless the segment is already known not to be sound.
+    pub fn verify(&self) -> Result<(), SegmentError> {
+        if !are_sound([self]) {
+            return Err(SegmentError::damaged(&self.path, "has changed since it was opened"));
+        }
+        checked(&self.path, &self.bytes).map(drop).inspect_err(|_| self.condemn())
+    }
+
+    /// Notes that the file has been found damaged, so that nothing read from it is used.
+    pub fn condemn(&self) {
+        self.tripwire.trip();
     }
 
     /// The file's size.
@@ -160,17 +179,35 @@ impl Segment {
     }
 }
 
-fn read_layout(path: &Path, bytes: &[u8]) -> Result<Layout, SegmentError> {
+/// Whether none of the segments has been written to or condemned, so that what has been read from
+/// them so far may be used. It costs about one system call.
+pub fn are_sound<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> bool {
+    let look = Look::now();
+    segments.into_iter().all(|segment| segment.tripwire.holds(look))
+}
+
+/// All that the checksum covers, if it is right.
+fn checked<'a>(path: &Path, bytes: &'a Mmap) -> Result<&'a [u8], SegmentError> {
+    // To touch a page that the disk cannot deliver would raise a signal.
+    let paged_in = bytes.advise(memmap2::Advice::PopulateRead);
+    if paged_in.is_err_and(|error| error.raw_os_error() == Some(nix::libc::EFAULT)) {
+        return Err(SegmentError::damaged(path, "cannot be read"));
+    }
+    bytes
+        .split_last_chunk()
+        .filter(|(summed, sum)| crc32fast::hash(summed) == u32::from_le_bytes(**sum))
+        .map(|(summed, _)| summed)
+        .ok_or_else(|| SegmentError::damaged(path, "fails its checksum"))
+}
+
+fn read_layout(path: &Path, bytes: &Mmap) -> Result<Layout, SegmentError> {
+    let summed = checked(path, bytes)?;
     let damaged = |reason| SegmentError::damaged(path, reason);
     let format = bytes.strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk);
     let found = u32::from_le_bytes(*format.ok_or_else(|| damaged("does not begin as one does"))?);
     if found != FORMAT {
         return Err(SegmentError::Format { path: path.to_owned(), found, supported: FORMAT });
     }
-    let (summed, _) = bytes
-        .split_last_chunk()
-        .filter(|(summed, sum)| crc32fast::hash(summed) == u32::from_le_bytes(**sum))
-        .ok_or_else(|| damaged("fails its checksum"))?;
     summed
         .split_last_chunk()
         .and_then(|(body, start)| body.get(usize::try_from(u64::from_le_bytes(*start)).ok()?..))

@@ -38,6 +38,9 @@ pub fn write(
     inputs: &[Part],
     keep: impl Fn(usize, Doc) -> bool,
 ) -> Result<(Segment, DocMap), SegmentError> {
+    // Damage that was copied would be hidden for good behind the new file's checksum.
+    let verify_inputs = || inputs.iter().filter_map(Part::segment).try_for_each(Segment::verify);
+    verify_inputs()?;
     let inputs: Vec<_> = inputs.iter().map(Part::reader).collect();
     let order = order::sorted(mapping, &inputs, keep);
     let map = DocMap::new(&inputs, &order);
@@ -46,6 +49,7 @@ pub fn write(
     let _ = fs::remove_file(path);
     let segment = write_file(path, plan)
         .map_err(SegmentError::io(path))
+        .and_then(|()| verify_inputs())
         .and_then(|()| Segment::open(path, mapping.clone()))
         .inspect_err(|_| drop(fs::remove_file(path)))?;
     Ok((segment, map))

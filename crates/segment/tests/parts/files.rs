@@ -47,9 +47,24 @@ fn a_foreign_file_is_told_from_a_damaged_one() {
     let refusal = |bytes: &[u8], mapping| open(bytes, mapping).err().unwrap().to_string();
     let other = Mapping { source: false, ..plain_mapping() };
     assert!(refusal(&bytes, other).contains("another mapping"));
-    assert!(refusal(b"some other program's file", plain_mapping()).contains("does not begin"));
+    let summed = |bytes: &[u8]| [bytes, &crc32fast::hash(bytes).to_le_bytes()].concat();
+    assert!(refusal(&summed(b"another program's"), plain_mapping()).contains("does not begin"));
     bytes[8] = 200;
-    assert!(refusal(&bytes, plain_mapping()).contains("has format 200"));
+    assert!(refusal(&bytes, plain_mapping()).contains("fails its checksum"));
+    let later_format = summed(&bytes[..bytes.len() - 4]);
+    assert!(refusal(&later_format, plain_mapping()).contains("has format 200"));
+}
+
+#[test]
+fn a_segment_that_was_damaged_after_opening_is_not_merged() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, merged) = (dir.path().join("segment"), dir.path().join("merged"));
+    let inputs = [Part::Segment(Arc::new(seal(&path, 500).unwrap()))];
+    let merge = || snapdex_segment::write(&merged, inputs[0].mapping(), &inputs, |_, _| true);
+    assert!(merge().is_ok());
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 100).unwrap();
+    assert!(matches!(merge(), Err(SegmentError::Damaged { .. })));
 }
 
 #[test]
