@@ -4,16 +4,18 @@
 //! this member of this cluster in this format. It is then locked for as long as the process lives.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, Member};
+use crate::{Cluster, Member, read_summed, write_atomically, write_summed};
 
 /// The version of the folder's layout.
 const FORMAT: u32 = 2;
 const IDENTITY: &str = "identity.json";
+/// The same with a checksum. No peer can say whose a folder is, so each file mends the other.
+const SPARE_IDENTITY: &str = "identity.spare";
 
 /// A folder that this process holds.
 #[derive(Debug)]
@@ -62,17 +64,37 @@ fn claim(path: &Path, identity: &Identity) -> io::Result<Folder> {
         }
         TryLockError::Error(error) => error,
     })?;
-    match fs::read(path.join(IDENTITY)) {
-        Ok(found) => identity.check(&found).map_err(io::Error::other)?,
+    match read_summed(&path.join(SPARE_IDENTITY)).or_else(|_| fs::read(path.join(IDENTITY))) {
+        Ok(found) => {
+            identity.check(&found).map_err(io::Error::other)?;
+            mend_identity(path, &found);
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             expect_empty(path)?;
-            write_atomically(&path.join(IDENTITY), &serde_json::to_vec_pretty(identity)?)?;
+            let text = serde_json::to_vec_pretty(identity)?;
+            write_atomically(&path.join(IDENTITY), &text)?;
+            mend_identity(path, &text);
             File::open(path.join(".."))?.sync_all()?;
         }
         Err(error) => return Err(error),
     }
-    write_atomically(&path.join("pid"), format!("{}\n", std::process::id()).as_bytes())?;
+    let (file, pid) = (path.join("pid"), format!("{}\n", std::process::id()));
+    // On a full disk the old file's block may be the only one to be had. Without even that, the
+    // process should still come up, and say what is wrong.
+    let _ = write_atomically(&file, pid.as_bytes()).or_else(|_| fs::write(&file, &pid));
     Ok(Folder { path: path.into(), _lock: lock })
+}
+
+/// One sound file is enough to go on with, so a failure here can wait for the next start.
+fn mend_identity(path: &Path, text: &[u8]) {
+    let (plain, spare) = (path.join(IDENTITY), path.join(SPARE_IDENTITY));
+    if fs::read(&plain).ok().as_deref() != Some(text) {
+        tracing::warn!("{} is damaged, and is written again from its spare", plain.display());
+        let _ = write_atomically(&plain, text);
+    }
+    if read_summed(&spare).is_err() {
+        let _ = write_summed(&spare, text);
+    }
 }
 
 fn expect_empty(path: &Path) -> io::Result<()> {
@@ -136,17 +158,6 @@ impl Identity {
         }
         Ok(())
     }
-}
-
-/// Replaces the file at `path`, so that after a crash it is whole, and either old or new.
-pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let new = path.with_added_extension("new");
-    let mut file = File::create(&new)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs::rename(&new, path)?;
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@
 
 mod canvass;
 mod cluster;
+mod files;
 mod folder;
 mod grant;
 pub mod map;
@@ -19,7 +20,8 @@ pub mod upkeep;
 
 pub use canvass::Canvass;
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
-pub use folder::{Folder, FolderError, write_atomically};
+pub use files::{read_summed, write_atomically, write_summed};
+pub use folder::{Folder, FolderError};
 pub use map_copy::MapCopy;
 pub use membership::Membership;
 pub use transport::{BindError, CallError, Message, Network, Peer, Request, Router, bind};

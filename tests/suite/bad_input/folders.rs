@@ -36,6 +36,7 @@ fn a_folder_or_port_that_is_not_its_own_is_refused() -> Result<()> {
 
         let path = dir.join("identity.json");
         let identity = fs::read(&path)?;
+        fs::remove_file(dir.join("identity.spare"))?;
         for (text, words) in [(r#"{"format": 99}"#, "format version 99"), ("{", "damaged")] {
             fs::write(&path, text)?;
             expect_refusal(process, dir, &[], words)?;
