@@ -17,7 +17,7 @@ use snapdex_protocol::{MemberId, Network, Router};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
-use crate::disk::{Disk, halt};
+use crate::disk::Disk;
 use crate::driver::{self, Hosted, Inbox, Input, Seat, Surroundings};
 use crate::events;
 use crate::group::{Events, Group};
@@ -66,12 +66,12 @@ impl Consensus {
         network: Network,
         options: Options,
     ) -> Result<Consensus, Error> {
-        let failed = |reason: String| Error::Log { dir: dir.into(), reason };
-        let runtime = Handle::try_current().map_err(|error| failed(error.to_string()))?;
-        make_durably(&dir.join("log")).map_err(|error| failed(error.to_string()))?;
-        let disk = Disk::open(&dir.join("log")).map_err(failed)?;
-        let (fetcher, exporter) = transfer::open(&dir.join("transfer"), network.clone())
-            .map_err(|error| failed(error.to_string()))?;
+        let failed = |source| Error::Log { dir: dir.into(), source };
+        let runtime = Handle::current();
+        make_durably(&dir.join("log")).map_err(failed)?;
+        let disk = Disk::open(&dir.join("log"))?;
+        let (fetcher, exporter) =
+            transfer::open(&dir.join("transfer"), network.clone()).map_err(failed)?;
         fetcher.throttle.set(options.copy_bytes_a_second);
         exporter.throttle.set(options.copy_bytes_a_second);
         let (inbox, inputs) = Inbox::new();
@@ -88,12 +88,12 @@ impl Consensus {
         let (written, purged, synced) = (disk.clone(), disk.clone(), inbox.clone());
         // Each thread ends when the one before it has.
         let threads = [
-            spawn("raft", move || driver::run(&around, &inputs)),
-            spawn("raft-writer", move || {
+            spawn("raft", &disk, move || driver::run(&around, &inputs)),
+            spawn("raft-writer", &disk, move || {
                 written.keep_writing(&changes, |seats| synced.send(Input::Synced(seats)));
                 drop(writing);
             }),
-            spawn("raft-purger", move || purged.keep_purging(&writer_ended)),
+            spawn("raft-purger", &disk, move || purged.keep_purging(&writer_ended)),
         ];
         let groups = Mutex::new(disk.groups().map(|group| (group, Presence::Stored)).collect());
         let (dir, threads) = (dir.into(), threads.into());
@@ -135,7 +135,7 @@ impl Consensus {
         let stored = match groups.get(&group) {
             None => Stored::default(),
             Some(Presence::Stored) => {
-                disk.load(group).map_err(|reason| Error::Log { dir: dir.clone(), reason })?
+                disk.load(group).map_err(|reason| Error::Damaged { dir: dir.clone(), reason })?
             }
             Some(Presence::Joined) => return Err(refused("it has been joined already".into())),
         };
@@ -181,7 +181,7 @@ impl Consensus {
     pub async fn shrink_log(&self) {
         tokio::time::sleep(CUTTING).await;
         let (disk, (done, ended)) = (self.0.disk.clone(), oneshot::channel::<()>());
-        spawn("raft-shrinker", move || {
+        spawn("raft-shrinker", &self.0.disk, move || {
             disk.shrink();
             drop((disk, done));
         });
@@ -192,6 +192,12 @@ impl Consensus {
     pub fn limit_copying(&self, bytes_a_second: u64) {
         self.0.fetcher.throttle.set(bytes_a_second);
         self.0.exporter.throttle.set(bytes_a_second);
+    }
+
+    /// Waits until the log can no longer be written or read, and says why. Nothing is acknowledged
+    /// from then on: its groups should abstain, and the process start again once the disk is well.
+    pub async fn failure(&self) -> String {
+        self.0.disk.failure().await
     }
 
     /// Takes an operator's word that the members which still answer have lost nothing, so that this
@@ -218,15 +224,20 @@ fn make_durably(dir: &Path) -> std::io::Result<()> {
     dir.ancestors().skip(1).take(2).try_for_each(|above| std::fs::File::open(above)?.sync_all())
 }
 
-/// Starts a thread that the process cannot do without. The engine panics when an fsync fails.
-fn spawn(name: &'static str, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+/// Starts a thread that the process cannot do without, for as long as its disk works.
+fn spawn(name: &'static str, disk: &Disk, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    let disk = disk.clone();
     let guarded = move || {
-        if std::panic::catch_unwind(AssertUnwindSafe(work)).is_err() {
-            halt(&format!(
-                "the thread {name} failed as shown above; if that names the disk, check that it is sound and has room"
-            ));
+        if std::panic::catch_unwind(AssertUnwindSafe(work)).is_err() && !disk.has_failed() {
+            halt(&format!("the thread {name} failed as shown above"));
         }
     };
     let thread = std::thread::Builder::new().name(name.into()).spawn(guarded);
     thread.unwrap_or_else(|error| halt(&format!("cannot start the thread {name}: {error}")))
+}
+
+/// Stops the process. A member that limps on would look alive to its peers, and be of no use.
+fn halt(reason: &str) -> ! {
+    eprintln!("error: stopping: {reason}");
+    std::process::exit(1)
 }

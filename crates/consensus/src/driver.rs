@@ -67,6 +67,7 @@ pub enum Call {
     AimFor(Vec<MemberId>),
     Progress(oneshot::Sender<Progress>),
     RestartAfter { index: u64, epoch: u64 },
+    Abstain(bool),
     MadeRoom,
     Fetched(Fetched),
     Imported(Option<u64>),
@@ -131,6 +132,7 @@ impl Hosted {
                 self.member.restart_after(index);
                 self.outlet.epoch = epoch;
             }
+            Call::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
             Call::MadeRoom => {}
             Call::Fetched(files) => {
                 let (inbox, seat) = (inbox.clone(), self.seat);

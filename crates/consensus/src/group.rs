@@ -75,6 +75,12 @@ impl Group {
         self.inbox.call(self.seat, Call::AimFor(members.into()));
     }
 
+    /// Has this member stop leading, voting and taking entries, or start again. It forgets nothing
+    /// meanwhile, so it is no suspect afterwards.
+    pub fn abstain(&self, is_abstaining: bool) {
+        self.inbox.call(self.seat, Call::Abstain(is_abstaining));
+    }
+
     /// The member's place in the group, which changes rarely.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.clone()

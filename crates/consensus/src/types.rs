@@ -137,12 +137,11 @@ pub enum ProposeError {
 #[allow(missing_docs)]
 pub enum Error {
     /// The log's folder is unusable.
-    #[error(
-        "cannot open the Raft log in {}: {reason}; if it is damaged and the other members are \
-         well, restart this member with an empty folder",
-        dir.display()
-    )]
-    Log { dir: PathBuf, reason: String },
+    #[error("cannot open the Raft log in {}", dir.display())]
+    Log { dir: PathBuf, source: std::io::Error },
+    /// The log is not what was written. Its files are as they were found.
+    #[error("the Raft log in {} is damaged: {reason}", dir.display())]
+    Damaged { dir: PathBuf, reason: String },
     /// The group cannot be joined as asked.
     #[error("cannot join group {group}: {reason}")]
     Join { group: GroupId, reason: String },

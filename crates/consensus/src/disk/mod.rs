@@ -7,21 +7,22 @@
 //! A batch is synced before the next is written. A power cut can lose any unsynced page, not only
 //! the last ones, and on opening the engine checks the entries of its last batch alone.
 //!
-//! After a failed write or fsync nobody knows what the disk holds, so the process stops.
+//! After a failed write or fsync nobody knows what the disk holds, and a second fsync would not
+//! say. So the log *fails*: it writes and reports nothing more, until the process starts again.
 
+mod failure;
+mod open;
 mod shrink;
 
-use std::fmt::Display;
-use std::fs::{self, File};
-use std::io;
-use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
-use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
+use raft_engine::{Command, Engine, LogBatch, MessageExt};
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 
 use crate::member::{Archive, Hard, Outline, Stored, Write};
 use crate::types::GroupId;
@@ -30,8 +31,6 @@ const HARD_KEY: &[u8] = b"hard";
 const OUTLINE_KEY: &[u8] = b"outline";
 /// To read one entry the engine reads the whole batch that it was written in.
 const BATCH_BYTES: usize = 1 << 20;
-const FILE_BYTES: u64 = 16 << 20;
-const FILES_BEFORE_PURGE: u64 = 4;
 const READ_ATTEMPTS: usize = 3;
 
 #[derive(Clone)]
@@ -41,6 +40,9 @@ pub struct Disk {
     writes: Arc<Mutex<u64>>,
     /// Held by whoever frees files.
     purging: Arc<Mutex<()>>,
+    /// The number of the last batch that was synced, in any run.
+    batches: Arc<AtomicU64>,
+    failure: watch::Sender<Option<String>>,
 }
 
 pub enum Change {
@@ -59,27 +61,6 @@ impl MessageExt for Indexed {
 }
 
 impl Disk {
-    pub fn open(dir: &Path) -> Result<Disk, String> {
-        Disk::open_sized(dir, FILE_BYTES)
-    }
-
-    fn open_sized(dir: &Path, file_bytes: u64) -> Result<Disk, String> {
-        let config = raft_engine::Config {
-            dir: dir.to_str().ok_or("its path is not UTF-8")?.into(),
-            target_file_size: ReadableSize(file_bytes),
-            purge_threshold: ReadableSize(file_bytes * FILES_BEFORE_PURGE),
-            // Files that are kept for reuse can never be given back, and a crash loses track of them.
-            enable_log_recycle: false,
-            ..Default::default()
-        };
-        // The engine asserts what it expects of its files, and a damaged folder may defy that.
-        let opened = std::panic::catch_unwind(|| Engine::open(config));
-        let engine = opened.map_err(|_| "its files contradict one another")?;
-        let engine = Arc::new(engine.map_err(|error| error.to_string())?);
-        sync_files(dir).map_err(|error| error.to_string())?;
-        Ok(Disk { engine, writes: Arc::default(), purging: Arc::default() })
-    }
-
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
         let has_state = |id: &u64| self.engine.get(*id, HARD_KEY).is_some();
         self.engine.raft_groups().into_iter().filter(has_state).map(GroupId)
@@ -120,9 +101,7 @@ impl Disk {
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             let changes: Vec<_> = [first].into_iter().chain(queue.try_iter()).flatten().collect();
-            if let Err(error) = self.write(changes, &synced) {
-                self.halt("write", error);
-            }
+            self.attempt("write", || self.write(changes, &synced));
         }
     }
 
@@ -139,7 +118,10 @@ impl Disk {
             add(&mut batch, group, change)?;
             tags.push(tag);
             if batch.approximate_size() >= BATCH_BYTES || changes.peek().is_none() {
+                let number = self.batches.load(SeqCst) + 1;
+                open::number_batch(&mut batch, number)?;
                 self.engine.write(&mut batch, true)?;
+                self.batches.store(number, SeqCst);
                 synced(std::mem::take(&mut tags));
             }
         }
@@ -153,13 +135,6 @@ impl Disk {
     ) -> Result<T, String> {
         let Some(bytes) = self.engine.get(group.0, key) else { return Ok(T::default()) };
         postcard::from_bytes(&bytes).map_err(|_| damaged(group))
-    }
-
-    fn halt(&self, verb: &str, error: impl Display) -> ! {
-        halt(&format!(
-            "cannot {verb} the Raft log in {}: {error}; check that the disk is sound and has room",
-            self.engine.path()
-        ))
     }
 }
 
@@ -181,13 +156,6 @@ fn add(batch: &mut LogBatch, GroupId(id): GroupId, change: Change) -> raft_engin
     Ok(())
 }
 
-/// A process that was killed may have left a batch in the page cache alone. The next one finds it
-/// there, and will tell its peers that those entries are durable.
-fn sync_files(dir: &Path) -> io::Result<()> {
-    fs::read_dir(dir)?.try_for_each(|file| File::open(file?.path())?.sync_all())?;
-    File::open(dir)?.sync_all()
-}
-
 fn damaged(group: GroupId) -> String {
     format!("the records of group {group} contradict its entries")
 }
@@ -206,14 +174,8 @@ impl Archive for (Disk, GroupId) {
                 Err(error) => problem = error.to_string(),
             }
         }
-        disk.halt("read", problem)
+        disk.fail_to_read(problem)
     }
-}
-
-/// Stops the process. A member that limps on would look alive to its peers, and be of no use.
-pub fn halt(reason: &str) -> ! {
-    eprintln!("error: stopping: {reason}");
-    std::process::exit(1)
 }
 
 #[cfg(test)]

@@ -38,9 +38,10 @@ impl Disk {
     pub fn keep_purging(&self, stop: &Receiver<()>) {
         let (mut writes, mut quiet_periods) = (0, 0);
         // A restart begins the engine's count again, so short lives would never free anything.
-        let mut purges = PURGES_TO_INSIST;
+        let (mut purges, mut noted) = (PURGES_TO_INSIST, 0);
         while stop.recv_timeout(PURGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
             (0..std::mem::replace(&mut purges, 1)).for_each(|_| self.purge());
+            self.attempt("find", || Ok(self.note_reach(&mut noted)?));
             snapdex_memory::release();
             let earlier = std::mem::replace(&mut writes, *self.writes.lock());
             quiet_periods = if writes == earlier { quiet_periods + 1 } else { 0 };
@@ -57,7 +58,10 @@ impl Disk {
         let size_bytes: u64 =
             self.files().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
         if size_bytes > 2 * wanted_bytes + NEGLIGIBLE_BYTES {
-            self.rewrite();
+            self.attempt("shrink", || {
+                self.rewrite();
+                Ok(())
+            });
         }
     }
 
@@ -85,10 +89,8 @@ impl Disk {
     fn purge(&self) {
         let _purging = self.purging.lock();
         let allowed = MOST_UNPURGED_BYTES.min(self.groups().count() * UNPURGED_BYTES_A_GROUP);
-        if self.engine.get_used_size() > allowed
-            && let Err(error) = self.engine.purge_expired_files()
-        {
-            self.halt("tidy", error);
+        if self.engine.get_used_size() > allowed {
+            self.attempt("tidy", || self.engine.purge_expired_files().map(drop));
         }
     }
 

@@ -1,5 +1,8 @@
 //! The shared log against plain lists, through purges, shrinking and restarts.
 
+use std::fs;
+use std::path::Path;
+
 use raft::Storage;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -200,4 +203,29 @@ fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
         durable.extend(groups);
     }
     assert_eq!(durable.len(), 3);
+}
+
+/// The engine alone would take each of these for a crash, and cut the file short.
+#[test]
+fn damage_before_the_reach_is_refused_and_left_as_it_was_found() {
+    let (dir, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let disk = Disk::open(dir.path()).unwrap();
+    let mut model = Model::load(&disk, GroupId(0), Vec::new());
+    for _ in 0..20 {
+        disk.write(vec![(GroupId(0), Change::Write(model.change(&mut random)), ())], drop).unwrap();
+    }
+    disk.note_reach(&mut 0).unwrap();
+    drop((model, disk));
+
+    let path = dir.path().join("0000000000000001.raftlog");
+    let sound = fs::read(&path).unwrap();
+    let mut flipped = sound.clone();
+    flipped[sound.len() / 2..][..1000].iter_mut().for_each(|byte| *byte ^= 1);
+    for damaged in [&flipped, &sound[..sound.len() - 1], &sound[..3]] {
+        fs::write(&path, damaged).unwrap();
+        assert!(matches!(Disk::open(dir.path()), Err(crate::Error::Damaged { .. })));
+        assert_eq!(fs::read(&path).unwrap(), damaged);
+    }
+    fs::write(&path, sound).unwrap();
+    Disk::open(dir.path()).unwrap();
 }

@@ -89,7 +89,7 @@ impl Member {
     /// lacks committed entries.
     pub(super) fn may_stand(&self) -> bool {
         let log = &self.raft.raft_log;
-        self.rejoin.is_whole()
+        self.status().voting
             && log.persisted == log.last_index()
             && log.last_index() >= self.applied.delivered()
     }

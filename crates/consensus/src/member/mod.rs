@@ -72,6 +72,7 @@ pub struct Member {
     options: Options,
     sessions: Vec<Session>,
     rejoin: Rejoin,
+    is_abstaining: bool,
     election: Election,
     /// Present while this member leads.
     leadership: Option<Leadership>,
@@ -121,6 +122,7 @@ impl Member {
             members,
             options,
             rejoin,
+            is_abstaining: false,
             leadership: None,
             refusals: Refusals::default(),
             applied: Applied::new(applied),
@@ -136,7 +138,8 @@ impl Member {
     }
 
     pub fn status(&self) -> Status {
-        Status { term: self.raft.term, leader: self.leader(), voting: self.rejoin.is_whole() }
+        let voting = self.rejoin.is_whole() && !self.is_abstaining;
+        Status { term: self.raft.term, leader: self.leader(), voting }
     }
 
     pub fn progress(&self) -> Progress {
@@ -161,6 +164,14 @@ impl Member {
     /// Takes the operator's word that the members which still answer have lost nothing.
     pub fn vouch(&mut self) {
         self.rejoin.vouch();
+    }
+
+    /// A member that abstains is to Raft as one that is cut off, but still tells suspects what it
+    /// holds.
+    pub fn abstain(&mut self, is_abstaining: bool) {
+        if !std::mem::replace(&mut self.is_abstaining, is_abstaining) && is_abstaining {
+            self.step_down();
+        }
     }
 
     pub fn tick(&mut self) {

@@ -38,7 +38,7 @@ impl Member {
                 self.update_rejoin(|rejoin| rejoin.reported(from, report));
             }
             Body::Report(_) => {}
-            _ if self.rejoin.floor().is_none() => {}
+            _ if self.rejoin.floor().is_none() || self.is_abstaining => {}
             Body::Raft { term, message } => self.receive_raft(from, term, message),
             Body::Commit { term, index } => self.learn_commit(from, term, index),
             Body::Everywhere { index } => self.applied.everywhere = index,
