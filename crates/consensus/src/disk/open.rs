@@ -130,6 +130,9 @@ struct Undo {
 
 impl Undo {
     fn prepare(log: &Path) -> io::Result<Undo> {
+        if let Ok(lock) = File::open(log.join("LOCK")) {
+            lock.try_lock().map_err(|_| io::Error::other("it is open already"))?;
+        }
         let undo = Undo { log: log.into(), kept: log.join(UNDO) };
         if undo.kept.exists() {
             undo.discard()?;
