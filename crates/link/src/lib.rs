@@ -36,4 +36,5 @@ pub use feed::{Feed, FeedImage};
 pub use index::{Index, MAX_ROW_BYTES};
 pub use leases::Leases;
 pub use link::Link;
+pub use stream::{Due, Queue, Receipt, Verdict, Window};
 pub use transaction::Transaction;

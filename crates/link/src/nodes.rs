@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use snapdex_mvcc::Generation;
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::to_node::{ChangeMap, NotLeader, Ping, Search};
@@ -30,7 +31,7 @@ pub struct Nodes {
 /// Finds, and then remembers, the leader of a Raft group.
 pub struct Leader {
     members: Vec<MemberId>,
-    guess: MemberId,
+    guess: Mutex<MemberId>,
 }
 
 impl Nodes {
@@ -51,7 +52,7 @@ impl Nodes {
 
     /// Has the map's leader make a change, and returns a map from after it.
     pub async fn change_map(&self, change: &ChangeMap) -> Result<Arc<ClusterMap>> {
-        let mut leader = Leader::among(self.network.cluster().map_members());
+        let leader = Leader::among(self.network.cluster().map_members());
         let map = timeout(PATIENCE, leader.call(&self.network, change)).await.map_err(|_| {
             ErrorKind::Unavailable.because(
                 "the search cluster's map has no leader; run `snapdex status` to see which nodes \
@@ -111,17 +112,18 @@ impl Nodes {
 
 impl Leader {
     pub fn among(members: Vec<MemberId>) -> Self {
-        Leader { guess: members[0], members }
+        Leader { guess: Mutex::new(members[0]), members }
     }
 
     /// Repeats `request` until a leader answers it, however long that takes.
-    pub async fn call<R, T>(&mut self, network: &Network, request: &R) -> T
+    pub async fn call<R, T>(&self, network: &Network, request: &R) -> T
     where
         R: Request<Reply = Result<T, NotLeader>>,
     {
-        let canvass = Canvass { members: &self.members, guess: self.guess, patience: SILENCE };
+        let guess = *self.guess.lock();
+        let canvass = Canvass { members: &self.members, guess, patience: SILENCE };
         let (leader, reply) = canvass.call(network, request, |reply| reply).await;
-        self.guess = leader;
+        *self.guess.lock() = leader;
         reply
     }
 }

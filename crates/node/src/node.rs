@@ -47,9 +47,17 @@ impl Node {
             .request_with(self, Node::search_share)
     }
 
-    async fn append(self: Arc<Self>, append: Append) -> Result<Applied, NotLeader> {
-        let hosted = timeout(MOMENT, self.shards.wait_for(append.shard)).await;
-        hosted.map_err(|_| NotLeader::default())?.append(append.batch).await
+    /// The batch is proposed on the connection's own task, so that a stream's batches keep their
+    /// order: one that overtakes another has to be sent again.
+    fn append(self: Arc<Self>, append: Append) -> impl Future<Output = Result<Applied, NotLeader>> {
+        let appending = self.shards.get(append.shard).map(|it| it.append(append.batch.clone()));
+        async move {
+            if let Some(appending) = appending {
+                return appending.await;
+            }
+            let hosted = timeout(MOMENT, self.shards.wait_for(append.shard)).await;
+            hosted.map_err(|_| NotLeader::default())?.append(append.batch).await
+        }
     }
 
     async fn change_map(self: Arc<Self>, change: ChangeMap) -> Result<Arc<ClusterMap>, NotLeader> {

@@ -31,14 +31,14 @@ async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
             assert!(written - taken <= MOST_ROWS_HELD, "the link holds {}", written - taken);
         }
         let delivery = stage.delivery().await;
-        // A batch comes again if this thread was kept waiting for long.
+        // Batches can overtake each other, and come again if this thread was kept waiting for long.
         if delivery.batch.first == Serial(taken as u64 + 1) {
             for change in &delivery.batch.changes {
                 assert!(matches!(change, Change::Version(_, row) if row.key == Key::Int(taken)));
                 taken += 1;
             }
         }
-        delivery.acknowledge();
+        delivery.answer(Ok(Applied { incarnation: INCARNATION, serial: Serial(taken as u64) }));
     }
     let commit = transaction.prepare().await.unwrap().unwrap();
     assert!(commit.marks.iter().map(|mark| mark.serial).eq([Serial(ROWS as u64)]));
@@ -51,7 +51,6 @@ async fn a_batch_is_repeated_unchanged_until_a_leader_has_it() {
     stage.insert(&mut early, 1).await.unwrap();
     let first = stage.delivery().await;
     let batch = first.batch.clone();
-    stage.insert(&mut late, 2).await.unwrap();
 
     first.answer(Err(NotLeader { hint: Some(MemberId::of("c")) }));
     let hinted = stage.delivery().await;
@@ -65,9 +64,24 @@ async fn a_batch_is_repeated_unchanged_until_a_leader_has_it() {
     leader.acknowledge();
     early.prepare().await.unwrap();
 
+    stage.insert(&mut late, 2).await.unwrap();
     let next = stage.delivery().await;
     assert_eq!((next.node, next.batch.first), ("b", Serial(2)));
     assert!(late.prepare().now_or_never().is_none());
+}
+
+#[tokio::test]
+async fn a_batch_does_not_wait_for_the_answer_to_the_one_before() {
+    let mut stage = Stage::new(1).await;
+    let (mut early, mut late) = (stage.link.transaction(1), stage.link.transaction(2));
+    stage.insert(&mut early, 1).await.unwrap();
+    let unanswered = stage.delivery().await;
+    stage.insert(&mut late, 2).await.unwrap();
+    let second = stage.delivery().await;
+    assert_eq!((second.node, second.batch.first), (unanswered.node, Serial(2)));
+    second.acknowledge();
+    late.prepare().await.unwrap();
+    early.prepare().await.unwrap();
 }
 
 #[tokio::test]

@@ -46,11 +46,14 @@ impl Hosted {
 
     /// Commits a batch to the shard's log, and says where its stream then stands. Waiting for the
     /// batch to be applied as well keeps a link from outrunning the index.
-    pub async fn append(&self, batch: Bytes) -> Result<Applied, NotLeader> {
-        let index = group::propose(&self.group, batch).await?;
-        let mut published = self.published.clone();
-        let applied = published.wait_for(|now| now.log_index >= index).await;
-        applied.map(|now| now.stream).map_err(|_| NotLeader::default())
+    pub fn append(&self, batch: Bytes) -> impl Future<Output = Result<Applied, NotLeader>> + use<> {
+        let (proposed, mut published) =
+            (group::propose(&self.group, batch), self.published.clone());
+        async move {
+            let index = proposed.await?;
+            let applied = published.wait_for(|now| now.log_index >= index).await;
+            applied.map(|now| now.stream).map_err(|_| NotLeader::default())
+        }
     }
 
     /// Waits for a state that proves itself caught up to `snapshot`.

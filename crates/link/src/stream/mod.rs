@@ -1,25 +1,32 @@
-//! The queue of changes to one shard, and the task that empties it.
+//! The stream of changes to one shard, and the task that sends it.
 //!
-//! One batch is in flight at a time, and is repeated until a leader says that it is durable. What
-//! arrives meanwhile, from any writer, makes the next batch. The queue is bounded, so a writer
-//! that outruns the shard waits; and each shard has its own, so one that is stuck holds up only the
-//! writers that touch it.
+//! ```text
+//!   writers ──► Queue ── a batch at a time ──► Window ◄──► the shard's leader
+//! ```
+//!
+//! What to send, and what an answer means, is decided by [`Queue`] and [`Window`], which have no
+//! I/O and no clock, so the simulation runs them too. This module adds the lock, the timers and the
+//! network. Both are bounded, so a writer that outruns the shard waits; and each shard has its own,
+//! so one that is stuck holds up only the writers that touch it.
 
-use std::collections::VecDeque;
+mod queue;
+mod window;
+
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use snapdex_mvcc::{Batch, Change, Incarnation, Serial, ShardId};
+use snapdex_mvcc::{Change, Incarnation, Serial, ShardId};
 use snapdex_protocol::to_node::Append;
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
+pub use self::queue::{Due, Queue};
+pub use self::window::{Receipt, Verdict, Window};
 use crate::nodes::{Leader, Nodes, PATIENCE};
 
-const MAX_BATCH_BYTES: usize = 1 << 20;
-/// An empty queue keeps no more room than this, however long it has been.
-const KEPT_ROOM_CHANGES: usize = 256;
 /// Changes that nobody is waiting for are held this long, so that a short transaction's travel
 /// together with its commit.
 const LINGER: Duration = Duration::from_millis(20);
@@ -31,19 +38,9 @@ pub struct Stream {
     label: String,
     capacity_bytes: usize,
     queue: Mutex<Queue>,
-    /// Tells the sender that the queue is no longer empty, or has become urgent.
+    /// Tells the sender that the next batch has become due sooner.
     stirred: Notify,
     state: watch::Sender<State>,
-}
-
-#[derive(Default)]
-struct Queue {
-    changes: VecDeque<Change>,
-    bytes: usize,
-    /// The last change queued.
-    last: Serial,
-    /// The last change that somebody is waiting for.
-    wanted: Serial,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,7 +61,7 @@ impl Stream {
             shard,
             label: format!("shard {} of index [{index_name}]", shard.number),
             capacity_bytes,
-            queue: Mutex::default(),
+            queue: Mutex::new(Queue::new(capacity_bytes)),
             stirred: Notify::new(),
             state: watch::Sender::new(State::Durable(Serial(0))),
         }
@@ -76,7 +73,7 @@ impl Stream {
 
     /// Queues a change, once there is room.
     pub async fn send(&self, change: Change) -> Result<Serial> {
-        let has_room = || self.queue.lock().bytes < self.capacity_bytes;
+        let has_room = || self.queue.lock().has_room();
         if !has_room() {
             self.wait_until(|_| has_room()).await?;
         }
@@ -85,24 +82,21 @@ impl Stream {
 
     /// Queues a change, room or not.
     pub fn push(&self, change: Change) -> Serial {
-        let is_open = matches!(*self.state.borrow(), State::Durable(_));
-        let mut queue = self.queue.lock();
-        queue.last.0 += 1;
-        if is_open {
-            queue.bytes += size_bytes(&change);
-            queue.changes.push_back(change);
-            if queue.changes.len() == 1 || self.is_filling(&queue) {
-                self.stirred.notify_one();
-            }
-        }
-        queue.last
+        self.stir(|queue| queue.push(change))
     }
 
     /// Has the changes up to `serial` sent without lingering.
     pub fn hurry(&self, serial: Serial) {
+        self.stir(|queue| queue.hurry(serial));
+    }
+
+    fn stir<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> T {
         let mut queue = self.queue.lock();
-        queue.wanted = queue.wanted.max(serial);
-        self.stirred.notify_one();
+        let (due, result) = (queue.due(), change(&mut queue));
+        if queue.due() != due {
+            self.stirred.notify_one();
+        }
+        result
     }
 
     /// Waits until a majority of the shard's replicas has the changes up to `serial` on disk.
@@ -143,18 +137,17 @@ impl Stream {
 
     fn close(&self, end: State) {
         self.advance(end);
-        let mut queue = self.queue.lock();
-        (queue.changes, queue.bytes) = Default::default();
+        self.queue.lock().close();
     }
 
-    /// Moves to `next`, unless the stream has ended.
+    /// Moves to `next`, unless the stream has ended. Only progress renews a waiter's patience.
     fn advance(&self, next: State) {
         self.state.send_if_modified(|state| {
-            let is_open = matches!(state, State::Durable(_));
-            if is_open {
+            let moves = matches!(state, State::Durable(_)) && *state != next;
+            if moves {
                 *state = next;
             }
-            is_open
+            moves
         });
     }
 
@@ -175,70 +168,51 @@ impl Stream {
         let Some(members) = layout.shards.get(usize::from(self.shard.number)) else {
             return State::Lost;
         };
-        let mut leader = Leader::among(members.clone());
-        // The first batch is empty, to learn that the shard is at 0. A restored database uses an
-        // incarnation twice, and its changes would be skipped as repeats of those that it forgot.
-        self.stirred_until(|queue| !queue.changes.is_empty()).await;
-        let (mut sent, mut changes) = (Serial(0), Vec::new());
+        let leader = &Leader::among(members.clone());
+        let mut window = Window::new(incarnation, self.capacity_bytes);
+        let mut calls = FuturesUnordered::new();
+        self.stirred_until(|due| due != Due::Never).await;
+        let mut next_changes = Box::pin(self.next_changes());
         loop {
-            let first = Serial(sent.0 + 1);
-            sent.0 += changes.len() as u64;
-            let batch = postcard::to_stdvec(&Batch { incarnation, first, changes });
-            let batch = batch.expect("plain data always encodes").into();
-            let applied = leader.call(&nodes.network, &Append { shard: self.shard, batch }).await;
-            if applied.incarnation > incarnation {
-                return State::Fenced;
+            while let Some((batch, receipt)) = window.send() {
+                let append = Append { shard: self.shard, batch };
+                calls.push(async move { (receipt, leader.call(&nodes.network, &append).await) });
             }
-            if (applied.incarnation, applied.serial) != (incarnation, sent) {
-                tracing::error!("{} was sent change {sent}, but is at {applied:?}", self.label);
-                return State::Lost;
+            let (receipt, applied) = tokio::select! {
+                biased;
+                Some(answered) = calls.next() => answered,
+                changes = &mut next_changes, if window.has_room() => {
+                    window.add(changes);
+                    next_changes.set(self.next_changes());
+                    continue;
+                }
+            };
+            match window.answered(receipt, applied) {
+                Verdict::Durable => {}
+                Verdict::Gap => {
+                    calls.clear();
+                    window.rewind();
+                }
+                Verdict::Fenced => return State::Fenced,
+                Verdict::Lost => {
+                    tracing::error!("{} answered {applied:?} to {receipt:?}", self.label);
+                    return State::Lost;
+                }
             }
-            self.advance(State::Durable(sent));
-            changes = self.next_changes(sent).await;
+            self.advance(State::Durable(window.durable()));
         }
     }
 
     /// Waits until a batch is due, and takes it off the queue.
-    async fn next_changes(&self, sent: Serial) -> Vec<Change> {
-        loop {
-            self.stirred_until(|queue| !queue.changes.is_empty()).await;
-            let urgent = self.stirred_until(|queue| queue.wanted > sent || self.is_filling(queue));
-            let _ = timeout(LINGER, urgent).await;
-
-            let mut queue = self.queue.lock();
-            let (mut changes, mut bytes) = (Vec::new(), 0);
-            while bytes < MAX_BATCH_BYTES
-                && let Some(change) = queue.changes.pop_front()
-            {
-                bytes += size_bytes(&change);
-                changes.push(change);
-            }
-            queue.bytes -= bytes;
-            if queue.changes.is_empty() {
-                queue.changes.shrink_to(KEPT_ROOM_CHANGES);
-            }
-            if !changes.is_empty() {
-                return changes;
-            }
-        }
+    async fn next_changes(&self) -> Vec<Change> {
+        self.stirred_until(|due| due != Due::Never).await;
+        let _ = timeout(LINGER, self.stirred_until(|due| due == Due::Now)).await;
+        self.queue.lock().take()
     }
 
-    async fn stirred_until(&self, holds: impl Fn(&Queue) -> bool) {
-        while !holds(&self.queue.lock()) {
+    async fn stirred_until(&self, holds: impl Fn(Due) -> bool) {
+        while !holds(self.queue.lock().due()) {
             self.stirred.notified().await;
         }
     }
-
-    fn is_filling(&self, queue: &Queue) -> bool {
-        queue.bytes >= self.capacity_bytes / 4
-    }
-}
-
-fn size_bytes(change: &Change) -> usize {
-    size_of::<Change>()
-        + match change {
-            Change::Version(_, row) | Change::Base(row) => row.size_bytes(),
-            Change::SideRecord(_, key) => key.size_bytes(),
-            Change::Abort(_) | Change::BaseComplete(_) => 0,
-        }
 }

@@ -1,0 +1,195 @@
+//! The batches that have been made for one shard, and that are not yet known to be durable.
+//!
+//! Several are in flight at once, so a commit does not wait for the round trip of the one before.
+//!
+//! ```text
+//!   … durable │ in flight: 1 2 │ to be sent: 3 4 │ the queue …
+//!             └────── rewind() ┘
+//! ```
+//!
+//! Nothing depends on the order in which they arrive. A shard skips what it has had, ignores a
+//! batch that follows a gap, and answers each with how far its stream has durably come. After any
+//! doubt the whole window is sent again.
+//!
+//! An answer can also be impossible: beyond what was sent, or short of what was known to be durable
+//! before it was asked for. Then the shard's disks or the database's have gone back in time, and
+//! the stream ends, because its numbers no longer mean the same at both ends.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use snapdex_mvcc::{Batch, Change, Incarnation, Serial};
+use snapdex_protocol::to_node::Applied;
+
+/// More would make batches smaller, and each costs every replica an entry in its log.
+const MAX_BATCHES: usize = 4;
+
+/// The sending end of one incarnation's stream to one shard.
+pub struct Window {
+    incarnation: Incarnation,
+    capacity_bytes: usize,
+    batches: VecDeque<Made>,
+    /// How many of `batches`, from the front, are in flight.
+    in_flight: usize,
+    /// The last change put in a batch.
+    last: Serial,
+    /// `None` until the shard has said that it has nothing of this incarnation.
+    durable: Option<Serial>,
+}
+
+struct Made {
+    encoded: Bytes,
+    follows: Serial,
+    last: Serial,
+}
+
+/// What the answer to one sending of one batch is judged by.
+#[derive(Clone, Copy, Debug)]
+pub struct Receipt {
+    /// The batch's last change.
+    last: Serial,
+    /// The least that the shard can truthfully answer.
+    least: Serial,
+}
+
+/// What an answer means for the stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The batch is durable.
+    Durable,
+    /// It overtook an earlier batch, or that one was lost: [`Window::rewind`].
+    Gap,
+    /// The shard has heard from a later incarnation.
+    Fenced,
+    /// The shard does not have what it was sent.
+    Lost,
+}
+
+impl Window {
+    /// The first batch is empty, and goes alone, to learn that the shard is at 0. A restored
+    /// database uses an incarnation twice, and its changes would be skipped as repeats of those
+    /// that it forgot.
+    pub fn new(incarnation: Incarnation, capacity_bytes: usize) -> Window {
+        let (batches, in_flight, last, durable) = Default::default();
+        let mut window = Window { incarnation, capacity_bytes, batches, in_flight, last, durable };
+        window.add(Vec::new());
+        window
+    }
+
+    /// The last change that a majority of the shard is known to have on disk.
+    pub fn durable(&self) -> Serial {
+        self.durable.unwrap_or_default()
+    }
+
+    /// Whether another batch may be added.
+    pub fn has_room(&self) -> bool {
+        let bytes: usize = self.batches.iter().map(|batch| batch.encoded.len()).sum();
+        self.durable.is_some() && self.batches.len() < MAX_BATCHES && bytes < self.capacity_bytes
+    }
+
+    /// Makes a batch of the stream's next changes.
+    pub fn add(&mut self, changes: Vec<Change>) {
+        let follows = self.last;
+        self.last.0 += changes.len() as u64;
+        let batch = Batch { incarnation: self.incarnation, first: Serial(follows.0 + 1), changes };
+        let encoded = postcard::to_stdvec(&batch).expect("plain data always encodes").into();
+        self.batches.push_back(Made { encoded, follows, last: self.last });
+    }
+
+    /// The next batch to send to the shard's leader, if there is one.
+    pub fn send(&mut self) -> Option<(Bytes, Receipt)> {
+        let (Made { encoded, follows, last }, durable) =
+            (self.batches.get(self.in_flight)?, self.durable());
+        self.in_flight += 1;
+        let least = if *follows <= durable { *last } else { durable };
+        Some((encoded.clone(), Receipt { last: *last, least }))
+    }
+
+    /// Gives up on the batches in flight, so that they are sent again.
+    pub fn rewind(&mut self) {
+        self.in_flight = 0;
+    }
+
+    /// Takes in a leader's answer, however late it is.
+    pub fn answered(&mut self, receipt: Receipt, applied: Applied) -> Verdict {
+        if applied.incarnation > self.incarnation {
+            return Verdict::Fenced;
+        }
+        if applied.incarnation < self.incarnation
+            || !(receipt.least..=self.last).contains(&applied.serial)
+        {
+            return Verdict::Lost;
+        }
+        self.durable = self.durable.max(Some(applied.serial));
+        while self.batches.pop_front_if(|batch| batch.last <= applied.serial).is_some() {
+            self.in_flight = self.in_flight.saturating_sub(1);
+        }
+        if self.durable() >= receipt.last { Verdict::Durable } else { Verdict::Gap }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_mvcc::Writer;
+
+    use super::*;
+
+    const INCARNATION: Incarnation = Incarnation(5);
+
+    fn at(serial: u64) -> Applied {
+        Applied { incarnation: INCARNATION, serial: Serial(serial) }
+    }
+
+    fn sent(window: &mut Window) -> Vec<Receipt> {
+        std::iter::from_fn(|| Some(window.send()?.1)).collect()
+    }
+
+    /// A window that is full of batches of one change each.
+    fn filled() -> Window {
+        let mut window = Window::new(INCARNATION, 1 << 20);
+        assert!(!window.has_room(), "the first batch goes alone");
+        let first = sent(&mut window)[0];
+        assert_eq!(window.answered(first, at(0)), Verdict::Durable);
+        while window.has_room() {
+            window.add(vec![Change::Abort(Writer { incarnation: INCARNATION, id: 1 })]);
+        }
+        window
+    }
+
+    #[test]
+    fn a_batch_that_overtakes_another_is_sent_again() {
+        let mut window = filled();
+        let receipts = sent(&mut window);
+        assert_eq!(receipts.len(), MAX_BATCHES);
+        assert_eq!(window.answered(receipts[1], at(0)), Verdict::Gap);
+        assert_eq!(window.answered(receipts[0], at(1)), Verdict::Durable);
+        window.rewind();
+        assert!(sent(&mut window).iter().map(|receipt| receipt.last.0).eq(2..=MAX_BATCHES as u64));
+    }
+
+    #[test]
+    fn a_later_answer_stands_for_those_before_it() {
+        let mut window = filled();
+        let receipts = sent(&mut window);
+        assert_eq!(window.answered(receipts[2], at(3)), Verdict::Durable);
+        assert_eq!(window.answered(receipts[0], at(1)), Verdict::Durable);
+        assert_eq!(window.durable(), Serial(3));
+        assert!(window.has_room() && sent(&mut window).is_empty());
+    }
+
+    #[test]
+    fn a_shard_that_has_less_than_it_confirmed_or_more_than_it_was_sent_is_lost() {
+        let mut window = filled();
+        let receipts = sent(&mut window);
+        assert_eq!(window.answered(receipts[0], at(0)), Verdict::Lost);
+        assert_eq!(window.answered(receipts[0], at(MAX_BATCHES as u64 + 1)), Verdict::Lost);
+        assert_eq!(window.answered(receipts[0], at(1)), Verdict::Durable);
+        window.rewind();
+        let last = sent(&mut window).pop().unwrap();
+        assert_eq!(window.answered(last, at(0)), Verdict::Lost);
+
+        let mut restored = Window::new(INCARNATION, 1 << 20);
+        let first = sent(&mut restored)[0];
+        assert_eq!(restored.answered(first, at(7)), Verdict::Lost);
+    }
+}
