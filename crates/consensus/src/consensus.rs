@@ -119,8 +119,9 @@ impl Consensus {
             .routes(router, move |group, export| exports.send(Input::Export(group, export)))
     }
 
-    /// Starts this process's member of `group`. Every member must be given the same `members`, of
-    /// which the first is the preferred leader. Entries are delivered from after `applied`, the
+    /// Starts this process's member of `group`. Of `members`, the first is the preferred
+    /// leader. Unless the origin names a membership they are also the founders, and all who found a
+    /// group must be given the same. Entries are delivered from after `applied`, the
     /// index of the caller's own checkpoint, which may be beyond the log.
     pub fn join(
         &self,

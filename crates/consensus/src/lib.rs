@@ -16,7 +16,8 @@
 //! The caller owns the replicated state and its checkpoints. It says how far they reach, so that
 //! the log can be cut, and a member that the log can no longer help pulls a peer's checkpoint.
 //!
-//! Left out so far: changes of membership.
+//! The caller also names the members that a group should have, and its leader gets there one safe
+//! step at a time (`member/steering.rs`).
 
 mod consensus;
 mod disk;

@@ -76,7 +76,7 @@ pub struct Status {
     pub term: u64,
     /// Who leads in that term, if it knows.
     pub leader: Option<MemberId>,
-    /// Whether it is known to hold all that it ever acknowledged.
+    /// Whether it is a voter, and is known to hold all that it ever acknowledged.
     pub voting: bool,
 }
 
@@ -106,7 +106,7 @@ pub struct MemberProgress {
     pub live: bool,
     /// Whether it is live and has all that was committed a moment ago.
     pub caught_up: bool,
-    /// Whether it is live and its [`Status::voting`] is set.
+    /// Whether it is live, and is known to hold all that it ever acknowledged.
     pub voting: bool,
 }
 

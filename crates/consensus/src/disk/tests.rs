@@ -18,7 +18,7 @@ struct Model {
 
 impl Model {
     fn load(disk: &Disk, group: GroupId, entries: Vec<Entry>) -> Model {
-        let log = Log::new(Default::default(), disk.load(group).unwrap(), disk.archive(group));
+        let log = Log::new(disk.load(group).unwrap(), disk.archive(group));
         let (mut read, end) = (Vec::new(), log.last_index().unwrap() + 1);
         while log.first_index().unwrap() + (read.len() as u64) < end {
             read.extend(log.read(log.first_index().unwrap() + read.len() as u64, end, 1000));
@@ -87,8 +87,7 @@ fn read_back(tidy: fn(&Disk, usize)) {
                     let at = (random.random::<u8>() | 0x80).trailing_zeros() as usize;
                     let group = GroupId(at as u64);
                     if random.random_bool(0.02) {
-                        let log =
-                            Log::new(Default::default(), Stored::default(), disk.archive(group));
+                        let log = Log::new(Stored::default(), disk.archive(group));
                         models[at] = Model { log, entries: Vec::new() };
                         return (group, Change::Remove, ());
                     }
@@ -110,7 +109,7 @@ fn read_back(tidy: fn(&Disk, usize)) {
 fn entries_that_were_moved_and_then_overwritten_never_come_back() {
     let (dir, group) = (tempfile::tempdir().unwrap(), GroupId(1));
     let disk = Disk::open(dir.path()).unwrap();
-    let mut log = Log::new(Default::default(), Stored::default(), disk.archive(group));
+    let mut log = Log::new(Stored::default(), disk.archive(group));
     let mut write = |term, indexes: std::ops::Range<u64>, cut| {
         let entries: Vec<_> =
             indexes.map(|index| Entry { index, term, ..Entry::default() }).collect();

@@ -112,14 +112,14 @@ impl Member {
         let base = self.raft.store().base().index;
         if self.applied.delivered >= base {
             self.cut_log();
-        } else if let Some(session) = self.sessions.choose(&mut self.random) {
+        } else if let Some(&from) = Vec::from_iter(self.peers()).choose(&mut self.random) {
             // The caller has lost state for which our own log was already cut.
-            self.import(Need { from: session.peer, at_least: base });
+            self.import(Need { from, at_least: base });
         }
     }
 
     pub(super) fn trim_cache(&mut self) {
-        let followers = self.sessions.iter().filter_map(|session| self.progress_of(session.peer));
+        let followers = self.peers().filter_map(|peer| self.progress_of(peer));
         let unwanted =
             followers.filter(|f| f.live).map(|f| f.matched).fold(self.applied.delivered, u64::min);
         let synced = self.raft.raft_log.persisted;
@@ -129,7 +129,7 @@ impl Member {
     fn cut_log(&mut self) {
         let (log, slack) = (self.raft.store(), self.options.slack_bytes);
         let limit = self.deliverable().min(self.applied.checkpointed).min(self.applied.delivered);
-        let followers = self.sessions.iter().filter_map(|session| self.progress_of(session.peer));
+        let followers = self.peers().filter_map(|peer| self.progress_of(peer));
         let cuts = followers.map(|follower| {
             let kept = if follower.live {
                 LIVE_FOLLOWER_BYTES

@@ -73,14 +73,15 @@ impl Member {
             return;
         }
         self.raft.election_elapsed += 1;
-        let rank = self.members.iter().position(|&id| id == self.me()).unwrap_or(0);
+        let order = &self.aim.members;
+        let rank = order.iter().position(|&id| id == self.me()).unwrap_or(order.len());
         if self.raft.election_elapsed >= self.election.patience_ticks(rank) {
             self.stand();
         }
     }
 
     pub(super) fn stand_if_preferred(&mut self) {
-        if self.election.hurried && self.members[0] == self.me() {
+        if self.election.hurried && self.aim.members[0] == self.me() {
             self.stand();
         }
     }
@@ -105,8 +106,8 @@ impl Member {
 
     /// Notes a granted vote, and says whether Raft may count it now.
     pub(super) fn count_vote(&mut self, from: MemberId, term: u64) -> bool {
-        let needed = self.majority() - 1;
-        if term != self.raft.term || !self.is_candidate() {
+        let needed = self.membership().voters.len() / 2;
+        if term != self.raft.term || !self.is_candidate() || !self.is_voter(from) {
             return false;
         }
         let voters = &mut self.election.voters;

@@ -13,11 +13,11 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use raft::eraftpb::{Entry, MessageType};
 use raft::{ProgressState, Raft};
-use snapdex_protocol::MemberId;
+use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::oneshot;
 
 use super::log::Log;
-use super::session::Session;
+use super::membership::in_force;
 use super::wire::Body;
 use super::{HEARTBEAT_TICKS, Member};
 use crate::types::{Confirmed, MemberProgress, NotLeader, ProposeError};
@@ -34,7 +34,7 @@ const STALLED_TICKS: u64 = 100;
 const LIVE_TICKS: u32 = 30;
 /// A follower is caught up if it has what was committed between one and two such periods ago.
 const RECENT_TICKS: u64 = 10;
-/// The preferred member must be caught up for this long before it is handed the lead.
+/// A successor must be caught up for this long before it is handed the lead.
 const STEADY_TICKS: u32 = 20;
 const HANDOVER_TICKS: u32 = 10;
 const HANDOVER_RETRY_TICKS: u32 = 200;
@@ -85,7 +85,7 @@ struct Round {
     waiting: Vec<Confirmation>,
 }
 
-/// The stages of giving the lead to the preferred member, with the ticks left in each. Proposals
+/// The stages of giving the lead to a successor, with the ticks left in each. Proposals
 /// are held back from `Draining` on, so that none is left in doubt.
 #[derive(Clone, Copy)]
 enum Handover {
@@ -95,11 +95,10 @@ enum Handover {
 }
 
 impl Leadership {
-    pub fn new(raft: &Raft<Log>, sessions: &[Session]) -> Self {
-        let follower = |s: &Session| Follower { id: s.peer, silent_ticks: 0, round: 0, told: 0 };
-        Leadership {
+    pub fn new(raft: &Raft<Log>, peers: &[MemberId]) -> Self {
+        let mut leadership = Leadership {
             term: raft.term,
-            followers: sessions.iter().map(follower).collect(),
+            followers: Vec::new(),
             queued: Vec::new(),
             logged: VecDeque::new(),
             unpolled: Vec::new(),
@@ -107,6 +106,18 @@ impl Leadership {
             last_round: 0,
             recent_commits: [raft.raft_log.last_index(); 2],
             handover: Handover::Watching(STEADY_TICKS),
+        };
+        leadership.lead(peers);
+        leadership
+    }
+
+    /// Makes `peers` the followers.
+    pub fn lead(&mut self, peers: &[MemberId]) {
+        self.followers.retain(|follower| peers.contains(&follower.id));
+        for &id in peers {
+            if self.followers.iter().all(|follower| follower.id != id) {
+                self.followers.push(Follower { id, silent_ticks: 0, round: 0, told: 0 });
+            }
         }
     }
 
@@ -156,10 +167,13 @@ impl Leadership {
         due
     }
 
-    fn finish_rounds(&mut self, majority: usize) {
-        let answers =
-            |round: &Round| self.followers.iter().filter(|f| f.round >= round.number).count();
-        while let Some(round) = self.rounds.pop_front_if(|round| answers(round) + 1 >= majority) {
+    fn finish_rounds(&mut self, membership: &Membership) {
+        let is_answered = |round: &mut Round| {
+            membership.has_majority(|id| {
+                self.followers.iter().all(|f| f.id != id || f.round >= round.number)
+            })
+        };
+        while let Some(round) = self.rounds.pop_front_if(is_answered) {
             for reply in round.waiting {
                 let _ = reply.send(Ok(Confirmed { term: self.term, index: round.commit }));
             }
@@ -201,7 +215,7 @@ impl Member {
     }
 
     pub(super) fn member_progress(&self) -> Vec<MemberProgress> {
-        self.members.iter().filter_map(|&id| self.progress_of(id)).collect()
+        self.membership().members().filter_map(|id| self.progress_of(id)).collect()
     }
 
     pub(super) fn progress_of(&self, id: MemberId) -> Option<MemberProgress> {
@@ -209,7 +223,7 @@ impl Member {
         let matched = self.raft.prs().get(id.0)?.matched;
         let live = leadership.is_live(id);
         let caught_up = live && matched >= leadership.recent_commits[0];
-        let voting = live && self.session(id).is_none_or(|session| session.voting);
+        let voting = live && self.sessions.get(id).is_none_or(|session| session.voting);
         Some(MemberProgress { id, matched, live, caught_up, voting })
     }
 
@@ -257,7 +271,6 @@ impl Member {
     }
 
     pub(super) fn flush_leader(&mut self) {
-        let majority = self.majority();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.log_queued(&mut self.raft);
         leadership.settle(&self.raft);
@@ -265,7 +278,7 @@ impl Member {
             send_entries(&mut self.raft, follower.id);
         }
         let is_new_round = leadership.start_round(&self.raft);
-        leadership.finish_rounds(majority);
+        leadership.finish_rounds(in_force(self.raft.store().memberships(), &self.given));
         if is_new_round {
             self.poll();
         }
@@ -275,15 +288,16 @@ impl Member {
 
     fn poll(&mut self) {
         if let Some(round) = self.leadership.as_ref().and_then(|l| l.rounds.back()) {
-            self.send_to(|_| true, Body::Poll { term: self.raft.term, round: round.number });
+            self.send_to_peers(Body::Poll { term: self.raft.term, round: round.number });
         }
     }
 
     /// Searches on followers wait for the commit index, so it does not wait for the next entry.
     fn announce_commit(&mut self) {
         let (term, commit) = (self.raft.term, self.raft.raft_log.committed);
-        for at in 0..self.sessions.len() {
-            let Some(follower) = self.leadership.as_mut().map(|l| &mut l.followers[at]) else {
+        for at in 0.. {
+            let Some(follower) = self.leadership.as_mut().and_then(|l| l.followers.get_mut(at))
+            else {
                 return;
             };
             let id = follower.id;
@@ -303,7 +317,6 @@ impl Member {
     }
 
     pub(super) fn tick_leader(&mut self) {
-        let majority = self.majority();
         let Some(leadership) = &mut self.leadership else { return };
         for follower in &mut leadership.followers {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
@@ -313,15 +326,17 @@ impl Member {
             let [_, newer] = leadership.recent_commits;
             leadership.recent_commits = [newer, newer.max(log.committed)];
         }
-        let live = self.members.iter().filter(|&&id| leadership.is_live(id)).count();
-        if live < majority || self.is_overwhelmed() {
+        let membership = in_force(log.store.memberships(), &self.given);
+        if !membership.has_majority(|id| leadership.is_live(id)) || self.is_overwhelmed() {
             return self.step_down();
         }
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
             self.beat();
         }
         self.poll();
-        self.tick_handover();
+        if self.tick_handover() {
+            self.steer();
+        }
     }
 
     /// Followers can commit without the leader's disk, but its caller would never see the entries.
@@ -349,14 +364,13 @@ impl Member {
         self.raft.ping();
         let matched = self.raft.prs().iter().map(|(_, progress)| progress.matched);
         self.applied.everywhere = matched.min().unwrap_or(0);
-        self.send_to(Session::is_open, Body::Everywhere { index: self.applied.everywhere });
+        self.send_to_peers(Body::Everywhere { index: self.applied.everywhere });
     }
 
-    fn tick_handover(&mut self) {
-        let preferred = self.progress_of(self.members[0]).filter(|p| p.id != self.me());
-        let is_fit =
-            self.options.return_to_preferred && preferred.is_some_and(|p| p.caught_up && p.voting);
-        let Some(leadership) = &mut self.leadership else { return };
+    /// Says whether entries may be logged.
+    fn tick_handover(&mut self) -> bool {
+        let is_fit = self.successor().is_some();
+        let Some(leadership) = &mut self.leadership else { return false };
         leadership.handover = match leadership.handover {
             Handover::Watching(left) if !is_fit => Handover::Watching(left.max(STEADY_TICKS)),
             Handover::Watching(0) => Handover::Draining(HANDOVER_TICKS),
@@ -367,20 +381,23 @@ impl Member {
             Handover::Draining(left) => Handover::Draining(left - 1),
             Handover::Offered(left) => Handover::Offered(left - 1),
         };
+        matches!(leadership.handover, Handover::Watching(_))
     }
 
     fn offer_lead(&mut self) {
-        let Some(Leadership { handover: handover @ Handover::Draining(_), .. }) =
-            &mut self.leadership
+        let is_draining = |l: &Leadership| matches!(l.handover, Handover::Draining(_));
+        let successor =
+            self.leadership.as_ref().filter(|l| is_draining(l)).and_then(|_| self.successor());
+        let (Some(MemberId(successor)), Some(leadership)) = (successor, &mut self.leadership)
         else {
             return;
         };
-        let (preferred, last) = (self.members[0].0, self.raft.raft_log.last_index());
+        let last = self.raft.raft_log.last_index();
         let has_all =
-            self.raft.prs().get(preferred).is_some_and(|progress| progress.matched == last);
+            self.raft.prs().get(successor).is_some_and(|progress| progress.matched == last);
         if has_all && self.raft.raft_log.committed == last {
-            *handover = Handover::Offered(HANDOVER_TICKS);
-            self.raft.send_timeout_now(preferred);
+            leadership.handover = Handover::Offered(HANDOVER_TICKS);
+            self.raft.send_timeout_now(successor);
         }
     }
 }

@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
+use snapdex_protocol::{MemberId, Membership};
 
 use super::wire::{self, Point};
 
@@ -44,6 +45,8 @@ pub struct Outline {
     /// The last entry that has been cut off.
     pub base: Point,
     spans: Vec<Span>,
+    /// The one in force at the base, and those that later entries make.
+    memberships: Vec<Membership>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -75,7 +78,6 @@ pub struct Write {
 }
 
 pub struct Log {
-    pub members: ConfState,
     /// As of the last write.
     pub hard: Hard,
     outline: Outline,
@@ -100,18 +102,18 @@ impl Outline {
 impl Stored {
     /// Whether its parts agree with one another.
     pub fn is_consistent(&self) -> bool {
-        let Outline { base, spans } = &self.outline;
+        let Outline { base, spans, memberships } = &self.outline;
         let covered = spans.first().map_or(self.last == base.index, |s| s.first <= base.index + 1);
         covered
+            && memberships.iter().all(|m| m.is_well_formed() && m.index <= self.last)
             && spans.last().is_none_or(|span| span.first <= self.last)
             && (base.index..=self.last).contains(&self.hard.commit)
     }
 }
 
 impl Log {
-    pub fn new(members: ConfState, stored: Stored, archive: Box<dyn Archive>) -> Self {
+    pub fn new(stored: Stored, archive: Box<dyn Archive>) -> Self {
         Log {
-            members,
             hard: stored.hard,
             end_bytes: stored.outline.spans.last().map_or(0, |span| span.offset_bytes),
             outline: stored.outline,
@@ -126,6 +128,16 @@ impl Log {
 
     pub fn base(&self) -> Point {
         self.outline.base
+    }
+
+    pub fn memberships(&self) -> &[Membership] {
+        &self.outline.memberships
+    }
+
+    /// Unlike the rest, these follow the crate's log at once, and not at the end of the turn.
+    pub fn memberships_mut(&mut self) -> &mut Vec<Membership> {
+        self.outline_changed = true;
+        &mut self.outline.memberships
     }
 
     /// The outline, if it has changed since this was last called.
@@ -170,7 +182,7 @@ impl Log {
 
     /// Drops every entry, and goes on after `base`.
     pub fn reset(&mut self, base: Point) {
-        (self.outline, self.outline_changed) = (Outline { base, spans: Vec::new() }, true);
+        (self.outline.base, self.outline.spans, self.outline_changed) = (base, Vec::new(), true);
         (self.last, self.cache, self.cache_bytes) = (base.index, VecDeque::new(), 0);
     }
 
@@ -180,6 +192,8 @@ impl Log {
             let span = self.span_of(index);
             self.outline.base = Point { term: self.outline.spans[span].term, index };
             self.outline.spans.drain(..span);
+            let begun = self.outline.memberships.partition_point(|m| m.index <= index);
+            self.outline.memberships.drain(..begun.saturating_sub(1));
             self.outline_changed = true;
             self.evict(index, index);
         }
@@ -254,7 +268,7 @@ impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let Hard { term, vote, commit } = self.hard;
         let hard_state = HardState { term, vote, commit, ..Default::default() };
-        Ok(RaftState::new(hard_state, self.members.clone()))
+        Ok(RaftState::new(hard_state, ConfState::default()))
     }
 
     fn entries(
@@ -293,10 +307,10 @@ impl raft::Storage for Log {
         Ok(self.last)
     }
 
-    fn snapshot(&self, _at_least: u64, _to: u64) -> raft::Result<Snapshot> {
+    fn snapshot(&self, _at_least: u64, to: u64) -> raft::Result<Snapshot> {
         match self.base().index {
             0 => Err(StorageError::SnapshotTemporarilyUnavailable.into()),
-            _ => Ok(wire::snapshot(self.base(), &self.members)),
+            _ => Ok(wire::snapshot(self.base(), MemberId(to))),
         }
     }
 }

@@ -13,20 +13,22 @@ mod applied;
 mod election;
 mod leader;
 mod log;
+mod membership;
 mod receive;
 mod rejoin;
 mod session;
 #[cfg(test)]
 mod simulation;
+mod steering;
 mod wire;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use raft::eraftpb::ConfState;
+use raft::eraftpb::{Message, MessageType};
 use raft::{Raft, StateRole};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use snapdex_protocol::MemberId;
+use snapdex_protocol::{MemberId, Membership};
 
 use self::applied::Applied;
 pub use self::applied::Need;
@@ -35,7 +37,8 @@ pub use self::leader::{Confirmation, Proposal};
 use self::leader::{Leadership, Refusals};
 pub use self::log::{Archive, Hard, Log, Outline, Stored, Write};
 use self::rejoin::Rejoin;
-use self::session::Session;
+use self::session::{Session, Sessions};
+use self::steering::Aim;
 use self::wire::{Body, RaftMessage};
 pub use self::wire::{Envelope, Point};
 use crate::types::{Options, Origin, Progress, Status};
@@ -49,7 +52,7 @@ const BATCH_BYTES: u64 = 1 << 20;
 /// Who a member is, and where its caller stands.
 pub struct Setup {
     pub me: MemberId,
-    /// The first is the preferred leader.
+    /// The first is the preferred leader. They are the founders, unless the origin says otherwise.
     pub members: Vec<MemberId>,
     /// Random, and never the same twice.
     pub boot: u64,
@@ -68,9 +71,11 @@ pub struct Effects {
 
 pub struct Member {
     raft: Raft<Log>,
-    members: Vec<MemberId>,
+    /// The committed membership that the caller knew of at the start, or else the founders.
+    given: Membership,
+    aim: Aim,
     options: Options,
-    sessions: Vec<Session>,
+    sessions: Sessions,
     rejoin: Rejoin,
     is_abstaining: bool,
     election: Election,
@@ -98,28 +103,31 @@ impl Member {
     /// Fails, with the reason, if `setup` makes no sense.
     pub fn new(setup: Setup, stored: Stored, archive: Box<dyn Archive>) -> Result<Self, String> {
         let Setup { me, members, boot, applied, origin, options } = setup;
-        let peers = || members.iter().copied().filter(|&id| id != me);
-        let distinct = members.iter().enumerate().all(|(at, id)| !members[..at].contains(id));
-        if !distinct || !members.contains(&me) {
-            return Err("its members must be distinct, and include this one".into());
+        let founders = Membership::founding(&members);
+        let given = match &origin {
+            Origin::Joining(given) => given.clone(),
+            Origin::New | Origin::Unknown => founders.clone(),
+        };
+        if !founders.is_well_formed() || !given.is_well_formed() {
+            return Err("it must have members, and they must be distinct".into());
         }
-        if members.len() == 1 && !(stored.outline.base.index..=stored.last).contains(&applied) {
+        let is_new = origin == Origin::New && stored.hard == Hard::default() && applied == 0;
+        let meets_log = (stored.outline.base.index..=stored.last).contains(&applied);
+        let log = Log::new(stored, archive);
+        let outlook = membership::outlook(log.memberships(), log.hard.commit, &given);
+        if !meets_log && outlook.pending.is_none() && outlook.settled.members().eq([me]) {
             return Err("its log and its checkpoint do not meet, and it has no other copy".into());
         }
-        let rejoin = match origin {
-            Origin::New if stored.hard == Hard::default() && applied == 0 => Rejoin::whole(),
-            _ => Rejoin::suspect(peers()),
-        };
-        let voters =
-            ConfState { voters: members.iter().map(|id| id.0).collect(), ..Default::default() };
+        let rejoin = if is_new { Rejoin::whole() } else { Rejoin::suspect(me, outlook) };
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
-        let raft = Raft::new(&raft_config(me), Log::new(voters, stored, archive), &quiet);
+        let raft = Raft::new(&raft_config(me), log, &quiet);
         let raft = raft.map_err(|error| error.to_string())?;
         let mut member = Member {
             election: Election::new(raft.term),
             raft,
-            sessions: peers().map(|peer| Session::new(peer, boot)).collect(),
-            members,
+            sessions: Sessions::new(boot),
+            given,
+            aim: Aim { members, is_named: false },
             options,
             rejoin,
             is_abstaining: false,
@@ -131,6 +139,7 @@ impl Member {
             ticks: 0,
             random: SmallRng::seed_from_u64(boot),
         };
+        member.enforce_membership();
         member.greet();
         member.stand_if_preferred();
         member.update_rejoin(|_| ());
@@ -138,22 +147,15 @@ impl Member {
     }
 
     pub fn status(&self) -> Status {
-        let voting = self.rejoin.is_whole() && !self.is_abstaining;
+        let voting = self.rejoin.is_whole() && self.is_voter(self.me()) && !self.is_abstaining;
         Status { term: self.raft.term, leader: self.leader(), voting }
     }
 
     pub fn progress(&self) -> Progress {
         let log = &self.raft.raft_log;
         let (base, commit, last) = (log.first_index() - 1, log.committed, log.last_index());
-        let membership = snapdex_protocol::Membership::founding(&self.members);
+        let membership = self.outlook().settled;
         Progress { base, commit, last, membership, members: self.member_progress() }
-    }
-
-    /// So far only the order of the same members can change.
-    pub fn aim_for(&mut self, members: Vec<MemberId>) {
-        if members.len() == self.members.len() && self.members.iter().all(|m| members.contains(m)) {
-            self.members = members;
-        }
     }
 
     /// The silent peers that keep this member a suspect.
@@ -177,6 +179,7 @@ impl Member {
     pub fn tick(&mut self) {
         self.ticks += 1;
         self.update_rejoin(Rejoin::tick);
+        self.tick_sessions();
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
             self.greet();
             self.ask();
@@ -195,7 +198,10 @@ impl Member {
         self.flush_log();
         for message in std::mem::take(&mut self.raft.msgs) {
             let (to, term) = (MemberId(message.to), message.term);
-            if let Some(message) = RaftMessage::from_raft(message) {
+            if !self.is_outdated(&message)
+                && let Some(message) =
+                    RaftMessage::from_raft(message, self.raft.store().memberships())
+            {
                 self.send(to, Body::Raft { term, message });
             }
         }
@@ -212,6 +218,17 @@ impl Member {
         self.raft.on_persist_entries(last.index, last.term);
         self.follow_role();
         self.update_rejoin(|_| ());
+    }
+
+    /// Whether `message` was read from a part of the log that may since have been overwritten or
+    /// cut. The memberships that belong with it can no longer be told, so it is as good as lost.
+    fn is_outdated(&self, message: &Message) -> bool {
+        let after = match message.msg_type {
+            MessageType::MsgAppend => message.index,
+            MessageType::MsgSnapshot => message.get_snapshot().get_metadata().index,
+            _ => return false,
+        };
+        message.term != self.raft.term || after < self.raft.store().base().index
     }
 
     /// Turns what Raft has changed since the last turn into a write.
@@ -238,7 +255,10 @@ impl Member {
         }
         let changes_vote = (hard.term, hard.vote) != (log.store.hard.term, log.store.hard.vote);
         let outline = log.store.take_outline();
-        if changes_vote || outline.is_some() || !entries.is_empty() {
+        // Otherwise, after a restart, the group would wait for a member that it has removed.
+        let newly_committed = log.store.hard.commit + 1..=hard.commit;
+        let settles = log.store.memberships().iter().any(|m| newly_committed.contains(&m.index));
+        if changes_vote || settles || outline.is_some() || !entries.is_empty() {
             log.store.hard = hard;
             self.unsynced.push_back(Unsynced {
                 last: log.last_index(),
@@ -253,7 +273,7 @@ impl Member {
 
     fn send(&mut self, to: MemberId, body: Body) {
         let is_promise = matches!(&body, Body::Raft { message, .. } if message.is_promise());
-        let Some(session) = self.session(to) else { return };
+        let Some(session) = self.sessions.get(to) else { return };
         let envelope = session.wrap(self.rejoin.is_whole(), body);
         match self.unsynced.back_mut() {
             Some(write) if is_promise => write.promises.push((to, envelope)),
@@ -263,20 +283,36 @@ impl Member {
 
     /// Sends `body` to the peers whose sessions `choose` accepts.
     fn send_to(&mut self, choose: impl Fn(&Session) -> bool, body: Body) {
-        for at in 0..self.sessions.len() {
-            if choose(&self.sessions[at]) {
-                self.send(self.sessions[at].peer, body.clone());
+        let chosen = self.sessions.iter().filter(|s| choose(s)).map(|session| session.peer);
+        Vec::from_iter(chosen).into_iter().for_each(|peer| self.send(peer, body.clone()));
+    }
+
+    fn send_to_peers(&mut self, body: Body) {
+        Vec::from_iter(self.peers()).into_iter().for_each(|peer| self.send(peer, body.clone()));
+    }
+
+    /// Greets those whom this member needs, and has no session with or no other cause to talk to.
+    fn greet(&mut self) {
+        let is_unmet = |&id: &MemberId| !self.sessions.get(id).is_some_and(Session::is_open);
+        let needed = self.peers().chain(self.rejoin.asked()).filter(is_unmet);
+        for peer in BTreeSet::from_iter(needed.chain(self.newcomers())) {
+            self.sessions.begin(peer);
+            self.send(peer, Body::Hello { wants_reply: true });
+        }
+    }
+
+    fn tick_sessions(&mut self) {
+        for peer in self.sessions.tick() {
+            if !self.membership().includes(peer) && !self.rejoin.asked().contains(&peer) {
+                self.sessions.end(peer);
+                self.rejoin.dismiss(peer);
             }
         }
     }
 
-    fn greet(&mut self) {
-        self.send_to(|session| !session.is_open(), Body::Hello { wants_reply: true });
-    }
-
     fn ask(&mut self) {
-        if !self.rejoin.is_whole() {
-            self.send_to(Session::is_open, Body::Ask { fenced: self.rejoin.is_fenced() });
+        if let Some(round) = self.rejoin.round() {
+            self.send_to(Session::is_open, Body::Ask { round });
         }
     }
 
@@ -285,9 +321,9 @@ impl Member {
         if self.rejoin.is_whole() {
             return;
         }
-        let was_fenced = self.rejoin.is_fenced();
+        let fence = self.rejoin.fence();
         update(&mut self.rejoin);
-        if !was_fenced && self.rejoin.is_fenced() {
+        if self.rejoin.fence().is_some_and(|now| Some(now) != fence) {
             self.ask();
         }
         let Some(floor) = self.rejoin.floor() else { return };
@@ -308,7 +344,8 @@ impl Member {
         let leads = (self.raft.state == StateRole::Leader && is_synced).then_some(self.raft.term);
         if self.leadership.as_ref().map(Leadership::term) != leads {
             self.end_leadership();
-            self.leadership = leads.map(|_| Leadership::new(&self.raft, &self.sessions));
+            self.leadership =
+                leads.map(|_| Leadership::new(&self.raft, &Vec::from_iter(self.peers())));
         }
         self.election.follow(&self.raft);
     }
@@ -325,14 +362,6 @@ impl Member {
         let leader =
             (self.raft.leader_id != raft::INVALID_ID).then_some(MemberId(self.raft.leader_id));
         leader.filter(|&id| id != self.me() || self.leadership.is_some())
-    }
-
-    fn majority(&self) -> usize {
-        raft::majority(self.members.len())
-    }
-
-    fn session(&self, peer: MemberId) -> Option<&Session> {
-        self.sessions.iter().find(|session| session.peer == peer)
     }
 
     /// The entry at `index`, with term 0 if the log does not have it.

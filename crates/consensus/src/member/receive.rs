@@ -7,16 +7,19 @@ use raft::StateRole;
 use snapdex_protocol::MemberId;
 
 use super::Member;
-use super::wire::{Body, Envelope, MAX_NUMBER, RaftMessage, Report, Role};
+use super::session::Session;
+use super::wire::{Body, Envelope, RaftMessage, Report, Role};
 
 /// A follower takes no more entries while this much waits for its disk.
 const UNSYNCED_BYTES: u64 = 64 << 20;
 
 impl Member {
     pub fn receive(&mut self, from: MemberId, envelope: Envelope) {
-        let Some(session) = self.sessions.iter_mut().find(|s| s.peer == from) else { return };
-        let arrival = session.admit(&envelope);
-        let wants_reply = !session.is_open();
+        if from == self.me() || from.0 == raft::INVALID_ID {
+            return;
+        }
+        let Some(arrival) = self.sessions.admit(from, &envelope) else { return };
+        let wants_reply = !self.sessions.get(from).is_some_and(Session::is_open);
         if arrival.restarted {
             self.forget(from);
         }
@@ -33,9 +36,9 @@ impl Member {
         }
         match envelope.body {
             Body::Hello { .. } => {}
-            Body::Ask { fenced } => self.report(from, fenced),
-            Body::Report(report) if report.term < MAX_NUMBER && report.last.fits(report.term) => {
-                self.update_rejoin(|rejoin| rejoin.reported(from, report));
+            Body::Ask { round } => self.report(from, round),
+            Body::Report(report) if report.is_well_formed() => {
+                self.update_rejoin(|rejoin| rejoin.reported(from, *report));
             }
             Body::Report(_) => {}
             _ if self.rejoin.floor().is_none() || self.is_abstaining => {}
@@ -62,14 +65,16 @@ impl Member {
         }
     }
 
-    fn report(&mut self, to: MemberId, fenced: bool) {
+    fn report(&mut self, to: MemberId, round: u64) {
         let role = match (&self.leadership, self.rejoin.floor()) {
             (Some(_), _) => Role::Leader,
             (None, Some(_)) => Role::Follower,
             (None, None) => Role::Suspect,
         };
         let last = self.point(self.raft.raft_log.last_index());
-        self.send(to, Body::Report(Report { fenced, term: self.raft.term, last, role }));
+        let (is_voter, outlook) = (self.is_voter(self.me()), self.outlook());
+        let report = Report { round, term: self.raft.term, last, role, is_voter, outlook };
+        self.send(to, Body::Report(report.into()));
     }
 
     fn learn_commit(&mut self, from: MemberId, term: u64, index: u64) {
@@ -89,7 +94,7 @@ impl Member {
             RaftMessage::Appended { index } | RaftMessage::Heartbeat { commit: index } => {
                 index <= log.last_index()
             }
-            RaftMessage::Snapshot { base } => {
+            RaftMessage::Snapshot { base, .. } => {
                 term >= self.raft.term && self.can_skip_to(from, base)
             }
             RaftMessage::PreVote { last } if !self.rejoin.may_vote(term, last) => {
@@ -107,7 +112,7 @@ impl Member {
         }
     }
 
-    pub(super) fn step(&mut self, from: MemberId, term: u64, message: RaftMessage) {
+    pub(super) fn step(&mut self, from: MemberId, term: u64, mut message: RaftMessage) {
         let is_answer = matches!(
             message,
             RaftMessage::Appended { .. }
@@ -118,17 +123,23 @@ impl Member {
         {
             leadership.answered(from);
         }
-        let mut message = message.into_raft(&self.raft.store().members);
-        (message.from, message.to, message.term) = (from.0, self.raft.id, term);
+        let (base, memberships) =
+            (self.raft.raft_log.first_index() - 1, message.take_memberships());
+        let mut message = message.into_raft(self.me());
+        (message.from, message.term) = (from.0, term);
         self.step_raft(message);
+        if let Some(memberships) = memberships {
+            self.follow_memberships(base, memberships);
+        }
     }
 
     pub(super) fn step_raft(&mut self, message: raft::eraftpb::Message) {
         // Before it stands, the crate reads every unapplied entry in search of membership changes.
-        // We have none, and the caller may be gigabytes behind.
+        // Ours are kept elsewhere, and the caller may be gigabytes behind.
         self.raft.raft_log.applied = self.raft.raft_log.committed;
         // Only proposals are ever refused, and they do not come this way.
         let _ = self.raft.step(message);
+        self.note_founders();
         self.follow_role();
     }
 

@@ -15,7 +15,9 @@
 //! acknowledgements are safe to count. It is *whole* once its own disk has reached both bounds.
 //!
 //! **The assumption.** From the time that one member loses something until all are whole again,
-//! those that lose anything are a minority. Losing writes that were never synced is not a loss.
+//! those that lose anything are a minority of the voters, in every membership that the group has
+//! had. Losing writes that were never synced is not a loss. Nor is deleting the log of a member that
+//! was removed, if it comes back knowing of a membership no older than the one that removed it.
 //!
 //! **First way: ask all the others, twice.** In the first round each learns of the new boot, and
 //! from then on counts no vote or acknowledgement of an earlier one (see `session.rs`). Hence every
@@ -27,29 +29,51 @@
 //! One round would not do: C reports, then acknowledges an entry, which A commits on the strength
 //! of the suspect's old acknowledgement; then A loses its disk too (of five, it may), and reports.
 //!
-//! **Second way: a leader, and a majority without the suspect.** If a majority of the group, none
-//! of them suspects, report one term and its leader is among them, that term is a floor and the
-//! leader's log a bar. The leader has all that earlier terms can commit, and counts no old
-//! acknowledgement after it has reported. A later leader cannot rest on a forgotten vote: a vote
-//! counts only if the voter was still in the same boot when a majority had reached that term (see
-//! `election.rs`), and one of that majority would have reported it. With three members this needs
-//! the same answers as the first way. With five it lets a member rejoin while another is down.
+//! **Who all the others are.** The suspect's own membership may be as old as its disk. Its peers
+//! there may have been removed long ago and never have heard, and must not make a second group with
+//! it. So each report names its author's settled and pending memberships (see `membership.rs`). The
+//! suspect takes the newest settled one that anybody names, K, and asks its members and those of
+//! any that is pending on it. Whenever that brings in somebody new, the rounds start again.
+//!
+//! - *It cannot stop too early.* A majority of a membership includes half of the voters of the one
+//!   before, and so one that has lost nothing. If K's successor P was committed, one of K names it,
+//!   and P is asked. If P's successor Q was too, one of P names P as settled, and K moves on.
+//! - So, when it stops, nothing has been decided under a membership later than such a Q. Every
+//!   majority of K, P or Q has a member that is asked and has lost nothing, and whoever gathered it
+//!   is asked too. That is why learners are: one may lead under a Q that nobody else has yet.
+//! - What was decided before K is covered by K's own entry, which is therefore a floor and a bar.
+//! - *It does not wait for the dead* once they are replaced, since K no longer has them.
+//! - Only a log that makes its holder a voter sets the bar, or the bar might be one that no
+//!   candidate can reach. Those who commit an entry include such holders among half of K or P, since
+//!   nobody is sent the entry that removes it.
+//!
+//! **Second way: a leader, and a majority without the suspect.** If a majority of a leader's voters,
+//! none of them suspects, report its term, that term is a floor and the leader's log a bar. The
+//! leader has all that earlier terms can commit, and counts no old acknowledgement after it has
+//! reported. A later leader cannot rest on a forgotten vote: a vote counts only if the voter was
+//! still in the same boot when a majority had reached that term (see `election.rs`), and one of that
+//! majority would have reported it, since only a membership next to the leader's can elect anybody.
+//! With three members this needs the same answers as the first way. With five it lets a member
+//! rejoin while another is down, and it lets a newcomer in while the one that it replaces is dead.
 //!
 //! **Vouching.** If a member is gone for good, the first way never ends. An operator may then
 //! declare that the survivors, a majority, have lost nothing, and silent members are left out.
 //!
 //! Any report from the second round is as good as any other, so a member that is not yet whole
-//! keeps asking, and takes the lowest. Otherwise it could wait for ever for an entry that was never
-//! committed and that nobody has any more.
+//! keeps asking, and takes the lowest bar. Otherwise it could wait for ever for an entry that was
+//! never committed and that nobody has any more.
 
-use snapdex_protocol::MemberId;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::wire::{Point, Report, Role};
+use snapdex_protocol::{MemberId, Membership};
+
+use super::wire::{Outlook, Point, Report, Role};
 
 /// After an operator has vouched, a peer is left out when it has been silent for this long.
 const EXCUSE_TICKS: u32 = 30;
 
 /// Where one boot of a member stands under the rule.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Rejoin {
     /// Unknown while it is a suspect.
     floor: Option<u64>,
@@ -57,20 +81,25 @@ pub struct Rejoin {
     inquiry: Option<Inquiry>,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Inquiry {
-    witnesses: Vec<Witness>,
+    me: MemberId,
+    /// The newest settled membership that anybody has named, and what our own log has pending on it.
+    known: Outlook,
+    witnesses: BTreeMap<MemberId, Witness>,
+    /// Rises whenever one more peer turns out to know of this boot. Questions bear it.
+    round: u64,
     vouched: bool,
     /// The lowest bar found so far.
     bar: Option<Point>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Witness {
-    id: MemberId,
-    knows_our_boot: bool,
+    /// The first round that began after it knew of this boot.
+    knows_since: Option<u64>,
     silent_ticks: u32,
-    latest: Option<Report>,
-    /// Of its reports in the second round, the one with the least advanced log.
-    lowest: Option<Report>,
+    report: Option<Report>,
 }
 
 impl Rejoin {
@@ -79,11 +108,10 @@ impl Rejoin {
         Rejoin { floor: Some(0), inquiry: None }
     }
 
-    pub fn suspect(peers: impl Iterator<Item = MemberId>) -> Self {
-        let witness =
-            |id| Witness { id, knows_our_boot: false, silent_ticks: 0, latest: None, lowest: None };
+    /// For any other start, with what the member's disk and its caller know of the membership.
+    pub fn suspect(me: MemberId, known: Outlook) -> Self {
         let inquiry =
-            Inquiry { witnesses: peers.map(witness).collect(), vouched: false, bar: None };
+            Inquiry { me, known, witnesses: BTreeMap::new(), round: 0, vouched: false, bar: None };
         let mut rejoin = Rejoin { floor: None, inquiry: Some(inquiry) };
         rejoin.conclude();
         rejoin
@@ -94,6 +122,7 @@ impl Rejoin {
         self.floor
     }
 
+    /// Whether the member's disk is known to hold all that it ever promised.
     pub fn is_whole(&self) -> bool {
         self.inquiry.is_none()
     }
@@ -110,41 +139,69 @@ impl Rejoin {
         }
     }
 
-    /// Whether the first round is over, so that questions sent from now on are of the second.
-    pub fn is_fenced(&self) -> bool {
-        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.needed().all(|w| w.knows_our_boot))
+    /// What a question sent now is to bear, if there is anything to ask.
+    pub fn round(&self) -> Option<u64> {
+        self.inquiry.as_ref().map(|inquiry| inquiry.round)
+    }
+
+    /// Once all whom the first way needs know of this boot, the round from which their reports count.
+    pub fn fence(&self) -> Option<u64> {
+        self.inquiry.as_ref()?.fence()
+    }
+
+    /// The peers that the first way has to ask, as far as is known yet.
+    pub fn asked(&self) -> BTreeSet<MemberId> {
+        self.inquiry.as_ref().map(Inquiry::asked).unwrap_or_default()
     }
 
     /// The peers that the first way is still waiting for.
     pub fn awaited(&self) -> Vec<MemberId> {
         let needed = self.inquiry.iter().flat_map(Inquiry::needed);
-        needed.filter(|w| w.silent_ticks >= EXCUSE_TICKS).map(|w| w.id).collect()
+        needed.filter(|(_, w)| w.silent_ticks >= EXCUSE_TICKS).map(|(id, _)| id).collect()
     }
 
     /// Notes a message from `peer` that quoted this boot's ticket.
     pub fn heard(&mut self, peer: MemberId) {
-        if let Some(witness) = self.witness(peer) {
-            (witness.knows_our_boot, witness.silent_ticks) = (true, 0);
+        let Some(inquiry) = &mut self.inquiry else { return };
+        let witness = inquiry.witnesses.entry(peer).or_default();
+        witness.silent_ticks = 0;
+        if witness.knows_since.is_none() {
+            inquiry.round += 1;
+            witness.knows_since = Some(inquiry.round);
         }
     }
 
+    /// Notes the answer of a peer that has been heard.
     pub fn reported(&mut self, peer: MemberId, report: Report) {
-        let Some(witness) = self.witness(peer) else { return };
-        witness.latest = Some(report);
-        if report.fenced && witness.lowest.is_none_or(|lowest| report.last < lowest.last) {
-            witness.lowest = Some(report);
+        let Some(inquiry) = &mut self.inquiry else { return };
+        let Some(witness) = inquiry.witnesses.get_mut(&peer) else { return };
+        let oldest = witness.report.as_ref().map_or(0, |report| report.round);
+        if report.outlook.settled.index > inquiry.known.settled.index {
+            inquiry.known = Outlook { settled: report.outlook.settled.clone(), pending: None };
+        }
+        if (oldest..=inquiry.round).contains(&report.round) {
+            witness.report = Some(report);
         }
         self.conclude();
     }
 
+    /// Forgets a peer that need not be asked.
+    pub fn dismiss(&mut self, peer: MemberId) {
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.witnesses.remove(&peer);
+        }
+    }
+
+    /// Takes the operator's word that the members which still answer have lost nothing.
     pub fn vouch(&mut self) {
         if let Some(inquiry) = &mut self.inquiry {
             inquiry.vouched = true;
         }
     }
 
+    /// Notes that a tick has passed.
     pub fn tick(&mut self) {
-        for witness in self.inquiry.iter_mut().flat_map(|inquiry| &mut inquiry.witnesses) {
+        for witness in self.inquiry.iter_mut().flat_map(|inquiry| inquiry.witnesses.values_mut()) {
             witness.silent_ticks = witness.silent_ticks.saturating_add(1);
         }
         self.conclude();
@@ -154,12 +211,11 @@ impl Rejoin {
         self.inquiry.as_ref().is_none_or(|inquiry| inquiry.bar.is_some_and(|bar| last >= bar))
     }
 
-    fn witness(&mut self, peer: MemberId) -> Option<&mut Witness> {
-        self.inquiry.as_mut()?.witnesses.iter_mut().find(|witness| witness.id == peer)
-    }
-
     fn conclude(&mut self) {
         let Some(inquiry) = &mut self.inquiry else { return };
+        for peer in inquiry.asked() {
+            inquiry.witnesses.entry(peer).or_default();
+        }
         for (floor, bar) in [inquiry.by_all(), inquiry.by_leader()].into_iter().flatten() {
             self.floor.get_or_insert(floor);
             inquiry.bar = Some(inquiry.bar.map_or(bar, |known| known.min(bar)));
@@ -168,30 +224,61 @@ impl Rejoin {
 }
 
 impl Inquiry {
-    fn majority(&self) -> usize {
-        raft::majority(self.witnesses.len() + 1)
+    fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.witnesses.values().filter_map(|witness| witness.report.as_ref())
     }
 
-    fn needed(&self) -> impl Iterator<Item = &Witness> {
-        self.witnesses.iter().filter(|w| !self.vouched || w.silent_ticks < EXCUSE_TICKS)
+    /// The newest settled membership, and those that are pending on it.
+    fn memberships(&self) -> impl Iterator<Item = &Membership> {
+        let outlooks = self.reports().map(|report| &report.outlook).chain([&self.known]);
+        let newest = outlooks.filter(|outlook| outlook.settled.index == self.known.settled.index);
+        newest.filter_map(|outlook| outlook.pending.as_ref()).chain([&self.known.settled])
+    }
+
+    fn asked(&self) -> BTreeSet<MemberId> {
+        self.memberships().flat_map(Membership::members).filter(|&id| id != self.me).collect()
+    }
+
+    fn needed(&self) -> impl Iterator<Item = (MemberId, &Witness)> {
+        let asked = self.asked().into_iter().filter_map(|id| Some((id, self.witnesses.get(&id)?)));
+        asked.filter(|(_, witness)| !self.is_excused(witness))
+    }
+
+    fn is_excused(&self, witness: &Witness) -> bool {
+        self.vouched && witness.silent_ticks >= EXCUSE_TICKS
+    }
+
+    fn fence(&self) -> Option<u64> {
+        self.needed().try_fold(0, |fence, (_, witness)| Some(witness.knows_since?.max(fence)))
     }
 
     /// The floor and the bar by the first way.
     fn by_all(&self) -> Option<(u64, Point)> {
-        if self.needed().count() + 1 < self.majority() {
+        let survives = |id| self.witnesses.get(&id).is_none_or(|witness| !self.is_excused(witness));
+        if !self.memberships().all(|membership| membership.has_majority(survives)) {
             return None;
         }
-        self.needed().try_fold((0, Point::default()), |(floor, bar), witness| {
-            witness.lowest.map(|report| (report.term.max(floor), report.last.max(bar)))
+        let (fence, &Membership { term, index, .. }) = (self.fence()?, &self.known.settled);
+        self.needed().try_fold((term, Point { term, index }), |(floor, bar), (_, witness)| {
+            let report = witness.report.as_ref().filter(|report| report.round >= fence)?;
+            let last = if report.is_voter { report.last } else { Point::default() };
+            Some((report.term.max(floor), last.max(bar)))
         })
     }
 
     /// The floor and the bar by the second way.
     fn by_leader(&self) -> Option<(u64, Point)> {
-        let reports = || self.witnesses.iter().filter_map(|witness| witness.latest);
-        let leader = reports().filter(|r| r.role == Role::Leader).max_by_key(|r| r.term)?;
-        let backers = reports().filter(|r| r.role != Role::Suspect && r.term == leader.term);
-        (backers.count() >= self.majority()).then_some((leader.term, leader.last))
+        let leader = self.reports().filter(|r| r.role == Role::Leader).max_by_key(|r| r.term)?;
+        let backs = |id| {
+            let report = self.witnesses.get(&id).and_then(|witness| witness.report.as_ref());
+            report.is_some_and(|report| report.role != Role::Suspect && report.term == leader.term)
+        };
+        let Outlook { settled, pending } = &leader.outlook;
+        pending
+            .as_ref()
+            .unwrap_or(settled)
+            .has_majority(backs)
+            .then_some((leader.term, leader.last))
     }
 }
 
@@ -201,11 +288,30 @@ mod tests {
 
     const LAST: Point = Point { term: 4, index: 10 };
 
+    /// The membership of entry `index`, in which the members with these ids vote.
+    fn settled(index: u64, voters: &[u64]) -> Outlook {
+        let voters = voters.iter().copied().map(MemberId).collect();
+        Outlook { settled: Membership { index, term: 1, voters, learners: vec![] }, pending: None }
+    }
+
+    fn report(round: u64, outlook: &Outlook) -> Report {
+        let outlook = outlook.clone();
+        Report { round, term: 5, last: LAST, role: Role::Follower, is_voter: true, outlook }
+    }
+
+    /// Member 1, which has been heard by `peers`.
+    fn suspect(outlook: &Outlook, peers: &[u64]) -> Rejoin {
+        let mut rejoin = Rejoin::suspect(MemberId(1), outlook.clone());
+        peers.iter().for_each(|&peer| rejoin.heard(MemberId(peer)));
+        rejoin
+    }
+
     /// One of five, to whom three of the others have reported term 5.
     fn told_by(roles: [Role; 3]) -> Rejoin {
-        let mut rejoin = Rejoin::suspect((1..5).map(MemberId));
-        for (peer, role) in (1..).map(MemberId).zip(roles) {
-            rejoin.reported(peer, Report { fenced: false, term: 5, last: LAST, role });
+        let five = settled(1, &[1, 2, 3, 4, 5]);
+        let mut rejoin = suspect(&five, &[2, 3, 4]);
+        for (peer, role) in (2..).map(MemberId).zip(roles) {
+            rejoin.reported(peer, Report { role, ..report(0, &five) });
         }
         rejoin
     }
@@ -221,12 +327,10 @@ mod tests {
 
     #[test]
     fn a_late_report_from_the_first_round_does_not_lower_the_floor() {
-        let mut rejoin = Rejoin::suspect((1..3).map(MemberId));
-        for (peer, fenced, term) in [(1, true, 6), (1, false, 5), (2, true, 5)] {
-            rejoin.reported(
-                MemberId(peer),
-                Report { fenced, term, last: LAST, role: Role::Follower },
-            );
+        let three = settled(1, &[1, 2, 3]);
+        let mut rejoin = suspect(&three, &[2, 3]);
+        for (peer, round, term) in [(2, 2, 6), (2, 1, 5), (3, 2, 5)] {
+            rejoin.reported(MemberId(peer), Report { term, ..report(round, &three) });
         }
         assert_eq!(rejoin.floor(), Some(6));
     }
@@ -235,5 +339,28 @@ mod tests {
     fn a_mere_majority_must_have_a_leader_and_no_suspect() {
         assert_eq!(told_by([Role::Follower; 3]).floor(), None);
         assert_eq!(told_by([Role::Leader, Role::Follower, Role::Suspect]).floor(), None);
+    }
+
+    #[test]
+    fn the_rounds_start_again_when_a_report_brings_in_somebody_new() {
+        let (old, new) = (settled(1, &[1, 2, 3]), settled(7, &[1, 2, 4]));
+        let mut rejoin = suspect(&old, &[2, 3]);
+        rejoin.reported(MemberId(2), report(2, &new));
+        rejoin.heard(MemberId(4));
+        rejoin.reported(MemberId(4), report(3, &new));
+        assert_eq!(rejoin.floor(), None);
+        rejoin.reported(MemberId(2), report(3, &new));
+        assert_eq!(rejoin.floor(), Some(5), "member 3 is no longer waited for");
+    }
+
+    #[test]
+    fn a_learners_log_sets_no_bar_but_the_settled_membership_does() {
+        let mut outlook = settled(7, &[1]);
+        outlook.settled.learners.push(MemberId(2));
+        let mut rejoin = suspect(&outlook, &[2]);
+        assert_eq!(rejoin.floor(), None);
+        rejoin.reported(MemberId(2), Report { is_voter: false, ..report(1, &outlook) });
+        assert!(rejoin.may_vote(6, Point { term: 1, index: 7 }));
+        assert!(!rejoin.may_vote(6, Point { term: 1, index: 6 }));
     }
 }

@@ -7,12 +7,15 @@
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
+use snapdex_protocol::{MemberId, Membership};
 
 /// No honest term or index comes near this, and sums of smaller ones cannot overflow.
 pub const MAX_NUMBER: u64 = 1 << 62;
 
 /// An entry's term and index. Points are ordered as Raft orders logs by their last entries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Point {
     pub term: u64,
     pub index: u64,
@@ -41,11 +44,11 @@ pub enum Body {
     Hello {
         wants_reply: bool,
     },
-    /// A restarted member asks for a report. `fenced`: all the others already know of its boot.
+    /// A restarted member asks for a report.
     Ask {
-        fenced: bool,
+        round: u64,
     },
-    Report(Report),
+    Report(Box<Report>),
     Raft {
         term: u64,
         message: RaftMessage,
@@ -70,28 +73,50 @@ pub enum Body {
     },
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// What a member tells one that has restarted.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     /// Repeats the question's.
-    pub fenced: bool,
+    pub round: u64,
+    /// The newest term that it knows of.
     pub term: u64,
+    /// Where its log ends.
     pub last: Point,
+    /// Its part in that term.
     pub role: Role,
+    /// Whether its own log makes it a voter.
+    pub is_voter: bool,
+    /// Who it takes the members to be.
+    pub outlook: Outlook,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What one member knows of its group's membership.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outlook {
+    /// The newest that it knows to be committed.
+    pub settled: Membership,
+    /// The one that follows that in its log.
+    pub pending: Option<Membership>,
+}
+
+/// The part that a member plays, as far as the rejoin rule cares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
+    /// It has yet to learn its own floor.
     Suspect,
+    /// It takes part, and does not lead.
     Follower,
+    /// It leads.
     Leader,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RaftMessage {
-    /// Entries are a term and data each.
+    /// Entries are a term and data each. Some may make memberships.
     Append {
         after: Point,
         entries: Vec<(u64, Bytes)>,
+        memberships: Vec<Membership>,
         commit: u64,
     },
     Appended {
@@ -108,6 +133,7 @@ pub enum RaftMessage {
     /// The leader's log starts after `base`, which is too late for the receiver.
     Snapshot {
         base: Point,
+        membership: Membership,
     },
     PreVote {
         last: Point,
@@ -132,6 +158,22 @@ impl Point {
     }
 }
 
+impl Report {
+    /// Whether an honest member could send it.
+    pub fn is_well_formed(&self) -> bool {
+        let Outlook { settled, pending } = &self.outlook;
+        self.term < MAX_NUMBER
+            && self.last.fits(self.term)
+            && pending.iter().chain([settled]).all(|membership| fits(membership, MAX_NUMBER - 1))
+    }
+}
+
+/// Whether a log of `term` could have `membership`.
+fn fits(membership: &Membership, term: u64) -> bool {
+    membership.is_well_formed()
+        && Point { term: membership.term, index: membership.index }.fits(term)
+}
+
 impl Envelope {
     /// Roughly its size, in memory or on the wire.
     pub fn size_bytes(&self) -> usize {
@@ -152,26 +194,45 @@ impl RaftMessage {
     /// Whether an honest member could send it in `term`, whatever the receiver's state.
     pub fn is_well_formed(&self, term: u64) -> bool {
         let fields_fit = match self {
-            Self::Append { after, entries, .. } => {
+            Self::Append { after, entries, memberships, .. } => {
                 let terms = entries.iter().map(|entry| entry.0);
                 after.fits(term)
+                    && memberships.iter().all(|membership| fits(membership, term))
+                    && memberships.is_sorted_by(|earlier, later| earlier.index < later.index)
                     && [after.term.max(1)].into_iter().chain(terms).chain([term]).is_sorted()
             }
             Self::Rejected { index, hint } => *index < MAX_NUMBER && hint.index < MAX_NUMBER,
-            Self::Snapshot { base } => base.fits(term) && base.index > 0,
+            Self::Snapshot { base, membership } => {
+                base.fits(term)
+                    && fits(membership, term)
+                    && (1..=base.index).contains(&membership.index)
+            }
             Self::PreVote { last } | Self::Vote { last, .. } => last.fits(term),
             _ => true,
         };
         fields_fit && (1..MAX_NUMBER).contains(&term)
     }
 
-    pub fn from_raft(mut message: eraftpb::Message) -> Option<Self> {
+    /// Takes out the memberships, of which the crate knows nothing.
+    pub fn take_memberships(&mut self) -> Option<Vec<Membership>> {
+        match self {
+            Self::Append { memberships, .. } => Some(std::mem::take(memberships)),
+            Self::Snapshot { membership, .. } => Some(vec![std::mem::take(membership)]),
+            _ => None,
+        }
+    }
+
+    /// The crate's message, with what it needs of the memberships in the log that it was read from.
+    pub fn from_raft(mut message: eraftpb::Message, logged: &[Membership]) -> Option<Self> {
         let point = Point { term: message.log_term, index: message.index };
         let (commit, granted) = (message.commit, !message.reject);
         Some(match message.get_msg_type() {
             MessageType::MsgAppend => {
+                let indexes = point.index + 1..=point.index + message.entries.len() as u64;
+                let memberships =
+                    logged.iter().filter(|m| indexes.contains(&m.index)).cloned().collect();
                 let entries = message.take_entries().into_iter().map(|e| (e.term, e.data));
-                Self::Append { after: point, entries: entries.collect(), commit }
+                Self::Append { after: point, entries: entries.collect(), memberships, commit }
             }
             MessageType::MsgAppendResponse if granted => Self::Appended { index: message.index },
             MessageType::MsgAppendResponse => {
@@ -182,7 +243,9 @@ impl RaftMessage {
             MessageType::MsgHeartbeatResponse => Self::HeartbeatReply,
             MessageType::MsgSnapshot => {
                 let metadata = message.get_snapshot().get_metadata();
-                Self::Snapshot { base: Point { term: metadata.term, index: metadata.index } }
+                let base = Point { term: metadata.term, index: metadata.index };
+                let membership = logged.iter().rfind(|m| m.index <= base.index)?.clone();
+                Self::Snapshot { base, membership }
             }
             MessageType::MsgRequestPreVote => Self::PreVote { last: point },
             MessageType::MsgRequestPreVoteResponse => Self::PreVoteReply { granted },
@@ -195,11 +258,11 @@ impl RaftMessage {
         })
     }
 
-    /// The crate's message, less its addresses and term.
-    pub fn into_raft(self, members: &eraftpb::ConfState) -> eraftpb::Message {
-        let mut m = eraftpb::Message::default();
+    /// The crate's message for the member `to`, less its sender and term.
+    pub fn into_raft(self, to: MemberId) -> eraftpb::Message {
+        let mut m = eraftpb::Message { to: to.0, ..Default::default() };
         m.msg_type = match self {
-            Self::Append { after, entries, commit } => {
+            Self::Append { after, entries, commit, .. } => {
                 (m.log_term, m.index, m.commit) = (after.term, after.index, commit);
                 let entry = |((term, data), index)| eraftpb::Entry {
                     index,
@@ -224,8 +287,8 @@ impl RaftMessage {
                 MessageType::MsgHeartbeat
             }
             Self::HeartbeatReply => MessageType::MsgHeartbeatResponse,
-            Self::Snapshot { base } => {
-                m.set_snapshot(snapshot(base, members));
+            Self::Snapshot { base, .. } => {
+                m.set_snapshot(snapshot(base, to));
                 MessageType::MsgSnapshot
             }
             Self::PreVote { last } => {
@@ -254,10 +317,11 @@ impl RaftMessage {
 }
 
 /// Raft's snapshot of a log that starts after `base`. It has no data: files travel separately.
-pub fn snapshot(base: Point, members: &eraftpb::ConfState) -> eraftpb::Snapshot {
+/// So does the membership, but the crate refuses a snapshot that does not name its receiver.
+pub fn snapshot(base: Point, to: MemberId) -> eraftpb::Snapshot {
     let mut snapshot = eraftpb::Snapshot::default();
     let metadata = snapshot.mut_metadata();
     (metadata.term, metadata.index) = (base.term, base.index);
-    metadata.set_conf_state(members.clone());
+    metadata.mut_conf_state().voters.push(to.0);
     snapshot
 }

@@ -1,4 +1,5 @@
 //! Random faults: a bad network, slow disks, crashes, and lost or rolled-back disks on a minority.
+//! Where there are spare machines, the aim keeps changing too, often before it has been reached.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -6,11 +7,12 @@ use std::panic::catch_unwind;
 
 use bytes::Bytes;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
+use snapdex_protocol::Membership;
 
 use super::machine::Disk;
 use super::world::{Fate, STEPS_A_SECOND, World, id};
-use crate::member::wire::{Body, Point, RaftMessage, Report, Role};
+use crate::member::wire::{Body, Outlook, Point, RaftMessage, Report, Role};
 use crate::types::{Options, Origin};
 
 const SECONDS: u64 = 40;
@@ -22,10 +24,14 @@ struct Chaos {
     damaged: BTreeSet<usize>,
     /// The chance of a fault in a step.
     fury: f64,
+    /// The fewest voters that the group ever has.
+    size: usize,
+    /// Whether callers hear of memberships from elsewhere, and delete members that were removed.
+    has_map: bool,
 }
 
 impl Chaos {
-    fn new(seed: u64, size: usize) -> Chaos {
+    fn new(seed: u64, size: usize, spares: usize) -> Chaos {
         let slack_bytes = if seed.is_multiple_of(2) { 0 } else { 1 << 20 };
         let options = Options {
             return_to_preferred: !seed.is_multiple_of(3),
@@ -35,7 +41,12 @@ impl Chaos {
         let origin = if seed.is_multiple_of(5) { Origin::New } else { Origin::Unknown };
         let mut world = World::new(seed, size, options, origin);
         let fury = *[0.005, 0.02, 0.06].choose(&mut world.random).unwrap();
-        Chaos { world, backups: vec![vec![Disk::default()]; size], damaged: BTreeSet::new(), fury }
+        world.add_spares(spares);
+        let (backups, has_map) =
+            (vec![vec![Disk::default()]; world.size()], spares > 0 && seed % 4 < 3);
+        // A change takes a few seconds of peace.
+        let fury = if spares > 0 { fury / 3.0 } else { fury };
+        Chaos { world, backups, damaged: BTreeSet::new(), fury, size, has_map }
     }
 
     fn step(&mut self) {
@@ -46,14 +57,37 @@ impl Chaos {
             50..56 => self.world.start(at),
             56 => self.world.machines[at].checkpoint(),
             57 => self.backups[at].push(self.world.disk(at)),
+            58..70 if self.world.size() > self.size => self.manage(at),
             _ => {}
         }
         if self.world.random.random_bool(self.fury) {
             self.fault(at);
         }
         self.world.step();
-        if self.damaged.iter().all(|&at| self.world.is_voting(at)) {
+        if self.damaged.iter().all(|&at| self.world.is_whole(at)) {
             self.damaged.clear();
+        }
+    }
+
+    /// Does what a cluster's map and its nodes would, each in its own time.
+    fn manage(&mut self, at: usize) {
+        let world = &mut self.world;
+        let membership = world.judge.membership();
+        match world.random.random_range(0..40) {
+            0 => {
+                let mut all: Vec<_> = (0..world.size()).collect();
+                all.shuffle(&mut world.random);
+                all.truncate(self.size + world.random.random_range(0..4) / 3);
+                world.aim = all;
+            }
+            1..4 if self.has_map && world.judge.is_out(id(at)) => {
+                world.restart_with(at, Disk::deleted(membership));
+                self.damaged.remove(&at);
+            }
+            4..6 if self.has_map && membership.index > 0 => {
+                world.machines[at].disk.lock().heard = Some(membership);
+            }
+            _ => world.tell(at),
         }
     }
 
@@ -71,7 +105,7 @@ impl Chaos {
     }
 
     fn damage(&mut self, at: usize) {
-        if self.damaged.contains(&at) || self.damaged.len() < (self.world.size() - 1) / 2 {
+        if self.damaged.contains(&at) || self.damaged.len() < (self.size - 1) / 2 {
             self.damaged.insert(at);
             let disk = self.backups[at].choose(&mut self.world.random).unwrap().clone();
             self.world.restart_with(at, disk);
@@ -83,7 +117,7 @@ impl Chaos {
         let (size, random) = (self.world.size(), &mut self.world.random);
         let fate = *[Fate::Lost, Fate::Waits].choose(random).unwrap();
         let (alone, broken) =
-            (random.random_range(0..size), random.random::<u32>() & random.random::<u32>());
+            (random.random_range(0..size), random.random::<u64>() & random.random::<u64>());
         let isolates = random.random_bool(0.5);
         self.world.network = Box::new(move |packet| {
             let is_cut = match isolates {
@@ -101,57 +135,92 @@ fn seeds() -> Range<u64> {
     from.parse().unwrap()..to.parse().unwrap()
 }
 
-/// Runs one seed, and returns how many commits, confirmations and imports it saw.
-fn run(seed: u64, size: usize) -> [u64; 3] {
-    let mut chaos = Chaos::new(seed, size);
+/// Runs one seed, and returns how many commits, confirmations, imports and changes it saw.
+fn run(seed: u64, size: usize, spares: usize) -> [u64; 4] {
+    let mut chaos = Chaos::new(seed, size, spares);
     (0..SECONDS * STEPS_A_SECOND).for_each(|_| chaos.step());
-    let counts = [chaos.world.judge.acknowledged, chaos.world.judge.confirmed, chaos.world.imports];
-    chaos.world.recover();
+    let World { judge, imports, .. } = &chaos.world;
+    let counts = [judge.acknowledged, judge.confirmed, *imports, judge.changes()];
+    let mut world = chaos.world;
+    (0..world.size()).for_each(|at| world.start(at));
+    world.recover();
+    if spares > 0 {
+        // Those that were left out are gone for good, and must not be waited for.
+        world.run(1);
+        world.machines.iter_mut().for_each(|machine| machine.crash(0));
+        world.recover();
+    }
     counts
 }
 
-fn survives(size: usize) {
+fn survives(size: usize, spares: usize) {
     let outcomes: Vec<_> =
-        seeds().map(|seed| catch_unwind(|| run(seed, size)).map_err(|_| seed)).collect();
+        seeds().map(|seed| catch_unwind(|| run(seed, size, spares)).map_err(|_| seed)).collect();
     let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
     assert!(failed.is_empty(), "{} seeds failed with {size} members: {failed:?}", failed.len());
-    let [commits, confirmations, imports] =
-        [0, 1, 2].map(|at| outcomes.iter().flatten().map(|counts| counts[at]).sum::<u64>());
-    println!("{size} members: {commits} commits, {confirmations} confirmations, {imports} imports");
+    let [commits, confirmations, imports, changes] =
+        [0, 1, 2, 3].map(|at| outcomes.iter().flatten().map(|counts| counts[at]).sum::<u64>());
+    println!(
+        "{size} members, {spares} spares: {commits} commits, {confirmations} confirmations, \
+         {imports} imports, {changes} changes"
+    );
     assert!(
-        commits > 0 && confirmations > 0 && (imports > 0 || size < 3),
+        commits > 0
+            && confirmations > 0
+            && (imports > 0 || size < 3)
+            && (changes > 0 || spares == 0),
         "the faults left nothing to check"
     );
 }
 
 #[test]
 fn one_member_survives() {
-    survives(1);
+    survives(1, 0);
 }
 
 #[test]
 fn two_members_survive() {
-    survives(2);
+    survives(2, 0);
 }
 
 #[test]
 fn three_members_survive() {
-    survives(3);
+    survives(3, 0);
 }
 
 #[test]
 fn four_members_survive() {
-    survives(4);
+    survives(4, 0);
 }
 
 #[test]
 fn five_members_survive() {
-    survives(5);
+    survives(5, 0);
+}
+
+#[test]
+fn one_member_survives_moves() {
+    survives(1, 2);
+}
+
+#[test]
+fn two_members_survive_moves() {
+    survives(2, 2);
+}
+
+#[test]
+fn three_members_survive_moves() {
+    survives(3, 3);
+}
+
+#[test]
+fn five_members_survive_moves() {
+    survives(5, 2);
 }
 
 #[test]
 fn a_seed_replays() {
-    assert_eq!(run(1, 5), run(1, 5));
+    assert_eq!(run(1, 5, 2), run(1, 5, 2));
 }
 
 /// A peer that lies can break the group, so nothing is judged here. It must not cause a panic.
@@ -164,12 +233,21 @@ fn nonsense_from_a_peer_causes_no_panic() {
             world.commit();
         }
         let (victim, liar) = (seed as usize % 3, (seed as usize + 1) % 3);
+        world.aim = vec![liar, victim];
+        if seed % 2 == 0 {
+            world.restart_with(victim, world.disk(victim));
+            world.run_until(|world| {
+                world.member(victim).unwrap().sessions.iter().all(|s| s.is_open())
+            });
+        }
         let honest = world
             .member(liar)
             .unwrap()
-            .session(id(victim))
+            .sessions
+            .get(id(victim))
             .unwrap()
-            .wrap(true, Body::Ask { fenced: false });
+            .wrap(true, Body::Ask { round: 0 });
+        world.tell(victim);
         let machine = &mut world.machines[victim];
         for _ in 0..2000 {
             let process = machine.process.as_mut().unwrap();
@@ -198,7 +276,10 @@ fn nonsense_from_a_peer_causes_no_panic() {
 /// Any message at all, with numbers that are mostly close enough to the truth to get far.
 fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> Body {
     let (kind, flag, length) =
-        (random.random_range(0..20), random.random(), random.random_range(0..4));
+        (random.random_range(0..20), random.random::<bool>(), random.random_range(0..4));
+    let mut some =
+        |most| (0..random.random_range(0..=most)).map(|_| id(random.random_range(0..5))).collect();
+    let (voters, learners) = (some(3), some(1));
     let mut near = |truth: u64| match random.random_range(0..20) {
         0 => 0,
         1 => u64::MAX,
@@ -207,23 +288,39 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> Body {
     };
     let (point, index) = (Point { term: near(term), index: near(last) }, near(last));
     let entries = (0..length).map(|_| (near(term), Bytes::new())).collect();
+    let membership = Membership { index: near(last), term: near(term), voters, learners };
     let term = near(term);
     let message = match kind {
         0 => return Body::Commit { term, index },
         1 => return Body::Poll { term, round: index },
         2 => return Body::PollReply { term, round: index },
-        3 => return Body::Report(Report { fenced: flag, term, last: point, role: Role::Leader }),
+        3 => {
+            let outlook =
+                Outlook { pending: flag.then(|| membership.clone()), settled: membership };
+            let report = Report {
+                round: length,
+                term,
+                last: point,
+                role: Role::Leader,
+                is_voter: flag,
+                outlook,
+            };
+            return Body::Report(report.into());
+        }
         4 => RaftMessage::Appended { index },
         5 => RaftMessage::Rejected { index, hint: point },
         6 => RaftMessage::Heartbeat { commit: index },
         7 => RaftMessage::HeartbeatReply,
-        8 => RaftMessage::Snapshot { base: point },
+        8 => RaftMessage::Snapshot { base: point, membership },
         9 => RaftMessage::PreVote { last: point },
         10 => RaftMessage::PreVoteReply { granted: flag },
         11 => RaftMessage::Vote { last: point, handover: flag },
         12..15 => RaftMessage::VoteReply { granted: flag },
         15 => RaftMessage::TimeoutNow,
-        _ => RaftMessage::Append { after: point, entries, commit: index },
+        _ => {
+            let memberships = Vec::from_iter(flag.then_some(membership));
+            RaftMessage::Append { after: point, entries, memberships, commit: index }
+        }
     };
     Body::Raft { term, message }
 }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use crate::member::{Confirmation, Member, Proposal};
-use crate::types::{Confirmed, Entry, NotLeader, ProposeError};
+use crate::types::{Confirmed, Entry, NotLeader, Progress, ProposeError};
 
 #[derive(Default)]
 pub struct Judge {
@@ -16,6 +17,10 @@ pub struct Judge {
     data: BTreeMap<u64, Bytes>,
     /// The boot that led in each term.
     leaders: BTreeMap<u64, u64>,
+    /// Each membership that anyone has ever believed committed.
+    memberships: BTreeMap<u64, Membership>,
+    /// For each member, the last entry with which any leader has included it, committed or not.
+    included: BTreeMap<MemberId, u64>,
     proposals: Vec<(Bytes, oneshot::Receiver<Result<u64, ProposeError>>)>,
     refused: Vec<Bytes>,
     /// With the highest index committed when each began.
@@ -28,6 +33,20 @@ pub struct Judge {
 impl Judge {
     pub fn commit(&self) -> u64 {
         self.terms.last_key_value().map_or(0, |(&index, _)| index)
+    }
+
+    /// The newest committed membership.
+    pub fn membership(&self) -> Membership {
+        self.memberships.values().next_back().cloned().unwrap_or_default()
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.memberships.keys().filter(|&&index| index > 1).count() as u64
+    }
+
+    /// Whether `id` has been left out, and no leader has tried to add it since.
+    pub fn is_out(&self, id: MemberId) -> bool {
+        self.included.get(&id).copied().unwrap_or(0) < self.membership().index
     }
 
     pub fn proposal(&mut self) -> Proposal {
@@ -49,13 +68,23 @@ impl Judge {
     }
 
     pub fn inspect(&mut self, member: &Member, boot: u64) {
-        let commit = member.point(member.progress().commit);
+        let Progress { commit, membership, .. } = member.progress();
+        let known = self.memberships.entry(membership.index).or_insert_with(|| membership.clone());
+        assert_eq!(*known, membership, "memberships differ");
+        let commit = member.point(commit);
+        let due =
+            self.memberships.range(..=commit.index).next_back().map_or(0, |(&index, _)| index);
+        assert!(membership.index >= due, "a membership was missed");
         assert_eq!(
             *self.terms.entry(commit.index).or_insert(commit.term),
             commit.term,
             "commits differ"
         );
         if member.leadership.is_some() {
+            for id in member.membership().members() {
+                let included = self.included.entry(id).or_default();
+                *included = member.membership().index.max(*included);
+            }
             assert_eq!(
                 *self.leaders.entry(member.raft.term).or_insert(boot),
                 boot,

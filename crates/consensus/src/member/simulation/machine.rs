@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
+use snapdex_protocol::Membership;
 
 use crate::member::{Archive, Member, Need, Setup, Stored, Write};
 
@@ -16,6 +17,8 @@ pub struct Disk {
     entries: BTreeMap<u64, Entry>,
     /// The caller's state is simply the data of every entry so far.
     pub checkpoint: Vec<Bytes>,
+    /// A committed membership that the caller has heard of.
+    pub heard: Option<Membership>,
 }
 
 #[derive(Default)]
@@ -33,6 +36,11 @@ pub struct Process {
 }
 
 impl Disk {
+    /// What is left when a member is deleted because `membership` does not have it.
+    pub fn deleted(membership: Membership) -> Disk {
+        Disk { heard: Some(membership), ..Disk::default() }
+    }
+
     fn write(&mut self, write: Write) {
         if write.reset {
             self.entries.clear();

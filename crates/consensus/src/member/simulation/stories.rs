@@ -5,14 +5,14 @@ use super::world::{Fate, Packet, STEPS_A_SECOND, World, id};
 use crate::member::wire::{Body, RaftMessage};
 use crate::types::{Options, Origin};
 
-const A: usize = 0;
-const B: usize = 1;
-const C: usize = 2;
-const D: usize = 3;
-const E: usize = 4;
+pub const A: usize = 0;
+pub const B: usize = 1;
+pub const C: usize = 2;
+pub const D: usize = 3;
+pub const E: usize = 4;
 
 /// A quiet group, which A leads and does not get back if it loses it.
-fn settled(size: usize) -> World {
+pub fn settled(size: usize) -> World {
     let options = Options { return_to_preferred: false, ..Options::default() };
     let mut world = World::new(0, size, options, Origin::Unknown);
     world.recover();
@@ -21,27 +21,27 @@ fn settled(size: usize) -> World {
 }
 
 /// Lets packets pass only within each of `sides`.
-fn split(world: &mut World, sides: &'static [&[usize]]) {
+pub fn split(world: &mut World, sides: &'static [&[usize]]) {
     world.network = Box::new(move |packet| within(sides, packet));
 }
 
-fn within(sides: &[&[usize]], packet: &Packet) -> Fate {
+pub fn within(sides: &[&[usize]], packet: &Packet) -> Fate {
     let joined = sides.iter().any(|side| side.contains(&packet.from) && side.contains(&packet.to));
     if joined { Fate::Arrives } else { Fate::Lost }
 }
 
-fn raft_message(packet: &Packet) -> Option<&RaftMessage> {
+pub fn raft_message(packet: &Packet) -> Option<&RaftMessage> {
     match &packet.envelope.body {
         Body::Raft { message, .. } => Some(message),
         _ => None,
     }
 }
 
-fn restart(world: &mut World, at: usize) {
+pub fn restart(world: &mut World, at: usize) {
     world.restart_with(at, world.disk(at));
 }
 
-fn nobody_leads(world: &World) -> bool {
+pub fn nobody_leads(world: &World) -> bool {
     !(0..world.size()).any(|at| world.leads(at))
 }
 

@@ -16,6 +16,10 @@ pub struct World {
     pub random: SmallRng,
     pub judge: Judge,
     pub machines: Vec<Machine>,
+    /// How many of the machines, from the first, the group was made with.
+    founders: usize,
+    /// The machines that should be its members.
+    pub aim: Vec<usize>,
     pub options: Options,
     pub packets: Vec<Packet>,
     /// Decides what becomes of each packet that is due.
@@ -57,6 +61,8 @@ impl World {
             random: SmallRng::seed_from_u64(seed),
             judge: Judge::default(),
             machines: (0..size).map(|_| Machine::default()).collect(),
+            founders: size,
+            aim: (0..size).collect(),
             options,
             packets: Vec::new(),
             network: Box::new(|_| Fate::Arrives),
@@ -67,6 +73,40 @@ impl World {
         };
         (0..size).for_each(|at| world.start_as(at, origin.clone()));
         world
+    }
+
+    /// Adds machines that are not members, and do not run yet.
+    pub fn add_spares(&mut self, spares: usize) {
+        self.machines.resize_with(self.size() + spares, Machine::default);
+        self.disk_speeds.resize(self.size(), 1.0);
+    }
+
+    /// Tells one member the aim.
+    pub fn tell(&mut self, at: usize) {
+        let aim = self.aim.iter().copied().map(id).collect();
+        if let Some(member) = self.member(at) {
+            member.aim_for(aim);
+        }
+    }
+
+    /// Starts the machines in `aim`, and tells everyone.
+    pub fn aim_for(&mut self, aim: &[usize]) {
+        self.aim = aim.into();
+        aim.iter().for_each(|&at| self.start(at));
+        (0..self.size()).for_each(|at| self.tell(at));
+    }
+
+    /// Whether the group has just the members that it should have, and they all know.
+    pub fn has_arrived(&self) -> bool {
+        let membership = self.judge.membership();
+        let knows = |&at: &usize| {
+            let process = self.machines[at].process.as_ref();
+            self.is_voting(at)
+                && process.is_some_and(|p| {
+                    *p.member.membership() == membership && p.member.outlook().pending.is_none()
+                })
+        };
+        membership.members().count() == self.aim.len() && self.aim.iter().all(knows)
     }
 
     pub fn size(&self) -> usize {
@@ -85,18 +125,23 @@ impl World {
         self.machines[at].process.as_ref().is_some_and(|process| process.member.status().voting)
     }
 
+    pub fn is_whole(&self, at: usize) -> bool {
+        self.machines[at].process.as_ref().is_some_and(|process| process.member.rejoin.is_whole())
+    }
+
     pub fn leads(&self, at: usize) -> bool {
         self.machines[at].process.as_ref().is_some_and(|p| p.member.leadership.is_some())
     }
 
     pub fn start(&mut self, at: usize) {
         if self.machines[at].process.is_none() {
-            self.start_as(at, Origin::Unknown);
+            let heard = self.machines[at].disk.lock().heard.clone();
+            self.start_as(at, heard.map_or(Origin::Unknown, Origin::Joining));
         }
     }
 
     fn start_as(&mut self, at: usize, origin: Origin) {
-        let (members, boot) = ((0..self.size()).map(id).collect(), self.random.random());
+        let (members, boot) = ((0..self.founders).map(id).collect(), self.random.random());
         self.machines[at].start(Setup {
             me: id(at),
             members,
@@ -160,22 +205,20 @@ impl World {
 
     /// Ends all faults, and checks that the group recovers with everything that it committed.
     pub fn recover(&mut self) {
-        let everyone = 0..self.size();
         self.network = Box::new(|_| Fate::Arrives);
         self.mishap = 0.0;
         self.disk_speeds.fill(1.0);
-        everyone.clone().for_each(|at| self.start(at));
-        self.run_until(|world| {
-            !world.judge.is_waiting() && everyone.clone().all(|at| world.is_voting(at))
-        });
+        let aim = self.aim.clone();
+        self.aim_for(&aim);
+        self.run_until(|world| !world.judge.is_waiting() && world.has_arrived());
         self.commit();
         self.run_until(|world| {
             let commit = world.judge.commit() as usize;
             let is_current =
                 |m: &Machine| m.process.as_ref().is_some_and(|p| p.state.len() == commit);
-            !world.judge.is_waiting() && world.machines.iter().all(is_current)
+            !world.judge.is_waiting() && aim.iter().map(|&at| &world.machines[at]).all(is_current)
         });
-        for process in self.machines.iter().flat_map(|machine| &machine.process) {
+        for process in aim.iter().flat_map(|&at| &self.machines[at].process) {
             self.judge.check_state(&process.state);
         }
     }
@@ -197,7 +240,10 @@ impl World {
         let line = |Process { member, state, .. }: &Process| {
             let (status, progress, last) =
                 (member.status(), member.progress(), member.point(member.progress().last));
-            format!("{status:?} {progress:?} ends at {last:?}, applied {}\n", state.len())
+            let (me, pending, applied) = (member.me(), member.outlook().pending, state.len());
+            format!(
+                "{me:?} {status:?} {progress:?} then {pending:?}, ends at {last:?}, applied {applied}\n"
+            )
         };
         self.machines.iter().flat_map(|machine| &machine.process).map(line).collect()
     }

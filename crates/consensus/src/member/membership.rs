@@ -1,0 +1,125 @@
+//! Which membership is in force, and how the log keeps it.
+//!
+//! A change is an empty entry, and its membership is noted in the log's outline. So it is written
+//! and overwritten with its entry, outlives a cut, and is known after a restart without reading the
+//! log. It travels beside its entry, or with the snapshot that lets a follower go on from a peer's
+//! checkpoint. The first entry of all notes the founders.
+//!
+//! A membership is in force on a member from when it is in that member's log, committed or not, as
+//! in Ongaro's thesis. A leader changes one member at a time, and only once it has committed the last
+//! change and an entry of its own. So a log has a *settled* membership, which is known to be
+//! committed, and at most one that is *pending*, and any majority of the one meets any of the other.
+//! The `raft` crate would wait until the caller has applied a change. That needs a commit index
+//! which is never lost, so it is simply told what is in force.
+
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry};
+use raft::{ProgressTracker, StateRole};
+use snapdex_protocol::{MemberId, Membership};
+
+use super::Member;
+use super::leader::WINDOW_MESSAGES;
+use super::wire::Outlook;
+
+static NOBODY: Membership =
+    Membership { index: 0, term: 0, voters: Vec::new(), learners: Vec::new() };
+
+/// What is in force in a log with these memberships. A newcomer's empty log has nobody.
+pub fn in_force<'a>(logged: &'a [Membership], given: &'a Membership) -> &'a Membership {
+    logged.last().unwrap_or(if given.index == 0 { given } else { &NOBODY })
+}
+
+/// What a member knows from its log, committed up to `commit`, and from its caller.
+pub fn outlook(logged: &[Membership], commit: u64, given: &Membership) -> Outlook {
+    let is_pending = logged.last().is_some_and(|last| last.index > commit);
+    let (settled, pending) = logged.split_at(logged.len() - usize::from(is_pending));
+    let settled = settled.last();
+    if settled.map_or(0, |settled| settled.index) < given.index {
+        return Outlook { settled: given.clone(), pending: None };
+    }
+    Outlook { settled: settled.unwrap_or(given).clone(), pending: pending.first().cloned() }
+}
+
+impl Member {
+    /// The membership in force.
+    pub(super) fn membership(&self) -> &Membership {
+        in_force(self.raft.store().memberships(), &self.given)
+    }
+
+    pub(super) fn outlook(&self) -> Outlook {
+        outlook(self.raft.store().memberships(), self.raft.raft_log.committed, &self.given)
+    }
+
+    pub(super) fn is_voter(&self, id: MemberId) -> bool {
+        self.membership().voters.contains(&id)
+    }
+
+    /// The other voters and learners.
+    pub(super) fn peers(&self) -> impl Iterator<Item = MemberId> {
+        self.membership().members().filter(|&id| id != self.me())
+    }
+
+    /// Makes the entry that opens a new group's log the one that notes its founders.
+    pub(super) fn note_founders(&mut self) {
+        if self.raft.state == StateRole::Leader && self.membership().index == 0 {
+            let (index, term) = (self.raft.raft_log.last_index(), self.raft.term);
+            let founders = Membership { index, term, ..self.given.clone() };
+            self.raft.mut_store().memberships_mut().push(founders);
+        }
+    }
+
+    /// Logs a change. It is in force first, so a member is never sent the entry that removes it.
+    pub(super) fn change_membership(&mut self, next: Membership) {
+        let (index, term) = (self.raft.raft_log.last_index() + 1, self.raft.term);
+        self.raft.mut_store().memberships_mut().push(Membership { index, term, ..next });
+        self.enforce_membership();
+        let is_logged = self.raft.append_entry(&mut [Entry::default()]);
+        assert!(is_logged, "the crate was given no limit to refuse entries by");
+    }
+
+    /// Follows what a leader's message has done to the log, which used to start after `old_base`.
+    pub(super) fn follow_memberships(&mut self, old_base: u64, sent: Vec<Membership>) {
+        let log = &self.raft.raft_log;
+        let base = log.first_index() - 1;
+        let logged = log.store.memberships();
+        let stands = |m: &&Membership| m.index <= base || log.match_term(m.index, m.term);
+        let kept = if base == old_base { logged.iter().take_while(stands).count() } else { 0 };
+        let after = logged[..kept].last().map_or(0, |last| last.index);
+        let is_taken = |m: &Membership| match base == old_base {
+            true => m.index > after.max(base) && log.match_term(m.index, m.term),
+            false => true,
+        };
+        let taken: Vec<_> = sent.into_iter().filter(is_taken).collect();
+        if self.raft.state == StateRole::Follower && (kept < logged.len() || !taken.is_empty()) {
+            self.raft.mut_store().memberships_mut().splice(kept.., taken);
+            self.enforce_membership();
+        }
+    }
+
+    /// Tells the crate, the sessions and the leadership what is in force.
+    pub(super) fn enforce_membership(&mut self) {
+        let membership = self.membership().clone();
+        if self.raft.state != StateRole::Leader {
+            *self.raft.mut_prs() = ProgressTracker::new(WINDOW_MESSAGES);
+        }
+        let known = self.raft.prs().conf().to_conf_state();
+        let new_voters = membership.voters.iter().filter(|id| !known.voters.contains(&id.0));
+        let new_learners = membership.learners.iter().filter(|id| !known.learners.contains(&id.0));
+        let gone = known.voters.iter().chain(&known.learners).map(|&id| MemberId(id));
+        let changes = (new_voters.map(|&id| (ConfChangeType::AddNode, id)))
+            .chain(new_learners.map(|&id| (ConfChangeType::AddLearnerNode, id)))
+            .chain(
+                gone.filter(|&id| !membership.includes(id))
+                    .map(|id| (ConfChangeType::RemoveNode, id)),
+            );
+        for (change_type, MemberId(node_id)) in changes {
+            let single = ConfChangeSingle { change_type, node_id, ..Default::default() };
+            let change = ConfChangeV2 { changes: vec![single].into(), ..Default::default() };
+            self.raft.apply_conf_change(&change).expect("a well-formed membership keeps a voter");
+        }
+        let peers: Vec<_> = self.peers().collect();
+        peers.iter().for_each(|&peer| self.sessions.begin(peer));
+        if let Some(leadership) = &mut self.leadership {
+            leadership.lead(&peers);
+        }
+    }
+}

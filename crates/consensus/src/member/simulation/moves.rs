@@ -1,0 +1,208 @@
+//! Particular histories in which the membership changes.
+
+use super::machine::Disk;
+use super::stories::{A, B, C, D, E, nobody_leads, raft_message, restart, settled, split, within};
+use super::world::{Fate, World, id};
+use crate::member::wire::RaftMessage;
+
+const F: usize = 5;
+
+/// A, B and C, which A leads, and three spares.
+fn three_and_spares() -> World {
+    let mut world = settled(3);
+    world.add_spares(3);
+    world
+}
+
+fn move_to(world: &mut World, aim: &[usize]) -> u64 {
+    world.aim_for(aim);
+    world.run_until(|world| world.has_arrived())
+}
+
+fn cut_logs(world: &mut World) {
+    world.run(1);
+    world.machines.iter_mut().for_each(|machine| machine.checkpoint());
+    world.run(1);
+}
+
+#[test]
+fn a_group_moves_to_other_machines_and_refuses_only_while_it_hands_over() {
+    let mut world = three_and_spares();
+    world.aim_for(&[D, E, F]);
+    while !world.has_arrived() {
+        assert!(world.commit() < 200);
+        assert!(world.judge.membership().voters.len() >= 3);
+        assert!(world.now < 1000, "it has taken ten seconds");
+    }
+    assert!(world.leads(D));
+    world.recover();
+}
+
+#[test]
+fn a_group_grows_from_one_and_shrinks_to_another() {
+    let mut world = settled(1);
+    world.add_spares(4);
+    move_to(&mut world, &[A, B, C, D, E]);
+    move_to(&mut world, &[E]);
+    world.recover();
+}
+
+#[test]
+fn a_newcomer_gets_the_membership_with_a_checkpoint_and_keeps_it_through_cuts() {
+    let mut world = three_and_spares();
+    move_to(&mut world, &[A, B, E]);
+    cut_logs(&mut world);
+    move_to(&mut world, &[A, B, D]);
+    assert_eq!(world.imports, 1);
+    world.commit();
+    cut_logs(&mut world);
+    let membership = world.judge.membership();
+    world.machines.iter_mut().for_each(|machine| machine.crash(0));
+    world.start(D);
+    let progress = world.member(D).unwrap().progress();
+    assert!(progress.base > membership.index && progress.membership == membership);
+    world.recover();
+}
+
+#[test]
+fn a_dead_member_is_replaced_and_then_no_longer_waited_for() {
+    let mut world = three_and_spares();
+    let yesterday = world.disk(B);
+    world.machines[C].crash(0);
+    assert!(move_to(&mut world, &[A, B, D]) < 3000);
+    world.run(1);
+    restart(&mut world, A);
+    world.restart_with(B, yesterday);
+    restart(&mut world, D);
+    world.recover();
+}
+
+#[test]
+fn a_newcomer_that_cannot_catch_up_costs_the_group_nothing() {
+    let mut world = three_and_spares();
+    world.disk_speeds[D] = 0.0;
+    world.aim_for(&[A, B, D, E]);
+    world.machines[E].crash(0);
+    world.run(5);
+    assert_eq!(world.judge.membership().learners, [id(D)]);
+    world.machines[B].crash(0);
+    assert!(world.commit() < 100);
+    world.machines[D].crash(0);
+    world.run_until(|world| world.judge.membership().learners.is_empty());
+    world.run(1);
+    [A, B, C].into_iter().for_each(|at| restart(&mut world, at));
+    world.commit();
+}
+
+#[test]
+fn a_fit_member_is_not_removed_while_one_that_stays_is_down() {
+    let mut world = settled(4);
+    world.machines[B].crash(0);
+    world.run(2);
+    world.aim = vec![A, B, C];
+    world.tell(A);
+    world.run(5);
+    assert_eq!(world.judge.membership().voters.len(), 4);
+    world.recover();
+}
+
+/// C hears of nothing, and B only of D. Then A goes back to the day when it had just those two.
+#[test]
+fn a_rolled_back_member_makes_no_second_group_with_two_that_were_removed_unawares() {
+    let mut world = three_and_spares();
+    let yesterday = world.disk(A);
+    split(&mut world, &[&[A, B, D, E]]);
+    move_to(&mut world, &[A, B, D]);
+    split(&mut world, &[&[A, D, E]]);
+    move_to(&mut world, &[A, D, E]);
+    world.commit();
+    world.restart_with(A, yesterday);
+    restart(&mut world, B);
+    restart(&mut world, C);
+    split(&mut world, &[&[A, B, C]]);
+    world.run(10);
+    assert!(nobody_leads(&world));
+    assert_eq!(world.member(A).unwrap().awaited(), [id(D)]);
+    world.recover();
+}
+
+/// The same, but B has been deleted, and is back as a newcomer that knows only why.
+#[test]
+fn a_member_that_was_deleted_is_no_witness_for_the_old_days() {
+    let mut world = three_and_spares();
+    let yesterday = world.disk(A);
+    split(&mut world, &[&[A, B, D, E]]);
+    move_to(&mut world, &[A, D, E]);
+    world.commit();
+    world.restart_with(A, yesterday);
+    world.restart_with(B, Disk::deleted(world.judge.membership()));
+    split(&mut world, &[&[A, B, C]]);
+    world.run(10);
+    assert!(nobody_leads(&world));
+    world.aim = vec![A, B, D];
+    world.recover();
+}
+
+#[test]
+fn a_member_whose_disk_knows_none_of_its_peers_is_found_by_them() {
+    let mut world = three_and_spares();
+    move_to(&mut world, &[A, D, E]);
+    world.run(1);
+    world.machines.iter_mut().for_each(|machine| machine.crash(0));
+    world.restart_with(A, Disk::default());
+    world.recover();
+}
+
+#[test]
+fn a_member_can_be_removed_and_added_again_with_its_log_or_without() {
+    let mut world = three_and_spares();
+    for is_deleted in [false, true] {
+        move_to(&mut world, &[A, B, D]);
+        if is_deleted {
+            world.restart_with(C, Disk::deleted(world.judge.membership()));
+        }
+        world.run(40);
+        assert!(world.leads(A), "the one that was removed has disturbed the leader");
+        move_to(&mut world, &[A, B, C]);
+    }
+    world.recover();
+}
+
+/// D alone gets the entry that makes it a voter, and leads on the strength of it. B acknowledges
+/// D's entries and forgets them. A and C have yet to hear that D is more than a learner.
+#[test]
+fn a_learner_that_leads_under_an_entry_which_nobody_else_has_is_asked() {
+    let mut world = three_and_spares();
+    let promotes = |packet: &_| {
+        matches!(raft_message(packet), Some(RaftMessage::Append { memberships, .. })
+            if memberships.iter().any(|membership| membership.voters.contains(&id(D))))
+    };
+    world.aim_for(&[A, B, C, D]);
+    world.network = Box::new(move |packet| match promotes(packet) && packet.to != D {
+        true => Fate::Lost,
+        false => Fate::Arrives,
+    });
+    world.run_until(|world| !world.judge.membership().learners.is_empty());
+    world.disk_speeds[A] = 0.0;
+    world.run_until(|world| world.member(D).unwrap().is_voter(id(D)));
+    world.step();
+    restart(&mut world, A);
+    world.disk_speeds[A] = 1.0;
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(RaftMessage::PreVote { .. }) if packet.from != D => Fate::Lost,
+        Some(RaftMessage::Append { .. }) => within(&[&[B, D]], packet),
+        _ => Fate::Arrives,
+    });
+    world.run_until(|world| world.leads(D));
+    world.propose(D);
+    (0..20).for_each(|_| world.step());
+    world.restart_with(B, Disk::default());
+    split(&mut world, &[&[A, B, C]]);
+    (0..50).for_each(|_| world.step());
+    split(&mut world, &[&[C, D]]);
+    world.run_until(|world| world.judge.commit() == world.member(D).unwrap().progress().last);
+    split(&mut world, &[&[A, B]]);
+    world.run(10);
+    assert!(nobody_leads(&world));
+    world.recover();
+}
