@@ -43,6 +43,8 @@ pub enum Kind {
     Probe,
     /// A fresh search of a shard with dead versions, against the same shard clean.
     Twin,
+    /// A search of a peer that has caught up, against SQL.
+    AtRest,
 }
 
 /// Answers that one scan can check.
@@ -56,6 +58,8 @@ pub struct Sample {
 /// The answers that wait for a scan, and the verdicts so far.
 #[derive(Default)]
 pub struct Evidence {
+    /// A peer is wrong only if it differs from its database when it has caught up.
+    is_of_peer: bool,
     waiting: Mutex<BTreeMap<Kind, Vec<Sample>>>,
     verdicts: Mutex<BTreeMap<Kind, Verdicts>>,
 }
@@ -67,9 +71,15 @@ struct Verdicts {
 }
 
 impl Evidence {
-    /// Keeps a sample for [`Self::judge`].
+    pub fn new(is_of_peer: bool) -> Evidence {
+        Evidence { is_of_peer, ..Evidence::default() }
+    }
+
+    /// Keeps a sample for [`Self::judge`]. A peer has no scan to judge it by.
     pub fn keep(&self, sample: Sample) {
-        self.waiting.lock().entry(sample.kind).or_default().push(sample);
+        if !self.is_of_peer {
+            self.waiting.lock().entry(sample.kind).or_default().push(sample);
+        }
     }
 
     /// Counts one answer as checked, and as wrong if `verdict` says why.
@@ -79,7 +89,7 @@ impl Evidence {
         verdicts.checked += 1;
         if let Err(error) = verdict {
             verdicts.wrong += 1;
-            if verdicts.wrong <= WRONG_ANSWERS_SHOWN {
+            if self.is_promised(kind) && verdicts.wrong <= WRONG_ANSWERS_SHOWN {
                 eprintln!("WRONG ANSWER ({}): {:.4000}", kind.name(), format!("{error:#}"));
             }
         }
@@ -117,12 +127,17 @@ impl Evidence {
             verdicts.iter().map(|(kind, verdicts)| (kind.name(), figure(verdicts))).collect()
         };
         let scanned = verdicts.iter().filter(|(kind, _)| kind.is_scanned());
+        let promised = verdicts.iter().filter(|&(&kind, _)| self.is_promised(kind));
         json!({
             "checks": each(|verdicts| verdicts.checked),
             "checks_failed": each(|verdicts| verdicts.wrong),
             "checked": scanned.map(|(_, verdicts)| verdicts.checked).sum::<u64>(),
-            "wrong": verdicts.values().map(|verdicts| verdicts.wrong).sum::<u64>(),
+            "wrong": promised.map(|(_, verdicts)| verdicts.wrong).sum::<u64>(),
         })
+    }
+
+    fn is_promised(&self, kind: Kind) -> bool {
+        !self.is_of_peer || kind == Kind::AtRest
     }
 }
 
@@ -135,6 +150,7 @@ impl Kind {
             Kind::Report => "reports",
             Kind::ReportBySql => "reports_against_sql",
             Kind::Twin => "searches_against_the_clean_shard",
+            Kind::AtRest => "searches_at_rest",
             Kind::Seller => "seller_searches",
             Kind::SellerTotal => "seller_totals",
             Kind::Probe => "freshness_probes",

@@ -20,13 +20,14 @@ mod report;
 mod scenarios;
 mod series;
 mod system;
+mod text;
 mod traffic;
 mod usage;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use snapdex_larkspur::Catalogue;
 use tokio::signal::unix::{SignalKind, signal};
@@ -36,10 +37,8 @@ pub use crate::options::Options;
 use crate::options::SystemName;
 pub use crate::report::Report;
 use crate::scenarios::{Run, Scenario, Script};
-use crate::system::{Snapdex, System};
+use crate::system::{Host, OpenSearch, Postgres, Shape, Snapdex, System, Table};
 use crate::traffic::Traffic;
-
-const LOADING_10_MILLION_ROWS: Duration = Duration::from_secs(90);
 
 /// Starts a system, runs a scenario against it, and removes it again.
 pub fn run(options: &Options) -> Result<Report> {
@@ -56,12 +55,14 @@ fn run_through(
     println!("{} on {}: {} rows, --seed {seed}", options.scenario, options.system, options.rows);
     let mut report = Report::default();
     report.add(json!({
-        "scenario": options.scenario.to_string(),
-        "system": options.system.to_string(),
-        "rows": options.rows,
-        "seed": seed,
-        "hold_seconds": options.hold_seconds,
-    }));
+           "scenario": options.scenario.to_string(),
+           "system": options.system.to_string(),
+           "rows": options.rows,
+           "seed": seed,
+           "hold_seconds": options.hold_seconds,
+    "result_cache": !options.no_result_cache,
+    "source": !options.no_source,
+       }));
 
     rlimit::increase_nofile_limit(u64::MAX)?;
     match (options.scenario, options.system) {
@@ -69,6 +70,7 @@ fn run_through(
         (Scenario::Report, SystemName::Snapdex) => {
             cleanup::report::run(options, seed, &mut report)?
         }
+        (Scenario::Text, _) => text::run(options, seed, &mut report)?,
         _ => run_script(options, seed, wrap, &mut report)?,
     }
     report.add(json!({"run_seconds": began.elapsed().as_secs()}));
@@ -82,12 +84,21 @@ fn run_script(
     report: &mut Report,
 ) -> Result<()> {
     let script = options.scenario.script()?;
-    let start = match options.system {
-        SystemName::Snapdex => Snapdex::start,
-        other => bail!("the driver cannot run {other} yet; use --system snapdex"),
-    };
-    let mut shape = script.shape(options.rows);
-    shape.shards = options.shards.unwrap_or(shape.shards);
+    let (system, cores) = start(options, script.shape(options.rows), report)?;
+    let (system, catalogue) = (wrap(system), Catalogue::new(seed, options.rows));
+    drive(&cores.driver.clone(), || system.logs(), async {
+        if !load(options, &*system, &Table::listings(&catalogue), report).await? {
+            return Ok(());
+        }
+        let traffic = Traffic::start(system.clone(), catalogue, seed, options.hold()).await?;
+        let (hold, fixed_rate, parts) = (options.hold(), options.rate, options.parts.clone());
+        play(script, Run { traffic, cores, hold, fixed_rate, parts }, report).await
+    })
+}
+
+/// Shares the cores out, and starts the system that the options name.
+fn start(options: &Options, shape: Shape, report: &mut Report) -> Result<(Arc<dyn System>, Cores)> {
+    let shape = Shape { shards: options.shards.unwrap_or(shape.shards), ..shape };
     let cores = Cores::share_out(&cores::allowed()?, shape.nodes);
     println!("{shape}\n{cores}");
     report.add(json!({
@@ -97,18 +108,38 @@ fn run_script(
         "node_cores": cores.of_nodes(),
         "pinned": cores.are_separate(),
     }));
+    let system: Arc<dyn System> = match options.system {
+        SystemName::Snapdex => Arc::new(Snapdex::start(options, shape, &cores)?),
+        SystemName::Opensearch => Arc::new(OpenSearch::start(options, shape, &cores)?),
+        SystemName::Postgres => Arc::new(Postgres::start(options, &cores)?),
+    };
+    Ok((system, cores))
+}
 
-    let began = Instant::now();
-    let system = wrap(Arc::new(start(options, shape, &cores)?));
-    let catalogue = Catalogue::new(seed, options.rows);
-    drive(&cores.driver.clone(), || system.logs(), async {
-        report.add(system.load(&catalogue).await.context("cannot load the catalogue")?);
-        let traffic = Traffic::start(system.clone(), catalogue, seed, options.hold()).await?;
-        let allowed = LOADING_10_MILLION_ROWS * options.rows.div_ceil(10_000_000) as u32;
-        let overrun = began.elapsed().saturating_sub(allowed);
-        let run = Run { traffic, cores, hold: options.hold(), fixed_rate: options.rate, overrun };
-        play(script, run, report).await
-    })
+/// Loads the table unless the system began with it, and says whether the run goes on from there.
+async fn load(
+    options: &Options,
+    system: &dyn System,
+    table: &Table,
+    report: &mut Report,
+) -> Result<bool> {
+    if let Some(folder) = &options.start_from {
+        let (saved, asked) = (Host::saved_figures(folder)?, report.figures());
+        for name in ["scenario", "system", "rows", "seed", "shards", "source"] {
+            ensure!(saved[name] == asked[name], "the folder was saved with {name} {}", saved[name]);
+        }
+        report.add(saved["load"].clone());
+    } else {
+        let loaded = system.load(table).await.context("cannot load the table")?;
+        report.add(loaded.clone());
+        if let Some(folder) = &options.save_to {
+            let mut figures = report.figures();
+            figures["load"] = loaded;
+            report.add(json!({"checked": 0, "wrong": 0}));
+            return system.save(folder, &figures).await.map(|()| false);
+        }
+    }
+    system.open().await.map(|()| true)
 }
 
 /// Runs `playing` on the driver's `cores` until it ends or a signal comes. A failure shows `logs`.
@@ -133,6 +164,7 @@ async fn play(script: &dyn Script, run: Run, report: &mut Report) -> Result<()> 
     report.add(run.traffic.stop().await);
     // Scans take the database's memory and cores, so they come after everything is measured.
     report.add(run.footprint().await?);
+    run.traffic.compare_at_rest().await?;
     report.add(run.traffic.evidence().judge(run.traffic.system(), run.hold).await?);
     Ok(())
 }

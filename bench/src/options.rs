@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use clap::{Parser, ValueEnum, value_parser};
 
-use crate::scenarios::Scenario;
+use crate::scenarios::{Part, Scenario};
 
 /// Run one scenario of the Larkspur benchmark on this machine
 ///
@@ -19,14 +19,29 @@ pub struct Options {
     /// What to measure
     #[arg(long, default_value = "snapdex")]
     pub(crate) system: SystemName,
-    /// How many listings to load. For dead it is 33000000 unless given, and for report 200000
+    /// How many listings to load. For dead it is 33000000 unless given, for text 2000000, and for report 200000
     #[arg(long, value_name = "N", default_value_t = 10_000_000)]
-    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000")])]
+    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000"), ("scenario", "text", "2000000")])]
     #[arg(value_parser = value_parser!(u64).range(20_000..=1 << 40))]
     pub(crate) rows: u64,
     /// Turn off whatever the system keeps of earlier results
     #[arg(long)]
     pub(crate) no_result_cache: bool,
+    /// Keep no _source in the index
+    #[arg(long)]
+    pub(crate) no_source: bool,
+    /// A further setting for the index. It may be given several times
+    #[arg(long, value_name = "NAME=VALUE", value_parser = setting)]
+    pub(crate) index_setting: Vec<(String, String)>,
+    /// What slice measures besides its peak with writes
+    #[arg(long, value_delimiter = ',', default_value = "quiet,sellers")]
+    pub(crate) parts: Vec<Part>,
+    /// Only load a peer, and save its folder here
+    #[arg(long, value_name = "PATH", conflicts_with = "start_from")]
+    pub(crate) save_to: Option<PathBuf>,
+    /// Start a peer from a copy of a saved folder. Give the --rows and --seed that it was saved with
+    #[arg(long, value_name = "PATH", requires = "seed")]
+    pub(crate) start_from: Option<PathBuf>,
     /// Repeat the data and traffic of an earlier run [default: a new seed]
     #[arg(long, value_name = "N")]
     pub(crate) seed: Option<u64>,
@@ -57,9 +72,9 @@ pub struct Options {
 pub enum SystemName {
     /// Snapdex, beside its stand-in database
     Snapdex,
-    /// Not yet
+    /// OpenSearch, fed from PostgreSQL
     Opensearch,
-    /// Not yet
+    /// PostgreSQL, with GIN and GROUP BY on standbys
     Postgres,
 }
 
@@ -67,6 +82,10 @@ impl Options {
     pub(crate) fn hold(&self) -> Duration {
         Duration::from_secs(self.hold_seconds)
     }
+}
+
+fn setting(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("it has no =")
 }
 
 impl fmt::Display for SystemName {

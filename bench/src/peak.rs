@@ -1,9 +1,11 @@
 //! Finding the highest rate that can be held.
 //!
-//! Short trials double the rate until p99 breaks, and then halve the gap between the last rate that
-//! passed and the first that broke. A trial is too short to meet every merge and checkpoint, so the
-//! rate counts only once it has been held. Each hold that breaks lowers it: a little while there is
-//! time to spare, and a lot for what may be the last try.
+//! Short trials stride away from a first guess until they have passed at one rate and broken at
+//! another, and then close in on the edge. A trial is too short to meet every merge and checkpoint,
+//! so a rate counts only once it has been held.
+//!
+//! A hold that breaks soon says so, while one that passes takes all its time. So holds begin at the
+//! edge and come down to the peak in small steps, which grow only if many are needed.
 
 use std::time::Duration;
 
@@ -11,9 +13,12 @@ use anyhow::Result;
 use tokio::time::Instant;
 
 const TRIALS_A_HOLD: u32 = 20;
-const HALVINGS: usize = 3;
-/// A trial that just passed is at the edge, where a hold would nearly always break.
-const FIRST_HOLD_SHARE: f64 = 0.95;
+const FIRST_STRIDE: f64 = 1.15;
+const LONGEST_STRIDE: f64 = 2.0;
+/// Trials end when the rates that passed and broke are as close as this.
+const CLOSE_ENOUGH: f64 = 1.08;
+/// What each hold that breaks does to the rate. After the last, there is no peak.
+const STEPS_DOWN: [f64; 8] = [0.95, 0.95, 0.93, 0.93, 0.9, 0.85, 0.7, 0.5];
 const LOWEST_RATE: f64 = 10.0;
 
 /// The outcome of running at one rate for a time.
@@ -22,7 +27,8 @@ pub trait Attempt {
     fn passed(&self) -> bool;
 }
 
-/// The hold that passed, or the last that broke if `allowance` leaves no time for another.
+/// The highest hold that passed, or the last that broke if none did. A higher hold is tried after
+/// one that passed only if none has broken, and if it would end within `allowance`.
 pub async fn find<A: Attempt, F: Future<Output = Result<A>>>(
     first_rate: f64,
     hold: Duration,
@@ -30,28 +36,44 @@ pub async fn find<A: Attempt, F: Future<Output = Result<A>>>(
     attempt: impl Fn(f64, Duration) -> F,
 ) -> Result<A> {
     let deadline = Instant::now() + allowance;
-    // One stall is enough to break a short trial, and must not end the climb.
-    let passes = async |rate| {
-        let trial = || attempt(rate, hold / TRIALS_A_HOLD);
-        anyhow::Ok(trial().await?.passed() || trial().await?.passed())
-    };
+    let trial = async |rate| anyhow::Ok(attempt(rate, hold / TRIALS_A_HOLD).await?.passed());
+    let mut rate = find_edge(first_rate, trial).await?;
 
-    let (mut good, mut bad) = (0.0, first_rate);
-    while passes(bad).await? {
-        (good, bad) = (bad, bad * 2.0);
-    }
-    for _ in 0..HALVINGS {
-        let middle = (good + bad) / 2.0;
-        *(if passes(middle).await? { &mut good } else { &mut bad }) = middle;
-    }
-
-    let mut rate = good.max(bad / 2.0) * FIRST_HOLD_SHARE;
-    loop {
-        let held = attempt(rate.max(LOWEST_RATE), hold).await?;
-        if held.passed() || Instant::now() + hold > deadline {
-            return Ok(held);
+    let mut held = attempt(rate, hold).await?;
+    while held.passed() && Instant::now() + hold <= deadline {
+        rate *= CLOSE_ENOUGH;
+        let higher = attempt(rate, hold).await?;
+        if !higher.passed() {
+            break;
         }
-        rate *= if Instant::now() + 2 * hold > deadline { 0.7 } else { 0.9 };
+        held = higher;
+    }
+    for step in STEPS_DOWN {
+        if held.passed() || rate * step < LOWEST_RATE {
+            break;
+        }
+        rate *= step;
+        held = attempt(rate, hold).await?;
+    }
+    Ok(held)
+}
+
+/// The highest rate at which a trial passed, or the lowest rate of all if none did.
+async fn find_edge(first_rate: f64, trial: impl AsyncFn(f64) -> Result<bool>) -> Result<f64> {
+    let (mut good, mut bad): (Option<f64>, Option<f64>) = (None, None);
+    let (mut rate, mut stride) = (first_rate, FIRST_STRIDE);
+    loop {
+        // One stall is enough to break a trial, and must not end the climb.
+        let passed = trial(rate).await? || (bad.is_none() && trial(rate).await?);
+        *(if passed { &mut good } else { &mut bad }) = Some(rate);
+        rate = match (good, bad) {
+            (Some(good), Some(bad)) if bad / good <= CLOSE_ENOUGH => return Ok(good),
+            (Some(good), Some(bad)) => (good * bad).sqrt(),
+            (Some(good), None) => good * stride,
+            (None, _) if rate <= LOWEST_RATE => return Ok(LOWEST_RATE),
+            (None, _) => (rate / stride).max(LOWEST_RATE),
+        };
+        stride = (stride * stride).min(LONGEST_STRIDE);
     }
 }
 
@@ -77,10 +99,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_rate_that_was_held_counts() {
-        assert!(matches!(peak(7_300.0, 7_300.0).await, Some(6_500.0..=7_300.0)));
-        assert!(matches!(peak(7_300.0, 5_000.0).await, Some(3_500.0..=5_000.0)));
-        assert!(matches!(peak(200.0, 200.0).await, Some(150.0..=200.0)));
+    async fn only_a_rate_that_was_held_counts_and_it_is_near_the_highest() {
+        assert!(matches!(peak(7_300.0, 7_300.0).await, Some(6_750.0..=7_300.0)));
+        assert!(matches!(peak(7_300.0, 5_000.0).await, Some(4_500.0..=5_000.0)));
+        assert!(matches!(peak(200.0, 200.0).await, Some(185.0..=200.0)));
         assert_eq!(peak(7_300.0, 0.0).await, None);
+        assert_eq!(peak(0.0, 0.0).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn holds_make_up_for_unlucky_trials() {
+        assert!(matches!(peak(6_500.0, 7_300.0).await, Some(6_750.0..=7_300.0)));
     }
 }

@@ -15,6 +15,11 @@ impl Report {
         self.0.extend(figures.as_object().cloned().unwrap_or_default());
     }
 
+    /// The figures so far.
+    pub(crate) fn figures(&self) -> Value {
+        Value::Object(self.0.clone())
+    }
+
     /// 0 if every answer was right, and 1 otherwise.
     pub fn exit_code(&self) -> u8 {
         u8::from(self.0.get("wrong").is_none_or(|wrong| wrong != 0))
@@ -25,7 +30,7 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f)?;
         list(f, &self.0, 0)?;
-        write!(f, "\n{}", Value::Object(self.0.clone()))
+        write!(f, "\n{}", self.figures())
     }
 }
 
@@ -34,6 +39,7 @@ fn list(f: &mut fmt::Formatter, figures: &Map<String, Value>, indent: usize) -> 
         let name = format!("{:indent$}{}", "", name.replace('_', " "));
         match value {
             Value::Object(more) => writeln!(f, "{name}").and_then(|()| list(f, more, indent + 2)),
+            Value::Array(items) => writeln!(f, "{name:44} {}, in the last line", items.len()),
             Value::String(text) => writeln!(f, "{name:44} {text}"),
             value => writeln!(f, "{name:44} {value}"),
         }
@@ -43,6 +49,7 @@ fn list(f: &mut fmt::Formatter, figures: &Map<String, Value>, indent: usize) -> 
 fn round(value: &mut Value) {
     match value {
         Value::Object(members) => members.values_mut().for_each(round),
+        Value::Array(items) => items.iter_mut().for_each(round),
         Value::Number(number) if number.is_f64() => {
             *value = number.as_f64().map(|exact| (exact * 1000.0).round() / 1000.0).into();
         }

@@ -80,9 +80,7 @@ fn a_report_outlasts_cleanup_and_a_restart() {
 
 #[test]
 fn what_is_not_there_yet_is_refused() {
-    for arguments in ["full", "slice --system opensearch"] {
-        assert!(run(&options(arguments)).unwrap_err().to_string().contains("yet"));
-    }
+    assert!(run(&options("full")).unwrap_err().to_string().contains("yet"));
 }
 
 #[test]
@@ -116,8 +114,8 @@ impl System for Careless {
         Ok([self.search(body, None).await?, scanned])
     }
 
-    async fn load(&self, catalogue: &Catalogue) -> Result<Value> {
-        self.inner.load(catalogue).await
+    async fn load(&self, table: &Table) -> Result<Value> {
+        self.inner.load(table).await
     }
 
     async fn session(&self) -> Result<Client> {

@@ -7,17 +7,28 @@ use anyhow::{Context, Result};
 use nix::time::{ClockId, clock_getcpuclockid};
 use nix::unistd::{Pid, SysconfVar, sysconf};
 
-/// The processor time of all of a process's threads so far, in user and kernel mode.
-pub fn cpu_seconds(pid: u32) -> Result<f64> {
-    let stat = read(pid, "stat")?;
-    // The command's name may hold spaces, so fields are counted from its closing bracket.
-    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-    let ticks: Result<u64, _> = fields.skip(11).take(2).map(str::parse::<u64>).sum();
+/// The processor time of these processes so far, with that of their children, living or not.
+/// PostgreSQL does all its work in children.
+pub fn family_cpu_seconds(parents: &[u32]) -> Result<f64> {
+    let names = fs::read_dir("/proc")?.flatten().map(|entry| entry.file_name());
+    let others = names.filter_map(|name| stat(name.to_str()?.parse().ok()?).ok());
+    let children = others.filter(|(parent, _)| parents.contains(parent)).map(Ok);
+    let family = parents.iter().copied().map(stat).chain(children);
+    let ticks: u64 = family.map(|stat| Ok(stat?.1)).sum::<Result<_>>()?;
     let ticks_a_second = sysconf(SysconfVar::CLK_TCK)?.context("the clock has no ticks")?;
-    Ok(ticks? as f64 / ticks_a_second as f64)
+    Ok(ticks as f64 / ticks_a_second as f64)
 }
 
-/// The same by the process's own clock, for spans too short for the ticks of `/proc`.
+/// A process's parent, and the ticks that it and its ended children have used.
+fn stat(pid: u32) -> Result<(u32, u64)> {
+    let stat = read(pid, "stat")?;
+    // The command's name may hold spaces, so fields are counted from its closing bracket.
+    let mut fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    let parent = fields.nth(1).unwrap_or_default().parse()?;
+    Ok((parent, fields.skip(9).take(4).map(str::parse::<u64>).sum::<Result<_, _>>()?))
+}
+
+/// The processor time of one process by its own clock, which is finer than the ticks of `/proc`.
 pub fn exact_cpu_seconds(pid: u32) -> Result<f64> {
     let time = clock_getcpuclockid(Pid::from_raw(pid as i32)).and_then(ClockId::now);
     Ok(Duration::from(time.with_context(|| format!("process {pid} has died"))?).as_secs_f64())

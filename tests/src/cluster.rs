@@ -217,16 +217,7 @@ impl Cluster {
 
     /// The end of every log.
     pub fn logs(&self) -> String {
-        let entries = fs::read_dir(self.dir().join("logs")).into_iter().flatten().flatten();
-        let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
-        paths.sort();
-        let tail = |path: &PathBuf| {
-            let log = fs::read_to_string(path).unwrap_or_default();
-            let lines: Vec<_> = log.lines().collect();
-            let shown = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
-            format!("==> {} <==\n{shown}\n", path.display())
-        };
-        paths.iter().map(tail).collect()
+        ends_of_logs(&self.dir().join("logs"))
     }
 
     /// Runs `dev`, and returns the processes in its `cluster.json`.
@@ -323,6 +314,20 @@ impl Drop for Cluster {
         // A process that is still dying could add a file to the folder as it is being deleted.
         self.processes.iter().for_each(|process| _ = process.wait_until_gone());
     }
+}
+
+/// The end of every file in a folder of logs.
+pub fn ends_of_logs(folder: &Path) -> String {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
+    paths.sort();
+    let tail = |path: &PathBuf| {
+        let log = fs::read_to_string(path).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let shown = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
+        format!("==> {} <==\n{shown}\n", path.display())
+    };
+    paths.iter().map(tail).collect()
 }
 
 fn connection_string(stores: &[&Process]) -> String {

@@ -31,7 +31,7 @@ mod sql;
 mod wait;
 
 pub use binary::binary;
-pub use cluster::{Cluster, Options, Process, Role};
+pub use cluster::{Cluster, Options, Process, Role, ends_of_logs};
 pub use group::ProcessGroup;
 pub use http::{Http, Response};
 pub use nix::sys::signal::Signal;

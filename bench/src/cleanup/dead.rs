@@ -27,7 +27,7 @@ use crate::check::{self, Evidence, Kind, Sample};
 use crate::cores::{self, Cores};
 use crate::options::Options;
 use crate::report::Report;
-use crate::system::{Holdings, Pin, Shape, Snapdex, System};
+use crate::system::{Holdings, Pin, Shape, Snapdex, System, Table};
 
 const SHAPE: Shape = Shape { nodes: 1, stores: 1, shards: 1, copies: 1 };
 /// A row is updated if its id, modulo the second, is below the first. Twice that is 50 in 33.
@@ -127,14 +127,14 @@ impl Twins {
     }
 
     async fn make_clean(&self) -> Result<Value> {
-        self.clean.load(&self.catalogue).await?;
+        self.clean.load(&Table::listings(&self.catalogue)).await?;
         rest(&self.clean, self.hold / 2).await?;
         Ok(json!(self.clean.read().await?))
     }
 
     /// Returns the pins, and the number of dead versions.
     async fn make_dirty(&self, report: &mut Report) -> Result<(Vec<Pin>, u64)> {
-        self.dirty.load_through_index(&self.catalogue).await?;
+        self.dirty.load_through_index(&Table::listings(&self.catalogue)).await?;
         self.say("loaded the shard that is to be dirty");
         report.add(json!({"load_seconds": self.began.elapsed().as_secs_f64()}));
         let (began, mut pins, mut dead) = (Instant::now(), Vec::new(), 0);

@@ -24,7 +24,7 @@ use crate::cores::{self, Cores};
 use crate::options::Options;
 use crate::report::Report;
 use crate::series::{Series, millis};
-use crate::system::{Pin, Reading, Shape, Snapdex, System};
+use crate::system::{Pin, Reading, Shape, Snapdex, System, Table};
 use crate::traffic::{Goal, Rates, Traffic};
 
 const SHAPE: Shape = Shape { nodes: 3, stores: 3, shards: 2, copies: 3 };
@@ -52,7 +52,7 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
     let system = Arc::new(Snapdex::start(options, shape, &cores)?);
     let (catalogue, minute) = (Catalogue::new(seed, options.rows), options.hold());
     crate::drive(&cores.driver, || system.logs(), async {
-        report.add(system.load(&catalogue).await?);
+        report.add(system.load(&Table::listings(&catalogue)).await?);
         let watch = Watch {
             traffic: Traffic::start_unpinned(system.clone(), catalogue, seed, minute).await?,
             pin: system.pin().await?,

@@ -1,8 +1,6 @@
 //! The scenarios, and the figures that they all report.
 //!
-//! Every period is a multiple of the hold. With a hold of a minute they add up to less than ten,
-//! which leaves the rest of a run's twelve for loading. A load that takes longer leaves less time
-//! to seek peaks in.
+//! Every period is a multiple of the hold, so a short hold makes a quick run of the same script.
 
 mod slice;
 mod writes;
@@ -15,10 +13,11 @@ use async_trait::async_trait;
 use clap::ValueEnum;
 use serde_json::{Value, json};
 
+pub use self::slice::Part;
 use crate::cores::Cores;
 use crate::peak::{self, Attempt};
 use crate::report::Report;
-use crate::system::Shape;
+use crate::system::{Counters, Shape, System};
 use crate::traffic::{Goal, Rates, Step, Traffic};
 use crate::usage;
 
@@ -26,12 +25,10 @@ use crate::usage;
 const DRIVER_BUSY_SHARE: f64 = 0.8;
 const DRIVER_LATE_MILLIS: f64 = 10.0;
 
-/// The time that a scenario may spend on all its peaks.
-const HOLDS_FOR_PEAKS: u32 = 7;
-
-/// The nodes are idle when they use less than this among them. They get so many chances to be.
+/// The nodes are idle when they use less than this among them. They get so many glances to be.
 const IDLE_CORES: f64 = 0.5;
-const IDLE_GLANCES: u32 = 30;
+const IDLE_GLANCES: u32 = 4;
+const MOST_GLANCES: u32 = 60;
 
 /// The scenarios, by name.
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -44,6 +41,8 @@ pub enum Scenario {
     Dead,
     /// A pinned report under writes, with cleanup and a restart: do memory and disk level off?
     Report,
+    /// Real text with text keys, unique queries and wide facets: CPU a search, by kind
+    Text,
     /// Not yet
     Failover,
     /// Not yet
@@ -66,11 +65,19 @@ pub struct Run {
     pub cores: Cores,
     pub hold: Duration,
     pub fixed_rate: Option<u32>,
-    /// How much longer the load took than is allowed for it.
-    pub overrun: Duration,
+    pub parts: Vec<Part>,
 }
 
 impl Scenario {
+    /// The name of its table, and so of its index.
+    pub fn table_name(self) -> &'static str {
+        if self.has_writes() { snapdex_larkspur::table::NAME } else { "passages" }
+    }
+
+    pub fn has_writes(self) -> bool {
+        !matches!(self, Scenario::Text)
+    }
+
     pub fn script(self) -> Result<&'static dyn Script> {
         match self {
             Scenario::Slice => Ok(&slice::Slice),
@@ -90,26 +97,15 @@ impl fmt::Display for Scenario {
 impl Run {
     async fn warm_up(&self, rates: Rates) -> Result<()> {
         self.wait_until_idle().await?;
-        println!("warming up");
+        self.traffic.begin_part("warm_up");
         self.traffic.step(rates, self.hold / 12, Goal::None).await.map(drop)
     }
 
-    /// A build leaves merges behind it, which are no part of any scenario.
     async fn wait_until_idle(&self) -> Result<()> {
-        let nodes = self.traffic.system().processes()?.nodes;
-        let cpu_seconds = || nodes.iter().copied().map(usage::cpu_seconds).sum::<Result<f64>>();
-        let glance = self.hold / 60;
-        for _ in 0..IDLE_GLANCES {
-            let before = cpu_seconds()?;
-            tokio::time::sleep(glance).await;
-            if cpu_seconds()? - before < IDLE_CORES * glance.as_secs_f64() {
-                break;
-            }
-        }
-        Ok(())
+        wait_until_idle(self.traffic.system(), self.hold).await
     }
 
-    /// The hold at the highest rate that meets `goal`, sought for at most `holds` holds' time.
+    /// The hold at the highest rate that meets `goal`. It climbs for at most `holds` holds' time.
     async fn peak(
         &self,
         goal: Goal,
@@ -122,12 +118,15 @@ impl Run {
             return Ok(step.judged_by(goal));
         }
         let attempt = |rate, length| self.traffic.step(rates(rate), length, goal);
-        let allowance = (self.hold * holds).saturating_sub(self.overrun * holds / HOLDS_FOR_PEAKS);
-        peak::find(first_rate, self.hold, allowance, attempt).await
+        peak::find(first_rate, self.hold, self.hold * holds, attempt).await
     }
 
     /// Takes the samples that would have disturbed a measurement, under the same load.
     async fn sample(&self, rates: Rates) -> Result<()> {
+        self.traffic.begin_part("samples");
+        if self.traffic.system().is_peer() {
+            return self.traffic.during(rates, self.traffic.compare_with_database()).await;
+        }
         let sampling = async {
             self.traffic.sample_fresh_searches().await?;
             self.traffic.check_seller_searches().await
@@ -154,6 +153,7 @@ impl Run {
             "matches_p99": matches.percentile(99),
             "repeated_share": step.repeats as f64 / search_millis.len() as f64,
             "node_cpu_ms_per_million_matches": used.node_cpu_seconds * 1e9 / matches.sum(),
+            "node_cpu_ms_per_search": step.node_cpu_millis_a_search(),
             "node_cores_busy": used.node_cpu_seconds / seconds,
             "store_cores_busy": used.store_cpu_seconds / seconds,
             "driver_cores_busy": used.driver_cpu_seconds / seconds,
@@ -165,20 +165,51 @@ impl Run {
 
     /// The memory and disk that the system has come to use.
     pub async fn footprint(&self) -> Result<Value> {
-        let system = self.traffic.system();
-        let (processes, counters) = (system.processes()?, system.counters().await?);
+        let processes = self.traffic.system().processes()?;
         let most_mib = |pids: &[u32]| {
             pids.iter().try_fold(0, |most, &pid| {
                 anyhow::Ok(most.max(usage::peak_memory_bytes(pid)? >> 20))
             })
         };
-        Ok(json!({
-            "node_peak_memory_mib": most_mib(&processes.nodes)?,
-            "store_peak_memory_mib": most_mib(&processes.stores)?,
-            "disk_bytes_per_row": counters.index_bytes / counters.live_versions,
-            "dead_versions_per_row": counters.dead_versions / counters.live_versions,
-        }))
+        let mut figures = self.sizes().await?;
+        figures["node_peak_memory_mib"] = most_mib(&processes.nodes)?.into();
+        figures["store_peak_memory_mib"] = most_mib(&processes.stores)?.into();
+        Ok(figures)
     }
+
+    async fn sizes(&self) -> Result<Value> {
+        sizes(self.traffic.system()).await
+    }
+}
+
+/// What the index takes now. A peer's heap is whatever it was given, and so is left out.
+pub async fn sizes(system: &dyn System) -> Result<Value> {
+    let Counters { index_bytes, live_versions, dead_versions, .. } = system.counters().await?;
+    let heaps = system.processes()?.nodes.into_iter().map(|pid| Ok(usage::resident_bytes(pid)?[1]));
+    let heap_bytes = heaps.sum::<Result<u64>>()? as f64;
+    Ok(json!({
+        "disk_bytes_per_row": index_bytes / live_versions,
+        "dead_versions_per_row": dead_versions / live_versions,
+        "heap_bytes_per_version":
+            (!system.is_peer()).then_some(heap_bytes / (live_versions + dead_versions)),
+    }))
+}
+
+/// A build leaves merges behind it, which are no part of any scenario. The nodes must be idle for
+/// some seconds running, in which they also give back the memory that the build used.
+pub async fn wait_until_idle(system: &dyn System, hold: Duration) -> Result<()> {
+    let (nodes, glance) = (system.processes()?.nodes, hold / 60);
+    let mut idle = 0;
+    for _ in 0..MOST_GLANCES {
+        let before = usage::family_cpu_seconds(&nodes)?;
+        tokio::time::sleep(glance).await;
+        let used = usage::family_cpu_seconds(&nodes)? - before;
+        idle = if used < IDLE_CORES * glance.as_secs_f64() { idle + 1 } else { 0 };
+        if idle == IDLE_GLANCES {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Requests a second over a hold. A rate that was not held counts for nothing.

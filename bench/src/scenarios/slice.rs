@@ -1,12 +1,19 @@
 //! `slice`: one node's share of the target, on three nodes with a full copy each.
 //!
-//! The peak with no writes comes first, while the index has no dead versions. The second number
-//! comes last: the sellers of the mix search a few times a minute, which is too seldom for a p99,
-//! so a hundred more edit and search, one after another, on top of the traffic that was held.
+//! ```text
+//!   warm up ─► peak with no writes ─► peak with writes ─► sellers ─► peak with no cache ─► samples
+//! ```
+//!
+//! The peak with no writes comes first, while the index has no dead versions. Each search for a
+//! peak begins flat out, which warms the system for that traffic and says where to look.
+//!
+//! The sellers of the mix search a few times a minute, which is too seldom for a p99. So some
+//! hundreds more edit and search, on top of shoppers who leave room for their edits.
 
 use anyhow::Result;
 use async_trait::async_trait;
-use serde_json::json;
+use clap::ValueEnum;
+use serde_json::{Value, json};
 
 use super::{Run, Script, held_rate};
 use crate::report::Report;
@@ -17,8 +24,28 @@ use crate::traffic::{Goal, Rates, Step};
 /// The target has 2 billion rows in 60 shards.
 const ROWS_A_SHARD: u64 = 2_000_000_000 / 60;
 const WRITES_PER_SECOND: f64 = 1_875.0;
-const FIRST_SEARCHES_PER_CORE: f64 = 50.0;
-const EDITS_A_SECOND: u32 = 5;
+/// Trials begin at this share of the rate flat out.
+const FIRST_SHARE: f64 = 0.8;
+const HOLDS_A_PEAK: u32 = 2;
+/// Shoppers go on at this share of their peak while sellers are measured.
+const SHARE_BESIDE_SELLERS: f64 = 0.8;
+const EDITS_A_SECOND: u32 = 10;
+const OPEN_EDITS: u64 = 100;
+/// What a seller of the mix has edited halfway through.
+const ROWS_AN_OPEN_EDIT: u64 = 1_500;
+
+/// What can be measured besides the peak with writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Part {
+    /// The peak with no writes
+    Quiet,
+    /// A seller's search after an edit, and what 100 open edits cost shoppers
+    Sellers,
+    /// The peak with writes again, with the result cache off
+    Uncached,
+    /// Nothing more
+    None,
+}
 
 pub struct Slice;
 
@@ -29,37 +56,84 @@ impl Script for Slice {
     }
 
     async fn play(&self, run: &Run, report: &mut Report) -> Result<()> {
-        let Run { traffic, hold, .. } = run;
-        let cores = run.cores.of_nodes() as f64;
-        let find_peak = |first_rate, writes, holds| {
-            run.peak(Goal::Searches, first_rate, holds, move |searches| Rates { searches, writes })
-        };
-        let per_core = |step: &Step| held_rate(step, step.search_millis.len()) / cores;
+        let system = run.traffic.system();
+        run.wait_until_idle().await?;
+        report.add(json!({"after_build": run.sizes().await?}));
+        let is_quiet_first = run.parts.contains(&Part::Quiet);
+        if system.is_peer() {
+            run.traffic.begin_part("warm_up");
+            let writes = if is_quiet_first { 0.0 } else { WRITES_PER_SECOND };
+            // A JVM takes this long to compile its searches.
+            run.traffic.step(Rates::flat_out(writes), run.hold * 2 / 3, Goal::None).await?;
+        }
 
-        let first_rate = FIRST_SEARCHES_PER_CORE * cores;
-        run.warm_up(Rates { searches: first_rate, writes: 0.0 }).await?;
-        println!("raising the search rate, with no writes");
-        let quiet = find_peak(first_rate, 0.0, 3).await?;
-
-        println!("raising the search rate, with writes");
-        let busy = find_peak(quiet.rates.searches / 2.0, WRITES_PER_SECOND, 4).await?;
-
-        println!("timing a seller's search after a 1,000-row edit");
-        let length = *hold / 3;
-        let count = (length * EDITS_A_SECOND).as_secs() as u32;
-        let timings = traffic.during(busy.rates, traffic.time_edits(1_000, count, length)).await?;
-        let searches: Series = timings.iter().map(|timing| millis(timing.search)).collect();
-        run.sample(busy.rates).await?;
-
-        report.add(json!({
-            "searches_per_second_per_core": per_core(&busy),
-            "searches_per_second_per_core_without_writes": per_core(&quiet),
-            "seller_search_p99_ms": searches.percentile(99),
-            "seller_search_p50_ms": searches.percentile(50),
-            "seller_searches_timed": searches.len(),
-            "with_writes": run.figures(&busy),
-            "without_writes": run.figures(&quiet),
-        }));
-        Ok(())
+        if is_quiet_first {
+            find_peak(run, "without_writes", 0.0, report).await?;
+        }
+        let mut last = find_peak(run, "with_writes", WRITES_PER_SECOND, report).await?;
+        if run.parts.contains(&Part::Sellers) {
+            let rates = Rates { searches: last.searches * SHARE_BESIDE_SELLERS, ..last };
+            report.add(measure_open_edits(run, rates).await?);
+            report.add(time_sellers(run, rates).await?);
+        }
+        if run.parts.contains(&Part::Uncached) {
+            system.use_result_cache(false);
+            last = find_peak(run, "without_cache", WRITES_PER_SECOND, report).await?;
+            // A cache is the likelier to be wrong, so it is what the samples are taken with.
+            system.use_result_cache(true);
+        }
+        run.sample(last).await
     }
+}
+
+/// Reports a peak under the name `part`, and returns its rates.
+async fn find_peak(run: &Run, part: &'static str, writes: f64, to: &mut Report) -> Result<Rates> {
+    run.traffic.begin_part(part);
+    let flat_out = run.traffic.step(Rates::flat_out(writes), run.hold / 12, Goal::None).await?;
+    let most = flat_out.search_millis.len() as f64 / flat_out.seconds;
+    let rates = |searches| Rates { searches, writes };
+    let held = run.peak(Goal::Searches, most * FIRST_SHARE, HOLDS_A_PEAK, rates).await?;
+
+    let headline = match part {
+        "with_writes" => "searches_per_second_per_core".into(),
+        _ => format!("searches_per_second_per_core_{part}"),
+    };
+    let per_core = held_rate(&held, held.search_millis.len()) / run.cores.of_nodes() as f64;
+    let mut figures = run.figures(&held);
+    figures["searches_per_second_flat_out"] = json!(most);
+    to.add(json!({headline: per_core, part: figures}));
+    Ok(held.rates)
+}
+
+async fn time_sellers(run: &Run, rates: Rates) -> Result<Value> {
+    run.traffic.begin_part("sellers");
+    let length = run.hold / 2;
+    let count = (length * EDITS_A_SECOND).as_secs() as u32;
+    let timings = run.traffic.during(rates, run.traffic.time_edits(1_000, count, length)).await?;
+    let searches: Series = timings.iter().map(|timing| millis(timing.search)).collect();
+    Ok(json!({
+        "seller_search_p99_ms": searches.percentile(99),
+        "seller_search_p50_ms": searches.percentile(50),
+        "seller_search_worst_ms": searches.percentile(100),
+        "seller_searches_timed": searches.len(),
+    }))
+}
+
+/// Compares a step beside open edits with the steps before and after it, so that drift cancels.
+async fn measure_open_edits(run: &Run, rates: Rates) -> Result<Value> {
+    let Run { traffic, hold, .. } = run;
+    traffic.begin_part("open_edits");
+    let step = || traffic.step(rates, *hold / 6, Goal::None);
+    let before = step().await?;
+    // A small table must keep most of its rows for the other writers.
+    let rows = ROWS_AN_OPEN_EDIT.min(traffic.rows() / OPEN_EDITS / 4);
+    let beside = traffic.beside_open_edits(OPEN_EDITS, rows, step()).await?;
+    let after = step().await?;
+    let ratio =
+        |figure: fn(&Step) -> f64| 2.0 * figure(&beside) / (figure(&before) + figure(&after));
+    Ok(json!({"slowdown_by_100_open_edits": {
+        "node_cpu_per_search": ratio(Step::node_cpu_millis_a_search),
+        "search_p50": ratio(|step| step.search_millis.percentile(50)),
+        "search_p99": ratio(|step| step.search_millis.percentile(99)),
+    }}))
 }

@@ -28,10 +28,10 @@ impl Script for Writes {
         let rates = |writes| Rates { searches: SEARCHES_PER_SECOND, writes };
         run.warm_up(rates(FIRST_WRITES_PER_SECOND)).await?;
 
-        println!("raising the write rate");
+        traffic.begin_part("commits");
         let held = run.peak(Goal::Commits, FIRST_WRITES_PER_SECOND, 6, rates).await?;
 
-        println!("timing commits of 5,000 rows");
+        traffic.begin_part("large_commits");
         let edits = traffic.time_edits(5_000, LARGE_EDITS, *hold / 6);
         let timings = traffic.during(held.rates, edits).await?;
         let edits: Series = timings.iter().map(|timing| millis(timing.edit)).collect();

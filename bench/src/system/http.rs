@@ -10,6 +10,7 @@ use hyper::{Method, Request};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use serde_json::Value;
 use tokio::sync::Semaphore;
 
 /// Far more than it takes to keep a node busy. A request that waits for one is late all the same.
@@ -53,6 +54,12 @@ impl Http {
         body: String,
     ) -> Result<Bytes> {
         self.send(&self.nodes[node], method, path, body).await
+    }
+
+    /// The first node's answer to a request in JSON. A body that is null is left out.
+    pub async fn ask(&self, method: Method, path: &str, body: Value) -> Result<Value> {
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        Ok(serde_json::from_slice(&self.send_to(0, method, path, body).await?)?)
     }
 
     /// The body of a successful response from every node.

@@ -1,21 +1,29 @@
 //! What the driver needs of a system: a database that speaks PostgreSQL's protocol and takes the
 //! writes, and something that answers searches in OpenSearch's JSON.
 
+mod host;
 mod http;
+mod opensearch;
+mod postgres;
 mod snapdex;
 mod table;
 mod upkeep;
 
 use std::fmt;
+use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
-use snapdex_larkspur::Catalogue;
 use tokio_postgres::Client;
 
+pub use self::host::Host;
+use self::http::Http;
+pub use self::opensearch::OpenSearch;
+pub use self::postgres::{Postgres, search as search_by_sql};
 pub use self::snapdex::Snapdex;
+pub use self::table::Table;
 pub use self::upkeep::{Holdings, Reading};
 
 /// The set-up that a scenario asks for.
@@ -51,7 +59,17 @@ pub struct Counters {
 #[async_trait]
 pub trait System: Send + Sync {
     /// Fills and indexes the table, and returns figures for the report.
-    async fn load(&self, catalogue: &Catalogue) -> Result<Value>;
+    async fn load(&self, table: &Table) -> Result<Value>;
+
+    /// Stops a system that has just been loaded, and keeps its folder and those figures at `to`.
+    async fn save(&self, _to: &Path, _figures: &Value) -> Result<()> {
+        bail!("only a peer's folder can be saved")
+    }
+
+    /// Makes ready for traffic, after a load or from a saved folder.
+    async fn open(&self) -> Result<()> {
+        Ok(())
+    }
 
     /// A new session with the database.
     async fn session(&self) -> Result<Client>;
@@ -66,10 +84,27 @@ pub trait System: Send + Sync {
     async fn pin(&self) -> Result<Pin>;
 
     /// What the database itself makes of a search at `pin`.
-    async fn scan(&self, pin: &Pin, body: &str) -> Result<Bytes>;
+    async fn scan(&self, _pin: &Pin, _body: &str) -> Result<Bytes> {
+        bail!("a peer has no scan")
+    }
 
     /// A search and a scan, at one snapshot inside the transaction that `session` has open.
-    async fn search_and_scan_within(&self, session: &Client, body: &str) -> Result<[Bytes; 2]>;
+    async fn search_and_scan_within(&self, _: &Client, _body: &str) -> Result<[Bytes; 2]> {
+        bail!("a peer has no scan")
+    }
+
+    /// Has later searches use the result cache or pass it by, if there is one.
+    fn use_result_cache(&self, _is_on: bool) {}
+
+    /// A peer does not promise a fresh answer, and its database is PostgreSQL.
+    fn is_peer(&self) -> bool {
+        false
+    }
+
+    /// Waits until searches see every commit so far.
+    async fn catch_up(&self) -> Result<()> {
+        Ok(())
+    }
 
     async fn counters(&self) -> Result<Counters>;
 
@@ -77,6 +112,23 @@ pub trait System: Send + Sync {
 
     /// The last things that its processes said.
     fn logs(&self) -> String;
+}
+
+impl Pin {
+    /// Pins a fresh snapshot of an index.
+    async fn take(http: &Http, index: &str) -> Result<Pin> {
+        let path = format!("/{index}/_search/point_in_time?keep_alive=24h");
+        let pinned: Value = serde_json::from_slice(&http.post(&path, String::new()).await?)?;
+        Ok(Pin(pinned["pit_id"].as_str().context("the response has no pit_id")?.into()))
+    }
+
+    /// A search's body, with the pin in it if there is one.
+    fn put(pin: Option<&Pin>, body: &str) -> String {
+        match pin {
+            Some(Pin(token)) => body.replacen('{', &format!(r#"{{"pit":{{"id":"{token}"}},"#), 1),
+            None => body.into(),
+        }
+    }
 }
 
 impl fmt::Display for Shape {

@@ -4,26 +4,28 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::{Value, json};
-use snapdex_larkspur::{Catalogue, table};
 use snapdex_tests::{Cluster, Process};
 use tempfile::TempDir;
-use tokio_postgres::{Client, SimpleQueryMessage};
+use tokio_postgres::Client;
 
 use super::http::Http;
-use super::table::{connect, copy_all, fill};
+use super::table::{Indexing, Table, connect, first_row};
 use super::{Counters, Pin, Processes, Shape, System};
 use crate::cores::{Cores, pin_process, pin_this_thread};
 use crate::options::Options;
 
 pub struct Snapdex {
     pub(super) cluster: Arc<Cluster>,
-    shape: Shape,
+    index: &'static str,
+    indexing: Indexing,
+    passes_cache_by: AtomicBool,
     pub(super) http: Http,
     /// Declared after the cluster, so that it goes when the stores have.
     _store_dir: Option<TempDir>,
@@ -32,9 +34,6 @@ pub struct Snapdex {
 impl Snapdex {
     /// Starts a cluster on the stores' cores, and then starts each node again on its own.
     pub fn start(options: &Options, shape: Shape, cores: &Cores) -> Result<Self> {
-        if options.no_result_cache {
-            println!("--no-result-cache changes nothing: Snapdex has no result cache yet");
-        }
         pin_this_thread(&cores.stores)?;
         let cluster = Cluster::options().nodes(shape.nodes).stores(shape.stores);
         let cluster = cluster.under(&options.dir).start()?;
@@ -47,17 +46,21 @@ impl Snapdex {
             cluster.wait_for_green()?;
         }
         let http = Http::new(cluster.nodes().into_iter().map(|node| node.address.clone()));
-        Ok(Snapdex { cluster: cluster.into(), shape, http, _store_dir: store_dir })
+        Ok(Snapdex {
+            cluster: cluster.into(),
+            index: options.scenario.table_name(),
+            indexing: Indexing::new(options, shape),
+            passes_cache_by: AtomicBool::new(false),
+            http,
+            _store_dir: store_dir,
+        })
     }
 
-    /// Loads the catalogue with the index in place, which is quicker than building it afterwards.
-    pub async fn load_through_index(&self, catalogue: &Catalogue) -> Result<()> {
-        let session = self.session().await?;
-        session.batch_execute(table::CREATE).await?;
-        session
-            .batch_execute(&table::create_index(self.shape.shards, self.shape.copies - 1))
-            .await?;
-        copy_all(&self.cluster.connection_string(), catalogue).await
+    /// Loads a table with the index in place, which is quicker than building it afterwards.
+    pub async fn load_through_index(&self, table: &Table) -> Result<()> {
+        self.session().await?.batch_execute(table.create).await?;
+        self.create_index(table).await?;
+        table.copy_to(&self.cluster.connection_string()).await
     }
 
     /// Moves every node to `cores`.
@@ -65,12 +68,23 @@ impl Snapdex {
         self.processes()?.nodes.into_iter().try_for_each(|pid| pin_process(pid, cores))
     }
 
-    /// A search's body, with the pin in it if there is one.
-    pub(super) fn at(pin: Option<&Pin>, body: &str) -> String {
-        match pin {
-            Some(Pin(token)) => body.replacen('{', &format!(r#"{{"pit":{{"id":"{token}"}},"#), 1),
-            None => body.into(),
-        }
+    async fn create_index(&self, table: &Table) -> Result<()> {
+        let body = self.indexing.apply_to(table.index.clone()).to_string();
+        self.call(&self.session().await?, ["create_index"], &body).await.map(drop)
+    }
+
+    /// Calls `snapdex.*` functions in one statement, and so at one snapshot.
+    async fn call<const N: usize>(
+        &self,
+        session: &Client,
+        functions: [&str; N],
+        body: &str,
+    ) -> Result<[Bytes; N]> {
+        let body = body.replace('\'', "''");
+        let calls = functions.map(|name| format!("snapdex.{name}('{}', '{body}')", self.index));
+        let mut row =
+            first_row(session, &format!("SELECT {}", calls.join(", "))).await?.into_iter();
+        Ok(functions.map(|_| row.next().unwrap_or_default().into()))
     }
 
     async fn wait_for_green(&self) -> Result<()> {
@@ -80,19 +94,18 @@ impl Snapdex {
 
 #[async_trait]
 impl System for Snapdex {
-    async fn load(&self, catalogue: &Catalogue) -> Result<Value> {
+    async fn load(&self, table: &Table) -> Result<Value> {
         let began = Instant::now();
-        fill(&self.cluster.connection_string(), catalogue).await?;
+        self.session().await?.batch_execute(table.create).await?;
+        table.copy_to(&self.cluster.connection_string()).await?;
         let load_seconds = began.elapsed().as_secs_f64();
         println!("loaded the table in {load_seconds:.1} s");
 
-        let create = table::create_index(self.shape.shards, self.shape.copies - 1);
-        self.session().await?.batch_execute(&create).await?;
+        self.create_index(table).await?;
         self.wait_for_green().await?;
         let build_seconds = began.elapsed().as_secs_f64() - load_seconds;
         println!("built the index in {build_seconds:.1} s");
         Ok(json!({
-            "result_cache": "none: Snapdex has no result cache yet",
             "load_seconds": load_seconds,
             "build_seconds": build_seconds,
         }))
@@ -104,31 +117,38 @@ impl System for Snapdex {
 
     async fn search(&self, body: &str, pin: Option<&Pin>) -> Result<Bytes> {
         // The report of a large table may need more than the default time.
-        let path = pin.map_or("/listings/_search", |_| "/listings/_search?timeout=30s");
-        self.http.post(path, Snapdex::at(pin, body)).await
+        let options = match (pin, self.passes_cache_by.load(Ordering::Relaxed)) {
+            (None, false) => "",
+            (None, true) => "?request_cache=false",
+            (Some(_), false) => "?timeout=30s",
+            (Some(_), true) => "?timeout=30s&request_cache=false",
+        };
+        self.http.post(&format!("/{}/_search{options}", self.index), Pin::put(pin, body)).await
     }
 
     async fn search_within(&self, session: &Client, body: &str) -> Result<Bytes> {
-        let [answer] = call(session, ["search"], body).await?;
+        let [answer] = self.call(session, ["search"], body).await?;
         Ok(answer)
     }
 
     async fn pin(&self) -> Result<Pin> {
-        let path = "/listings/_search/point_in_time?keep_alive=24h";
-        let pinned: Value = serde_json::from_slice(&self.http.post(path, String::new()).await?)?;
-        Ok(Pin(pinned["pit_id"].as_str().context("the response has no pit_id")?.into()))
+        Pin::take(&self.http, self.index).await
     }
 
     async fn scan(&self, Pin(token): &Pin, body: &str) -> Result<Bytes> {
         let session = self.session().await?;
         session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
         session.batch_execute(&format!("SET TRANSACTION SNAPSHOT '{token}'")).await?;
-        let [answer] = call(&session, ["scan"], body).await?;
+        let [answer] = self.call(&session, ["scan"], body).await?;
         Ok(answer)
     }
 
     async fn search_and_scan_within(&self, session: &Client, body: &str) -> Result<[Bytes; 2]> {
-        call(session, ["search", "scan"], body).await
+        self.call(session, ["search", "scan"], body).await
+    }
+
+    fn use_result_cache(&self, is_on: bool) {
+        self.passes_cache_by.store(!is_on, Ordering::Relaxed);
     }
 
     async fn counters(&self) -> Result<Counters> {
@@ -173,21 +193,4 @@ fn move_stores(cluster: &Cluster, parent: &Path) -> Result<TempDir> {
         cluster.wait_for_green()?;
     }
     Ok(dir)
-}
-
-/// Calls `snapdex.*` functions in one statement, and so at one snapshot.
-async fn call<const N: usize>(
-    session: &Client,
-    functions: [&str; N],
-    body: &str,
-) -> Result<[Bytes; N]> {
-    let body = body.replace('\'', "''");
-    let calls = functions.map(|name| format!("snapdex.{name}('{}', '{body}')", table::NAME));
-    let messages = session.simple_query(&format!("SELECT {}", calls.join(", "))).await?;
-    let row = messages.iter().find_map(|message| match message {
-        SimpleQueryMessage::Row(row) => Some(row),
-        _ => None,
-    });
-    let row = row.context("the database returned no row")?;
-    Ok(std::array::from_fn(|at| row.get(at).unwrap_or_default().to_owned().into()))
 }

@@ -1,18 +1,65 @@
-//! Filling the table, in any database that speaks PostgreSQL's protocol.
-
-use std::pin::pin;
-use std::sync::atomic::{AtomicI64, Ordering};
+//! A table to be loaded and indexed, described once for every system.
 
 use anyhow::Result;
-use bytes::Bytes;
-use futures::SinkExt;
 use futures::future::try_join_all;
-use snapdex_larkspur::{Catalogue, table};
-use tokio::task::spawn_blocking;
+use serde_json::{Value, json};
+use snapdex_larkspur::{Catalogue, Rows, table};
 use tokio_postgres::{Client, NoTls};
 
+use super::Shape;
+use crate::options::Options;
+
 const SESSIONS: usize = 12;
-const ROWS_A_COPY: i64 = 10_000;
+
+/// A table's definition and rows. Its first column is the key.
+#[derive(Clone)]
+pub struct Table {
+    pub name: &'static str,
+    pub create: &'static str,
+    /// A create-index body, which maps the other columns in their order.
+    pub index: Value,
+    pub rows: Rows,
+}
+
+/// What a run's options change in any create-index body.
+pub struct Indexing {
+    settings: Vec<(String, Value)>,
+    has_source: bool,
+}
+
+impl Table {
+    pub fn listings(catalogue: &Catalogue) -> Table {
+        let index = serde_json::from_str(&table::index_body(1, 0)).expect("the body is JSON");
+        Table { name: table::NAME, create: table::CREATE, index, rows: Rows::of(catalogue) }
+    }
+
+    /// Copies the rows into a database that has the table already.
+    pub async fn copy_to(&self, connection: &str) -> Result<()> {
+        let sessions = try_join_all((0..SESSIONS).map(|_| connect(connection))).await?;
+        self.rows.copy(self.name, &sessions, drop).await
+    }
+}
+
+impl Indexing {
+    pub fn new(options: &Options, shape: Shape) -> Indexing {
+        let fixed = [
+            ("number_of_shards", json!(shape.shards)),
+            ("number_of_replicas", json!(shape.copies - 1)),
+            ("index.requests.cache.enable", json!(!options.no_result_cache)),
+        ];
+        let fixed = fixed.into_iter().map(|(name, value)| (name.to_owned(), value));
+        let given = options.index_setting.iter().map(|(name, value)| (name.clone(), json!(value)));
+        Indexing { settings: fixed.chain(given).collect(), has_source: !options.no_source }
+    }
+
+    pub fn apply_to(&self, mut body: Value) -> Value {
+        for (name, value) in &self.settings {
+            body["settings"][name] = value.clone();
+        }
+        body["mappings"]["_source"] = json!({"enabled": self.has_source});
+        body
+    }
+}
 
 /// A session, given a libpq connection string.
 pub async fn connect(connection: &str) -> Result<Client> {
@@ -21,31 +68,13 @@ pub async fn connect(connection: &str) -> Result<Client> {
     Ok(client)
 }
 
-/// Makes the table, and copies the whole catalogue into it.
-pub async fn fill(connection: &str, catalogue: &Catalogue) -> Result<()> {
-    connect(connection).await?.batch_execute(table::CREATE).await?;
-    copy_all(connection, catalogue).await
-}
-
-/// Copies the whole catalogue into a table that is there already.
-pub async fn copy_all(connection: &str, catalogue: &Catalogue) -> Result<()> {
-    let next_id = AtomicI64::new(catalogue.ids().start);
-    try_join_all((0..SESSIONS).map(|_| copy(connection, catalogue, &next_id))).await?;
-    Ok(())
-}
-
-async fn copy(connection: &str, catalogue: &Catalogue, next_id: &AtomicI64) -> Result<()> {
-    let session = connect(connection).await?;
-    loop {
-        let first = next_id.fetch_add(ROWS_A_COPY, Ordering::Relaxed);
-        let ids = first..catalogue.ids().end.min(first + ROWS_A_COPY);
-        if ids.is_empty() {
-            return Ok(());
-        }
-        let catalogue = catalogue.clone();
-        let text = spawn_blocking(move || catalogue.copy_text(ids)).await?;
-        let mut sink = pin!(session.copy_in(table::COPY).await?);
-        sink.send(Bytes::from(text)).await?;
-        sink.finish().await?;
-    }
+/// The first row that a statement returns, as text. NULL is empty.
+pub async fn first_row(session: &Client, statement: &str) -> Result<Vec<String>> {
+    let row =
+        session.simple_query(statement).await?.into_iter().find_map(|message| match message {
+            tokio_postgres::SimpleQueryMessage::Row(row) => Some(row),
+            _ => None,
+        });
+    let row = row.ok_or_else(|| anyhow::anyhow!("the database returned no row"))?;
+    Ok((0..row.len()).map(|at| row.get(at).unwrap_or_default().to_owned()).collect())
 }

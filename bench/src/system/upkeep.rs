@@ -84,24 +84,24 @@ impl Holdings {
 impl Snapdex {
     /// Turns automatic cleanup on or off.
     pub async fn set_cleanup(&self, automatic: bool) -> Result<()> {
-        self.ask(Method::PUT, "/_cleanup", json!({"automatic": automatic})).await.map(drop)
+        self.http.ask(Method::PUT, "/_cleanup", json!({"automatic": automatic})).await.map(drop)
     }
 
     /// Has everything removable removed now, as `snapdex cleanup` does.
     pub async fn clean_up(&self) -> Result<()> {
-        while self.ask(Method::POST, "/_cleanup", Value::Null).await?["done"] != true {}
+        while self.http.ask(Method::POST, "/_cleanup", Value::Null).await?["done"] != true {}
         Ok(())
     }
 
     pub async fn release(&self, Pin(token): &Pin) -> Result<()> {
         let body = json!({"pit_id": [token]});
-        self.ask(Method::DELETE, "/_search/point_in_time", body).await.map(drop)
+        self.http.ask(Method::DELETE, "/_search/point_in_time", body).await.map(drop)
     }
 
     /// Searches on one node, and not on whichever has the turn.
     pub async fn search_on(&self, node: usize, body: &str, pin: Option<&Pin>) -> Result<Bytes> {
         let path = "/listings/_search?timeout=5m";
-        self.http.send_to(node, Method::POST, path, Snapdex::at(pin, body)).await
+        self.http.send_to(node, Method::POST, path, Pin::put(pin, body)).await
     }
 
     /// Fails unless `snapdex verify` finds the index equal to the table.
@@ -133,7 +133,7 @@ impl Snapdex {
 
     /// Reads the first node's status, `/proc` and the folders. It leaves out a process that is down.
     pub async fn read(&self) -> Result<Reading> {
-        let status = self.ask(Method::GET, "/_status", Value::Null).await?;
+        let status = self.http.ask(Method::GET, "/_status", Value::Null).await?;
         let (nodes, stores) = (self.cluster.nodes(), self.cluster.stores());
         let holdings = nodes.iter().map(|node| holdings(&status, &node.name));
         let holdings = holdings.collect::<Result<Vec<_>>>()?;
@@ -146,11 +146,6 @@ impl Snapdex {
             node: footprint(&nodes),
             store: footprint(&stores),
         })
-    }
-
-    async fn ask(&self, method: Method, path: &str, body: Value) -> Result<Value> {
-        let body = if body.is_null() { String::new() } else { body.to_string() };
-        Ok(serde_json::from_slice(&self.http.send_to(0, method, path, body).await?)?)
     }
 }
 

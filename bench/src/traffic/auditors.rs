@@ -41,7 +41,9 @@ pub async fn start_probing(market: &Arc<Market>) -> Result<()> {
 /// Starts the report and the sampling of pins, which do too.
 pub async fn start_pinning(market: &Arc<Market>) -> Result<()> {
     market.tasks.spawn(keep_reporting(market.clone(), market.system.pin().await?));
-    market.tasks.spawn(keep_sampling_pins(market.clone()));
+    if !market.system.is_peer() {
+        market.tasks.spawn(keep_sampling_pins(market.clone()));
+    }
     Ok(())
 }
 
@@ -120,7 +122,8 @@ async fn probe(market: &Market, session: &mut Client, price: i64) -> Result<()> 
     let gate = market.gate.read().await;
     session.batch_execute(&update).await?;
     drop(gate);
-    let body = format!(r#"{{"query":{{"ids":{{"values":["{PROBE_ID}"]}}}}}}"#);
+    let body =
+        format!(r#"{{"query":{{"ids":{{"values":["{PROBE_ID}"]}}}},"sort":[{{"price":"asc"}}]}}"#);
     let answer = market.system.search(&body, None).await?;
     market.evidence.record(Kind::Probe, expect_price(&answer, price));
     Ok(())
@@ -129,7 +132,7 @@ async fn probe(market: &Market, session: &mut Client, price: i64) -> Result<()> 
 fn expect_price(answer: &[u8], price: i64) -> Result<()> {
     let hits = &serde_json::from_slice::<Value>(answer)?["hits"];
     ensure!(
-        hits["total"]["value"] == 1 && hits["hits"][0]["_source"]["price"] == price,
+        hits["total"]["value"] == 1 && hits["hits"][0]["sort"][0] == price,
         "a price of {price} was acknowledged, and then a search found {hits}"
     );
     Ok(())

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use serde_json::Value;
 use snapdex_larkspur::{Catalogue, Random};
 use tokio::sync::{RwLock, watch};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -48,6 +49,9 @@ pub struct Notes {
     pub report_millis: Vec<f64>,
     pub seller_search_millis: Vec<f64>,
     pub failures: u64,
+    /// The part of the scenario that is being played, and a summary of each step so far.
+    pub part: &'static str,
+    pub steps: Vec<Value>,
     /// The hash of every search that has been sent.
     pub searches_sent: HashSet<u64, foldhash::fast::FixedState>,
 }
@@ -62,12 +66,12 @@ impl Market {
         Ok(Market {
             sessions: Sessions::open(system.clone()).await?,
             ranks: Mutex::new(Ranks::new(catalogue.clone())),
+            evidence: Evidence::new(system.is_peer()),
             system,
             catalogue,
             minute,
             gate: RwLock::default(),
             write_rate: watch::Sender::new(0.0),
-            evidence: Evidence::default(),
             notes: Mutex::default(),
             tasks: TaskTracker::new(),
             closing: CancellationToken::new(),

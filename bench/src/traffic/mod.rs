@@ -8,6 +8,7 @@ mod arrivals;
 mod auditors;
 mod market;
 mod ranks;
+mod referee;
 mod sellers;
 mod step;
 mod writes;
@@ -22,9 +23,13 @@ use snapdex_larkspur::Catalogue;
 use self::market::Market;
 pub use self::sellers::Timing;
 pub use self::step::{Goal, Rates, Step};
-use crate::check::Evidence;
+use crate::check::{Evidence, Kind};
 use crate::series::Series;
 use crate::system::System;
+
+/// The still moments in which a peer is compared with its database.
+const MOMENTS_UNDER_LOAD: u32 = 8;
+const MOMENTS_AT_REST: u32 = 4;
 
 /// The traffic of one run.
 pub struct Traffic(Arc<Market>);
@@ -53,6 +58,12 @@ impl Traffic {
         auditors::start_probing(&market).await?;
         market.tasks.spawn(sellers::follow_the_write_rate(market.clone()));
         Ok(Traffic(market))
+    }
+
+    /// Names the steps that follow.
+    pub fn begin_part(&self, part: &'static str) {
+        println!("{}", part.replace('_', " "));
+        self.0.notes.lock().part = part;
     }
 
     /// Searches and writes at `rates` for `length`, or until it is sure to miss `goal`.
@@ -85,6 +96,30 @@ impl Traffic {
         sellers::time_edits(&self.0, rows, count, length).await
     }
 
+    /// Keeps `count` transactions open, each with `rows` rows edited, until `work` is done.
+    pub async fn beside_open_edits<T>(
+        &self,
+        count: u64,
+        rows: u64,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        sellers::beside_open_edits(&self.0, count, rows, work).await
+    }
+
+    /// Counts how often a peer differs from its database. It too holds up commits.
+    pub async fn compare_with_database(&self) -> Result<()> {
+        referee::compare(&self.0, Kind::FreshCounts, MOMENTS_UNDER_LOAD).await
+    }
+
+    /// Checks that a peer agrees with its database once the traffic has stopped.
+    pub async fn compare_at_rest(&self) -> Result<()> {
+        if !self.system().is_peer() {
+            return Ok(());
+        }
+        self.system().catch_up().await?;
+        referee::compare(&self.0, Kind::AtRest, MOMENTS_AT_REST).await
+    }
+
     /// Ends the sellers and the report, and returns their figures for the whole run.
     pub async fn stop(&self) -> Value {
         let market = &self.0;
@@ -98,11 +133,16 @@ impl Traffic {
             let (median, worst) = (series.percentile(50), series.percentile(100));
             json!({"count": series.len(), "p50_ms": median, "worst_ms": worst})
         };
-        json!({"whole_run": {
+        json!({"steps": notes.steps, "whole_run": {
             "reports": summary(&notes.report_millis),
             "searches_of_slow_sellers": summary(&notes.seller_search_millis),
             "failed_requests": notes.failures,
         }})
+    }
+
+    /// How many listings were loaded.
+    pub fn rows(&self) -> u64 {
+        self.0.catalogue.rows()
     }
 
     pub fn system(&self) -> &dyn System {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use snapdex_larkspur::{Random, sale_search};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_postgres::Client;
@@ -20,6 +21,7 @@ use crate::series::millis;
 
 const WRITES_A_SELLER: f64 = 1_000.0;
 const ROWS_A_STEP: u64 = 1_000;
+const EDITS_AT_ONCE: usize = 4;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 /// How long the parts of a seller's transaction took.
@@ -101,6 +103,26 @@ pub async fn time_edits(
         Ok(Timing { edit, search, commit: (!rolls_back).then_some(end) })
     };
     try_join_all((0..count).map(one)).await
+}
+
+/// Keeps `count` transactions open, each with `rows` rows edited, until `work` is done.
+pub async fn beside_open_edits<T>(
+    market: &Market,
+    count: u64,
+    rows: u64,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let open = |_| async {
+        let mut sale = Sale::begin(market).await?;
+        sale.edit(rows).await?;
+        // A search makes sure that the index has the edit.
+        sale.search().await.map(|_| sale)
+    };
+    let opening = stream::iter(0..count).map(open).buffer_unordered(EDITS_AT_ONCE);
+    let sales: Vec<_> = opening.try_collect().await?;
+    let done = work.await;
+    try_join_all(sales.into_iter().map(|sale| sale.end(true))).await?;
+    done
 }
 
 /// One transaction of two steps, with a scan beside each search.

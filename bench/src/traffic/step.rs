@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use serde_json::{Value, json};
 use snapdex_larkspur::Random;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
@@ -30,11 +31,24 @@ const BACKLOG_SECONDS: f64 = 5.0;
 /// string of steps and drag the rate down with them.
 const LEAST_SHARE: u32 = 6;
 
+/// A step is also given up when its slow requests are this many times what it could have had so far.
+const HOPELESS: f64 = 2.0;
+
+/// Flat out, this many shoppers each search again as soon as they are answered.
+const CROWD: usize = 192;
+
 /// Arrivals a second.
 #[derive(Clone, Copy, Debug)]
 pub struct Rates {
     pub searches: f64,
     pub writes: f64,
+}
+
+impl Rates {
+    /// As many searches as the system will answer. Their latency means nothing.
+    pub fn flat_out(writes: f64) -> Rates {
+        Rates { searches: f64::INFINITY, writes }
+    }
 }
 
 /// Whose p99 must stay within its limit. Under any goal, no request may fail.
@@ -81,10 +95,10 @@ struct Progress {
     market: Arc<Market>,
     rates: Rates,
     goal: Goal,
-    /// With more slow requests than this, p99 is sure to be over its limit.
+    /// With more slow requests a second than this, p99 is over its limit.
     most_slow: f64,
     began: Instant,
-    least_length: Duration,
+    length: Duration,
     tally: Mutex<Tally>,
     requests: TaskTracker,
     given_up: CancellationToken,
@@ -103,15 +117,15 @@ struct Tally {
 
 /// Runs a step, and prints a line about it.
 pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goal) -> Result<Step> {
-    let progress = Progress::new(market, rates, length, goal);
     let before = Meters::read(&*market.system).await?;
+    let progress = Progress::new(market, rates, length, goal);
     let began = Instant::now();
     progress.send(length).await?;
     let seconds = began.elapsed().as_secs_f64();
     let used = Meters::read(&*market.system).await?.since(before);
 
     let tally = std::mem::take(&mut *progress.tally.lock());
-    let sent = &mut market.notes.lock().searches_sent;
+    let notes = &mut *market.notes.lock();
     let step = Step {
         rates,
         goal,
@@ -119,13 +133,14 @@ pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goa
         seconds,
         search_millis: Series::from_iter(tally.search_millis),
         matches: Series::from_iter(tally.matches),
-        repeats: tally.hashes.into_iter().filter(|&hash| !sent.insert(hash)).count(),
+        repeats: tally.hashes.into_iter().filter(|&hash| !notes.searches_sent.insert(hash)).count(),
         commit_millis: Series::from_iter(tally.commit_millis),
         failures: tally.failures,
         lateness_millis: Series::from_iter(tally.lateness_millis),
         used,
     };
     println!("{step}");
+    notes.steps.push(step.summary(notes.part));
     Ok(step)
 }
 
@@ -154,9 +169,9 @@ impl Progress {
             market: market.clone(),
             rates,
             goal,
-            most_slow: rate * length.as_secs_f64() / 100.0,
+            most_slow: rate / 100.0,
             began: Instant::now(),
-            least_length: length / LEAST_SHARE,
+            length,
             tally: Mutex::default(),
             requests: TaskTracker::new(),
             given_up: CancellationToken::new(),
@@ -168,14 +183,31 @@ impl Progress {
         // If the run is interrupted, this is what ends the threads.
         let interrupted = self.given_up.clone().drop_guard();
         self.market.write_rate.send_replace(self.rates.writes);
-        tokio::try_join!(
-            self.pace(self.rates.searches, length, Self::search),
-            self.pace(self.rates.writes, length, Self::write),
-        )?;
+        let searches = async {
+            match self.rates.searches {
+                f64::INFINITY => {
+                    self.let_crowd_in(length);
+                    Ok(())
+                }
+                rate => self.pace(rate, length, Self::search).await,
+            }
+        };
+        tokio::try_join!(searches, self.pace(self.rates.writes, length, Self::write),)?;
         self.requests.close();
         self.requests.wait().await;
         interrupted.disarm();
         Ok(())
+    }
+
+    fn let_crowd_in(self: &Arc<Self>, length: Duration) {
+        for _ in 0..CROWD {
+            let (this, mut random) = (self.clone(), self.market.random());
+            self.requests.spawn(async move {
+                while this.began.elapsed() < length && !this.given_up.is_cancelled() {
+                    this.clone().search(Instant::now(), Random::new(random.bits())).await;
+                }
+            });
+        }
     }
 
     async fn pace<F: Future<Output = ()> + Send + 'static>(
@@ -237,8 +269,13 @@ impl Progress {
         tally.lateness_millis.push(millis(lateness));
         tally.slow += u64::from(is_slow);
         tally.failures += u64::from(has_failed);
-        let is_lost = tally.failures > 0 || tally.slow as f64 > self.most_slow;
-        if is_lost && self.goal != Goal::None && self.began.elapsed() > self.least_length {
+        if self.goal == Goal::None || tally.slow + tally.failures == 0 {
+            return;
+        }
+        let elapsed = self.began.elapsed();
+        let allowed = self.most_slow * self.length.min(elapsed.mul_f64(HOPELESS)).as_secs_f64();
+        let is_lost = tally.failures > 0 || tally.slow as f64 > allowed;
+        if is_lost && elapsed > self.length / LEAST_SHARE {
             self.given_up.cancel();
         }
     }
@@ -248,11 +285,10 @@ impl Meters {
     async fn read(system: &dyn System) -> Result<Meters> {
         let Counters { feed_messages, feed_bytes, .. } = system.counters().await?;
         let processes = system.processes()?;
-        let cpu = |pids: &[u32]| pids.iter().copied().map(usage::cpu_seconds).sum::<Result<f64>>();
         Ok(Meters {
-            node_cpu_seconds: cpu(&processes.nodes)?,
-            store_cpu_seconds: cpu(&processes.stores)?,
-            driver_cpu_seconds: cpu(&[std::process::id()])?,
+            node_cpu_seconds: usage::family_cpu_seconds(&processes.nodes)?,
+            store_cpu_seconds: usage::family_cpu_seconds(&processes.stores)?,
+            driver_cpu_seconds: usage::exact_cpu_seconds(std::process::id())?,
             feed_messages: feed_messages / processes.nodes.len() as f64,
             feed_bytes: feed_bytes / processes.nodes.len() as f64,
         })
@@ -273,6 +309,28 @@ impl Step {
     /// The same step, as if it had had this goal.
     pub fn judged_by(self, goal: Goal) -> Step {
         Step { goal, ..self }
+    }
+
+    /// All the nodes' CPU, that of writes included, for each search.
+    pub fn node_cpu_millis_a_search(&self) -> f64 {
+        self.used.node_cpu_seconds * 1000.0 / self.search_millis.len() as f64
+    }
+
+    /// A point for a plot of latency against load. A step flat out has no rate offered.
+    fn summary(&self, part: &str) -> Value {
+        json!({
+            "part": part,
+            "seconds": self.seconds,
+            "passed": self.passed(),
+            "searches_offered_per_second": self.rates.searches,
+            "searches_per_second": self.search_millis.len() as f64 / self.seconds,
+            "search_p50_ms": self.search_millis.percentile(50),
+            "search_p99_ms": self.search_millis.percentile(99),
+            "transactions_offered_per_second": self.rates.writes,
+            "commit_p50_ms": self.commit_millis.percentile(50),
+            "commit_p99_ms": self.commit_millis.percentile(99),
+            "node_cores_busy": self.used.node_cpu_seconds / self.seconds,
+        })
     }
 }
 
@@ -296,6 +354,7 @@ impl fmt::Display for Step {
             (rates.writes, "writes", &self.commit_millis),
         ] {
             let (median, p99) = (millis.percentile(50), millis.percentile(99));
+            let rate = if rate.is_finite() { rate } else { millis.len() as f64 / seconds };
             write!(f, " | {rate:5.0} {name}/s, p50 {median:5.1} p99 {p99:6.1} ms")?;
         }
         let [nodes, stores, driver] =

@@ -15,12 +15,16 @@
 //!
 //! Values are drawn as ranks, and [`names`] turns ranks into something readable.
 
+#[cfg(feature = "copy")]
+mod copy;
 mod listing;
 pub mod names;
 mod random;
 mod searches;
 pub mod table;
 
+#[cfg(feature = "copy")]
+pub use copy::Rows;
 pub use listing::{Catalogue, Listing};
 pub use random::{Random, Zipf};
 pub use searches::{FINANCE_REPORT, Search, SearchKind, sale_search};

@@ -16,9 +16,6 @@ pub const CREATE: &str = "CREATE TABLE listings (id bigint PRIMARY KEY, seller_i
     title text, category text, brand text, condition text, origin text, tags text[], \
     price bigint, stock integer, listed_at timestamptz)";
 
-/// Takes what [`Catalogue::copy_text`] makes.
-pub const COPY: &str = "COPY listings FROM STDIN";
-
 const KEYWORD: FieldType = FieldType::Keyword { array: false };
 const CATEGORY: FieldId = FieldId(2);
 

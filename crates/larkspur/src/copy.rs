@@ -1,0 +1,84 @@
+//! Loading a table through several `COPY` sessions at once.
+//!
+//! Rows are made from their numbers, so each session takes the next run of numbers that nobody has
+//! had, spells it out on a thread of its own, and copies it as one transaction.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::SinkExt;
+use futures::future::try_join_all;
+use tokio::task::spawn_blocking;
+use tokio_postgres::Client;
+
+use crate::Catalogue;
+
+const ROWS_A_RUN: i64 = 5_000;
+
+/// Rows that are made from their numbers, in `COPY`'s text format.
+#[derive(Clone)]
+pub struct Rows {
+    numbers: Range<i64>,
+    text: Arc<dyn Fn(Range<i64>) -> String + Send + Sync>,
+}
+
+impl Rows {
+    /// The rows with these numbers, any run of which `text` can spell out.
+    pub fn new(
+        numbers: Range<i64>,
+        text: impl Fn(Range<i64>) -> String + Send + Sync + 'static,
+    ) -> Rows {
+        Rows { numbers, text: Arc::new(text) }
+    }
+
+    /// Every listing of a catalogue.
+    pub fn of(catalogue: &Catalogue) -> Rows {
+        let catalogue = catalogue.clone();
+        Rows::new(catalogue.ids(), move |ids| catalogue.copy_text(ids))
+    }
+
+    /// Gives every row to one of the `takers`, a run at a time. They all work at once.
+    pub async fn share_out<T, F: Future<Output = Result<()>>>(
+        &self,
+        takers: impl Iterator<Item = T>,
+        take: impl Fn(T, String) -> F,
+    ) -> Result<()>
+    where
+        T: Copy,
+    {
+        let (next, take) = (&AtomicI64::new(self.numbers.start), &take);
+        let work = |taker| async move {
+            loop {
+                let first = next.fetch_add(ROWS_A_RUN, Ordering::Relaxed);
+                let run = first..self.numbers.end.min(first + ROWS_A_RUN);
+                if run.is_empty() {
+                    return anyhow::Ok(());
+                }
+                let text = self.text.clone();
+                take(taker, spawn_blocking(move || text(run)).await?).await?;
+            }
+        };
+        try_join_all(takers.map(work)).await.map(drop)
+    }
+
+    /// Copies every row into `table`, and tells `copied` how many each time that some have gone.
+    pub async fn copy(
+        &self,
+        table: &str,
+        sessions: &[Client],
+        copied: impl Fn(u64) + Sync,
+    ) -> Result<()> {
+        let (statement, copied) = (&format!("COPY {table} FROM STDIN"), &copied);
+        let copy = |session: usize, text| async move {
+            let mut sink = pin!(sessions[session].copy_in(statement).await?);
+            sink.send(Bytes::from(text)).await?;
+            copied(sink.finish().await?);
+            Ok(())
+        };
+        self.share_out(0..sessions.len(), copy).await
+    }
+}
