@@ -18,7 +18,7 @@ const LONGEST_STRIDE: f64 = 2.0;
 /// Trials end when the rates that passed and broke are as close as this.
 const CLOSE_ENOUGH: f64 = 1.08;
 /// What each hold that breaks does to the rate. After the last, there is no peak.
-const STEPS_DOWN: [f64; 8] = [0.95, 0.95, 0.93, 0.93, 0.9, 0.85, 0.7, 0.5];
+const STEPS_DOWN: [f64; 9] = [0.95, 0.95, 0.93, 0.93, 0.93, 0.9, 0.9, 0.8, 0.6];
 const LOWEST_RATE: f64 = 10.0;
 
 /// The outcome of running at one rate for a time.
