@@ -48,14 +48,17 @@ impl<'a> NumberColumn<'a> {
         }
     }
 
-    /// Whether it is certain that every doc has a value.
-    pub fn is_full(&self) -> bool {
-        self.numbers.is_full() || self.missing.is_some()
-    }
-
     #[inline]
     pub fn get(&self, doc: Doc) -> Option<i128> {
         self.numbers.get(doc).map(|number| self.normal(number)).or(self.missing)
+    }
+
+    /// Some values, of which the least and the greatest bound those of a zone's docs.
+    pub fn extremes(&self, zone: u32) -> impl Iterator<Item = Option<i128>> {
+        let bounds = self.numbers.zone_bounds(zone);
+        let ends = [*bounds.start(), *bounds.end()].map(|number| Some(self.normal(number)));
+        let ends = ends.into_iter().filter(move |_| !bounds.is_empty());
+        ends.chain((!self.numbers.is_full()).then_some(self.missing))
     }
 
     /// Replaces `numbers` with those of `docs`, if all are plain integers of 64 bits.

@@ -4,14 +4,16 @@
 //! once a block, and the loads of scattered docs overlap. A set is a list while it is sparse and a
 //! bitmap after that, so none takes much more than a bit for each doc of its part.
 
+use std::ops::Range;
+
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Numbers, Postings, View};
+use snapdex_segment::{Doc, Postings, View, push_bits};
 
 use crate::deadline::Deadline;
 
 /// About how many docs a block has.
-pub(crate) const BLOCK_DOCS: usize = Numbers::BLOCK_DOCS as usize;
-pub(crate) const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
+pub(crate) const BLOCK_DOCS: usize = 1024;
+const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
 
 /// Some docs of one part.
 pub(crate) enum DocSet {
@@ -22,6 +24,22 @@ pub(crate) enum DocSet {
 impl DocSet {
     pub fn new(part_docs: u32) -> Self {
         DocSet::Listed { docs: Vec::new(), most: BLOCK_DOCS.max(part_docs as usize / 16) }
+    }
+
+    /// A set for about so many docs that will come out of order. Sorting a doc costs as much as
+    /// clearing and reading some hundreds of bits.
+    pub fn for_union(part_docs: u32, docs: u64) -> Self {
+        match docs > u64::from(part_docs) / 512 {
+            true => DocSet::Bits(vec![0; part_docs.div_ceil(64) as usize]),
+            false => DocSet::new(part_docs),
+        }
+    }
+
+    /// Makes room for so many more.
+    pub fn reserve(&mut self, more: usize) {
+        if let DocSet::Listed { docs, most } = self {
+            docs.reserve(more.min(*most));
+        }
     }
 
     /// Adds docs. Unless they all came in order, [`sort`](Self::sort) must follow.
@@ -73,6 +91,76 @@ impl DocSet {
         }
     }
 
+    /// Keeps those of some ascending docs that are in the set.
+    pub fn retain(&self, docs: &mut Vec<Doc>) {
+        Doc::retain(docs, |doc| self.contains(doc));
+    }
+
+    /// A range that holds all the docs.
+    pub fn reach(&self) -> Range<Doc> {
+        let (first, last) = match self {
+            DocSet::Listed { docs, .. } => {
+                (docs.first().map(|it| it.0), docs.last().map(|it| it.0))
+            }
+            DocSet::Bits(words) => (
+                words.iter().position(|&word| word != 0).map(|at| 64 * at as u32),
+                words.iter().rposition(|&word| word != 0).map(|at| 64 * at as u32 + 63),
+            ),
+        };
+        Doc(first.unwrap_or(0))..Doc(last.map_or(0, |last| last.saturating_add(1)))
+    }
+
+    /// Appends the docs of a range that begins and ends with whole words.
+    pub fn push_docs(&self, to: &mut Vec<Doc>, range: Range<Doc>) {
+        match self {
+            DocSet::Listed { docs, .. } => {
+                let docs = &docs[docs.partition_point(|&doc| doc < range.start)..];
+                let docs = &docs[..docs.len().min(range.end.index() - range.start.index())];
+                to.extend_from_slice(&docs[..docs.partition_point(|&doc| doc < range.end)]);
+            }
+            DocSet::Bits(words) => {
+                let [start, end] =
+                    [range.start, range.end].map(|at| words.len().min(at.index() / 64));
+                push_bits(to, range.start, &words[start..end]);
+            }
+        }
+    }
+
+    /// Replaces `to` with about `count` docs, the first from `from` on. It is empty only at the end.
+    pub fn next_docs(&self, from: Doc, count: usize, to: &mut Vec<Doc>) {
+        to.clear();
+        match self {
+            DocSet::Listed { docs, .. } => {
+                to.extend(docs[docs.partition_point(|&doc| doc < from)..].iter().take(count));
+            }
+            DocSet::Bits(words) => {
+                for (index, word) in words.iter().enumerate().skip(from.index() / 64) {
+                    let before = from.index().saturating_sub(64 * index);
+                    push_bits(to, Doc(64 * index as u32), &[word >> before << before]);
+                    if to.len() >= count {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    /// The docs that a test of blocks keeps.
+    pub fn filtered(
+        &self,
+        deadline: &Deadline,
+        mut retain: impl FnMut(&mut Vec<Doc>),
+    ) -> Result<Self> {
+        let (mut kept, mut docs) = (DocSet::new(self.reach().end.0), Vec::new());
+        self.each_block(deadline, |block| {
+            block.clone_into(&mut docs);
+            retain(&mut docs);
+            kept.extend(&docs);
+            Ok(())
+        })?;
+        Ok(kept)
+    }
+
     pub fn each_block(
         &self,
         deadline: &Deadline,
@@ -83,8 +171,8 @@ impl DocSet {
             DocSet::Listed { docs, .. } => docs.chunks(BLOCK_DOCS).try_for_each(each),
             DocSet::Bits(words) => {
                 let mut block = Vec::with_capacity(2 * BLOCK_DOCS);
-                for (index, &word) in words.iter().enumerate() {
-                    push_bits(&mut block, index, word);
+                for (words, first) in words.chunks(BLOCK_WORDS).zip((0..).step_by(BLOCK_DOCS)) {
+                    push_bits(&mut block, Doc(first), words);
                     if block.len() >= BLOCK_DOCS {
                         each(&block)?;
                         block.clear();
@@ -105,16 +193,6 @@ fn set_bits(words: &mut Vec<u64>, docs: &[Doc]) {
     }
 }
 
-/// Appends the docs that the `index`-th word of a bitmap stands for.
-#[inline]
-pub(crate) fn push_bits(docs: &mut Vec<Doc>, index: usize, mut word: u64) {
-    docs.extend((0..word.count_ones()).map(|_| {
-        let bit = word.trailing_zeros();
-        word &= word - 1;
-        Doc(64 * index as u32 + bit)
-    }));
-}
-
 /// Some visible docs of a share: the matches of a query, or the contents of a bucket.
 #[derive(Default)]
 pub(crate) struct Rows<'a> {
@@ -125,6 +203,13 @@ impl<'a> Rows<'a> {
     /// Adds all that a view shows.
     pub fn add_visible(&mut self, view: &'a View) {
         self.parts.push((view, DocSet::Bits(view.words().collect())));
+    }
+
+    /// Adds some docs of another part.
+    pub fn add(&mut self, view: &'a View, docs: DocSet) {
+        if !docs.reach().is_empty() {
+            self.parts.push((view, docs));
+        }
     }
 
     /// Adds docs, which must come in order, and part by part.

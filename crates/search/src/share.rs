@@ -1,19 +1,21 @@
 //! One share's side of a round.
 //!
-//! The parts are searched one after another. Each block of matches is put by for the aggregations,
-//! and then narrowed by `post_filter`, scored, and offered as hits.
+//! First each part's matches are found, and its words counted. Only then are the scores known, and
+//! the best hits picked from the matches. The aggregations see the same matches, before `post_filter`.
+
+use std::cmp::Reverse;
 
 use snapdex_query::{Query, Request};
 use snapdex_schema::{Mapping, Result};
-use snapdex_segment::View;
+use snapdex_segment::{Reader, View};
 
 use crate::counting::reply_to;
 use crate::deadline::{Deadline, Pace};
-use crate::docs::Rows;
-use crate::hits::{Collector, SortColumns, wanted};
-use crate::matching::{Compiler, Filter, each_match};
+use crate::docs::{DocSet, Rows};
+use crate::hits::{Collector, offer_part, wanted};
+use crate::matching::{Compiler, Filter, Lexicon, find};
 use crate::round::{Asks, Hits, Partial, Reply, Round, Task, WordStatistics};
-use crate::scoring::{Scorer, Weights, Words, needs_scores};
+use crate::scoring::Words;
 
 /// Works out one share's reply to a round. It fails as `Unavailable` once past the deadline.
 pub fn execute(
@@ -36,6 +38,16 @@ pub(crate) struct Share<'a> {
     matches: Option<Rows<'a>>,
 }
 
+/// One part's matches.
+struct Found<'a, 'w> {
+    view: &'a View,
+    lexicon: Lexicon<'w>,
+    matches: DocSet,
+    /// Those that can be hits, if `post_filter` leaves any out, and how many can be.
+    narrowed: Option<DocSet>,
+    count: u64,
+}
+
 impl<'a> Share<'a> {
     pub fn new(
         request: &'a Request,
@@ -51,7 +63,7 @@ impl<'a> Share<'a> {
         let mut partial = Partial::default();
         match &round.0 {
             Task::Statistics => {
-                partial.statistics = Words::of(self.request).count(self.views, &self.deadline)?;
+                partial.statistics = self.statistics()?;
             }
             Task::Search(statistics, asks) => {
                 partial.hits = Some(self.search(statistics.clone())?);
@@ -62,54 +74,78 @@ impl<'a> Share<'a> {
         Ok(partial)
     }
 
-    fn search(&mut self, statistics: Option<Vec<WordStatistics>>) -> Result<Hits> {
+    fn statistics(&self) -> Result<Vec<WordStatistics>> {
         let words = Words::of(self.request);
-        let statistics = statistics.map_or_else(|| words.count(self.views, &self.deadline), Ok)?;
-        let weights = words.weigh(statistics)?;
-        let (mut hits, mut matches) = (Collector::new(self.request), Rows::default());
-        for view in self.views.iter().filter(|view| view.count() > 0) {
-            self.search_part(view, &weights, &mut hits, &mut matches)?;
+        let mut statistics = words.nothing();
+        for view in self.parts() {
+            let reader = view.part().reader();
+            words.count(self.compiler(&reader), view, None, &mut statistics)?;
         }
-        self.matches = Some(matches);
-        hits.finish(self.mapping, &self.deadline)
+        Ok(statistics)
     }
 
-    fn search_part(
-        &self,
-        view: &'a View,
-        weights: &Weights,
-        hits: &mut Collector<'a>,
-        matches: &mut Rows<'a>,
-    ) -> Result<()> {
-        let (request, reader) = (self.request, view.part().reader());
-        let part = Compiler { mapping: self.mapping, reader: &reader, deadline: &self.deadline };
-        let filter = part.filter(&request.query)?;
-        if matches!(filter, Filter::None) {
-            return Ok(());
+    /// Without `given` statistics, this share is the whole index.
+    fn search(&mut self, given: Option<Vec<WordStatistics>>) -> Result<Hits> {
+        let (request, words) = (self.request, Words::of(self.request));
+        let mut hits = Collector::new(request, self.mapping);
+        if self.needs_only_a_total() {
+            self.parts().for_each(|view| hits.count(view.count()));
+            return hits.finish(&self.deadline);
         }
-        let mut post_filter = part.filter(request.post_filter.as_ref().unwrap_or(&Query::All))?;
-        let (wants_hits, aggregates) = (wanted(request) > 0, !request.aggregations.is_empty());
-        if matches!((&filter, &post_filter), (Filter::All, Filter::All)) && !wants_hits {
-            hits.count(view.count());
-            if aggregates {
-                matches.add_visible(view);
+        let (mut found, mut counted) = (Vec::with_capacity(self.views.len()), words.nothing());
+        for view in self.parts() {
+            let reader = view.part().reader();
+            let lexicon = words.lexicon(&reader);
+            let part = self.compiler(&reader).knowing(&lexicon);
+            let matches = find(part.filter(&request.query)?, view, &self.deadline)?;
+            let (count, narrowed) = (matches.len(), self.narrow(part, &matches)?);
+            if given.is_none() {
+                let known = matches!(request.query, Query::Word { .. }).then_some(count);
+                words.count(part, view, known, &mut counted)?;
             }
-            return Ok(());
+            let count = narrowed.as_ref().map_or(count, DocSet::len);
+            found.push(Found { view, lexicon, matches, narrowed, count });
         }
-        let scored = if needs_scores(request) { &request.query } else { &Query::All };
-        let (mut scorer, mut scores) = (Scorer::new(scored, weights, part)?, Vec::new());
-        let columns = SortColumns::open(&request.sort, self.mapping, view, &reader);
-        each_match(filter, view, &self.deadline, |docs| {
-            if aggregates {
-                matches.extend(view, docs);
+
+        let weights = words.weigh(given.unwrap_or(counted))?;
+        // The largest part raises the bar most for the others.
+        let mut largest_first: Vec<_> = found.iter().filter(|part| part.count > 0).collect();
+        largest_first.sort_by_key(|part| Reverse(part.count));
+        for Found { view, lexicon, matches, narrowed, count } in largest_first {
+            hits.count(*count);
+            if wanted(request) > 0 {
+                let (reader, docs) = (view.part().reader(), narrowed.as_ref().unwrap_or(matches));
+                let part = self.compiler(&reader).knowing(lexicon);
+                offer_part(request, &weights, part, view, docs, &mut hits)?;
             }
-            post_filter.retain(docs);
-            hits.count(docs.len() as u64);
-            if wants_hits {
-                scorer.score(docs, &mut scores);
-                hits.offer(&columns, docs, &scores);
-            }
-        })
+        }
+        let mut rows = Rows::default();
+        found.into_iter().for_each(|part| rows.add(part.view, part.matches));
+        self.matches = Some(rows);
+        hits.finish(&self.deadline)
+    }
+
+    fn needs_only_a_total(&self) -> bool {
+        let Request { query, post_filter, size, .. } = self.request;
+        let unscored = if let Query::Constant { filter, .. } = query { filter } else { query };
+        *size == 0 && post_filter.is_none() && matches!(unscored, Query::All)
+    }
+
+    /// The matches that pass `post_filter`, unless that is all of them.
+    fn narrow(&self, part: Compiler, matches: &DocSet) -> Result<Option<DocSet>> {
+        let post_filter = self.request.post_filter.as_ref().filter(|_| !matches.reach().is_empty());
+        match post_filter.map(|query| part.filter(query)).transpose()? {
+            None | Some(Filter::All) => Ok(None),
+            Some(mut filter) => matches.filtered(&self.deadline, |it| filter.retain(it)).map(Some),
+        }
+    }
+
+    fn parts(&self) -> impl Iterator<Item = &'a View> + use<'a> {
+        self.views.iter().filter(|view| view.count() > 0)
+    }
+
+    fn compiler<'r>(&'r self, reader: &'r Reader) -> Compiler<'r> {
+        Compiler::new(self.mapping, reader, &self.deadline)
     }
 
     fn aggregate(&mut self, asks: &Asks) -> Result<Vec<Reply>> {
@@ -127,15 +163,10 @@ impl<'a> Share<'a> {
 
     fn find_matches(&self) -> Result<Rows<'a>> {
         let mut matches = Rows::default();
-        for view in self.views.iter().filter(|view| view.count() > 0) {
-            let reader = &view.part().reader();
-            let part = Compiler { mapping: self.mapping, reader, deadline: &self.deadline };
-            match part.filter(&self.request.query)? {
-                Filter::All => matches.add_visible(view),
-                filter => {
-                    each_match(filter, view, part.deadline, |docs| matches.extend(view, docs))?
-                }
-            }
+        for view in self.parts() {
+            let reader = view.part().reader();
+            let filter = self.compiler(&reader).filter(&self.request.query)?;
+            matches.add(view, find(filter, view, &self.deadline)?);
         }
         Ok(matches)
     }

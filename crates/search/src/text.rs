@@ -5,9 +5,8 @@
 
 use std::fmt::{Display, Write};
 
-use snapdex_query::iso_8601;
-use snapdex_schema::{FieldId, FieldType, Mapping, Value};
-use snapdex_segment::{Doc, Reader, number_to_double};
+use snapdex_schema::FieldType;
+use snapdex_segment::number_to_double;
 
 use crate::figures::{Figure, scale};
 
@@ -16,10 +15,15 @@ use crate::figures::{Figure, scale};
 pub(crate) struct Json(String);
 
 impl Json {
+    pub fn with_capacity(size_bytes: usize) -> Self {
+        Json(String::with_capacity(size_bytes))
+    }
+
     pub fn finish(self) -> String {
         self.0
     }
 
+    #[inline]
     fn separate(&mut self) {
         if !matches!(self.0.as_bytes().last(), None | Some(b'{' | b'[' | b':')) {
             self.0.push(',');
@@ -32,24 +36,42 @@ impl Json {
         write!(self.0, "{value}").expect("a string takes any text");
     }
 
+    /// Text that is JSON already.
+    #[inline]
+    pub fn text(&mut self, json: &str) {
+        self.separate();
+        self.0.push_str(json);
+    }
+
+    #[inline]
+    pub fn integer(&mut self, number: impl itoa::Integer) {
+        self.text(itoa::Buffer::new().format(number));
+    }
+
+    #[inline]
     pub fn string(&mut self, text: &str) {
-        if text.bytes().any(|byte| byte < b' ' || byte == b'"' || byte == b'\\') {
+        // Without an early way out, this is vectorised, or worked out while compiling.
+        let is_special = |byte| (byte < b' ') | (byte == b'"') | (byte == b'\\');
+        if text.bytes().fold(false, |any, byte| any | is_special(byte)) {
             return self.raw(serde_json::Value::from(text));
         }
         self.separate();
-        self.0.extend(["\"", text, "\""]);
+        self.0.push('"');
+        self.0.push_str(text);
+        self.0.push('"');
     }
 
     /// A number as [`number_text`] gives it, which is a string if it is not finite.
     pub fn number(&mut self, text: &str) {
         if text.ends_with(|last: char| last.is_ascii_digit()) {
-            self.raw(text);
+            self.text(text);
         } else {
             self.string(text);
         }
     }
 
     /// Begins a member, whose value must follow.
+    #[inline]
     pub fn name(&mut self, name: &str) -> &mut Self {
         self.string(name);
         self.0.push(':');
@@ -72,44 +94,11 @@ impl Json {
     }
 }
 
-/// Some fields of a doc, as its `_source`.
-pub(crate) fn source_json(
-    fields: &[FieldId],
-    mapping: &Mapping,
-    reader: &Reader,
-    doc: Doc,
-) -> String {
-    let mut json = Json(String::with_capacity(32 * fields.len()));
-    json.object(|json| {
-        for &id in fields {
-            let field = mapping.field(id);
-            write_value(json.name(&field.name), reader.value(id, doc), field.kind);
-        }
-    });
-    json.finish()
-}
-
-fn write_value(json: &mut Json, value: Value, field: FieldType) {
-    match value {
-        Value::Null => json.raw("null"),
-        Value::Bool(flag) => json.raw(flag),
-        Value::Int(number) => json.raw(number),
-        Value::Double(double) => json.number(&double_text(double)),
-        Value::Decimal(units) => json.raw(exact_text(units, field)),
-        Value::Date(micros) => json.string(&iso_8601(micros)),
-        Value::Text(text) => json.string(&text),
-        Value::Texts(texts) => json.array(|json| {
-            let values = texts.into_iter().map(|text| text.map_or(Value::Null, Value::Text));
-            values.for_each(|value| write_value(json, value, field));
-        }),
-    }
-}
-
 /// A column's number, as a key or a sort value.
 pub(crate) fn number_text(number: i128, field: FieldType) -> String {
     match field {
         FieldType::Double => double_text(number_to_double(number as i64)),
-        _ => exact_text(number, field),
+        _ => exact_text(itoa::Buffer::new().format(number), field),
     }
 }
 
@@ -125,7 +114,7 @@ pub(crate) fn score_text(score: f32) -> String {
     if score.is_finite() { format!("{score:?}") } else { double_text(score.into()) }
 }
 
-fn double_text(double: f64) -> String {
+pub(crate) fn double_text(double: f64) -> String {
     match double {
         f64::INFINITY => "Infinity".into(),
         f64::NEG_INFINITY => "-Infinity".into(),

@@ -15,6 +15,8 @@
 //! neither generics nor a call through a pointer. A column is the very same code over either's
 //! bytes, and postings choose between the two once a block.
 
+mod bitmap;
+mod cells;
 mod column;
 mod error;
 mod ids;
@@ -26,6 +28,8 @@ mod terms;
 mod view;
 mod write;
 
+pub use bitmap::push_bits;
+pub use cells::{Cell, Cells};
 pub use column::{KeyRef, Keys, Keywords, Lengths, Numbers, double_to_number, number_to_double};
 pub use error::SegmentError;
 pub use ids::{Doc, Ordinal};
@@ -33,6 +37,6 @@ pub use part::Part;
 pub use reader::Reader;
 pub use segment::{Segment, are_sound};
 pub use tail::Tail;
-pub use terms::{Postings, Terms};
+pub use terms::{Impact, Postings, Terms};
 pub use view::{FieldTotals, View};
 pub use write::{DocMap, write};

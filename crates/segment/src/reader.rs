@@ -6,8 +6,9 @@
 
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value};
 
-use crate::column::{Keys, Keywords, Lengths, Numbers, Stored, value_of};
-use crate::ids::{Doc, Ordinal};
+use crate::cells::{Cells, Kind};
+use crate::column::{Keys, Keywords, Lengths, Numbers, Stored};
+use crate::ids::Doc;
 use crate::segment::Segment;
 use crate::tail::{Guard, Tail};
 use crate::terms::Terms;
@@ -111,22 +112,24 @@ impl<'a> Reader<'a> {
 
     /// One value of [`row`](Self::row).
     pub fn value(&self, field: FieldId, doc: Doc) -> Value {
-        let text = |ordinal| self.terms(field).text(ordinal).into_owned();
-        let value = match self.kind(field) {
-            FieldType::Text => (self.mapping.source && self.lengths(field).has(doc)).then(|| {
-                Value::Text(String::from_utf8(self.stored(field).get(doc)).unwrap_or_default())
-            }),
-            FieldType::Keyword { array: false } => {
-                self.keywords(field).first(doc).map(text).map(Value::Text)
+        self.cells(field).value(doc)
+    }
+
+    /// A field's values as they were written.
+    pub fn cells(&self, field: FieldId) -> Cells<'_> {
+        Cells(match self.kind(field) {
+            FieldType::Text if self.mapping.source => {
+                Kind::Text(self.lengths(field), self.stored(field))
             }
-            FieldType::Keyword { array: true } => self.lengths(field).has(doc).then(|| {
-                let keywords = self.keywords(field);
-                let ordinals = keywords.elements(doc).map(|element| element.ordinal);
-                Value::Texts(ordinals.map(|at| (at != Ordinal::NULL).then(|| text(at))).collect())
-            }),
-            kind => self.numbers(field).get(doc).map(|number| value_of(number, kind)),
-        };
-        value.unwrap_or(Value::Null)
+            FieldType::Text => Kind::Text(Lengths::default(), Stored::default()),
+            FieldType::Keyword { array: false } => {
+                Kind::Keyword(self.keywords(field), self.terms(field))
+            }
+            FieldType::Keyword { array: true } => {
+                Kind::Array(self.lengths(field), self.keywords(field), self.terms(field))
+            }
+            kind => Kind::Numbers(self.numbers(field), kind),
+        })
     }
 
     pub(crate) fn stored(&self, field: FieldId) -> Stored<'_> {

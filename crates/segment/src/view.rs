@@ -7,17 +7,14 @@
 //! BM25 needs totals over exactly the visible docs. They change with the bits, so they live here,
 //! and a search never has to add them up.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use snapdex_schema::FieldId;
 
+use crate::bitmap::{self, PAGE_DOCS, PAGE_WORDS, Page};
 use crate::ids::Doc;
 use crate::part::Part;
-
-const PAGE_WORDS: usize = 512;
-const PAGE_DOCS: usize = 64 * PAGE_WORDS;
-
-type Page = [u64; PAGE_WORDS];
 
 /// A part, and which of its docs are visible. Pushing to a tail changes no view of it.
 #[derive(Clone, Debug)]
@@ -104,9 +101,33 @@ impl View {
         self.word(doc.index() / 64) >> (doc.0 % 64) & 1 == 1
     }
 
-    /// Keeps the docs that are visible.
+    /// Keeps the docs that are visible. They must ascend.
     pub fn retain(&self, docs: &mut Vec<Doc>) {
-        Doc::retain(docs, |doc| self.contains(doc));
+        let kept = bitmap::sift(&self.visible.pages, docs);
+        docs.truncate(kept);
+    }
+
+    /// How many of some ascending docs are visible.
+    pub fn count_among(&self, docs: &[Doc]) -> u64 {
+        let mut buffer = [Doc(0); 128];
+        let visible = docs.chunks(buffer.len()).map(|docs| {
+            buffer[..docs.len()].copy_from_slice(docs);
+            bitmap::sift(&self.visible.pages, &mut buffer[..docs.len()]) as u64
+        });
+        visible.sum()
+    }
+
+    /// Appends the visible docs of a range.
+    pub fn push_docs(&self, docs: &mut Vec<Doc>, range: Range<Doc>) {
+        let (start, words) = (docs.len(), range.start.index() / 64..range.end.index().div_ceil(64));
+        let pages = self.visible.pages.iter().zip((0..).step_by(PAGE_WORDS));
+        let pages = pages.skip(words.start / PAGE_WORDS);
+        for (page, first) in pages.take_while(|&(_, first)| first < words.end) {
+            let within = words.start.saturating_sub(first)..PAGE_WORDS.min(words.end - first);
+            bitmap::push_bits(docs, Doc(64 * (first + within.start) as u32), &page[within]);
+        }
+        docs.truncate(start + docs[start..].partition_point(|&doc| doc < range.end));
+        docs.drain(start..start + docs[start..].partition_point(|&doc| doc < range.start));
     }
 
     /// One word of the bitmap, which goes on for ever with zeros.

@@ -93,13 +93,13 @@ impl Local {
             'S' => clock.subsec_nanosecond() / 10_i32.pow(9 - width as u32),
             _ => return self.write_offset(out, letter, width),
         };
-        write!(out, "{number:0width$}")
+        write_padded(out, number.unsigned_abs(), width)
     }
 
     fn write_year(&self, out: &mut String, year: i16, width: usize) -> fmt::Result {
         match i64::from(year) + self.more_years {
             year if width == 2 => write!(out, "{:02}", year.rem_euclid(100)),
-            year @ 0..=9999 => write!(out, "{year:0width$}"),
+            year @ 0..=9999 => write_padded(out, year as u32, width),
             year => write!(out, "{year:+05}"),
         }
     }
@@ -116,4 +116,12 @@ impl Local {
             _ => write!(out, "{sign}{hours:02}{minutes:02}"),
         }
     }
+}
+
+/// As `{number:0width$}`, which is slow enough to show in the cost of a page of hits.
+fn write_padded(out: &mut String, number: u32, width: usize) -> fmt::Result {
+    let mut digits = itoa::Buffer::new();
+    let digits = digits.format(number);
+    out.extend(std::iter::repeat_n('0', width.saturating_sub(digits.len())));
+    out.write_str(digits)
 }

@@ -21,7 +21,7 @@ pub(super) fn matching<'a>(
     let (mut matches, mut block) = (Rows::default(), Vec::new());
     for (view, docs) in rows.parts() {
         let reader = &view.part().reader();
-        let mut filter = Compiler { mapping, reader, deadline }.filter(query)?;
+        let mut filter = Compiler::new(mapping, reader, deadline).filter(query)?;
         docs.each_block(deadline, |docs| {
             docs.clone_into(&mut block);
             filter.retain(&mut block);

@@ -40,7 +40,8 @@ impl Answer {
 
     /// The `_search` response. The request and the mapping must be those that were searched with.
     pub fn to_json(&self, request: &Request, mapping: &Mapping, envelope: &Envelope) -> String {
-        let mut json = Json::default();
+        let hits_bytes: usize = self.hits.best.iter().map(|hit| hit.source.len() + 128).sum();
+        let mut json = Json::with_capacity(hits_bytes + 256 + 1024 * self.tallies.len());
         json.object(|json| {
             if let Some(pit_id) = envelope.pit_id {
                 json.name("pit_id").string(pit_id);
@@ -77,7 +78,7 @@ fn write_hit(json: &mut Json, hit: &Hit, request: &Request, mapping: &Mapping, i
     write_key(json.name("_id"), hit.label.values().last().unwrap_or(Datum::Null));
     write_score(json.name("_score"), request.scores.then_some(hit.score));
     if request.source.is_some() {
-        json.name("_source").raw(&hit.source);
+        json.name("_source").text(&hit.source);
     }
     if request.sort_values {
         json.name("sort").array(|json| {
@@ -106,15 +107,15 @@ fn write_sort_value(json: &mut Json, value: Datum, key: &SortKey, mapping: &Mapp
 
 fn write_key(json: &mut Json, key: Datum) {
     match key {
-        Datum::Number(key) => json.raw(format_args!("\"{key}\"")),
+        Datum::Number(key) => json.string(itoa::Buffer::new().format(key)),
         Datum::Text(key) => json.string(&key),
-        Datum::Null => json.raw("null"),
+        Datum::Null => json.text("null"),
     }
 }
 
 fn write_score(json: &mut Json, score: Option<f32>) {
     match score {
         Some(score) => json.number(&score_text(score)),
-        None => json.raw("null"),
+        None => json.text("null"),
     }
 }

@@ -6,9 +6,10 @@ use std::ops::{Bound, RangeInclusive};
 
 use snapdex_query::{Bool, Query, Range, Scalar};
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Result};
-use snapdex_segment::{Ordinal, Reader};
+use snapdex_segment::{Ordinal, Postings, Reader};
 
 use super::filter::{AnyKeyword, AnyNumber, Filter, overlaps};
+use super::lexicon::Lexicon;
 use super::phrase::Phrase;
 use super::postings::Cursor;
 use crate::column::{numbers_equal_to, numbers_in};
@@ -21,9 +22,19 @@ pub(crate) struct Compiler<'a> {
     pub mapping: &'a Mapping,
     pub reader: &'a Reader<'a>,
     pub deadline: &'a Deadline,
+    lexicon: Option<&'a Lexicon<'a>>,
 }
 
 impl<'a> Compiler<'a> {
+    pub fn new(mapping: &'a Mapping, reader: &'a Reader<'a>, deadline: &'a Deadline) -> Self {
+        Compiler { mapping, reader, deadline, lexicon: None }
+    }
+
+    /// The same, with some words looked up already.
+    pub fn knowing(self, lexicon: &'a Lexicon<'a>) -> Self {
+        Compiler { lexicon: Some(lexicon), ..self }
+    }
+
     pub fn filter(self, query: &Query) -> Result<Filter<'a>> {
         self.deadline.spend(64)?;
         Ok(match query {
@@ -37,7 +48,7 @@ impl<'a> Compiler<'a> {
                 self.word(*field, word).map_or(Filter::None, Filter::Term)
             }
             Query::Phrase { field, words, .. } => {
-                Phrase::open(self.reader.terms(*field), words).map_or(Filter::None, Filter::Phrase)
+                self.phrase(*field, words).map_or(Filter::None, Filter::Phrase)
             }
             Query::Constant { filter, .. } => self.filter(filter)?,
             Query::Bool(bool) => self.bool(bool)?,
@@ -46,9 +57,19 @@ impl<'a> Compiler<'a> {
     }
 
     /// A word's postings, if the part has any.
+    pub fn postings(self, field: FieldId, word: &str) -> Option<Postings<'a>> {
+        let ordinal = self.lexicon.unwrap_or(&Lexicon::default()).find(self.reader, field, word)?;
+        Some(self.reader.terms(field).postings(ordinal))
+    }
+
     pub fn word(self, field: FieldId, word: &str) -> Option<Box<Cursor<'a>>> {
-        let terms = self.reader.terms(field);
-        Some(Box::new(Cursor::new(terms, terms.find(word)?)))
+        self.postings(field, word).map(|postings| Box::new(Cursor::new(postings)))
+    }
+
+    /// `None` if the part lacks one of the words.
+    pub fn phrase(self, field: FieldId, words: &[String]) -> Option<Phrase<'a>> {
+        let cursors = words.iter().map(|word| self.postings(field, word).map(Cursor::new));
+        Phrase::new(cursors.collect::<Option<_>>()?)
     }
 
     fn filters(self, queries: &[Query]) -> Result<Vec<Filter<'a>>> {
@@ -124,7 +145,7 @@ impl<'a> Compiler<'a> {
         let terms = self.reader.terms(field);
         Ok(match ordinals[..] {
             [] => Filter::None,
-            [only] => Filter::Term(Box::new(Cursor::new(terms, only))),
+            [only] => Filter::Term(Box::new(Cursor::new(terms.postings(only)))),
             // Text has no column to check a doc on.
             _ if self.mapping.field(field).kind == FieldType::Text => {
                 let mut docs = DocSet::new(self.reader.len());

@@ -115,8 +115,8 @@ impl<'a> Filter<'a> {
             Filter::All => {}
             Filter::None => docs.clear(),
             Filter::Term(cursor) => cursor.retain(docs),
-            Filter::Phrase(phrase) => docs.retain(|&doc| phrase.frequency(doc) > 0),
-            Filter::Set(set) => Doc::retain(docs, |doc| set.contains(doc)),
+            Filter::Phrase(phrase) => phrase.retain(docs),
+            Filter::Set(set) => set.retain(docs),
             Filter::Keywords(any) => Doc::retain(docs, |doc| any.matches(doc)),
             Filter::Numbers(any) => match &any.ranges[..] {
                 [range] => any.column.retain(docs, range),

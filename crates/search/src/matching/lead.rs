@@ -1,11 +1,13 @@
 //! Where a filter's candidates come from, and what is left to check of them.
 
+use std::ops::Range;
+
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Ordinal, View};
+use snapdex_segment::{Doc, Numbers, Ordinal, Postings, View};
 
 use super::filter::{EVERY_DOC, Filter, overlaps};
 use crate::deadline::Deadline;
-use crate::docs::{BLOCK_DOCS, BLOCK_WORDS, DocSet, push_bits};
+use crate::docs::{BLOCK_DOCS, DocSet};
 
 /// Looking a number up takes two binary searches that miss the cache. That is worth trying only if
 /// there would otherwise be this many candidates.
@@ -13,34 +15,132 @@ const WORTH_A_LOOKUP: u64 = 4096;
 /// Docs that are looked up come out of order, so a scan is better if they are over one in so many.
 const SCAN_RATIO: u64 = 8;
 
-/// Visits the visible matches of one part, in ascending blocks that `each` is free to change.
-pub(crate) fn each_match(
-    filter: Filter,
-    view: &View,
-    deadline: &Deadline,
-    mut each: impl FnMut(&mut Vec<Doc>),
-) -> Result<()> {
-    let filter = if filter.cost() < WORTH_A_LOOKUP {
-        filter
-    } else {
-        look_up_numbers(filter, u64::from(view.part().len()) / SCAN_RATIO, deadline)?
-    };
-    match filter.cost() {
-        0 => return Ok(()),
-        EVERY_DOC => return scan(filter, view, deadline, each),
-        _ => {}
+/// The visible matches of one part.
+pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<DocSet> {
+    let part_docs = view.part().len();
+    if matches!(filter, Filter::All) {
+        return Ok(DocSet::Bits(view.words().collect()));
     }
-    let mut candidates = DocSet::new(view.part().len());
-    add_candidates(&filter, &mut candidates, deadline)?;
-    candidates.sort();
-    let (mut rest, mut docs) = (left_to_check(filter), Vec::new());
-    candidates.each_block(deadline, |block| {
-        block.clone_into(&mut docs);
-        view.retain(&mut docs);
-        rest.retain(&mut docs);
-        each(&mut docs);
+    let mut reach = Doc(0)..Doc(part_docs);
+    let mut filter = take_runs(filter, &mut reach);
+    let reach_docs = u64::from(reach.end.0.saturating_sub(reach.start.0));
+    // As if the other clauses' docs were spread evenly.
+    let expected = |filter: &Filter| {
+        filter.cost().min(part_docs.into()) * reach_docs / u64::from(part_docs.max(1))
+    };
+    if expected(&filter) >= WORTH_A_LOOKUP {
+        filter = look_up_numbers(filter, reach_docs / SCAN_RATIO, deadline)?;
+    }
+    let mut search = Search { view, reach, deadline, matches: DocSet::new(part_docs) };
+    match filter.cost() {
+        _ if reach_docs == 0 => {}
+        0 => {}
+        EVERY_DOC => search.scan(filter)?,
+        _ => search.follow(filter)?,
+    }
+    Ok(search.matches)
+}
+
+/// Takes out the required terms whose docs are one run, and narrows `reach` to it instead.
+fn take_runs<'a>(filter: Filter<'a>, reach: &mut Range<Doc>) -> Filter<'a> {
+    match filter {
+        Filter::Term(mut cursor) => match cursor.as_run() {
+            Some(run) => {
+                *reach = reach.start.max(run.start)..reach.end.min(run.end);
+                Filter::All
+            }
+            None => Filter::Term(cursor),
+        },
+        Filter::And(clauses) => {
+            Filter::and(clauses.into_iter().map(|clause| take_runs(clause, reach)).collect())
+        }
+        filter => filter,
+    }
+}
+
+/// The matches so far, among a range of docs.
+struct Search<'a> {
+    view: &'a View,
+    reach: Range<Doc>,
+    deadline: &'a Deadline,
+    matches: DocSet,
+}
+
+impl Search<'_> {
+    /// Tries every visible doc, except in the zones whose bounds rule a match out.
+    fn scan(&mut self, mut filter: Filter) -> Result<()> {
+        let (Range { start, end }, mut docs) = (self.reach.clone(), Vec::new());
+        let step = BLOCK_DOCS as u32 / Numbers::ZONE_DOCS;
+        let zones = start.0 / Numbers::ZONE_DOCS..end.0.div_ceil(Numbers::ZONE_DOCS);
+        self.matches.reserve((end.0 - start.0) as usize);
+        for first in zones.clone().step_by(step as usize) {
+            let some = first..zones.end.min(first + step);
+            let Some(from) = some.clone().find(|&zone| may_match(&filter, zone)) else { continue };
+            let [from, to] = [from, some.end].map(|at| Doc(at.saturating_mul(Numbers::ZONE_DOCS)));
+            docs.clear();
+            self.view.push_docs(&mut docs, from.max(start)..to.min(end));
+            self.check(&mut filter, &mut docs)?;
+        }
         Ok(())
-    })
+    }
+
+    /// Tries the candidates of a filter that has some.
+    fn follow(&mut self, filter: Filter) -> Result<()> {
+        if let Some(postings) = sole_leader(&filter) {
+            return self.follow_postings(postings, left_to_check(filter));
+        }
+        let mut candidates = DocSet::for_union(self.view.part().len(), filter.cost());
+        add_candidates(&filter, &mut candidates, self.deadline)?;
+        candidates.sort();
+        let (mut rest, mut docs) = (left_to_check(filter), Vec::new());
+        candidates.each_block(self.deadline, |block| {
+            block.clone_into(&mut docs);
+            self.sift(&mut rest, &mut docs)
+        })
+    }
+
+    fn follow_postings(&mut self, mut postings: Postings, mut rest: Filter) -> Result<()> {
+        let len = postings.len() as usize;
+        if matches!(rest, Filter::All) {
+            self.matches.reserve(len);
+        }
+        let mut docs = Vec::with_capacity(len.min(BLOCK_DOCS));
+        let mut has_more = postings.reach(self.reach.start);
+        while has_more {
+            docs.extend_from_slice(postings.docs());
+            has_more = docs.last() < Some(&self.reach.end) && postings.next_block();
+            if docs.len() >= BLOCK_DOCS || !has_more {
+                self.sift(&mut rest, &mut docs)?;
+                docs.clear();
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the candidates that are within reach, are visible and pass the filter.
+    fn sift(&mut self, filter: &mut Filter, docs: &mut Vec<Doc>) -> Result<()> {
+        docs.truncate(docs.partition_point(|&doc| doc < self.reach.end));
+        docs.drain(..docs.partition_point(|&doc| doc < self.reach.start));
+        self.view.retain(docs);
+        self.check(filter, docs)
+    }
+
+    fn check(&mut self, filter: &mut Filter, visible: &mut Vec<Doc>) -> Result<()> {
+        self.deadline.spend(visible.len())?;
+        filter.retain(visible);
+        self.matches.extend(visible);
+        Ok(())
+    }
+}
+
+/// The postings that a filter's candidates come from, if they all come from one term.
+fn sole_leader<'a>(filter: &Filter<'a>) -> Option<Postings<'a>> {
+    match (filter, filter.leaders()) {
+        (Filter::Term(cursor), _) => Some(cursor.restart()),
+        (Filter::Phrase(phrase), _) => Some(phrase.rarest().restart()),
+        (_, [only]) => sole_leader(only),
+        _ => None,
+    }
 }
 
 /// Lets the numbers lead that at most so many docs have, where the part lists its docs by number.
@@ -62,32 +162,11 @@ fn look_up_numbers<'a>(filter: Filter<'a>, most: u64, deadline: &Deadline) -> Re
     })
 }
 
-/// Tries every visible doc, except in the blocks whose bounds rule a match out.
-fn scan(
-    mut filter: Filter,
-    view: &View,
-    deadline: &Deadline,
-    mut each: impl FnMut(&mut Vec<Doc>),
-) -> Result<()> {
-    let mut docs = Vec::new();
-    for block in 0..(view.part().len() as usize).div_ceil(BLOCK_DOCS) {
-        if may_match(&filter, block as u32) {
-            docs.clear();
-            let words = block * BLOCK_WORDS..(block + 1) * BLOCK_WORDS;
-            words.for_each(|index| push_bits(&mut docs, index, view.word(index)));
-            deadline.spend(docs.len())?;
-            filter.retain(&mut docs);
-            each(&mut docs);
-        }
-    }
-    Ok(())
-}
-
-fn may_match(filter: &Filter, block: u32) -> bool {
+fn may_match(filter: &Filter, zone: u32) -> bool {
     match filter {
-        Filter::Numbers(any) => overlaps(&any.ranges, &any.column.block_bounds(block)),
-        Filter::And(clauses) => clauses.iter().all(|clause| may_match(clause, block)),
-        Filter::AtLeast(_, clauses) => clauses.iter().any(|clause| may_match(clause, block)),
+        Filter::Numbers(any) => overlaps(&any.ranges, &any.column.zone_bounds(zone)),
+        Filter::And(clauses) => clauses.iter().all(|clause| may_match(clause, zone)),
+        Filter::AtLeast(_, clauses) => clauses.iter().any(|clause| may_match(clause, zone)),
         _ => true,
     }
 }
@@ -116,6 +195,13 @@ fn add_candidates(filter: &Filter, docs: &mut DocSet, deadline: &Deadline) -> Re
 fn left_to_check(filter: Filter) -> Filter {
     match filter {
         _ if all_candidates_match(&filter) => Filter::All,
+        // Few docs have all the words, and finding those is far cheaper than reading positions.
+        Filter::Phrase(phrase) => {
+            let others = phrase.words().skip(1).map(|cursor| Filter::Term(Box::new(cursor)));
+            let mut clauses: Vec<_> = others.collect();
+            clauses.push(Filter::Phrase(phrase));
+            Filter::And(clauses)
+        }
         Filter::And(mut clauses) => {
             let leader = left_to_check(clauses.remove(0));
             clauses.push(leader);

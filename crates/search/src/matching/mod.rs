@@ -12,11 +12,13 @@
 mod compile;
 mod filter;
 mod lead;
+mod lexicon;
 mod phrase;
 mod postings;
 
 pub(crate) use compile::Compiler;
 pub(crate) use filter::Filter;
-pub(crate) use lead::each_match;
+pub(crate) use lead::find;
+pub(crate) use lexicon::Lexicon;
 pub(crate) use phrase::Phrase;
 pub(crate) use postings::Cursor;

@@ -1,6 +1,6 @@
 //! Counting the places where some words stand side by side.
 
-use snapdex_segment::{Doc, Terms};
+use snapdex_segment::Doc;
 
 use super::postings::Cursor;
 
@@ -13,17 +13,26 @@ pub(crate) struct Phrase<'a> {
 }
 
 impl<'a> Phrase<'a> {
-    /// `None` if the part lacks one of the words.
-    pub fn open(terms: Terms<'a>, words: &[String]) -> Option<Self> {
-        let cursors = words.iter().map(|word| Some(Cursor::new(terms, terms.find(word)?)));
-        let words = cursors.zip(0..).map(|(cursor, place)| Some((cursor?, place)));
-        let mut words = words.collect::<Option<Vec<_>>>().filter(|words| !words.is_empty())?;
+    /// `None` if there are no words.
+    pub fn new(words: Vec<Cursor<'a>>) -> Option<Self> {
+        words.first()?;
+        let mut words: Vec<_> = words.into_iter().zip(0..).collect();
         words.sort_by_key(|(cursor, _)| cursor.len());
         Some(Phrase { words, starts: Vec::new(), positions: Vec::new() })
     }
 
     pub fn rarest(&self) -> &Cursor<'a> {
         &self.words[0].0
+    }
+
+    /// Keeps the docs that have the phrase.
+    pub fn retain(&mut self, docs: &mut Vec<Doc>) {
+        docs.retain(|&doc| self.frequency(doc) > 0);
+    }
+
+    /// Each word's postings from their start, the rarest first.
+    pub fn words(&self) -> impl Iterator<Item = Cursor<'a>> {
+        self.words.iter().map(|(cursor, _)| Cursor::new(cursor.restart()))
     }
 
     /// At how many positions of `doc` the phrase starts.

@@ -1,17 +1,18 @@
 //! Finding which docs of a block have a term.
 
-use snapdex_segment::{Doc, Ordinal, Postings, Terms};
+use std::ops::Range;
+
+use snapdex_segment::{Doc, Postings};
 
 /// One term's postings. The docs that it is asked about must ascend from call to call.
 pub(crate) struct Cursor<'a> {
-    terms: Terms<'a>,
-    ordinal: Ordinal,
     postings: Postings<'a>,
 }
 
 impl<'a> Cursor<'a> {
-    pub fn new(terms: Terms<'a>, ordinal: Ordinal) -> Self {
-        Cursor { terms, ordinal, postings: terms.postings(ordinal) }
+    #[inline]
+    pub fn new(postings: Postings<'a>) -> Self {
+        Cursor { postings }
     }
 
     /// How many docs have the term, visible or not.
@@ -20,20 +21,28 @@ impl<'a> Cursor<'a> {
     }
 
     /// The postings from their start.
+    #[inline]
     pub fn restart(&self) -> Postings<'a> {
-        self.terms.postings(self.ordinal)
+        self.postings.restart()
+    }
+
+    /// The docs, if they are many and lie side by side, as in the field that a segment is sorted by.
+    /// It must be asked before anything else.
+    pub fn as_run(&mut self) -> Option<Range<Doc>> {
+        let end = self.postings.last()?.0.checked_add(1)?;
+        self.postings.seek(Doc(0))?;
+        let first = self.postings.docs()[0];
+        (first.0.checked_add(self.postings.len())? == end).then_some(first..Doc(end))
     }
 
     /// Keeps the docs that have the term.
     pub fn retain(&mut self, docs: &mut Vec<Doc>) {
         let (mut at, mut kept) = (0, 0);
-        while let Some(mut place) = docs.get(at).and_then(|&doc| self.postings.seek(doc)) {
+        while docs.get(at).is_some_and(|&doc| self.postings.reach(doc)) {
             let block = self.postings.docs();
-            while let Some(&doc) = docs.get(at)
-                && let Some(found) = advance(block, &mut place, doc)
-            {
+            while let Some(&doc) = docs.get(at).filter(|&doc| Some(doc) <= block.last()) {
                 docs[kept] = doc;
-                kept += usize::from(found.is_some());
+                kept += usize::from(place_in(block, doc).is_some());
                 at += 1;
             }
         }
@@ -43,13 +52,18 @@ impl<'a> Cursor<'a> {
     /// Replaces `frequencies` with how often each doc has the term.
     pub fn frequencies(&mut self, docs: &[Doc], frequencies: &mut Vec<u32>) {
         frequencies.clear();
-        while let Some(&doc) = docs.get(frequencies.len())
-            && let Some(mut place) = self.postings.seek(doc)
-        {
+        while docs.get(frequencies.len()).is_some_and(|&doc| self.postings.reach(doc)) {
             let (block, known) = self.postings.docs_and_frequencies();
-            let found = docs[frequencies.len()..].iter();
-            let found = found.map_while(|&doc| advance(block, &mut place, doc));
-            frequencies.extend(found.map(|found| found.map_or(0, |place| known[place])));
+            let within =
+                docs[frequencies.len()..].iter().take_while(|&doc| Some(doc) <= block.last());
+            // Where nearly every doc of the block is asked about, the next is the one to try first.
+            let mut next = 0;
+            frequencies.extend(within.map(|&doc| {
+                let place =
+                    if block.get(next) == Some(&doc) { Some(next) } else { place_in(block, doc) };
+                next = place.map_or(next, |place| place + 1);
+                place.map_or(0, |place| known[place])
+            }));
         }
         frequencies.resize(docs.len(), 0);
     }
@@ -66,14 +80,12 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// Looks for `doc` in a block from `place` on, and moves `place` past it. Gives `None` if the doc
-/// lies beyond the block, and otherwise its place if it has one.
+/// A search without branches, so that those for several docs overlap.
 #[inline]
-fn advance(block: &[Doc], place: &mut usize, doc: Doc) -> Option<Option<usize>> {
-    if *block.get(*place)? < doc {
-        *place += block[*place..].partition_point(|&other| other < doc);
+fn place_in(block: &[Doc], doc: Doc) -> Option<usize> {
+    match <&[Doc; Postings::BLOCK_DOCS]>::try_from(block) {
+        // Knowing the length lets the compiler unroll it.
+        Ok(whole) => whole.binary_search(&doc).ok(),
+        Err(_) => block.binary_search(&doc).ok(),
     }
-    let found = (*block.get(*place)? == doc).then_some(*place);
-    *place += usize::from(found.is_some());
-    Some(found)
 }

@@ -24,6 +24,11 @@ impl Bm25 {
         Bm25 { weight: boost * idfs as f32, mean_length }
     }
 
+    /// What no frequency or length scores more than.
+    pub fn most(self) -> f32 {
+        self.weight
+    }
+
     #[inline]
     pub fn score(self, frequency: u32, length: u32) -> f32 {
         let inverse = 1.0 / (K1 * (1.0 - B + B * stored(length) as f32 / self.mean_length));

@@ -4,8 +4,10 @@
 //! them up, and only then can a doc be scored.
 
 mod bm25;
+mod prospects;
 mod scorer;
 mod statistics;
 
+pub(crate) use prospects::Prospects;
 pub(crate) use scorer::Scorer;
 pub(crate) use statistics::{Weights, Words, needs_scores};

@@ -48,14 +48,15 @@ impl<'a> Scorer<'a> {
                 }
                 None => Scorer::Constant(0.0),
             },
-            Query::Phrase { field, words, boost } => {
-                match Phrase::open(part.reader.terms(*field), words) {
-                    Some(phrase) => Scorer::Phrase(phrase, formula(*field, words, *boost)),
-                    None => Scorer::Constant(0.0),
-                }
-            }
+            Query::Phrase { field, words, boost } => match part.phrase(*field, words) {
+                Some(phrase) => Scorer::Phrase(phrase, formula(*field, words, *boost)),
+                None => Scorer::Constant(0.0),
+            },
             Query::Constant { score, .. } => Scorer::Constant(*score),
             Query::Bool(bool) => {
+                if let ([only], []) = (&bool.must[..], &bool.should[..]) {
+                    return Scorer::new(only, weights, part);
+                }
                 let must = bool.must.iter().map(|query| Scorer::new(query, weights, part));
                 Scorer::Sum(must.chain(bool.should.iter().map(optional)).collect::<Result<_>>()?)
             }

@@ -5,10 +5,10 @@
 
 use snapdex_query::{Query, Request, SortBy};
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Postings, View};
+use snapdex_segment::{Reader, View};
 
 use super::bm25::Bm25;
-use crate::deadline::Deadline;
+use crate::matching::{Compiler, Lexicon};
 use crate::round::{WordStatistics, malformed};
 
 /// Whether the hits' order or their printing depends on scores.
@@ -22,7 +22,7 @@ pub(crate) struct Words<'a>(Vec<(FieldId, &'a str)>);
 
 /// Those words with their statistics over the whole index.
 pub(crate) struct Weights<'a> {
-    words: Words<'a>,
+    words: &'a Words<'a>,
     statistics: Vec<WordStatistics>,
 }
 
@@ -55,24 +55,31 @@ impl<'a> Words<'a> {
         self.0.is_empty()
     }
 
-    /// One share's statistics.
-    pub fn count(&self, views: &[View], deadline: &Deadline) -> Result<Vec<WordStatistics>> {
-        let mut statistics = vec![WordStatistics::default(); self.0.len()];
-        for view in views.iter().filter(|view| view.count() > 0 && !self.is_empty()) {
-            let reader = view.part().reader();
-            for (&(field, word), sum) in self.0.iter().zip(&mut statistics) {
-                let (totals, terms) = (view.totals(field), reader.terms(field));
-                sum.field_docs += totals.docs;
-                sum.field_length += totals.length;
-                if let Some(postings) = terms.find(word).map(|ordinal| terms.postings(ordinal)) {
-                    deadline.spend(postings.len() as usize)?;
-                    let is_whole = view.count() == u64::from(reader.len());
-                    sum.word_docs +=
-                        if is_whole { postings.len().into() } else { visible(postings, view) };
-                }
-            }
+    /// Looks the words up in a part.
+    pub fn lexicon(&self, reader: &Reader) -> Lexicon<'_> {
+        Lexicon::new(&self.0, reader)
+    }
+
+    /// Statistics of no docs.
+    pub fn nothing(&self) -> Vec<WordStatistics> {
+        vec![WordStatistics::default(); self.0.len()]
+    }
+
+    /// Adds one part to the statistics. If the word's visible docs are `known`, they are not counted.
+    pub fn count(
+        &self,
+        part: Compiler,
+        view: &View,
+        known: Option<u64>,
+        statistics: &mut [WordStatistics],
+    ) -> Result<()> {
+        for (&(field, word), sum) in self.0.iter().zip(statistics) {
+            let totals = view.totals(field);
+            sum.field_docs += totals.docs;
+            sum.field_length += totals.length;
+            sum.word_docs += known.map_or_else(|| visible(part, field, word, view), Ok)?;
         }
-        Ok(statistics)
+        Ok(())
     }
 
     /// Adds up the statistics of all the shares.
@@ -80,7 +87,7 @@ impl<'a> Words<'a> {
         &self,
         shares: impl Iterator<Item = Vec<WordStatistics>>,
     ) -> Result<Vec<WordStatistics>> {
-        let mut sums = vec![WordStatistics::default(); self.0.len()];
+        let mut sums = self.nothing();
         for share in shares {
             if share.len() != sums.len() {
                 return Err(malformed());
@@ -94,7 +101,7 @@ impl<'a> Words<'a> {
         Ok(sums)
     }
 
-    pub fn weigh(self, statistics: Vec<WordStatistics>) -> Result<Weights<'a>> {
+    pub fn weigh(&self, statistics: Vec<WordStatistics>) -> Result<Weights<'_>> {
         if statistics.len() != self.0.len() {
             return Err(malformed());
         }
@@ -110,10 +117,16 @@ impl Weights<'_> {
     }
 }
 
-fn visible(mut postings: Postings, view: &View) -> u64 {
+/// How many of the docs that have a word are visible.
+fn visible(part: Compiler, field: FieldId, word: &str, view: &View) -> Result<u64> {
+    let Some(mut postings) = part.postings(field, word) else { return Ok(0) };
+    if view.count() == u64::from(part.reader.len()) {
+        return Ok(postings.len().into());
+    }
     let mut count = 0;
     while postings.next_block() {
-        count += postings.docs().iter().filter(|&&doc| view.contains(doc)).count() as u64;
+        count += view.count_among(postings.docs());
     }
-    count
+    part.deadline.spend(postings.len() as usize / 4)?;
+    Ok(count)
 }

@@ -21,4 +21,4 @@ pub(crate) use lane::{GrowingLane, Lane, partition_point};
 pub(crate) use numbers::{GrowingBounds, number_of, split, value_of};
 pub use numbers::{Numbers, double_to_number, number_to_double};
 pub(crate) use stored::{Stored, Symbol};
-pub(crate) use strings::{GrowingStrings, Spans, Strings};
+pub(crate) use strings::{GrowingStrings, Spans, Strings, text_of};

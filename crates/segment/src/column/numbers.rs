@@ -28,7 +28,7 @@ pub struct Numbers<'a> {
     pub(crate) present: Lane<'a>,
     pub(crate) low: Lane<'a>,
     pub(crate) high: Lane<'a>,
-    /// Each block's least and greatest number in turn, clamped to 64 bits.
+    /// Each zone's least and greatest number in turn, clamped to 64 bits.
     pub(crate) bounds: Lane<'a>,
     /// The same for the whole part.
     pub(crate) extremes: (i64, i64),
@@ -37,8 +37,8 @@ pub struct Numbers<'a> {
 }
 
 impl<'a> Numbers<'a> {
-    /// How many docs share a pair of [`block_bounds`](Self::block_bounds).
-    pub const BLOCK_DOCS: u32 = 1024;
+    /// How many docs share a pair of [`zone_bounds`](Self::zone_bounds).
+    pub const ZONE_DOCS: u32 = 128;
 
     /// The doc's number, or `None` for NULL.
     #[inline]
@@ -133,10 +133,10 @@ impl<'a> Numbers<'a> {
         self.widen(self.extremes)
     }
 
-    /// The same for the docs from `block × BLOCK_DOCS` up to the next block.
+    /// The same for the docs from `zone × ZONE_DOCS` up to the next zone.
     #[inline]
-    pub fn block_bounds(&self, block: u32) -> RangeInclusive<i128> {
-        let at = 2 * block as usize;
+    pub fn zone_bounds(&self, zone: u32) -> RangeInclusive<i128> {
+        let at = 2 * zone as usize;
         self.widen((self.bounds.get(at), self.bounds.get(at + 1)))
     }
 
@@ -167,7 +167,7 @@ impl GrowingBounds {
     pub fn push(&mut self, number: Option<i128>) {
         let (mut least, mut most) = number.map(clamp).map_or(NO_NUMBERS, |number| (number, number));
         self.extremes = (self.extremes.0.min(least), self.extremes.1.max(most));
-        if !self.docs.is_multiple_of(Numbers::BLOCK_DOCS) {
+        if !self.docs.is_multiple_of(Numbers::ZONE_DOCS) {
             most = most.max(self.blocks.pop().unwrap_or(most));
             least = least.min(self.blocks.pop().unwrap_or(least));
         }

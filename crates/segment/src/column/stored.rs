@@ -34,12 +34,13 @@ pub(crate) struct Stored<'a> {
 
 impl Stored<'_> {
     /// The doc's UTF-8. The library's own decoder would trust its input, which comes from a disk.
-    pub fn get(&self, doc: Doc) -> Vec<u8> {
+    pub fn get<'b>(&'b self, doc: Doc, text: &'b mut Vec<u8>) -> &'b [u8] {
         let codes = self.texts.get(doc.index());
         if self.symbols.is_empty() {
-            return codes.to_vec();
+            return codes;
         }
-        let mut text = Vec::with_capacity(4 * codes.len() + 8);
+        text.clear();
+        text.reserve(4 * codes.len() + 8);
         let mut codes = codes.iter();
         while let Some(&code) = codes.next() {
             if code == ESCAPE_CODE {

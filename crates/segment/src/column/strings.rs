@@ -1,5 +1,6 @@
 //! Things of varying length, laid end to end and found by number.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use super::lane::{GrowingLane, Lane};
@@ -82,6 +83,12 @@ impl<'a> Strings<'a> {
     pub fn onwards(&self, index: usize) -> &'a [u8] {
         self.bytes.get(self.spans.get(index).start..).unwrap_or_default()
     }
+}
+
+/// Text from a file, which is UTF-8 unless the file is damaged.
+#[inline]
+pub(crate) fn text_of(bytes: &[u8]) -> Cow<'_, str> {
+    str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)
 }
 
 /// Byte strings in the tail.

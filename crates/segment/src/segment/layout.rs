@@ -8,7 +8,7 @@ use snapdex_schema::Mapping;
 use crate::column::{Coding, Symbol};
 
 pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Layout {

@@ -11,7 +11,7 @@ use std::ops::{Bound, Range, RangeBounds};
 use super::growing::GrowingTerms;
 use super::packed::ListReader;
 use super::postings::Postings;
-use crate::column::{Lane, Strings, partition_point};
+use crate::column::{Lane, Strings, partition_point, text_of};
 use crate::ids::Ordinal;
 
 /// The terms of one text or keyword field of one part, visible or not.
@@ -79,9 +79,9 @@ impl<'a> Terms<'a> {
     }
 
     /// A term's text.
+    #[inline]
     pub fn text(&self, ordinal: Ordinal) -> Cow<'a, str> {
-        let bytes = self.bytes(ordinal);
-        str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)
+        text_of(self.bytes(ordinal))
     }
 
     /// The ordinal of `term`, if the part has it.

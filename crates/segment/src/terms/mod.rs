@@ -2,10 +2,12 @@
 
 mod dictionary;
 mod growing;
+mod impact;
 mod packed;
 mod postings;
 
 pub use dictionary::Terms;
 pub(crate) use growing::{GrowingTerms, Occurrence};
+pub use impact::Impact;
 pub(crate) use packed::ListWriter;
 pub use postings::Postings;

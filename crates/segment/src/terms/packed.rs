@@ -1,26 +1,28 @@
 //! How a segment writes down one term's postings.
 //!
 //! ```text
-//!   list    │ number of docs │ each block's last doc and end │ block │ block │ …
+//!   list    │ number of docs │ size of an entry │ each block's last doc, end and impact │ block │ …
 //!   block   │ three widths │ gaps between docs │ frequencies − 1 │ positions │
 //! ```
 //!
 //! Each run of numbers is packed to the width of its largest, which is often 0: for the gaps in the
 //! field that the segment is sorted by, and for all that a keyword does not have. Positions are not
 //! gaps, so a phrase reads those of one doc without decoding the rest. A list of one block has no
-//! table, since most terms are that rare.
+//! table, since most terms are that rare. Only text has [impacts](Impact).
 
 use bitpacking::{BitPacker, BitPacker4x};
 
 use super::growing::Occurrence;
-use crate::column::{BitWriter, Coding, Lane, partition_point, width_of};
+use super::impact::Impact;
+use crate::column::{BitWriter, Lane, partition_point, width_of};
 use crate::ids::Doc;
 
 pub(super) const BLOCK_DOCS: usize = BitPacker4x::BLOCK_LEN;
 
-const LAST_DOC: Coding = Coding { stride_bits: 72, ..Coding::packed(32) };
-const BLOCK_END: Coding = Coding { stride_bits: 72, offset_bits: 32, ..Coding::packed(40) };
-const TABLE_ENTRY_BYTES: usize = 9;
+const LAST_DOC_BITS: u8 = 32;
+const BLOCK_END_BITS: u8 = 40;
+/// The size of an entry of the table, without an impact.
+const ENTRY_BYTES: usize = (LAST_DOC_BITS + BLOCK_END_BITS) as usize / 8;
 
 /// Encodes lists, and keeps its buffers from one to the next.
 #[derive(Default)]
@@ -29,25 +31,45 @@ pub(crate) struct ListWriter {
     blocks: BitWriter,
     docs: Vec<u32>,
     repeats: Vec<u32>,
+    lengths: Option<Vec<u8>>,
 }
 
 impl ListWriter {
+    /// Given each doc's length, it writes impacts too.
+    pub fn new(lengths: Option<Vec<u8>>) -> Self {
+        ListWriter { lengths, ..ListWriter::default() }
+    }
+
     /// The list of these occurrences, which are in order, as two pieces.
     pub fn encode(&mut self, occurrences: &[Occurrence]) -> [&[u8]; 2] {
         let len = by_doc(occurrences).count();
         self.list.clear();
         self.blocks.clear();
         push_varint(&mut self.list, len as u32);
+        if len > BLOCK_DOCS {
+            let impact_bytes = if self.lengths.is_some() { Impact::BYTES } else { 0 };
+            self.list.push((ENTRY_BYTES + impact_bytes) as u64, 8);
+        }
         let (mut rest, mut last) = (occurrences, None);
         while !rest.is_empty() {
             rest = self.push_block(rest, last);
             last = self.docs.last().copied();
             if len > BLOCK_DOCS {
-                self.list.push(last.unwrap_or(0).into(), LAST_DOC.width_bits);
-                self.list.push(self.blocks.finish().len() as u64, BLOCK_END.width_bits);
+                self.push_entry();
             }
         }
         [self.list.finish(), self.blocks.finish()]
+    }
+
+    /// Enters the block that was pushed last in the table.
+    fn push_entry(&mut self) {
+        self.list.push(self.docs.last().copied().unwrap_or(0).into(), LAST_DOC_BITS);
+        self.list.push(self.blocks.finish().len() as u64, BLOCK_END_BITS);
+        if let Some(lengths) = &self.lengths {
+            let docs = self.docs.iter().zip(&self.repeats);
+            let docs = docs.map(|(&doc, repeats)| (repeats + 1, lengths[doc as usize]));
+            self.list.push_bytes(&Impact::encode(docs));
+        }
     }
 
     /// Returns the occurrences that are left for later blocks.
@@ -69,14 +91,15 @@ impl ListWriter {
         let out = &mut self.blocks;
         out.push(widths.to_header().into(), 16);
         if self.docs.len() == BLOCK_DOCS {
-            let mut bytes = [0; 4 * BLOCK_DOCS];
-            let len = BitPacker4x::new()
-                .compress_strictly_sorted(after, &self.docs, &mut bytes, widths.gap);
+            let (packer, mut bytes) = (BitPacker4x::new(), [0; 4 * BLOCK_DOCS]);
+            let len = packer.compress_strictly_sorted(after, &self.docs, &mut bytes, widths.gap);
+            out.push_bytes(&bytes[..len]);
+            let len = packer.compress(&self.repeats, &mut bytes, widths.repeat);
             out.push_bytes(&bytes[..len]);
         } else {
             push_run(out, gaps(&self.docs, after), widths.gap);
+            push_run(out, self.repeats.iter().copied(), widths.repeat);
         }
-        push_run(out, self.repeats.iter().copied(), widths.repeat);
         push_run(out, positions, widths.position);
         &all[taken..]
     }
@@ -140,10 +163,12 @@ impl Widths {
 pub(super) struct ListReader<'a> {
     pub len: u32,
     table: &'a [u8],
+    /// The size of an entry of the table, or 0 if there is no table.
+    entry_bytes: usize,
     blocks: &'a [u8],
     next: usize,
-    /// Of the block that was read last.
-    pub frequencies: Lane<'a>,
+    /// Of the block that was read last, with their width.
+    repeats: (&'a [u8], u8),
     pub positions: Lane<'a>,
 }
 
@@ -151,26 +176,83 @@ impl<'a> ListReader<'a> {
     /// `bytes` may go on beyond the list.
     pub fn new(bytes: &'a [u8]) -> Self {
         let (len, rest) = split_varint(bytes);
-        let blocks = (len as usize).div_ceil(BLOCK_DOCS);
-        let table_bytes = if blocks > 1 { blocks * TABLE_ENTRY_BYTES } else { 0 };
-        let (frequencies, positions) = Default::default();
-        let blocks = skip(rest, table_bytes);
-        ListReader { len, table: rest, blocks, next: 0, frequencies, positions }
+        let (entry_bytes, table) = match rest.split_first() {
+            Some((&entry_bytes, table)) if len as usize > BLOCK_DOCS => (entry_bytes.into(), table),
+            _ => (0, rest),
+        };
+        let blocks = skip(table, (len as usize).div_ceil(BLOCK_DOCS) * entry_bytes);
+        let (repeats, positions) = Default::default();
+        ListReader { len, table, entry_bytes, blocks, next: 0, repeats, positions }
+    }
+
+    pub fn restart(&self) -> Self {
+        ListReader { next: 0, ..self.clone() }
+    }
+
+    /// How many blocks the table lists.
+    #[inline]
+    fn entries(&self) -> usize {
+        if self.entry_bytes == 0 { 0 } else { (self.len as usize).div_ceil(BLOCK_DOCS) }
+    }
+
+    #[inline]
+    fn entry<const BYTES: usize>(&self, block: usize, offset: usize) -> [u8; BYTES] {
+        let bytes = skip(self.table, block * self.entry_bytes + offset);
+        bytes.first_chunk().copied().unwrap_or([0; BYTES])
+    }
+
+    #[inline]
+    fn last_doc(&self, block: usize) -> u32 {
+        u32::from_le_bytes(self.entry(block, 0))
+    }
+
+    #[inline]
+    fn end(&self, block: usize) -> usize {
+        // The entry's last eight bytes are one load.
+        let bytes = self.entry(block, ENTRY_BYTES - 8);
+        (u64::from_le_bytes(bytes) >> (64 - BLOCK_END_BITS)) as usize
+    }
+
+    #[inline]
+    fn impact_of(&self, block: usize) -> Impact {
+        match self.entry_bytes > ENTRY_BYTES {
+            true => Impact::decode(self.entry(block, ENTRY_BYTES)),
+            false => Impact::UNKNOWN,
+        }
+    }
+
+    /// The impact of the block that was read last.
+    #[inline]
+    pub fn impact(&self) -> Impact {
+        self.next.checked_sub(1).map_or(Impact::UNKNOWN, |block| self.impact_of(block))
+    }
+
+    /// The last doc of the whole list, if there is a table to tell it.
+    pub fn last(&self) -> Option<Doc> {
+        self.entries().checked_sub(1).map(|block| Doc(self.last_doc(block)))
     }
 
     /// Passes over the blocks that end before `target`.
+    #[inline]
     pub fn skip_to(&mut self, target: Doc) {
-        let blocks = (self.len as usize).div_ceil(BLOCK_DOCS);
-        let last_docs = Lane::new(self.table, LAST_DOC);
-        let is_before = |block| last_docs.get(block) < i64::from(target.0);
-        if blocks > 1 && self.next < blocks && is_before(self.next) {
+        let (blocks, mut next) = (self.entries(), self.next);
+        let is_before = |block| self.last_doc(block) < target.0;
+        if next < blocks && is_before(next) {
             // Most seeks are short, so look nearby first.
             let mut reach = 1;
-            while self.next + reach < blocks && is_before(self.next + reach) {
-                self.next += reach;
+            while next + reach < blocks && is_before(next + reach) {
+                next += reach;
                 reach *= 2;
             }
-            self.next = partition_point(self.next + 1..blocks.min(self.next + reach), is_before);
+            self.next = partition_point(next + 1..blocks.min(next + reach), is_before);
+        }
+    }
+
+    /// Passes over blocks for as long as their impacts are not wanted.
+    #[inline]
+    pub fn skip_until(&mut self, mut is_wanted: impl FnMut(Impact) -> bool) {
+        while self.next < self.entries() && !is_wanted(self.impact_of(self.next)) {
+            self.next += 1;
         }
     }
 
@@ -178,12 +260,15 @@ impl<'a> ListReader<'a> {
     pub fn read_block(&mut self, docs: &mut [u32; BLOCK_DOCS]) -> usize {
         let len = (self.len as usize).saturating_sub(self.next * BLOCK_DOCS).min(BLOCK_DOCS);
         let before = self.next.checked_sub(1).filter(|_| len > 0);
-        let after = before.map(|block| Lane::new(self.table, LAST_DOC).get(block) as u32);
-        let start = before.map_or(0, |block| Lane::new(self.table, BLOCK_END).get(block) as usize);
+        let after = before.map(|block| self.last_doc(block));
+        let start = before.map_or(0, |block| self.end(block));
         let Some((header, bytes)) = skip(self.blocks, start).split_first_chunk() else { return 0 };
         let widths = Widths::from_header(u16::from_le_bytes(*header));
         let run_bytes = |width_bits: u8| (len * usize::from(width_bits)).div_ceil(8);
-        let Some(rest) = bytes.get(run_bytes(widths.gap)..) else { return 0 };
+        let repeats = skip(bytes, run_bytes(widths.gap));
+        if bytes.len() < run_bytes(widths.gap) + run_bytes(widths.repeat) {
+            return 0;
+        }
         if len == BLOCK_DOCS {
             BitPacker4x::new().decompress_strictly_sorted(after, bytes, docs, widths.gap);
         } else {
@@ -193,13 +278,29 @@ impl<'a> ListReader<'a> {
                 *doc = last;
             }
         }
-        self.frequencies = Lane::new(rest, Coding { base: 1, ..Coding::packed(widths.repeat) });
-        self.positions = Lane::packed(skip(rest, run_bytes(widths.repeat)), widths.position);
+        self.repeats = (repeats, widths.repeat);
+        self.positions = Lane::packed(skip(repeats, run_bytes(widths.repeat)), widths.position);
         self.next += usize::from(len > 0);
         len
     }
+
+    /// Decodes the frequencies of the block that was read last, one for each of its docs.
+    pub fn read_frequencies(&self, frequencies: &mut [u32]) {
+        let (bytes, width_bits) = self.repeats;
+        if width_bits == 0 {
+            return frequencies.fill(1);
+        }
+        if frequencies.len() == BLOCK_DOCS {
+            BitPacker4x::new().decompress(bytes, frequencies, width_bits);
+        } else {
+            let repeats = Lane::packed(bytes, width_bits);
+            frequencies.iter_mut().zip(0..).for_each(|(to, at)| *to = repeats.get(at) as u32);
+        }
+        frequencies.iter_mut().for_each(|repeats| *repeats += 1);
+    }
 }
 
+#[inline]
 fn skip(bytes: &[u8], count: usize) -> &[u8] {
     bytes.get(count..).unwrap_or_default()
 }

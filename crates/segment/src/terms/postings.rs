@@ -4,6 +4,7 @@
 //! nothing of how it was kept. Frequencies and positions cost nothing until they are asked for.
 
 use super::growing::{List, Occurrence};
+use super::impact::Impact;
 use super::packed::{BLOCK_DOCS, ListReader};
 use crate::ids::Doc;
 
@@ -23,7 +24,7 @@ pub struct Postings<'a> {
 
 #[derive(Clone)]
 enum Source<'a> {
-    Growing { block: &'a [Occurrence], rest: &'a [Occurrence] },
+    Growing { all: &'a [Occurrence], block: &'a [Occurrence], rest: &'a [Occurrence] },
     Sealed(ListReader<'a>),
 }
 
@@ -33,17 +34,28 @@ impl<'a> Postings<'a> {
 
     pub(super) fn growing(list: Option<&'a List>) -> Self {
         let (len, rest) = list.map_or((0, &[][..]), |list| (list.docs, &list.occurrences[..]));
-        Self::new(len, Source::Growing { block: &[], rest })
+        Self::new(len, Source::Growing { all: rest, block: &[], rest })
     }
 
     pub(super) fn sealed(list: ListReader<'a>) -> Self {
         Self::new(list.len, Source::Sealed(list))
     }
 
+    #[inline]
     fn new(len: u32, source: Source<'a>) -> Self {
         let [docs, frequencies] = [[0; BLOCK_DOCS]; 2];
         let (has_frequencies, counted) = (false, (0, 0));
         Postings { len, source, block_len: 0, docs, frequencies, has_frequencies, counted }
+    }
+
+    /// A new cursor over the same docs.
+    #[inline]
+    pub fn restart(&self) -> Self {
+        let source = match &self.source {
+            &Source::Growing { all, .. } => Source::Growing { all, block: &[], rest: all },
+            Source::Sealed(list) => Source::Sealed(list.restart()),
+        };
+        Self::new(self.len, source)
     }
 
     /// How many docs there are in all.
@@ -62,7 +74,7 @@ impl<'a> Postings<'a> {
         self.has_frequencies = matches!(self.source, Source::Growing { .. });
         match &mut self.source {
             Source::Sealed(list) => self.block_len = list.read_block(&mut self.docs),
-            Source::Growing { block, rest } => {
+            Source::Growing { block, rest, .. } => {
                 let (mut len, mut taken) = (0, 0);
                 for run in rest.chunk_by(|a, b| a.doc == b.doc).take(BLOCK_DOCS) {
                     (self.docs[len], self.frequencies[len]) = (run[0].doc.0, run.len() as u32);
@@ -79,6 +91,12 @@ impl<'a> Postings<'a> {
     /// returns that doc's place in [`docs`](Self::docs). Blocks in between are not decoded.
     #[inline]
     pub fn seek(&mut self, target: Doc) -> Option<usize> {
+        self.reach(target).then(|| self.docs().partition_point(|&doc| doc < target))
+    }
+
+    /// As [`seek`](Self::seek), but it says only whether there is such a block.
+    #[inline]
+    pub fn reach(&mut self, target: Doc) -> bool {
         while self.docs().last().is_none_or(|&last| last < target) {
             match &mut self.source {
                 Source::Sealed(list) => list.skip_to(target),
@@ -87,10 +105,10 @@ impl<'a> Postings<'a> {
                 }
             }
             if !self.next_block() {
-                return None;
+                return false;
             }
         }
-        Some(self.docs().partition_point(|&doc| doc < target))
+        true
     }
 
     /// The docs of the present block.
@@ -116,13 +134,30 @@ impl<'a> Postings<'a> {
     }
 
     fn decode_frequencies(&mut self) {
-        let Source::Sealed(ListReader { frequencies: lane, .. }) = self.source else { return };
-        let frequencies = &mut self.frequencies[..self.block_len];
-        match lane.as_constant() {
-            Some(frequency) => frequencies.fill(frequency as u32),
-            None => frequencies.iter_mut().zip(0..).for_each(|(to, at)| *to = lane.get(at) as u32),
+        if let Source::Sealed(list) = &self.source {
+            list.read_frequencies(&mut self.frequencies[..self.block_len]);
         }
         self.has_frequencies = true;
+    }
+
+    /// Bounds on the frequencies and lengths in the present block.
+    #[inline]
+    pub fn impact(&self) -> Impact {
+        if let Source::Sealed(list) = &self.source { list.impact() } else { Impact::UNKNOWN }
+    }
+
+    /// As [`next_block`](Self::next_block), but it may pass over blocks whose impacts are not wanted.
+    #[inline]
+    pub fn next_block_with(&mut self, is_wanted: impl FnMut(Impact) -> bool) -> bool {
+        if let Source::Sealed(list) = &mut self.source {
+            list.skip_until(is_wanted);
+        }
+        self.next_block()
+    }
+
+    /// The last doc of all, if it is known without reading them.
+    pub fn last(&self) -> Option<Doc> {
+        if let Source::Sealed(list) = &self.source { list.last() } else { None }
     }
 
     /// Replaces `positions` with the term's, ascending, in the doc at `place` in this block.

@@ -150,7 +150,7 @@ impl<'a> Plan<'a> {
         let mut ordinals: OrdinalMap =
             union.terms.iter().map(|terms| vec![Ordinal::NULL; terms.len() as usize]).collect();
         let (mut holders, mut occurrences, mut kept) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut lists, mut writer) = (sink.strings(), ListWriter::default());
+        let (mut lists, mut writer) = (sink.strings(), ListWriter::new(self.short_lengths(field)));
         while let Some(term) = union.next(&mut holders) {
             occurrences.clear();
             for holder in &holders {
@@ -173,6 +173,14 @@ impl<'a> Plan<'a> {
         let entry = |at| Terms::guide_entry(kept[at * Terms::GUIDE_STEP]);
         let guide = sink.lane(kept.len().div_ceil(Terms::GUIDE_STEP), entry)?;
         Ok((DictionaryLayout { len: kept.len() as u32, texts, guide, lists }, ordinals))
+    }
+
+    /// Each doc's length up to 255, if the field is scored.
+    fn short_lengths(self, field: FieldId) -> Option<Vec<u8>> {
+        let length = self.by_doc(|part| part.lengths(field), |lengths, doc| lengths.get(doc));
+        let short = move |at| length(at).try_into().unwrap_or(u8::MAX);
+        let is_text = self.mapping.field(field).kind == FieldType::Text;
+        is_text.then(|| (0..self.order.len()).map(short).collect())
     }
 
     fn keyword(self, sink: &mut Sink<'a>, field: FieldId, ordinals: OrdinalMap) -> LaneId {
@@ -203,7 +211,10 @@ impl<'a> Plan<'a> {
     }
 
     fn stored(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<StoredLayout> {
-        let text = self.by_doc(|part| part.stored(field), |stored, doc| stored.get(doc));
+        let text = self.by_doc(
+            |part| part.stored(field),
+            |stored, doc| stored.get(doc, &mut Vec::new()).to_vec(),
+        );
         let compressor = learn(self.order.len(), &text);
         let mut texts = sink.strings();
         for text in (0..self.order.len()).map(text) {

@@ -110,16 +110,16 @@ fn check_numbers(numbers: Numbers<'_>, values: &[&Value]) {
         };
         assert!(!numbers.is_narrow() || i128::from(gathered[doc.index()]) == expected);
         assert!(numbers.bounds().contains(&expected));
-        assert!(numbers.block_bounds(doc.0 / Numbers::BLOCK_DOCS).contains(&expected));
+        assert!(numbers.zone_bounds(doc.0 / Numbers::ZONE_DOCS).contains(&expected));
     }
     let is_narrow = expected.iter().flatten().all(|&number| i64::try_from(number).is_ok());
     assert_eq!(numbers.is_narrow(), is_narrow);
-    for (block, expected) in (0..).zip(expected.chunks(Numbers::BLOCK_DOCS as usize)) {
+    for (block, expected) in (0..).zip(expected.chunks(Numbers::ZONE_DOCS as usize)) {
         match (expected.iter().flatten().min(), expected.iter().flatten().max()) {
             (Some(&least), Some(&most)) => {
-                assert!(!is_narrow || numbers.block_bounds(block) == (least..=most));
+                assert!(!is_narrow || numbers.zone_bounds(block) == (least..=most));
             }
-            _ => assert!(numbers.block_bounds(block).is_empty()),
+            _ => assert!(numbers.zone_bounds(block).is_empty()),
         }
     }
     let ends: Vec<_> = expected.iter().flatten().copied().take(3).chain(edges()).collect();

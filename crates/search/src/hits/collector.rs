@@ -1,0 +1,216 @@
+//! Keeping the best hits so far.
+//!
+//! A doc is first kept as a *contender*, by its rank alone, and most are pushed out again before
+//! anything else of them is read. Labels are written at the end, or when so many contenders tie that
+//! they could not all be kept.
+
+use std::hint::black_box;
+
+use snapdex_query::Request;
+use snapdex_schema::{Mapping, Result};
+use snapdex_segment::{Doc, View};
+
+use super::rank::Ranking;
+use super::source::write_sources;
+use super::values::SortValues;
+use super::wanted;
+use crate::deadline::Deadline;
+use crate::label::Label;
+use crate::round::{Hit, Hits};
+
+/// How many contenders may tie before they are told apart.
+const MOST_TIES: usize = 512;
+
+/// The best hits so far.
+pub(crate) struct Collector<'a> {
+    request: &'a Request,
+    mapping: &'a Mapping,
+    pub(super) ranking: Ranking<'a>,
+    total: u64,
+    max_score: Option<f32>,
+    contenders: Best<'a, i64>,
+    labelled: Best<'a, Label>,
+    after: Option<(i64, Label)>,
+    ranks: Vec<i64>,
+}
+
+/// A doc of some part.
+#[derive(Clone, Copy)]
+struct Found<'a> {
+    view: &'a View,
+    doc: Doc,
+    score: f32,
+}
+
+/// The docs that come first by some order, and any that tie with the last of them.
+struct Best<'a, Order> {
+    wanted: usize,
+    kept: Vec<(Order, Found<'a>)>,
+    /// How many may be kept before the worst are dropped.
+    room: usize,
+    /// Enough docs have been seen that are no worse than this.
+    worst: Option<Order>,
+}
+
+impl<'a> Collector<'a> {
+    pub fn new(request: &'a Request, mapping: &'a Mapping) -> Self {
+        let ranking = Ranking::of(request);
+        let after = request.search_after.as_ref().map(|values| {
+            let mut label = Label::default();
+            for (key, value) in request.sort.iter().zip(values) {
+                label.push_scalar(value.as_ref(), key.descending, key.nulls);
+            }
+            (ranking.of_scalar(values.first().and_then(Option::as_ref)), label)
+        });
+        let (contenders, labelled) = (Best::new(wanted(request)), Best::new(wanted(request)));
+        let (total, max_score, ranks) = Default::default();
+        Collector {
+            request,
+            mapping,
+            ranking,
+            total,
+            max_score,
+            contenders,
+            labelled,
+            after,
+            ranks,
+        }
+    }
+
+    /// Counts matches towards the total.
+    pub fn count(&mut self, matches: u64) {
+        self.total += matches;
+    }
+
+    /// No doc with a higher rank than this is a hit. `None` until enough docs have been offered.
+    pub(super) fn worst_rank(&mut self) -> Option<i64> {
+        // Waiting for a few more keeps the cost of dropping them constant for each.
+        if self.contenders.kept.len() + self.contenders.room / 3 >= self.contenders.room {
+            self.contenders.drop_worst();
+        }
+        self.contenders.worst
+    }
+
+    /// Considers a block of one part's matches, with their scores.
+    pub(super) fn offer(
+        &mut self,
+        view: &'a View,
+        part: &SortValues,
+        docs: &[Doc],
+        scores: &[f32],
+    ) {
+        if self.request.max_score {
+            self.max_score = scores.iter().copied().chain(self.max_score).reduce(f32::max);
+        }
+        let mut ranks = std::mem::take(&mut self.ranks);
+        self.ranking.rank(part, docs, scores, &mut ranks);
+        let mut worst = self.contenders.worst.unwrap_or(i64::MAX);
+        for (at, &rank) in ranks.iter().enumerate() {
+            if rank <= worst {
+                self.admit(part, rank, Found { view, doc: docs[at], score: scores[at] });
+                worst = self.contenders.worst.unwrap_or(i64::MAX);
+            }
+        }
+        self.ranks = ranks;
+    }
+
+    fn admit(&mut self, part: &SortValues, rank: i64, found: Found<'a>) {
+        match &self.after {
+            Some((after, _)) if rank < *after => {}
+            // It may be on an earlier page, so it must not push any contender out.
+            Some((after, _)) if rank == *after => self.label(part, found),
+            _ => self.contenders.push(rank, found),
+        }
+        self.settle_ties(found.view, part, 2);
+    }
+
+    /// Ends the offers of one part.
+    pub(super) fn leave(&mut self, view: &View, part: &SortValues) {
+        self.settle_ties(view, part, 1);
+    }
+
+    /// Labels the part's contenders that tie for last, if there are too many by some factor. The
+    /// better ones stay, since it is by them that the worst rank will improve.
+    fn settle_ties(&mut self, view: &View, part: &SortValues, factor: usize) {
+        if self.contenders.kept.len() > factor * (2 * self.contenders.wanted + MOST_TIES) {
+            self.contenders.drop_worst();
+            let worst = self.contenders.worst;
+            self.label_part(view, part, |rank| Some(rank) == worst);
+        }
+    }
+
+    /// Labels some of one part's contenders. Others' wait, since a search opens one part at a time.
+    fn label_part(&mut self, view: &View, part: &SortValues, is_chosen: impl Fn(i64) -> bool) {
+        let kept = &mut self.contenders.kept;
+        let others = kept.iter().rposition(|(_, found)| !std::ptr::eq(found.view, view));
+        let own = others.map_or(0, |last| last + 1)..;
+        let own: Vec<_> = kept.extract_if(own, |(rank, _)| is_chosen(*rank)).collect();
+        // A loop that only loads lets the cache misses overlap.
+        own.iter().for_each(|(_, found)| _ = black_box(part.keys.get(found.doc)));
+        own.into_iter().for_each(|(_, found)| self.label(part, found));
+    }
+
+    fn label(&mut self, part: &SortValues, found: Found<'a>) {
+        let mut label = part.label(found.doc, found.score);
+        if self.after.as_ref().is_none_or(|(_, after)| label > *after) {
+            part.push_key(&mut label, found.doc, false);
+            self.labelled.push(label, found);
+        }
+    }
+
+    pub fn finish(mut self, deadline: &Deadline) -> Result<Hits> {
+        self.contenders.drop_worst();
+        while let Some(&(_, Found { view, .. })) = self.contenders.kept.last() {
+            let reader = view.part().reader();
+            self.label_part(
+                view,
+                &SortValues::open(&self.request.sort, self.mapping, &reader),
+                |_| true,
+            );
+        }
+        self.labelled.drop_worst();
+        let mut kept = self.labelled.kept;
+        kept.sort_unstable_by_key(|(_, found)| std::ptr::from_ref(found.view));
+        let mut best = Vec::with_capacity(kept.len());
+        for of_part in kept.chunk_by(|a, b| std::ptr::eq(a.1.view, b.1.view)) {
+            let first = best.len();
+            best.extend(of_part.iter().map(|(label, found)| Hit {
+                label: label.into(),
+                score: found.score,
+                source: String::new(),
+            }));
+            if let Some(fields) = &self.request.source {
+                let (reader, hits) = (of_part[0].1.view.part().reader(), &mut best[first..]);
+                let docs: Vec<_> = of_part.iter().map(|(_, found)| found.doc).collect();
+                write_sources(fields, self.mapping, &reader, &docs, hits, deadline)?;
+            }
+        }
+        Ok(Hits { total: self.total, max_score: self.max_score, best })
+    }
+}
+
+impl<'a, Order: Ord + Clone> Best<'a, Order> {
+    fn new(wanted: usize) -> Self {
+        Best { wanted, kept: Vec::new(), room: 2 * wanted, worst: None }
+    }
+
+    fn push(&mut self, order: Order, found: Found<'a>) {
+        if self.worst.as_ref().is_none_or(|worst| order <= *worst) {
+            self.kept.push((order, found));
+            if self.kept.len() >= self.room {
+                self.drop_worst();
+            }
+        }
+    }
+
+    /// Those that stay keep their order, and so each part's stay together.
+    fn drop_worst(&mut self) {
+        if let Some(last) = self.wanted.checked_sub(1).filter(|&at| at < self.kept.len()) {
+            let mut orders: Vec<_> = self.kept.iter().map(|(order, _)| order).collect();
+            let worst = Order::clone(orders.select_nth_unstable(last).1);
+            self.kept.retain(|(order, _)| *order <= worst);
+            self.room = 2 * self.kept.len();
+            self.worst = Some(worst);
+        }
+    }
+}

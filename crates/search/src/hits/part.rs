@@ -1,0 +1,140 @@
+//! Offering one part's matches as hits, without looking at those that cannot be.
+
+use snapdex_query::{Query, Request};
+use snapdex_schema::Result;
+use snapdex_segment::{Doc, Numbers, View};
+
+use super::collector::Collector;
+use super::rank::Ranking;
+use super::values::SortValues;
+use super::wanted;
+use crate::column::{Column, NumberColumn};
+use crate::deadline::Deadline;
+use crate::docs::{BLOCK_DOCS, DocSet};
+use crate::matching::Compiler;
+use crate::scoring::{Prospects, Scorer, Weights, needs_scores};
+
+/// Bounds are worth reading only if there are this many matches for each that must be read.
+const MATCHES_A_ZONE: u64 = 4;
+/// Prospects come from postings, and are worth it unless there are this many times fewer matches.
+const POSTINGS_A_MATCH: u64 = 4;
+/// Fewer matches than this are simply all offered.
+const FEW_MATCHES: u64 = 256;
+
+/// Offers the collector those of `matches` that might be hits.
+pub(crate) fn offer_part<'a>(
+    request: &Request,
+    weights: &Weights,
+    part: Compiler,
+    view: &'a View,
+    matches: &DocSet,
+    hits: &mut Collector<'a>,
+) -> Result<()> {
+    let scored = if needs_scores(request) { &request.query } else { &Query::All };
+    let values = SortValues::open(&request.sort, part.mapping, part.reader);
+    let (scorer, ranking) = (Scorer::new(scored, weights, part)?, hits.ranking);
+    let (deadline, scores) = (part.deadline, Vec::new());
+    let mut offers = Offers { view, values: &values, matches, scorer, scores, hits, deadline };
+    let count = matches.len();
+    let prospects = || {
+        Some(Prospects::new(scored, weights, part))
+            .filter(|it| it.postings() <= count * POSTINGS_A_MATCH)
+    };
+    if count >= FEW_MATCHES
+        && !needs_scores(request)
+        && let Some(Column::Numbers(column)) = ranking.column(&values)
+        && offers.zones().len() as u64 <= count / MATCHES_A_ZONE
+    {
+        offers.best_zones_first(column, wanted(request))?;
+    } else if count >= FEW_MATCHES
+        && ranking.is_by_best_score()
+        && let Some(prospects) = prospects()
+    {
+        offers.only_prospects(prospects)?;
+    } else {
+        matches.each_block(deadline, |docs| offers.offer(docs))?;
+    }
+    offers.hits.leave(view, &values);
+    Ok(())
+}
+
+/// One part's matches on their way to the collector.
+struct Offers<'a, 'p, 'v> {
+    view: &'a View,
+    values: &'p SortValues<'v>,
+    matches: &'p DocSet,
+    scorer: Scorer<'p>,
+    scores: Vec<f32>,
+    hits: &'p mut Collector<'a>,
+    deadline: &'p Deadline,
+}
+
+impl Offers<'_, '_, '_> {
+    fn offer(&mut self, docs: &[Doc]) -> Result<()> {
+        self.scorer.score(docs, &mut self.scores);
+        self.hits.offer(self.view, self.values, docs, &self.scores);
+        Ok(())
+    }
+
+    /// Offers every match until a score is known that a hit needs, and then only the prospects.
+    fn only_prospects(&mut self, mut prospects: Prospects) -> Result<()> {
+        let (mut from, mut docs) = (Doc(0), Vec::new());
+        while !self.least_score().is_some_and(|least| prospects.has_all_that_reach(least)) {
+            self.matches.next_docs(from, FEW_MATCHES as usize, &mut docs);
+            let Some(last) = docs.last() else { return Ok(()) };
+            from = Doc(last.0 + 1);
+            self.deadline.spend(docs.len())?;
+            self.offer(&docs)?;
+        }
+        prospects.begin_at(from);
+        while let Some(least) = self.least_score()
+            && prospects.next(least, &mut docs, self.deadline)?
+        {
+            // Few reach the score, so it is cheaper to ask which are matches afterwards.
+            self.scorer.score(&docs, &mut self.scores);
+            for (&doc, &score) in docs.iter().zip(&self.scores) {
+                if score >= least && self.matches.contains(doc) {
+                    self.hits.offer(self.view, self.values, &[doc], &[score]);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn least_score(&mut self) -> Option<f32> {
+        Some(Ranking::score_of(self.hits.worst_rank()?))
+    }
+
+    /// The zones from the first match to the last.
+    fn zones(&self) -> std::ops::Range<u32> {
+        let reach = self.matches.reach();
+        reach.start.0 / Numbers::ZONE_DOCS..reach.end.0.div_ceil(Numbers::ZONE_DOCS)
+    }
+
+    /// Offers the zones with the best bounds, in ever larger batches, until the rest are too poor.
+    fn best_zones_first(&mut self, column: &NumberColumn, wanted: usize) -> Result<()> {
+        let ranking = self.hits.ranking;
+        let best_rank = |zone| column.extremes(zone).map(|it| ranking.of_number(it)).min();
+        let mut zones: Vec<_> = self.zones().filter_map(|at| Some((best_rank(at)?, at))).collect();
+        let (mut batch, mut docs) = (wanted.div_ceil(2), Vec::new());
+        loop {
+            let worst = self.hits.worst_rank().unwrap_or(i64::MAX);
+            zones.retain(|&(rank, _)| rank <= worst);
+            self.deadline.spend(zones.len())?;
+            let Some(last) = batch.min(zones.len()).checked_sub(1) else { return Ok(()) };
+            zones.select_nth_unstable(last);
+            zones[..=last].sort_unstable_by_key(|&(_, zone)| zone);
+            for some in zones[..=last].chunks(BLOCK_DOCS / Numbers::ZONE_DOCS as usize) {
+                docs.clear();
+                for &(_, zone) in some {
+                    let [start, end] = [zone, zone + 1].map(|at| Doc(at * Numbers::ZONE_DOCS));
+                    self.matches.push_docs(&mut docs, start..end);
+                }
+                self.deadline.spend(docs.len())?;
+                self.offer(&docs)?;
+            }
+            zones.drain(..=last);
+            batch += batch.div_ceil(2);
+        }
+    }
+}

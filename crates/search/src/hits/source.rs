@@ -1,0 +1,62 @@
+//! The `_source` of hits, put together from the columns.
+
+use snapdex_query::iso_8601;
+use snapdex_schema::{FieldId, FieldType, Mapping, Result, Value};
+use snapdex_segment::{Cell, Doc, Reader};
+
+use crate::deadline::Deadline;
+use crate::round::Hit;
+use crate::text::{Json, double_text, number_text};
+
+/// How many rows' values are brought into the cache together.
+const AT_ONCE: usize = 64;
+
+/// Gives each of some hits of one part the chosen fields of its doc.
+pub(super) fn write_sources(
+    fields: &[FieldId],
+    mapping: &Mapping,
+    reader: &Reader,
+    docs: &[Doc],
+    hits: &mut [Hit],
+    deadline: &Deadline,
+) -> Result<()> {
+    let columns: Vec<_> = fields.iter().map(|&id| (mapping.field(id), reader.cells(id))).collect();
+    let (mut buffer, mut size_bytes) = (Vec::new(), 32 * fields.len());
+    for (docs, hits) in docs.chunks(AT_ONCE).zip(hits.chunks_mut(AT_ONCE)) {
+        deadline.spend(64 * docs.len())?;
+        columns.iter().for_each(|(_, cells)| cells.warm(docs.iter().copied()));
+        for (&doc, hit) in docs.iter().zip(hits) {
+            let mut json = Json::with_capacity(size_bytes);
+            json.object(|json| {
+                for (field, cells) in &columns {
+                    write_cell(json.name(&field.name), cells.get(doc, &mut buffer), field.kind);
+                }
+            });
+            hit.source = json.finish();
+            size_bytes = hit.source.len() + hit.source.len() / 2;
+        }
+    }
+    Ok(())
+}
+
+fn write_cell(
+    json: &mut Json,
+    cell: Cell<impl Iterator<Item = Option<impl AsRef<str>>>>,
+    field: FieldType,
+) {
+    match cell {
+        Cell::Text(text) => json.string(&text),
+        Cell::Array(texts) => json.array(|json| {
+            texts.for_each(|text| match text {
+                Some(text) => json.string(text.as_ref()),
+                None => json.text("null"),
+            });
+        }),
+        Cell::Plain(Value::Bool(flag)) => json.text(if flag { "true" } else { "false" }),
+        Cell::Plain(Value::Int(number)) => json.integer(number),
+        Cell::Plain(Value::Double(double)) => json.number(&double_text(double)),
+        Cell::Plain(Value::Decimal(units)) => json.text(&number_text(units, field)),
+        Cell::Plain(Value::Date(micros)) => json.string(&iso_8601(micros)),
+        Cell::Plain(_) => json.text("null"),
+    }
+}

@@ -1,0 +1,171 @@
+//! The two loops between bitmaps and lists of docs, which every match goes through.
+//!
+//! Each is written twice: plainly, and for processors that have AVX-512, whose *compress* turns a
+//! mask into a list in one step. The choice is made as the program runs.
+
+use std::sync::Arc;
+
+use crate::ids::Doc;
+
+pub(crate) const PAGE_WORDS: usize = 512;
+pub(crate) const PAGE_DOCS: usize = 64 * PAGE_WORDS;
+
+/// A piece of a view's bitmap.
+pub(crate) type Page = [u64; PAGE_WORDS];
+
+/// Appends the docs that some words of a bitmap stand for. The first bit is `first`.
+pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
+    #[cfg(target_arch = "x86_64")]
+    if wide::is_available() {
+        // SAFETY: the processor has what the function needs.
+        return unsafe { wide::push_bits(docs, first, words) };
+    }
+    plain::push_bits(docs, first, words);
+}
+
+/// Moves the docs whose bits are set to the front, and says how many they are. They must ascend.
+pub(crate) fn sift(pages: &[Arc<Page>], docs: &mut [Doc]) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    if wide::is_available() {
+        // SAFETY: the processor has what the function needs.
+        return unsafe { wide::sift(pages, docs) };
+    }
+    plain::sift(pages, docs, 0..docs.len(), 0)
+}
+
+mod plain {
+    use std::ops::Range;
+
+    use super::{Arc, Doc, PAGE_DOCS, Page};
+
+    pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
+        for (&word, first) in words.iter().zip((first.0..).step_by(64)) {
+            push_word(docs, first, word);
+        }
+    }
+
+    #[inline(always)]
+    pub fn push_word(docs: &mut Vec<Doc>, first: u32, mut word: u64) {
+        docs.extend((0..word.count_ones()).map(|_| {
+            let bit = word.trailing_zeros();
+            word &= word - 1;
+            Doc(first + bit)
+        }));
+    }
+
+    /// Sifts the docs at some places, and puts them behind the `kept` that are at the front.
+    #[inline(always)]
+    pub fn sift(pages: &[Arc<Page>], docs: &mut [Doc], at: Range<usize>, mut kept: usize) -> usize {
+        for at in at {
+            let doc = docs[at];
+            let page = pages.get(doc.index() / PAGE_DOCS);
+            let word = page.map_or(0, |page| page[doc.index() % PAGE_DOCS / 64]);
+            docs[kept] = doc;
+            kept += (word >> (doc.0 % 64) & 1) as usize;
+        }
+        kept
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod wide {
+    use std::arch::x86_64::*;
+
+    use super::{Arc, Doc, PAGE_DOCS, Page, plain};
+
+    const LANES: usize = 16;
+    /// A word with no more bits than this is quicker taken a bit at a time.
+    const FEW_BITS: u32 = 3;
+
+    #[inline]
+    pub fn is_available() -> bool {
+        is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("bmi2")
+    }
+
+    #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
+    pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
+        let steps = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+        for (&word, first) in words.iter().zip((first.0..).step_by(64)) {
+            if word.count_ones() <= FEW_BITS {
+                plain::push_word(docs, first, word);
+                continue;
+            }
+            docs.reserve(64);
+            for shift in (0..64).step_by(LANES) {
+                let all = _mm512_add_epi32(steps, _mm512_set1_epi32((first + shift) as i32));
+                let mask = (word >> shift) as u16;
+                let chosen = _mm512_maskz_compress_epi32(mask, all);
+                // SAFETY: there was room for 64 docs, and at most 48 have been added since. The new
+                // length takes in only lanes that were just stored.
+                unsafe {
+                    _mm512_storeu_si512(docs.as_mut_ptr().add(docs.len()).cast(), chosen);
+                    docs.set_len(docs.len() + mask.count_ones() as usize);
+                }
+            }
+        }
+    }
+
+    #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
+    pub fn sift(pages: &[Arc<Page>], docs: &mut [Doc]) -> usize {
+        let (mut kept, whole) = (0, docs.len() / LANES * LANES);
+        for at in (0..whole).step_by(LANES) {
+            let [first, last] = [docs[at], docs[at + LANES - 1]].map(|doc| doc.index() / PAGE_DOCS);
+            let Some(page) = pages.get(first).filter(|_| first == last) else {
+                kept = plain::sift(pages, docs, at..at + LANES, kept);
+                continue;
+            };
+            let all: __m512i =
+                bytemuck::pod_read_unaligned(bytemuck::cast_slice(&docs[at..][..LANES]));
+            let in_page = _mm512_and_si512(all, _mm512_set1_epi32(PAGE_DOCS as i32 - 1));
+            // SAFETY: whatever the docs are, a 32nd of a place in the page is one of its halves of words.
+            let halves = unsafe {
+                _mm512_i32gather_epi32::<4>(_mm512_srli_epi32::<5>(in_page), page.as_ptr().cast())
+            };
+            let mask = _mm512_test_epi32_mask(_mm512_rorv_epi32(halves, all), _mm512_set1_epi32(1));
+            let chosen: [Doc; LANES] = bytemuck::cast(_mm512_maskz_compress_epi32(mask, all));
+            docs[kept..][..LANES].copy_from_slice(&chosen);
+            kept += mask.count_ones() as usize;
+        }
+        plain::sift(pages, docs, whole..docs.len(), kept)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::{btree_set, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn word() -> impl Strategy<Value = u64> {
+        prop_oneof![Just(0), Just(u64::MAX), any::<u64>(), (0..64).prop_map(|bit| 5u64 << bit)]
+    }
+
+    proptest! {
+        #[test]
+        fn bits_become_their_docs(words in vec(word(), 0..20), first in 0..1000u32) {
+            let is_set = |bit: &u32| words[*bit as usize / 64] >> (bit % 64) & 1 == 1;
+            let bits = (0..64 * words.len() as u32).filter(is_set);
+            let expected: Vec<_> = [Doc(7)].into_iter().chain(bits.map(|bit| Doc(first + bit))).collect();
+            for push in [push_bits, plain::push_bits] {
+                let mut docs = vec![Doc(7)];
+                push(&mut docs, Doc(first), &words);
+                prop_assert_eq!(&docs, &expected);
+            }
+        }
+
+        #[test]
+        fn sifting_keeps_the_docs_whose_bits_are_set(
+            words in vec(word(), 2 * PAGE_WORDS),
+            docs in btree_set((0..3 * PAGE_DOCS as u32).prop_map(Doc), 0..200),
+        ) {
+            let pages: Vec<_> = words.as_chunks().0.iter().copied().map(Arc::new).collect();
+            let is_set = |doc: &Doc| words.get(doc.index() / 64).is_some_and(|word| word >> (doc.0 % 64) & 1 == 1);
+            let expected: Vec<_> = docs.iter().copied().filter(is_set).collect();
+            let [mut chosen, mut plainly] = [(); 2].map(|()| Vec::from_iter(docs.iter().copied()));
+            let kept = [sift(&pages, &mut chosen), plain::sift(&pages, &mut plainly, 0..docs.len(), 0)];
+            prop_assert_eq!(&chosen[..kept[0]], &expected);
+            prop_assert_eq!(&plainly[..kept[1]], &expected);
+        }
+    }
+}
