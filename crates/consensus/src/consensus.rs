@@ -22,7 +22,7 @@ use crate::driver::{self, Hosted, Inbox, Input, Seat, Surroundings};
 use crate::events;
 use crate::group::{Events, Group};
 use crate::member::{Member, Setup, Stored, TICK_MS};
-use crate::transfer::{self, Exporter, Fetcher};
+use crate::transfer::{self, Exporter, Fetcher, Patience};
 use crate::types::{Error, GroupId, Options, Origin};
 
 /// Time for a heartbeat to say what every member has, and for the cuts that follow to be written.
@@ -71,7 +71,8 @@ impl Consensus {
         make_durably(&dir.join("log")).map_err(failed)?;
         let disk = Disk::open(&dir.join("log"))?;
         let (fetcher, exporter) =
-            transfer::open(&dir.join("transfer"), network.clone()).map_err(failed)?;
+            transfer::open(&dir.join("transfer"), network.clone(), Patience::default())
+                .map_err(failed)?;
         fetcher.throttle.set(options.copy_bytes_a_second);
         exporter.throttle.set(options.copy_bytes_a_second);
         let (inbox, inputs) = Inbox::new();

@@ -24,7 +24,8 @@ pub struct Options {
     pub return_to_preferred: bool,
     /// How much of each group's log is kept behind its checkpoint, while some member lacks it.
     pub slack_bytes: u64,
-    /// How fast checkpoints may be copied to this process, and how fast from it. 0 is no limit.
+    /// How fast checkpoints may be copied to this process, and how fast from it. 0 is no limit,
+    /// and less than 256 KiB counts as that.
     pub copy_bytes_a_second: u64,
 }
 

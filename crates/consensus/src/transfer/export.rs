@@ -7,27 +7,26 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_protocol::Router;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::messages::{CHUNK_BYTES, Chunk, Close, Offer, OfferedFile, Open, PROVIDE_TIMEOUT, Read};
+use super::messages::{Chunk, Close, Offer, OfferedFile, Open, Patience, Read};
 use super::scratch::Scratch;
 use super::throttle::Throttle;
 use crate::types::GroupId;
 
-const MAX_TRANSFERS: usize = 64;
-/// A transfer from which nothing is read for a whole such period is given up.
-const IDLE_PERIOD: Duration = Duration::from_secs(60);
+/// More peers than this wait their turn.
+const TRANSFERS_AT_ONCE: usize = 16;
 
 /// A peer's wish for our checkpoint. Dropping it refuses, and the peer will ask again.
 pub struct Export {
     parent: PathBuf,
     at_least: u64,
+    slot: OwnedSemaphorePermit,
     reply: oneshot::Sender<io::Result<Held>>,
 }
 
@@ -36,10 +35,13 @@ struct Held {
     offer: Offer,
     links: Scratch,
     was_read: AtomicBool,
+    _slot: OwnedSemaphorePermit,
 }
 
 pub struct Exporter {
     dir: PathBuf,
+    patience: Patience,
+    slots: Arc<Semaphore>,
     transfers: Mutex<HashMap<u64, Arc<Held>>>,
     pub throttle: Throttle,
 }
@@ -53,11 +55,16 @@ impl Export {
     /// Offers the checkpoint at `index`. Its `files` must never change, and must have distinct
     /// names of letters, digits and `._-`. They may be deleted as soon as this returns.
     pub fn provide(self, index: u64, files: &[PathBuf]) {
-        let _ = self.reply.send(hold(&self.parent, index, files));
+        let _ = self.reply.send(hold(&self.parent, self.slot, index, files));
     }
 }
 
-fn hold(parent: &Path, index: u64, files: &[PathBuf]) -> io::Result<Held> {
+fn hold(
+    parent: &Path,
+    slot: OwnedSemaphorePermit,
+    index: u64,
+    files: &[PathBuf],
+) -> io::Result<Held> {
     let links = Scratch::new(parent)?;
     let mut offer = Offer { transfer: rand::random(), index, files: Vec::new() };
     for file in files {
@@ -66,23 +73,26 @@ fn hold(parent: &Path, index: u64, files: &[PathBuf]) -> io::Result<Held> {
         fs::hard_link(file, &link)?;
         offer.files.push(OfferedFile { name, size_bytes: link.metadata()?.len() });
     }
-    Ok(Held { offer, links, was_read: AtomicBool::new(false) })
+    Ok(Held { offer, links, was_read: AtomicBool::new(false), _slot: slot })
 }
 
 impl Held {
-    fn read(&self, file: usize, offset_bytes: u64) -> io::Result<Chunk> {
-        let file = self.offer.files.get(file).ok_or(io::ErrorKind::NotFound)?;
-        let mut data =
-            vec![0; file.size_bytes.saturating_sub(offset_bytes).min(CHUNK_BYTES) as usize];
+    fn read(&self, file: &OfferedFile, offset_bytes: u64) -> io::Result<Chunk> {
+        let mut data = vec![0; file.chunk_bytes(offset_bytes) as usize];
         File::open(self.links.path().join(&file.name))?.read_exact_at(&mut data, offset_bytes)?;
-        self.was_read.store(true, Relaxed);
-        Ok(Chunk { checksum: crc32fast::hash(&data), data: data.into() })
+        Ok(Chunk::of(data))
     }
 }
 
 impl Exporter {
-    pub fn new(dir: &Path) -> Self {
-        Exporter { dir: dir.into(), transfers: Mutex::default(), throttle: Throttle::default() }
+    pub fn new(dir: &Path, patience: Patience) -> Self {
+        Exporter {
+            dir: dir.into(),
+            patience,
+            slots: Semaphore::new(TRANSFERS_AT_ONCE).into(),
+            transfers: Mutex::default(),
+            throttle: Throttle::default(),
+        }
     }
 
     /// Serves peers, with `ask` to pass their wishes to the owners of the groups.
@@ -91,24 +101,25 @@ impl Exporter {
         router: Router,
         ask: impl Fn(GroupId, Export) + Send + Sync + 'static,
     ) -> Router {
-        let (opener, reader, closer) = (self.clone(), self.clone(), self.clone());
+        let (ask, closer) = (Arc::new(ask), self.clone());
         router
-            .request(move |Open { group, at_least }| {
-                let (reply, provided) = oneshot::channel();
-                if opener.transfers.lock().len() < MAX_TRANSFERS {
-                    ask(group, Export { parent: opener.dir.clone(), at_least, reply });
-                }
-                opener.clone().offer(provided)
-            })
-            .request(move |read: Read| reader.clone().read(read))
+            .request_with(self, move |exporter, open: Open| exporter.offer(open, ask.clone()))
+            .request_with(self, Exporter::read)
             .message(move |Close { transfer }| closer.close(transfer))
     }
 
     async fn offer(
         self: Arc<Self>,
-        provided: oneshot::Receiver<io::Result<Held>>,
+        Open { group, at_least }: Open,
+        ask: Arc<impl Fn(GroupId, Export)>,
     ) -> Result<Offer, String> {
-        let Ok(Ok(held)) = timeout(PROVIDE_TIMEOUT, provided).await else {
+        let providing = async {
+            let slot = self.slots.clone().acquire_owned().await.ok()?;
+            let (reply, provided) = oneshot::channel();
+            ask(group, Export { parent: self.dir.clone(), at_least, slot, reply });
+            provided.await.ok()
+        };
+        let Ok(Some(held)) = timeout(self.patience.provide, providing).await else {
             return Err("it has no checkpoint to offer just now".into());
         };
         let held = held.map_err(|error| format!("it cannot link its files: {error}"))?;
@@ -118,20 +129,23 @@ impl Exporter {
         Ok(offer)
     }
 
-    async fn read(self: Arc<Self>, read: Read) -> Result<Chunk, String> {
+    async fn read(self: Arc<Self>, read: Read) -> Result<Option<Chunk>, String> {
         let held = self.transfers.lock().get(&read.transfer).cloned();
         let held = held.ok_or("it has given up the transfer")?;
-        self.throttle.pass(CHUNK_BYTES).await;
-        let chunk = spawn_blocking(move || held.read(read.file, read.offset_bytes)).await;
-        chunk
-            .map_err(io::Error::other)
-            .flatten()
-            .map_err(|e| format!("it cannot read its file: {e}"))
+        let file = held.offer.files.get(read.file).ok_or("it has offered no such file")?.clone();
+        held.was_read.store(true, Relaxed);
+        let passing = self.throttle.pass(file.chunk_bytes(read.offset_bytes));
+        if timeout(self.patience.chunk / 4, passing).await.is_err() {
+            return Ok(None);
+        }
+        let chunk = spawn_blocking(move || held.read(&file, read.offset_bytes)).await;
+        let chunk = chunk.map_err(io::Error::other).flatten();
+        chunk.map(Some).map_err(|error| format!("it cannot read its file: {error}"))
     }
 
     async fn close_when_idle(self: Arc<Self>, transfer: u64) {
         loop {
-            sleep(IDLE_PERIOD).await;
+            sleep(self.patience.idle).await;
             let was_read = |held: &Arc<Held>| held.was_read.swap(false, Relaxed);
             if !self.transfers.lock().get(&transfer).is_some_and(was_read) {
                 return self.close(transfer);

@@ -10,15 +10,15 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::messages::{CHUNK_BYTES, Close, Offer, Open, PROVIDE_TIMEOUT, Read};
+use super::messages::{CHUNK_BYTES, Chunk, Close, Offer, Open, Patience, Read};
 use super::scratch::Scratch;
 use super::throttle::Throttle;
 use crate::types::{Error, GroupId};
 
 /// Transfers share connections and disks with the log, so only a few run at once.
 const TRANSFERS_AT_ONCE: usize = 4;
-const CHUNKS_AT_ONCE: usize = 4;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
+/// Of all transfers together.
+pub const CHUNKS_IN_FLIGHT: usize = 16;
 /// One huge fsync at the end would hold up the log's.
 const SYNC_EVERY_BYTES: u64 = 32 << 20;
 
@@ -36,6 +36,7 @@ pub struct Fetched {
 pub struct Fetcher {
     dir: PathBuf,
     network: Network,
+    patience: Patience,
     slots: Semaphore,
     pub throttle: Throttle,
 }
@@ -47,10 +48,11 @@ struct Transfer {
 }
 
 impl Fetcher {
-    pub fn new(dir: &Path, network: Network) -> Self {
+    pub fn new(dir: &Path, network: Network, patience: Patience) -> Self {
         Fetcher {
             dir: dir.into(),
             network,
+            patience,
             slots: Semaphore::new(TRANSFERS_AT_ONCE),
             throttle: Throttle::default(),
         }
@@ -63,7 +65,7 @@ impl Fetcher {
         at_least: u64,
     ) -> Result<Fetched, Error> {
         self.pull(from, Open { group, at_least }).await.map_err(|problem| Error::Fetch {
-            peer: self.network.cluster().name_of(from),
+            peer: self.network.name_of(from),
             reason: problem.to_string(),
         })
     }
@@ -71,7 +73,7 @@ impl Fetcher {
     async fn pull(&self, from: MemberId, open: Open) -> Result<Fetched, Problem> {
         let peer = self.network.peer(from).ok_or("it is not a member")?;
         let _slot = self.slots.acquire().await?;
-        let offer = call(&peer, &open, PROVIDE_TIMEOUT + CHUNK_TIMEOUT).await?;
+        let offer = call(&peer, &open, self.patience.provide + self.patience.chunk).await?;
         let transfer = Transfer { peer, offer };
         let Offer { index, files, .. } = &transfer.offer;
         transfer.offer.check()?;
@@ -80,30 +82,22 @@ impl Fetcher {
         }
         let scratch = Scratch::new(&self.dir)?;
         for file in 0..files.len() {
-            transfer.copy(file, scratch.path(), &self.throttle).await?;
+            self.copy(&transfer, file, scratch.path()).await?;
         }
         File::open(scratch.path()).await?.sync_all().await?;
         Ok(Fetched { dir: scratch.path().into(), index: *index, _scratch: scratch })
     }
-}
 
-impl Transfer {
-    async fn copy(&self, file: usize, dir: &Path, throttle: &Throttle) -> Result<(), Problem> {
-        let (transfer, offered) = (self.offer.transfer, &self.offer.files[file]);
+    async fn copy(&self, transfer: &Transfer, file: usize, dir: &Path) -> Result<(), Problem> {
+        let offered = &transfer.offer.files[file];
         let mut copy = File::create_new(dir.join(&offered.name)).await?;
-        let read = |offset_bytes: u64| async move {
-            throttle.pass((offered.size_bytes - offset_bytes).min(CHUNK_BYTES)).await;
-            (
-                offset_bytes,
-                call(&self.peer, &Read { transfer, file, offset_bytes }, CHUNK_TIMEOUT).await,
-            )
-        };
+        let read = |offset| async move { (offset, self.read(transfer, file, offset).await) };
         let offsets = (0..offered.size_bytes).step_by(CHUNK_BYTES as usize);
-        let mut chunks = stream::iter(offsets).map(read).buffered(CHUNKS_AT_ONCE);
+        let mut chunks =
+            stream::iter(offsets).map(read).buffered(CHUNKS_IN_FLIGHT / TRANSFERS_AT_ONCE);
         while let Some((offset, chunk)) = chunks.next().await {
-            let (chunk, expected) = (chunk?, (offered.size_bytes - offset).min(CHUNK_BYTES));
-            if chunk.data.len() as u64 != expected || crc32fast::hash(&chunk.data) != chunk.checksum
-            {
+            let (chunk, expected) = (chunk?, offered.chunk_bytes(offset));
+            if !chunk.is_sound(expected) {
                 return Err(format!("{} arrived damaged at byte {offset}", offered.name).into());
             }
             copy.write_all(&chunk.data).await?;
@@ -114,6 +108,22 @@ impl Transfer {
             }
         }
         Ok(copy.sync_all().await?)
+    }
+
+    async fn read(
+        &self,
+        transfer: &Transfer,
+        file: usize,
+        offset_bytes: u64,
+    ) -> Result<Chunk, Problem> {
+        let Transfer { peer, offer } = transfer;
+        self.throttle.pass(offer.files[file].chunk_bytes(offset_bytes)).await;
+        let read = Read { transfer: offer.transfer, file, offset_bytes };
+        loop {
+            if let Some(chunk) = call(peer, &read, self.patience.chunk).await? {
+                return Ok(chunk);
+            }
+        }
     }
 }
 

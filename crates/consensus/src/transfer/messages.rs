@@ -9,10 +9,26 @@ use snapdex_protocol::{Message, requests};
 
 use crate::types::GroupId;
 
-pub const CHUNK_BYTES: u64 = 1 << 20;
-/// How long the exporter's caller has to provide its files. It may have to write them first.
-pub const PROVIDE_TIMEOUT: Duration = Duration::from_secs(60);
+pub const CHUNK_BYTES: u64 = 256 << 10;
 const MAX_FILES: usize = 100_000;
+
+/// How long each side waits for the other.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    /// For the exporter to have room and its caller to provide files, which it may have to write.
+    pub provide: Duration,
+    /// For the answer to a [`Read`].
+    pub chunk: Duration,
+    /// For the next [`Read`]. A transfer is given up after a whole such period without one.
+    pub idle: Duration,
+}
+
+impl Default for Patience {
+    fn default() -> Self {
+        let [provide, chunk, idle] = [60, 20, 60].map(Duration::from_secs);
+        Patience { provide, chunk, idle }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Open {
@@ -33,6 +49,7 @@ pub struct OfferedFile {
     pub size_bytes: u64,
 }
 
+/// It is answered with no chunk if the exporter's throttle has held it back for long. Ask again.
 #[derive(Serialize, Deserialize)]
 pub struct Read {
     pub transfer: u64,
@@ -54,11 +71,28 @@ pub struct Close {
 
 requests! {
     Open = 101 => Result<Offer, String>;
-    Read = 102 => Result<Chunk, String>;
+    Read = 102 => Result<Option<Chunk>, String>;
 }
 
 impl Message for Close {
     const METHOD: u16 = 103;
+}
+
+impl Chunk {
+    pub fn of(data: Vec<u8>) -> Self {
+        Chunk { checksum: crc32fast::hash(&data), data: data.into() }
+    }
+
+    pub fn is_sound(&self, size_bytes: u64) -> bool {
+        self.data.len() as u64 == size_bytes && crc32fast::hash(&self.data) == self.checksum
+    }
+}
+
+impl OfferedFile {
+    /// The size of the chunk that starts at `offset_bytes`.
+    pub fn chunk_bytes(&self, offset_bytes: u64) -> u64 {
+        self.size_bytes.saturating_sub(offset_bytes).min(CHUNK_BYTES)
+    }
 }
 
 impl Offer {

@@ -11,11 +11,18 @@
 //!
 //! The receiver pulls, so it sets the pace and notices a stall. The hard links let the sender's
 //! caller merge and delete its files meanwhile. Nothing here survives a restart, or needs to.
+//!
+//! Copies must not crowd out Raft. A chunk is a reply, so it travels against the direction in which
+//! a connection carries Raft's messages, and never waits in front of one. It does share the wire and
+//! the disks, so a process has only a few copies and a few megabytes on their way, and each side has
+//! a throttle.
 
 mod export;
 mod fetch;
 mod messages;
 mod scratch;
+#[cfg(test)]
+mod tests;
 mod throttle;
 
 use std::io;
@@ -26,12 +33,17 @@ use snapdex_protocol::Network;
 
 pub use self::export::{Export, Exporter};
 pub use self::fetch::{Fetched, Fetcher};
+pub use self::messages::Patience;
 
 /// Prepares both sides to work in `dir`, which is emptied.
-pub fn open(dir: &Path, network: Network) -> io::Result<(Arc<Fetcher>, Arc<Exporter>)> {
+pub fn open(
+    dir: &Path,
+    network: Network,
+    patience: Patience,
+) -> io::Result<(Arc<Fetcher>, Arc<Exporter>)> {
     if dir.exists() {
         std::fs::remove_dir_all(dir)?;
     }
     std::fs::create_dir_all(dir)?;
-    Ok((Arc::new(Fetcher::new(dir, network)), Arc::new(Exporter::new(dir))))
+    Ok((Arc::new(Fetcher::new(dir, network, patience)), Arc::new(Exporter::new(dir, patience))))
 }

@@ -22,7 +22,9 @@ pub struct Harness {
     cluster: Cluster,
     /// Held throughout, so that nobody else takes a stopped member's port.
     listeners: Vec<std::net::TcpListener>,
-    options: Options,
+    /// How many of the processes, from the first, the group was made with.
+    founders: usize,
+    pub options: Options,
     root: TempDir,
 }
 
@@ -89,17 +91,24 @@ pub async fn until(what: &str, mut done: impl AsyncFnMut() -> bool) {
 impl Harness {
     /// Starts `size` members, which keep `slack_bytes` of log and leave the lead where it falls.
     pub fn new(size: usize, slack_bytes: u64) -> Harness {
-        let listeners: Vec<_> =
-            (0..size).map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        Harness::with_spares(size, 0, slack_bytes)
+    }
+
+    /// The same, with room for more processes, which do not run yet.
+    pub fn with_spares(size: usize, spares: usize, slack_bytes: u64) -> Harness {
+        let listeners: Vec<_> = (0..size + spares)
+            .map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap())
+            .collect();
         let member = |(at, listener): (usize, &std::net::TcpListener)| Member {
             name: format!("n{at}"),
             address: listener.local_addr().unwrap().to_string(),
         };
         let nodes = listeners.iter().enumerate().map(member).collect();
         let mut harness = Harness {
-            processes: (0..size).map(|_| None).collect(),
+            processes: (0..size + spares).map(|_| None).collect(),
             cluster: Cluster { name: "test".into(), nodes, stores: Vec::new() },
             listeners,
+            founders: size,
             options: Options { return_to_preferred: false, slack_bytes, ..Options::default() },
             root: TempDir::new().unwrap(),
         };
@@ -125,12 +134,16 @@ impl Harness {
     }
 
     pub fn start(&mut self, at: usize) {
+        self.start_as(at, Origin::Unknown);
+    }
+
+    pub fn start_as(&mut self, at: usize, origin: Origin) {
         let consensus = self.open(at).unwrap();
         let file = self.dir(at).join("state");
         let state = State { entries: read_checkpoint(&file), imports: 0, file };
         let applied = state.entries.len() as u64;
         let (group, events) =
-            consensus.join(GROUP, &self.members(), applied, Origin::Unknown).unwrap();
+            consensus.join(GROUP, &self.members()[..self.founders], applied, origin).unwrap();
         let listener = self.listeners[at].try_clone().unwrap();
         listener.set_nonblocking(true).unwrap();
         let (state, mut tasks) = (Arc::new(Mutex::new(state)), JoinSet::new());

@@ -1,6 +1,7 @@
 //! Whole members, with their threads, over real sockets and disks.
 
 mod harness;
+mod moves;
 
 use std::fs;
 use std::path::Path;
