@@ -6,6 +6,7 @@ mod cleanup;
 mod clients;
 mod command_line;
 mod differential;
+mod hedging;
 mod http;
 mod lost_disks;
 mod overload;

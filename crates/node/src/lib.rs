@@ -34,7 +34,7 @@ use tokio::runtime::Runtime;
 use crate::database::Database;
 use crate::map::MapMember;
 use crate::node::Node;
-use crate::search::{Coordinator, Executor};
+use crate::search::Coordinator;
 use crate::shards::Shards;
 
 /// What a node needs to start.
@@ -76,17 +76,16 @@ pub async fn run(config: Config) -> Result<()> {
 
     let shards_dir = folder.path().join("shards");
     let shards = Arc::new(Shards::new(shards_dir, me, consensus.clone(), database.clone(), cores));
-    let executor = Executor::new(shards.clone(), cores);
     let metrics = metrics::Metrics::default();
-    let coordinator = Coordinator {
+    let coordinator = Arc::new(Coordinator::new(
         me,
-        network: network.clone(),
-        database: database.clone(),
-        map: map.subscribe(),
-        executor,
-        in_flight: Default::default(),
-        restarts: metrics.restarts.clone(),
-    };
+        network.clone(),
+        database.clone(),
+        map.subscribe(),
+        shards.clone(),
+        cores,
+        &metrics,
+    )?);
     let node = Arc::new(Node { name, map_member, shards: shards.clone(), coordinator, metrics });
     tracing::info!("{} serves HTTP on {http}", node.name);
 
@@ -103,6 +102,7 @@ pub async fn run(config: Config) -> Result<()> {
         tokio::join!(
             shards.feed.follow(&database, metrics),
             coordinator.in_flight.renew(me, &database, &shards.cleanup),
+            coordinator.tell_when_busy(),
             map.follow(&network)
         );
         Ok(())

@@ -19,6 +19,8 @@ pub struct Metrics {
     searches: Family<[(&'static str, &'static str); 1], Counter>,
     search_seconds: Histogram,
     pub restarts: Counter,
+    pub hedges: Counter,
+    pub retries: Counter,
     feed_batches: Counter,
     feed_records: Counter,
     feed_bytes: Counter,
@@ -31,6 +33,8 @@ impl Default for Metrics {
             searches: Family::default(),
             search_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
             restarts: Counter::default(),
+            hedges: Counter::default(),
+            retries: Counter::default(),
             feed_batches: Counter::default(),
             feed_records: Counter::default(),
             feed_bytes: Counter::default(),
@@ -45,9 +49,13 @@ impl Metrics {
         let began = Instant::now();
         let result = search.await;
         let outcome = result.as_ref().map_or_else(|error| error.kind.name(), |_| "ok");
-        self.searches.get_or_create(&[("outcome", outcome)]).inc();
+        self.count_outcome(outcome);
         self.search_seconds.observe(began.elapsed().as_secs_f64());
         result
+    }
+
+    pub fn count_outcome(&self, outcome: &'static str) {
+        self.searches.get_or_create(&[("outcome", outcome)]).inc();
     }
 
     pub fn count_feed(&self, batch: &FeedBatch, deliveries: usize) {
@@ -69,6 +77,17 @@ impl Metrics {
         registry.register("search_seconds", "How long they took", self.search_seconds.clone());
         let overtaken = "Fresh searches that began again because cleanup overtook them";
         registry.register("search_restarts", overtaken, self.restarts.clone());
+        let (hedges, retries) = (self.hedges.clone(), self.retries.clone());
+        registry.register(
+            "search_hedges",
+            "Shares that were late, and went to a second node",
+            hedges,
+        );
+        registry.register(
+            "search_retries",
+            "Shares that failed, and were given out again",
+            retries,
+        );
         registry.register("feed_batches", "Batches of the feed", self.feed_batches.clone());
         registry.register("feed_records", "Records in those batches", self.feed_records.clone());
         registry.register("feed_bytes", "Size of those batches", self.feed_bytes.clone());

@@ -13,12 +13,12 @@ use snapdex_protocol::to_node::{
 use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_query::Body;
 use snapdex_schema::{ErrorKind, Result};
-use snapdex_search::Partial;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::map::MapMember;
 use crate::metrics::Metrics;
-use crate::search::{Coordinator, Deadline, SearchShare, Setback};
+use crate::search::{Coordinator, Deadline};
 use crate::shards::Shards;
 
 /// How long a replica may take to open, or to reach a position, before it is reported as it is.
@@ -29,14 +29,15 @@ pub struct Node {
     pub name: String,
     pub map_member: Option<MapMember>,
     pub shards: Arc<Shards>,
-    pub coordinator: Coordinator,
+    pub coordinator: Arc<Coordinator>,
     pub metrics: Metrics,
 }
 
 impl Node {
     /// Adds the answers to everything that links and other nodes ask.
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
-        router
+        self.coordinator
+            .routes(router)
             .request_with(self, Node::append)
             .request_with(self, Node::change_map)
             .request_with(self, Node::watch_map)
@@ -44,7 +45,6 @@ impl Node {
             .request_with(self, Node::clean_up)
             .request(async |Ping| ())
             .request_with(self, Node::search)
-            .request_with(self, Node::search_share)
     }
 
     /// The batch is proposed on the connection's own task, so that a stream's batches keep their
@@ -92,12 +92,19 @@ impl Node {
         }
     }
 
+    /// Sets memory aside for a search, or refuses it and counts that.
+    pub fn make_room(&self, body: &str) -> Result<SemaphorePermit<'_>> {
+        let room = self.coordinator.make_room(body.len());
+        room.inspect_err(|error| self.metrics.count_outcome(error.kind.name()))
+    }
+
     async fn search(self: Arc<Self>, search: Search) -> Result<String> {
         self.metrics.count_search(self.answer_for_sql(search)).await
     }
 
     async fn answer_for_sql(&self, search: Search) -> Result<String> {
         let Search { generation, body, snapshot } = search;
+        let _room = self.coordinator.make_room(body.len())?;
         let body = Body::parse(&body)?;
         if body.pit()?.is_some() {
             return Err(ErrorKind::Invalid.because(
@@ -108,11 +115,5 @@ impl Node {
         let deadline = Deadline::after(body.timeout()?);
         let answered = self.coordinator.search_at(generation, &body, snapshot, deadline).await?;
         Ok(answered.to_json(None))
-    }
-
-    async fn search_share(self: Arc<Self>, share: SearchShare) -> Result<Partial, Setback> {
-        let layout = self.coordinator.layout(share.generation, Deadline::after(Some(MOMENT))).await;
-        let layout = layout.map_err(|_| Setback::Behind(share.shards.clone()))?;
-        self.coordinator.executor.serve(share, layout).await
     }
 }

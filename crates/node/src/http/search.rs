@@ -18,6 +18,7 @@ const SEARCHES_AT_ONCE: usize = 8;
 
 pub async fn search(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let timeout = call.take_duration("timeout")?;
+    let _room = node.make_room(&call.body)?;
     let body = parse(&call.body, &call.parameters)?;
     let response = respond(&node, call.index.as_deref(), &body, timeout).await?;
     call.reply(response)
@@ -25,6 +26,7 @@ pub async fn search(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
 
 pub async fn count(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let deadline = Deadline::after(call.take_duration("timeout")?);
+    let _room = node.make_room(&call.body)?;
     let mut body = Body::parse(&call.body)?.into_count()?;
     set_parameters(&mut body, &call.parameters)?;
     let search = node.coordinator.search(call.index.as_deref(), &body, deadline);
@@ -38,6 +40,7 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: Call) -> Repl
     let began = Instant::now();
     let timeout = call.take_duration("timeout")?;
     call.take("max_concurrent_searches");
+    let _room = node.make_room(&call.body)?;
     let searches = split(&call)?;
 
     let one = |(header, body): (Header, String)| {

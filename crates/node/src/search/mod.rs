@@ -1,18 +1,24 @@
 //! A search, from a snapshot to a response.
 //!
 //! ```text
-//!   coordinator ── cover: one replica of each shard, on as few nodes as will do
+//!   coordinator ── cover: one replica of each shard, on few nodes, where the outlook is good
 //!        │
-//!        ├──► share on this node ──┐   each: prove every replica caught up, take its views, execute
+//!        ├──► share on this node ──┐   each: prove every replica caught up, wait for a core, execute
 //!        └──► share on another   ──┴─► gather; another round if scores or top terms need it
 //! ```
 //!
-//! Every replica gives the same answer at a snapshot, so when one is behind or gone the search
-//! simply starts again with another cover.
+//! Every replica gives the same answer at a snapshot, and keeps nothing between rounds. So a share
+//! may be given to another node at any moment, or to two at once.
 
 mod coordinator;
+mod cores;
 mod cover;
+mod crew;
+mod deadline;
+mod outlook;
+mod queue;
+mod rounds;
 mod share;
 
-pub use coordinator::{Coordinator, Deadline};
-pub use share::{Executor, SearchShare, Setback};
+pub use coordinator::Coordinator;
+pub use deadline::Deadline;

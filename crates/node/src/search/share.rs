@@ -1,42 +1,73 @@
 //! This node's share of a search: the proof, the views and the execution.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use foldhash::HashMap;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdex_index::{State, Unproven};
 use snapdex_mvcc::{Generation, ShardId, Snapshot};
 use snapdex_protocol::map::Layout;
-use snapdex_protocol::requests;
+use snapdex_protocol::{Message, requests};
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{Partial, Round};
 use snapdex_segment::{View, are_sound};
-use tokio::sync::Semaphore;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+use super::Deadline;
+use super::cores::{Cores, Turn};
 use crate::shards::Shards;
 
 /// How long a replica may take to catch up before the coordinator is told to look elsewhere.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// Searches that may wait for each core. Beyond this, refusing at once is kinder.
-const QUEUE_PER_CORE: usize = 512;
+
+/// Names one giving of a share to a node. It is drawn at random.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ErrandId(pub u64);
+
+/// What a share is run over.
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    pub generation: Generation,
+    pub shards: Vec<u16>,
+    pub snapshot: Arc<Snapshot>,
+    /// How long ago the search began.
+    pub age: Duration,
+    /// Only a search's first round is refused for overload, or the earlier ones would be wasted.
+    pub is_first_round: bool,
+}
 
 /// Asks a node for one round over some of its shards.
 #[derive(Serialize, Deserialize)]
 pub struct SearchShare {
-    pub generation: Generation,
-    pub shards: Vec<u16>,
-    pub snapshot: Snapshot,
+    pub errand: ErrandId,
+    pub order: Order,
     /// The request's JSON, which the node parses within the same limits as the coordinator did.
-    pub body: String,
+    pub body: Arc<str>,
     pub now_micros: i64,
     pub round: Round,
     pub timeout: Duration,
 }
 
+/// Asks whether a share is past its proofs, and so needs only a core.
+#[derive(Serialize, Deserialize)]
+pub struct IsUnderWay(pub ErrandId);
+
+/// Says that a share's result is no longer wanted.
+#[derive(Serialize, Deserialize)]
+pub struct CallOff(pub ErrandId);
+
 requests! {
     SearchShare = 40 => Result<Partial, Setback>;
+    IsUnderWay = 58 => bool;
+}
+
+impl Message for CallOff {
+    const METHOD: u16 = 57;
 }
 
 /// Why a share has no result.
@@ -44,6 +75,8 @@ requests! {
 pub enum Setback {
     /// These shards have not proved that they are caught up. Other replicas may.
     Behind(Vec<u16>),
+    /// This shard's replica has stopped answering. The search fails if they all have.
+    Broken(u16, Error),
     /// The search has failed.
     Failed(Error),
 }
@@ -54,81 +87,113 @@ impl From<Error> for Setback {
     }
 }
 
-/// Runs searches over this node's replicas, one to a core.
+/// Runs searches over this node's replicas.
 pub struct Executor {
     shards: Arc<Shards>,
-    cores: Arc<Semaphore>,
-    queue: Semaphore,
+    pub(super) cores: Cores,
+    /// The shares that other nodes wait for.
+    errands: Mutex<HashMap<ErrandId, Arc<Errand>>>,
+}
+
+#[derive(Default)]
+struct Errand {
+    is_under_way: AtomicBool,
+    called_off: Notify,
 }
 
 impl Executor {
-    pub fn new(shards: Arc<Shards>, cores: usize) -> Self {
-        let queue = Semaphore::new(QUEUE_PER_CORE * cores);
-        Executor { shards, cores: Arc::new(Semaphore::new(cores)), queue }
+    pub fn new(shards: Arc<Shards>, cores: usize) -> std::io::Result<Self> {
+        Ok(Executor { shards, cores: Cores::new(cores)?, errands: Mutex::default() })
     }
 
     /// Whether this node's replica of `shard` is likely to answer promptly.
-    pub fn seems_current(&self, shard: ShardId) -> bool {
+    pub(super) fn seems_current(&self, shard: ShardId) -> bool {
         self.shards.get(shard).is_some_and(|hosted| hosted.seems_current())
     }
 
-    /// Answers another node's coordinator.
-    pub async fn serve(&self, share: SearchShare, layout: Arc<Layout>) -> Result<Partial, Setback> {
-        let SearchShare { generation, shards, snapshot, body, now_micros, round, timeout } = share;
-        let deadline = super::Deadline::after(Some(timeout)).instant().into_std();
-        self.run(generation, &shards, Arc::new(snapshot), move |views| {
-            let mapping = &layout.definition.mapping;
-            let request = Request::parse(&Body::parse(&body)?, mapping, now_micros)?;
-            snapdex_search::execute(&request, mapping, &round, views, deadline)
-        })
-        .await
+    /// Answers another node's coordinator. `layout` is awaited here, so that it can be called off.
+    pub(super) async fn serve(
+        &self,
+        share: SearchShare,
+        layout: impl Future<Output = Option<Arc<Layout>>>,
+    ) -> Result<Partial, Setback> {
+        let SearchShare { errand: id, order, body, now_micros, round, timeout } = share;
+        let errand = Arc::new(Errand::default());
+        self.errands.lock().insert(id, errand.clone());
+        let behind = || Setback::Behind(order.shards.clone());
+        let running = async {
+            let layout = layout.await.ok_or_else(behind)?;
+            let work = move |views: &[View], turn| {
+                let mapping = &layout.definition.mapping;
+                let request = Request::parse(&Body::parse(&body)?, mapping, now_micros)?;
+                snapdex_search::execute(&request, mapping, &round, views, turn)
+            };
+            self.run(&order, &errand.is_under_way, work).await
+        };
+        let result = tokio::select! {
+            biased;
+            result = timeout_at(Deadline::after(Some(timeout)).instant(), running) => result.ok(),
+            () = errand.called_off.notified() => None,
+        };
+        self.errands.lock().remove(&id);
+        result.ok_or_else(behind)?
     }
 
-    /// Runs `work` over what `snapshot` sees in all of `shards`, or not at all.
-    pub async fn run<T: Send + 'static>(
-        &self,
-        generation: Generation,
-        shards: &[u16],
-        snapshot: Arc<Snapshot>,
-        work: impl FnOnce(&[View]) -> Result<T> + Send + 'static,
-    ) -> Result<T, Setback> {
-        let _place = self.queue.try_acquire().map_err(|_| {
-            ErrorKind::Overloaded.because("too many searches are waiting; try again shortly")
-        })?;
+    pub(super) fn is_under_way(&self, id: ErrandId) -> bool {
+        self.errands.lock().get(&id).is_some_and(|errand| errand.is_under_way.load(Relaxed))
+    }
 
+    pub(super) fn call_off(&self, id: ErrandId) {
+        self.errands.lock().get(&id).inspect(|errand| errand.called_off.notify_one());
+    }
+
+    /// Runs `work` over what the snapshot sees in all of the order's shards, or not at all.
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        order: &Order,
+        is_under_way: &AtomicBool,
+        work: impl FnOnce(&[View], Turn) -> Result<T> + Send + 'static,
+    ) -> Result<T, Setback> {
+        let states = Arc::new(self.prove(order).await?);
+        expect_sound(&order.shards, &states)?;
+        if order.is_first_round {
+            self.cores.admit()?;
+        }
+        is_under_way.store(true, Relaxed);
+        let (snapshot, read) = (order.snapshot.clone(), states.clone());
+        let work = move |turn| {
+            let mut views = Vec::new();
+            for state in read.iter() {
+                views.extend(state.views(&snapshot).map_err(refusal)?);
+            }
+            work(&views, turn)
+        };
+        let result = self.cores.run(order.age, work).await;
+        expect_sound(&order.shards, &states)?;
+        Ok(result?)
+    }
+
+    async fn prove(&self, order: &Order) -> Result<Vec<State>, Setback> {
         let until = Instant::now() + PATIENCE;
-        let (mut states, mut behind) = (Vec::with_capacity(shards.len()), Vec::new());
-        for &number in shards {
-            let hosted = timeout_at(until, self.shards.wait_for(ShardId { generation, number }));
-            let proven = match hosted.await {
-                Ok(hosted) => hosted.proven(&snapshot, until).await,
+        let (mut states, mut behind) = (Vec::with_capacity(order.shards.len()), Vec::new());
+        for &number in &order.shards {
+            let shard = ShardId { generation: order.generation, number };
+            let hosted = match self.shards.get(shard) {
+                Some(hosted) => Ok(hosted),
+                None => timeout_at(until, self.shards.wait_for(shard)).await,
+            };
+            let proven = match hosted {
+                Ok(hosted) => hosted.proven(&order.snapshot, until).await,
                 Err(_) => Err(Unproven::Behind),
             };
             match proven {
                 Ok(state) => states.push(state),
                 Err(Unproven::Behind) => behind.push(number),
-                Err(unproven) => return Err(refusal(unproven).into()),
+                Err(Unproven::Closed) => return Err(refusal(Unproven::Closed).into()),
+                Err(failed) => return Err(Setback::Broken(number, refusal(failed))),
             }
         }
-        if !behind.is_empty() {
-            return Err(Setback::Behind(behind));
-        }
-        expect_sound(shards, &states)?;
-
-        let core = self.cores.clone().acquire_owned().await;
-        let read = states.clone();
-        let result = tokio::task::spawn_blocking(move || {
-            let _core = core;
-            let mut views = Vec::new();
-            for state in read {
-                views.extend(state.views(&snapshot).map_err(refusal)?);
-            }
-            work(&views)
-        });
-        let failed = |_| ErrorKind::Unavailable.because("the search failed; see the node's log");
-        let result = result.await;
-        expect_sound(shards, &states)?;
-        Ok(result.map_err(failed)??)
+        if behind.is_empty() { Ok(states) } else { Err(Setback::Behind(behind)) }
     }
 }
 

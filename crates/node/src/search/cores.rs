@@ -1,0 +1,266 @@
+//! The threads that searches run on, no more of them at once than there are cores.
+//!
+//! A search is ordinary blocking code, so it gives way by putting its thread to sleep, at one of the
+//! points where it checks its [`Pace`], and another thread takes the core. A thread that finishes a
+//! search takes the next itself, so a busy node wakes none. The [`Queue`] makes the decisions.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use snapdex_schema::{ErrorKind, Result};
+use snapdex_search::Pace;
+use snapdex_segment::Tail;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+use super::queue::{Account, BENCH_PER_CORE, Queue, Ticket, Verdict};
+
+const SLICE: Duration = Duration::from_millis(2);
+/// With this many searches asleep, no more give way.
+const ASLEEP_PER_CORE: usize = BENCH_PER_CORE + 8;
+/// How soon a search that is asleep notices that nobody wants it any more.
+const NAP: Duration = Duration::from_millis(100);
+/// A search is due when it reached the cluster, but no longer ago than this.
+const MAX_HEAD_START: Duration = Duration::from_millis(100);
+
+/// A node's cores, as searches share them.
+#[derive(Clone)]
+pub struct Cores(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+    max_asleep: usize,
+    threads: Handle,
+}
+
+struct State {
+    queue: Queue<Waiter>,
+    asleep: usize,
+}
+
+enum Waiter {
+    New(Job),
+    Asleep(Arc<Signals>),
+}
+
+struct Job {
+    due: Instant,
+    signals: Arc<Signals>,
+    work: Box<dyn FnOnce(Turn) + Send>,
+}
+
+#[derive(Default)]
+struct Signals {
+    is_unwanted: AtomicBool,
+    has_core: Condvar,
+}
+
+/// A running search's hold on its core.
+pub struct Turn(Rc<Meter>);
+
+struct Meter {
+    cores: Cores,
+    signals: Arc<Signals>,
+    account: Cell<Account>,
+    slice_began: Cell<Instant>,
+}
+
+/// Stops a search when its caller goes away.
+struct Interest(Arc<Signals>);
+
+impl Cores {
+    /// The threads come and go as they are needed, for as long as the process lasts.
+    pub fn new(cores: usize) -> std::io::Result<Cores> {
+        let max_asleep = ASLEEP_PER_CORE * cores;
+        let mut builder = Builder::new_current_thread();
+        builder.thread_name("search").thread_keep_alive(snapdex_memory::PERIOD);
+        builder.max_blocking_threads(max_asleep + (BENCH_PER_CORE + 2) * cores);
+        let threads = Box::leak(Box::new(builder.build()?)).handle().clone();
+        let state = Mutex::new(State { queue: Queue::new(cores, Instant::now()), asleep: 0 });
+        Ok(Cores(Arc::new(Shared { state, max_asleep, threads })))
+    }
+
+    /// How long a search that came now would wait for a core.
+    pub fn expected_wait(&self) -> Duration {
+        self.0.state.lock().queue.expected_wait(Instant::now())
+    }
+
+    /// Fails if no more searches should begin.
+    pub fn admit(&self) -> Result<()> {
+        if self.0.state.lock().queue.is_overloaded(Instant::now()) {
+            return Err(
+                ErrorKind::Overloaded.because("too many searches are waiting; try again shortly")
+            );
+        }
+        Ok(())
+    }
+
+    /// Runs `work` in its turn, for a search that began `age` ago. Dropping the future stops it.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        age: Duration,
+        work: impl FnOnce(Turn) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (interest, (reply, result)) = (Interest(Arc::default()), oneshot::channel());
+        let now = Instant::now();
+        let due = now.checked_sub(age.min(MAX_HEAD_START)).unwrap_or(now);
+        let work = Box::new(move |turn| drop(reply.send(work(turn))));
+        let job = Job { due, signals: interest.0.clone(), work };
+        {
+            let mut state = self.0.state.lock();
+            state.queue.join(due, Waiter::New(job), now);
+            let next = state.next_job();
+            drop(state);
+            self.start(next);
+        }
+        let failed = |_| ErrorKind::Unavailable.because("the search failed; see the node's log");
+        result.await.map_err(failed)?
+    }
+
+    fn start(&self, job: Option<Job>) {
+        let Some(mut job) = job else { return };
+        let cores = self.clone();
+        self.0.threads.spawn_blocking(move || {
+            while let Some(next) = cores.work_on(job) {
+                job = next;
+            }
+        });
+    }
+
+    /// Returns the job that gets the core next, unless that has a thread of its own.
+    fn work_on(&self, Job { due, signals, work }: Job) -> Option<Job> {
+        let meter = Rc::new(Meter {
+            cores: self.clone(),
+            signals,
+            account: Cell::new(Account::new(due)),
+            slice_began: Cell::new(Instant::now()),
+        });
+        if !meter.signals.is_unwanted.load(Relaxed) {
+            let _ = catch_unwind(AssertUnwindSafe(|| work(Turn(meter.clone()))));
+        }
+        let (now, mut state) = (Instant::now(), self.0.state.lock());
+        state.queue.finish(&meter.account.get(), now - meter.slice_began.get(), now);
+        state.next_job()
+    }
+}
+
+impl State {
+    /// Gives out a core, if one is free. A job that has not begun is returned, as it needs a thread.
+    fn next_job(&mut self) -> Option<Job> {
+        match self.queue.next()? {
+            Waiter::New(job) => Some(job),
+            Waiter::Asleep(signals) => {
+                signals.has_core.notify_one();
+                None
+            }
+        }
+    }
+}
+
+impl Pace for Turn {
+    fn check(&self) -> Result<()> {
+        let meter = &self.0;
+        // Asleep with a tail open, it would hold up the replica and so every other search.
+        let is_wanted = || !meter.signals.is_unwanted.load(Relaxed);
+        let is_over = meter.slice_began.get().elapsed() >= SLICE;
+        if is_over && is_wanted() && !Tail::is_held_by_this_thread() {
+            meter.end_slice()?;
+        }
+        if !is_wanted() {
+            return Err(ErrorKind::Unavailable.because("the search is no longer wanted"));
+        }
+        Ok(())
+    }
+}
+
+impl Meter {
+    fn end_slice(&self) -> Result<()> {
+        let (now, mut account) = (Instant::now(), self.account.get());
+        let mut state = self.cores.0.state.lock();
+        let may_wait = state.asleep < self.cores.0.max_asleep;
+        let waiter = || Waiter::Asleep(self.signals.clone());
+        let slice = now - self.slice_began.get();
+        let verdict = state.queue.charge(&mut account, slice, may_wait, waiter, now);
+        if let Ok(Verdict::Wait(ticket)) = verdict {
+            state.asleep += 1;
+            self.sleep(&mut state, ticket, &mut account);
+            state.asleep -= 1;
+        }
+        self.account.set(account);
+        self.slice_began.set(Instant::now());
+        verdict.map(drop)
+    }
+
+    fn sleep(&self, state: &mut MutexGuard<State>, ticket: Ticket, account: &mut Account) {
+        let next = state.next_job();
+        MutexGuard::unlocked(state, || self.cores.start(next));
+        while state.queue.is_waiting(ticket) {
+            if self.signals.is_unwanted.load(Relaxed) {
+                return state.queue.recall(ticket, account);
+            }
+            self.signals.has_core.wait_for(state, NAP);
+        }
+        account.resume(Instant::now());
+    }
+}
+
+impl Drop for Interest {
+    fn drop(&mut self) {
+        self.0.is_unwanted.store(true, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    /// Works until it is stopped, and drops `alive` then.
+    async fn endless(cores: Cores, alive: mpsc::Sender<()>) -> Result<()> {
+        let work = move |turn: Turn| {
+            let began = Instant::now();
+            while began.elapsed() < 3 * super::super::queue::LONG {
+                turn.check()?;
+            }
+            let _ = alive.try_send(());
+            loop {
+                turn.check()?;
+            }
+        };
+        cores.run(Duration::ZERO, work).await
+    }
+
+    #[tokio::test]
+    async fn endless_searches_give_way_and_end_when_they_are_dropped() {
+        let (cores, (alive, mut signs)) = (Cores::new(1).unwrap(), mpsc::channel(8));
+        let mut reports = tokio::task::JoinSet::new();
+        for _ in 0..3 {
+            reports.spawn(endless(cores.clone(), alive.clone()));
+        }
+        signs.recv().await.unwrap();
+        for number in 0..20 {
+            assert_eq!(cores.run(Duration::ZERO, move |_| Ok(number)).await, Ok(number));
+        }
+        drop((reports, alive));
+        while signs.recv().await.is_some() {}
+
+        // The one core and the one place are free again.
+        let (alive, mut signs) = mpsc::channel(1);
+        let report = tokio::spawn(endless(cores, alive));
+        signs.recv().await.unwrap();
+        report.abort();
+    }
+
+    #[tokio::test]
+    async fn a_panic_costs_no_core() {
+        let cores = Cores::new(1).unwrap();
+        assert!(cores.run::<()>(Duration::ZERO, |_| panic!("on purpose")).await.is_err());
+        assert_eq!(cores.run(Duration::ZERO, |_| Ok(())).await, Ok(()));
+    }
+}

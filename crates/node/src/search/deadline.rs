@@ -1,0 +1,50 @@
+//! How long a request may wait, and what it is told when the time is up.
+
+use std::time::Duration;
+
+use snapdex_schema::{Error, ErrorKind, Result};
+use tokio::time::{Instant, timeout_at};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// When a request began, and how long it may take.
+#[derive(Clone, Copy)]
+pub struct Deadline {
+    began: Instant,
+    timeout: Duration,
+}
+
+impl Deadline {
+    /// A deadline `timeout` from now, or the default.
+    pub fn after(timeout: Option<Duration>) -> Self {
+        let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(MAX_TIMEOUT);
+        Deadline { began: Instant::now(), timeout }
+    }
+
+    pub fn instant(self) -> Instant {
+        self.began + self.timeout
+    }
+
+    pub fn has_passed(self) -> bool {
+        Instant::now() >= self.instant()
+    }
+
+    /// How long ago the request began.
+    pub fn age(self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// Waits for the database to answer `call`.
+    pub async fn database<T>(self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let late = |_| self.missed("the database has no leader that could confirm a snapshot");
+        timeout_at(self.instant(), call).await.map_err(late)?
+    }
+
+    pub(super) fn missed(self, problem: &str) -> Error {
+        ErrorKind::Unavailable.because(format!(
+            "{problem} within {:?}; try again, or run `snapdex status` to see what is down",
+            self.timeout
+        ))
+    }
+}

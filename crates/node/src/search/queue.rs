@@ -1,0 +1,323 @@
+//! Who gets a core next, and who is turned away. There are no threads or clocks here.
+//!
+//! Nobody knows beforehand what a search will cost, so it is charged as it goes. Each has a time at
+//! which it is *due*, at first its arrival, and the earliest runs. Each slice of work puts that time
+//! back by as long as the slice took. So the order is that of arrival, which is best for the slowest
+//! percent, but no few searches can hold every core for long.
+//!
+//! Searches that are past [`SHORT`] are charged more when there are many, so that between them they
+//! leave half of the node to the rest. One that has worked for [`LONG`] is charged four times over,
+//! and needs one of as many *places* as there are cores. So long searches get a quarter of a busy
+//! node and all of an idle one, and their memory is bounded.
+//!
+//! A queue may grow long for a few seconds, as when searches were held up by an election and all
+//! come at once. One that stays is overload, and is kept short: to wait longer would serve no more.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use snapdex_schema::{ErrorKind, Result};
+
+const SHORT: Duration = Duration::from_millis(10);
+pub const LONG: Duration = Duration::from_millis(100);
+const LONG_CHARGE: u32 = 4;
+/// Long searches that may wait for each place.
+pub const BENCH_PER_CORE: usize = 16;
+
+const BURST: Duration = Duration::from_secs(5);
+const IN_A_BURST: Limit = Limit { wait: Duration::from_secs(2), searches_per_core: 16 << 10 };
+const STANDING: Limit = Limit { wait: Duration::from_millis(500), searches_per_core: 512 };
+/// The mean cost is over about this many searches.
+const COST_MEMORY: u32 = 256;
+
+/// A queue that reaches either of these takes no more.
+struct Limit {
+    wait: Duration,
+    searches_per_core: usize,
+}
+
+/// Finds a search in the queue.
+pub type Ticket = (Instant, u64);
+
+/// The searches that want a core, each with a `T` by which to set it going.
+pub struct Queue<T> {
+    cores: usize,
+    running: usize,
+    waiting: BTreeMap<Ticket, (Instant, T)>,
+    last_number: u64,
+    /// When nobody was last waiting.
+    drained: Instant,
+    mean_cost: Duration,
+    /// Searches that are past [`SHORT`], and have not finished.
+    heavy: usize,
+    places_taken: usize,
+    /// Long searches that wait for a place.
+    bench: VecDeque<(Ticket, T)>,
+}
+
+/// What one search has been charged.
+#[derive(Clone, Copy)]
+pub struct Account {
+    due: Instant,
+    worked: Duration,
+    has_place: bool,
+}
+
+/// What a search does after a slice.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    GoOn,
+    /// It has given up its core, until it comes out of [`Queue::next`] or is recalled.
+    Wait(Ticket),
+}
+
+impl Account {
+    pub fn new(due: Instant) -> Account {
+        Account { due, worked: Duration::ZERO, has_place: false }
+    }
+
+    /// Notes that the search has come out of [`Queue::next`]. If it sat out, it now has a place.
+    pub fn resume(&mut self, now: Instant) {
+        if self.worked >= LONG && !self.has_place {
+            (self.has_place, self.due) = (true, now);
+        }
+    }
+}
+
+impl<T> Queue<T> {
+    pub fn new(cores: usize, now: Instant) -> Self {
+        Queue {
+            cores,
+            running: 0,
+            waiting: BTreeMap::new(),
+            last_number: 0,
+            drained: now,
+            mean_cost: Duration::ZERO,
+            heavy: 0,
+            places_taken: 0,
+            bench: VecDeque::new(),
+        }
+    }
+
+    /// How long a search that came now would wait. The cost of those ahead is only a guess, so it
+    /// is taken to be no less than the first of them has waited.
+    pub fn expected_wait(&self, now: Instant) -> Duration {
+        self.work_ahead().max(self.wait_of_first(now))
+    }
+
+    /// Whether a search that has not begun should be refused. The first one's wait is only a last
+    /// resort here: it lags, so going by it refuses everything until the cores have run dry.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        let is_standing = now.saturating_duration_since(self.drained) > BURST;
+        let limit = if is_standing { STANDING } else { IN_A_BURST };
+        self.work_ahead() > limit.wait
+            || self.waiting.len() >= limit.searches_per_core * self.cores
+            || self.wait_of_first(now) > BURST
+    }
+
+    fn work_ahead(&self) -> Duration {
+        self.mean_cost * self.waiting.len() as u32 / self.cores as u32
+    }
+
+    fn wait_of_first(&self, now: Instant) -> Duration {
+        let first = self.waiting.values().next();
+        first.map_or(Duration::ZERO, |(since, _)| now.saturating_duration_since(*since))
+    }
+
+    pub fn join(&mut self, due: Instant, search: T, now: Instant) -> Ticket {
+        if self.waiting.is_empty() {
+            self.drained = now;
+        }
+        let ticket = self.ticket(due);
+        self.waiting.insert(ticket, (now, search));
+        ticket
+    }
+
+    /// The next search to run, if there is a core for it.
+    pub fn next(&mut self) -> Option<T> {
+        let (_, (_, search)) = (self.running < self.cores).then(|| self.waiting.pop_first())??;
+        self.running += 1;
+        Some(search)
+    }
+
+    /// Charges a running search for a slice. It gives way only if `may_wait`, or it needs a place.
+    pub fn charge(
+        &mut self,
+        account: &mut Account,
+        slice: Duration,
+        may_wait: bool,
+        search: impl FnOnce() -> T,
+        now: Instant,
+    ) -> Result<Verdict> {
+        self.heavy += usize::from(account.worked < SHORT && account.worked + slice >= SHORT);
+        account.worked += slice;
+        // Work done on an idle node is not held against it.
+        account.due = account.due.min(now) + slice * self.rate(account);
+        if account.worked >= LONG && !account.has_place {
+            if self.places_taken == self.cores {
+                return self.sit_out(account, search());
+            }
+            self.places_taken += 1;
+            account.has_place = true;
+        }
+        let first = self.waiting.first_key_value();
+        if !may_wait || first.is_none_or(|((due, _), _)| *due >= account.due) {
+            return Ok(Verdict::GoOn);
+        }
+        self.running -= 1;
+        Ok(Verdict::Wait(self.join(account.due, search(), now)))
+    }
+
+    fn rate(&self, account: &Account) -> u32 {
+        let crowding = (2 * (self.heavy - self.bench.len()) / self.cores) as u32;
+        match account.worked {
+            _ if account.has_place => crowding.max(LONG_CHARGE),
+            worked if worked >= SHORT => crowding.max(1),
+            _ => 1,
+        }
+    }
+
+    fn sit_out(&mut self, account: &Account, search: T) -> Result<Verdict> {
+        if self.bench.len() >= BENCH_PER_CORE * self.cores {
+            return Err(ErrorKind::Overloaded
+                .because("too many long searches are waiting; try again when some have finished"));
+        }
+        let ticket = self.ticket(account.due);
+        self.bench.push_back((ticket, search));
+        self.running -= 1;
+        Ok(Verdict::Wait(ticket))
+    }
+
+    pub fn is_waiting(&self, ticket: Ticket) -> bool {
+        self.waiting.contains_key(&ticket) || self.bench.iter().any(|(other, _)| *other == ticket)
+    }
+
+    /// Sets a waiting search going out of turn, so that it can end.
+    pub fn recall(&mut self, ticket: Ticket, account: &mut Account) {
+        self.bench.retain(|(other, _)| *other != ticket);
+        if let Some((since, _)) = self.waiting.remove(&ticket) {
+            account.resume(since);
+        }
+        self.running += 1;
+    }
+
+    /// Frees the core, and any place, of a search that has ended with `last_slice`.
+    pub fn finish(&mut self, account: &Account, last_slice: Duration, now: Instant) {
+        self.running -= 1;
+        self.heavy -= usize::from(account.worked >= SHORT);
+        let cost = (account.worked + last_slice).min(LONG);
+        self.mean_cost = (self.mean_cost * (COST_MEMORY - 1) + cost) / COST_MEMORY;
+        if account.has_place {
+            match self.bench.pop_front() {
+                Some((ticket, search)) => _ = self.waiting.insert(ticket, (now, search)),
+                None => self.places_taken -= 1,
+            }
+        }
+    }
+
+    fn ticket(&mut self, due: Instant) -> Ticket {
+        self.last_number += 1;
+        (due, self.last_number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(1);
+
+    struct Search {
+        arrived: u32,
+        cost: u32,
+        left: u32,
+        account: Account,
+    }
+
+    /// What became of the searches on four cores, in steps of a millisecond.
+    #[derive(Default)]
+    struct Outcome {
+        /// The cost and the latency of each that finished.
+        finished: Vec<(u32, u32)>,
+        refused: usize,
+        most_places: usize,
+    }
+
+    impl Outcome {
+        fn latencies(&self, cost: u32) -> impl Iterator<Item = u32> {
+            self.finished.iter().filter(move |each| each.0 == cost).map(|each| each.1)
+        }
+    }
+
+    /// `arrivals` gives the costs of the searches that come at each step.
+    fn simulate(steps: u32, arrivals: impl Fn(u32) -> Vec<u32>) -> Outcome {
+        let start = Instant::now();
+        let (mut queue, mut outcome) = (Queue::new(4, start), Outcome::default());
+        let (mut searches, mut running) = (Vec::new(), Vec::new());
+        for step in 0..steps {
+            let now = start + STEP * step;
+            for cost in arrivals(step) {
+                if queue.is_overloaded(now) {
+                    outcome.refused += 1;
+                    continue;
+                }
+                queue.join(now, searches.len(), now);
+                let account = Account::new(now);
+                searches.push(Search { arrived: step, cost, left: cost, account });
+            }
+            while let Some(at) = queue.next() {
+                searches[at].account.resume(now);
+                running.push(at);
+            }
+            assert!(running.len() <= 4);
+            running.retain(|&at| {
+                let Search { arrived, cost, left, account } = &mut searches[at];
+                *left -= 1;
+                if *left == 0 {
+                    outcome.finished.push((*cost, step + 1 - *arrived));
+                } else if let Ok(verdict) = queue.charge(account, STEP, true, || at, now + STEP) {
+                    return verdict == Verdict::GoOn;
+                } else {
+                    outcome.refused += 1;
+                }
+                queue.finish(account, STEP, now + STEP);
+                false
+            });
+            let has_place = |search: &&Search| search.left > 0 && search.account.has_place;
+            if step % 500 == 0 {
+                let places = searches.iter().filter(has_place).count();
+                outcome.most_places = outcome.most_places.max(places);
+            }
+        }
+        outcome
+    }
+
+    #[test]
+    fn reports_do_not_hold_up_shoppers_and_take_turns() {
+        let outcome = simulate(20_000, |step| if step == 0 { vec![2000; 12] } else { vec![1; 2] });
+        assert!(outcome.latencies(1).skip(2000).all(|latency| latency <= 5));
+        assert!(outcome.latencies(1).all(|latency| latency <= 50));
+        assert_eq!((outcome.latencies(2000).count(), outcome.most_places), (12, 4));
+        assert_eq!(outcome.refused, 0);
+    }
+
+    #[test]
+    fn shoppers_do_not_starve_a_report() {
+        let outcome = simulate(6000, |step| if step == 0 { vec![1000] } else { vec![1; 4] });
+        assert!(matches!(outcome.latencies(1000).next(), Some(..=4500)));
+    }
+
+    #[test]
+    fn a_burst_is_served_and_overload_is_refused_at_no_loss_of_work() {
+        assert_eq!(simulate(5000, |step| vec![1; if step == 100 { 4000 } else { 2 }]).refused, 0);
+        let outcome = simulate(20_000, |_| vec![1; 8]);
+        assert_eq!(outcome.finished.len(), 4 * 20_000);
+        assert!(outcome.latencies(1).skip(4 * 12_000).all(|latency| latency <= 550));
+    }
+
+    #[test]
+    fn long_searches_beyond_the_bench_are_refused() {
+        let outcome = simulate(5000, |step| vec![100_000; usize::from(step % 50 == 0)]);
+        assert!((20..=100 - 4 - 4 * BENCH_PER_CORE).contains(&outcome.refused));
+    }
+}
