@@ -198,23 +198,30 @@ impl Coordinator {
         snapshot: Snapshot,
         deadline: Deadline,
     ) -> Result<Answered> {
-        let layout = self.layout(generation, deadline).await?;
+        let mut layout = self.layout(generation, deadline).await?;
         let now_micros = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as i64);
         let request = Arc::new(Request::parse(body, &layout.definition.mapping, now_micros)?);
-        let search = Search {
-            crew: &self.crew,
-            layout: &layout,
-            body,
-            request: &request,
-            now_micros,
-            snapshot: Arc::new(snapshot),
-            deadline,
-            notes: Default::default(),
-        };
-        let running = search.run(|| self.map.borrow().has_dropped(generation));
-        let answer = timeout_at(deadline.instant(), running).await;
-        let answer = answer.map_err(|_| search.lateness())??.ok_or_else(dropped)?;
-        Ok(Answered { answer, request, layout, deadline })
+        let snapshot = Arc::new(snapshot);
+        loop {
+            let search = Search {
+                crew: &self.crew,
+                layout: &layout,
+                body,
+                request: &request,
+                now_micros,
+                snapshot: snapshot.clone(),
+                deadline,
+                notes: Default::default(),
+            };
+            let running = search.run(|| {
+                let map = self.map.borrow();
+                map.layouts.get(&generation).is_none_or(|now| now.shards != layout.shards)
+            });
+            match timeout_at(deadline.instant(), running).await.map_err(|_| search.lateness())?? {
+                Some(answer) => return Ok(Answered { answer, request, layout, deadline }),
+                None => layout = self.layout(generation, deadline).await?,
+            }
+        }
     }
 
     /// The generation that serves `index` now.

@@ -69,14 +69,15 @@ struct Errand {
 struct Outstanding<'a>(Option<(&'a Network, &'a Errand)>);
 
 impl Search<'_> {
-    /// Goes on until there is an answer or an error, or `is_dropped`. It does not watch the time.
-    pub async fn run(&self, is_dropped: impl Fn() -> bool) -> Result<Option<Answer>> {
+    /// Goes on until there is an answer or an error. After a setback it stops with neither if its
+    /// layout `is_outdated`. It does not watch the time.
+    pub async fn run(&self, is_outdated: impl Fn() -> bool) -> Result<Option<Answer>> {
         for attempts in 1.. {
             let cover = cover::choose(&self.layout.shards, self.crew.me, self.expected_waits());
             match self.attempt(cover).await {
                 Ok(answer) => return Ok(Some(answer)),
                 Err(Setback::Failed(error)) => return Err(error),
-                Err(Setback::Behind(_) | Setback::Broken(..)) if is_dropped() => break,
+                Err(Setback::Behind(_) | Setback::Broken(..)) if is_outdated() => break,
                 Err(_) if attempts > 1 => sleep(RETRY_PAUSE).await,
                 Err(_) => {}
             }
