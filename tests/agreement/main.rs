@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result, Row};
-use snapdex_search::{Answer, Envelope, Gather, Step};
+use snapdex_search::{Answer, CacheLimits, Caches, Envelope, Gather, Step};
 use snapdex_segment::{Doc, Part, Tail, View};
 use snapdex_tests::random::{Random, next_page};
 
@@ -58,11 +58,14 @@ struct Index {
     views: Vec<View>,
     /// What the views show.
     rows: Vec<Row>,
+    caches: Caches,
 }
 
 impl Index {
     fn new(random: &mut Random, folder: &Path) -> Index {
-        let mut index = Index { mapping: Arc::new(random.mapping()), views: vec![], rows: vec![] };
+        let limits = CacheLimits { count_bytes: 1 << 24, least_matches: 1, ..Default::default() };
+        let (mapping, caches) = (Arc::new(random.mapping()), Caches::new(limits));
+        let mut index = Index { mapping, views: vec![], rows: vec![], caches };
         let most_docs = random.pick(&[4, 40, 40, 300, 300, 300, 1500]);
         // Now and then, enough to fill the blocks that postings and columns are read in.
         let most_docs = if random.chance(0.01) { 20_000 } else { most_docs };
@@ -116,7 +119,13 @@ impl Index {
             let share = random.below(shares.len());
             shares[share].push(view.clone());
         }
-        let whole = snapdex_search::answer(&request, mapping, &self.views, distant());
+        let whole = snapdex_search::answer(
+            &request,
+            mapping,
+            &self.views,
+            self.caches.of_index(0, true),
+            distant(),
+        );
         for (shares, answer) in [(1, whole), (shares.len(), self.gather(&request, &shares))] {
             let envelope = Envelope { index: "t", shards: 1, took: Duration::ZERO, pit_id: None };
             let found = answer.map(|answer| answer.to_json(&request, mapping, &envelope));
@@ -138,8 +147,15 @@ impl Index {
         let (mut gather, mut round) = Gather::new(request, &self.mapping, shares.len());
         loop {
             let partials = shares.iter().map(|views| {
-                snapdex_search::execute(request, &self.mapping, &sent(&round), views, distant())
-                    .map(|partial| sent(&partial))
+                snapdex_search::execute(
+                    request,
+                    &self.mapping,
+                    &sent(&round),
+                    views,
+                    self.caches.of_index(0, true),
+                    distant(),
+                )
+                .map(|partial| sent(&partial))
             });
             match gather.absorb(partials.collect::<Result<_>>()?)? {
                 Step::Again(next) => round = next,

@@ -197,9 +197,12 @@ impl Shard {
 
     fn totals(&self, snapshot: &Snapshot, mapping: &Mapping, requests: &[Request]) -> Vec<u64> {
         let (state, deadline) = (self.replica.state(), Instant::now() + Duration::from_hours(1));
+        let caches = snapdex_search::Caches::new(Default::default());
         let total = |request| {
             let views = state.views(snapshot).unwrap();
-            snapdex_search::answer(request, mapping, &views, deadline).unwrap().total()
+            snapdex_search::answer(request, mapping, &views, caches.of_index(0, false), deadline)
+                .unwrap()
+                .total()
         };
         requests.iter().map(total).collect()
     }

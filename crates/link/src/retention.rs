@@ -72,7 +72,14 @@ mod tests {
         let mapping = Mapping { key_column, key_type, fields, source: true, sort };
         let layout = Layout {
             generation: GENERATION,
-            definition: IndexDefinition { name, shards: 1, replicas: 2, routing_column, mapping },
+            definition: IndexDefinition {
+                name,
+                shards: 1,
+                replicas: 2,
+                routing_column,
+                caches_counts: true,
+                mapping,
+            },
             start: START,
             shards: vec![(1..=3).map(MemberId).collect()],
             witnesses: vec![],

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -11,6 +11,7 @@ use snapdex_mvcc::FeedBatch;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::{CleanupStatus, ReplicaReport};
 use snapdex_schema::Result;
+use snapdex_search::CacheReport;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -71,6 +72,7 @@ impl Metrics {
         map: &ClusterMap,
         replicas: &[ReplicaReport],
         cleanup: &CleanupStatus,
+        caches: CacheReport,
     ) -> String {
         let mut registry = Registry::with_prefix("snapdex");
         registry.register("searches", "Searches that this node coordinated", self.searches.clone());
@@ -117,11 +119,22 @@ impl Metrics {
         each_replica("segments", "Sealed segments", |r| r.segments);
         each_replica("disk_bytes", "Size of the replica's files", |r| r.disk_bytes);
         register_cleanup(&mut registry, cleanup);
+        register_caches(&mut registry, caches);
 
         let mut text = String::new();
         let _ = prometheus_client::encoding::text::encode(&mut text, &registry);
         text
     }
+}
+
+fn register_caches(registry: &mut Registry, caches: CacheReport) {
+    let (hits, misses) = (ConstCounter::new(caches.hits), ConstCounter::new(caches.misses));
+    registry.register("cache_hits", "Aggregations answered from earlier counts", hits);
+    registry.register("cache_misses", "Aggregations counted in full, and then kept", misses);
+    let size = |size_bytes| ConstGauge::new(size_bytes as i64);
+    registry.register("cache_bytes", "Size of the counts that are kept", size(caches.count_bytes));
+    let glossaries = "Size of the tables that number keywords across segments";
+    registry.register("glossary_bytes", glossaries, size(caches.glossary_bytes));
 }
 
 fn register_cleanup(registry: &mut Registry, cleanup: &CleanupStatus) {

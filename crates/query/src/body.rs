@@ -40,7 +40,6 @@ const IDLE_PARAMETERS: &[&str] = &[
     "pre_filter_shard_size",
     "preference",
     "pretty",
-    "request_cache",
     "search_type",
     "track_total_hits",
 ];
@@ -71,8 +70,10 @@ impl Body {
         let items = || value.split(',').map(str::trim);
         let (member, value) = match name {
             "size" | "from" | "timeout" => (name, value.into()),
-            "typed_keys" | "track_scores" if value.is_empty() => (name, true.into()),
-            "typed_keys" | "track_scores" => (name, value.into()),
+            "typed_keys" | "track_scores" | "request_cache" if value.is_empty() => {
+                (name, true.into())
+            }
+            "typed_keys" | "track_scores" | "request_cache" => (name, value.into()),
             "sort" => (name, items().map(sort_key).collect()),
             "_source" if matches!(value, "" | "true" | "false") => {
                 (name, (value != "false").into())
@@ -91,7 +92,7 @@ impl Body {
 
     /// Turns the body of a `_count` into the search whose total is that count.
     pub fn into_count(mut self) -> Result<Body> {
-        Options::of("_count", &self.members, "query pit timeout")?;
+        Options::of("_count", &self.members, "query pit timeout request_cache")?;
         self.members.insert("size".to_owned(), 0.into());
         Ok(self)
     }

@@ -47,17 +47,12 @@ pub enum ColumnType {
     Other(String),
 }
 
-const SETTINGS: &str = "number_of_shards number_of_replicas routing_column sort.field sort.order";
+const SETTINGS: &str = "number_of_shards number_of_replicas routing_column sort.field sort.order \
+    requests.cache.enable";
 
 /// Settings that tune OpenSearch and change no answer.
-const IDLE_SETTINGS: &[&str] = &[
-    "codec",
-    "merge.*",
-    "queries.cache.enabled",
-    "refresh_interval",
-    "requests.cache.enable",
-    "translog.*",
-];
+const IDLE_SETTINGS: &[&str] =
+    &["codec", "merge.*", "queries.cache.enabled", "refresh_interval", "translog.*"];
 
 /// Reads OpenSearch's create-index body for a table with these columns.
 pub fn parse_definition(
@@ -90,6 +85,7 @@ pub fn parse_definition(
         shards: within("number_of_shards", 1, 1)?,
         replicas: within("number_of_replicas", 0, 2)?,
         routing_column: routing_column.to_owned(),
+        caches_counts: settings.read("requests.cache.enable", flag)?.unwrap_or(true),
         mapping,
     })
 }

@@ -15,6 +15,8 @@ pub struct IndexDefinition {
     pub replicas: u16,
     /// The column whose value picks the shard. It need not be mapped.
     pub routing_column: String,
+    /// Whether nodes keep what they have counted for a query, to correct it the next time.
+    pub caches_counts: bool,
     /// What is indexed.
     pub mapping: Mapping,
 }

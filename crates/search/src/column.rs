@@ -124,19 +124,14 @@ impl<'a> KeywordColumn<'a> {
 
     /// Replaces `ordinals` with those that [`each`](Self::each) would visit.
     pub fn gather(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>) {
-        if self.keywords.is_array() {
+        if self.keywords.is_array() && self.missing.is_some() {
             ordinals.clear();
             return self.each(docs, |_, ordinal| ordinals.push(ordinal));
         }
-        self.keywords.gather(docs, ordinals);
+        self.keywords.gather_all(docs, ordinals);
         if self.missing.is_none() && ordinals.contains(&Ordinal::NULL) {
             ordinals.retain(|&ordinal| ordinal != Ordinal::NULL);
         }
-    }
-
-    /// The ordinal of a text that came from another part.
-    pub fn find(&self, text: &[u8]) -> Option<Ordinal> {
-        self.terms.find(str::from_utf8(text).ok()?)
     }
 
     /// How many ordinals there are, not counting [`Ordinal::NULL`].

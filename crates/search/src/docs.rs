@@ -16,6 +16,7 @@ pub(crate) const BLOCK_DOCS: usize = 1024;
 const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
 
 /// Some docs of one part.
+#[derive(Clone)]
 pub(crate) enum DocSet {
     Listed { docs: Vec<Doc>, most: usize },
     Bits(Vec<u64>),

@@ -8,6 +8,7 @@ use snapdex_query::Request;
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::View;
 
+use crate::cache::Cache;
 use crate::deadline::Pace;
 use crate::hits;
 use crate::json::Answer;
@@ -86,9 +87,10 @@ pub fn answer(
     request: &Request,
     mapping: &Mapping,
     views: &[View],
+    cache: Cache,
     deadline: impl Pace,
 ) -> Result<Answer> {
-    let mut share = Share::new(request, mapping, views, deadline);
+    let mut share = Share::new(request, mapping, views, cache, deadline);
     let (mut gather, mut round) = Gather::new(request, mapping, 1);
     loop {
         match gather.absorb(vec![share.reply(&round)?])? {

@@ -12,9 +12,11 @@
 //!     └─► merging ─► Answer ─► json
 //! ```
 //!
-//! Shares keep nothing between rounds. With only one, [`answer`] takes the same steps in place.
+//! Shares keep nothing between rounds, but for what is in their [`Caches`].
+//! With only one, [`answer`] takes the same steps in place.
 //! There is no I/O here, and there are no threads.
 
+mod cache;
 mod column;
 mod counting;
 mod deadline;
@@ -33,6 +35,7 @@ mod steps;
 mod sum;
 mod text;
 
+pub use cache::{Cache, CacheLimits, CacheReport, Caches};
 pub use deadline::Pace;
 pub use gather::{Gather, Step, answer};
 pub use json::{Answer, Envelope};

@@ -9,7 +9,8 @@ use snapdex_query::{Query, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Reader, View};
 
-use crate::counting::reply_to;
+use crate::cache::Cache;
+use crate::counting::{Ground, Matches};
 use crate::deadline::{Deadline, Pace};
 use crate::docs::{DocSet, Rows};
 use crate::hits::{Collector, offer_part, wanted};
@@ -23,9 +24,10 @@ pub fn execute(
     mapping: &Mapping,
     round: &Round,
     views: &[View],
+    cache: Cache,
     deadline: impl Pace,
 ) -> Result<Partial> {
-    Share::new(request, mapping, views, deadline).reply(round)
+    Share::new(request, mapping, views, cache, deadline).reply(round)
 }
 
 /// A request, and the views that it is run over.
@@ -33,9 +35,10 @@ pub(crate) struct Share<'a> {
     request: &'a Request,
     mapping: &'a Mapping,
     views: &'a [View],
+    cache: Cache<'a>,
     deadline: Deadline,
     /// What the aggregations see, if this share has found it already.
-    matches: Option<Rows<'a>>,
+    matches: Option<Matches<'a>>,
 }
 
 /// One part's matches.
@@ -53,9 +56,10 @@ impl<'a> Share<'a> {
         request: &'a Request,
         mapping: &'a Mapping,
         views: &'a [View],
+        cache: Cache<'a>,
         by: impl Pace,
     ) -> Self {
-        Share { request, mapping, views, deadline: Deadline::new(by), matches: None }
+        Share { request, mapping, views, cache, deadline: Deadline::new(by), matches: None }
     }
 
     pub fn reply(&mut self, round: &Round) -> Result<Partial> {
@@ -121,7 +125,7 @@ impl<'a> Share<'a> {
         }
         let mut rows = Rows::default();
         found.into_iter().for_each(|part| rows.add(part.view, part.matches));
-        self.matches = Some(rows);
+        self.matches = Some(Matches::new(request, rows, self.cache));
         hits.finish(&self.deadline)
     }
 
@@ -149,16 +153,13 @@ impl<'a> Share<'a> {
     }
 
     fn aggregate(&mut self, asks: &Asks) -> Result<Vec<Reply>> {
-        let matches = self.matches.take().map_or_else(|| self.find_matches(), Ok)?;
-        let matches = self.matches.insert(matches);
-        reply_to(
-            asks,
-            &self.request.aggregations,
-            self.mapping,
-            self.views,
-            matches,
-            &self.deadline,
-        )
+        let matches = match self.matches.take() {
+            Some(matches) => matches,
+            None if asks.list.is_empty() => return Ok(Vec::new()),
+            None => Matches::new(self.request, self.find_matches()?, self.cache),
+        };
+        let Share { mapping, views, cache, ref deadline, .. } = *self;
+        self.matches.insert(matches).reply_to(asks, Ground { mapping, views, cache, deadline })
     }
 
     fn find_matches(&self) -> Result<Rows<'a>> {

@@ -6,7 +6,7 @@
 //! Finding the month of an instant takes a calendar and a time zone, and is far dearer than
 //! counting it. So stretches of time that are known to lie in one step are remembered.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use jiff::Timestamp;
 use snapdex_query::{DateSteps, Scalar, Steps};
@@ -41,6 +41,46 @@ impl<'a> Stepper<'a> {
             (steps, Some(units)) => step_of_double(steps, number as f64 / units),
             (steps, None) => step_of_double(steps, number_to_double(number as i64)),
         }
+    }
+
+    /// The steps that some numbers are in, each after the first of those numbers that it has. It is
+    /// `None` if they are over `most`, or if some number is in no step, or in one out of order.
+    pub fn starts(
+        &mut self,
+        numbers: RangeInclusive<i64>,
+        most: usize,
+    ) -> Option<Vec<(i64, i128)>> {
+        let (mut starts, (mut start, last)) = (Vec::<(i64, i128)>::new(), numbers.into_inner());
+        self.step(last.into())?;
+        loop {
+            let step = self.step(start.into())?;
+            match starts.last() {
+                Some(&(_, before)) if before == step => {}
+                Some(&(_, before)) if before > step || starts.len() >= most => return None,
+                _ => starts.push((start, step)),
+            }
+            match self.end_of_stretch(start..=last, step)? {
+                end if end >= last => return Some(starts),
+                end => start = end + 1,
+            }
+        }
+    }
+
+    /// How far some numbers are certain to stay in the step of the first.
+    fn end_of_stretch(&mut self, numbers: RangeInclusive<i64>, step: i128) -> Option<i64> {
+        let (mut inside, mut last) = numbers.into_inner();
+        if let Steps::Dates(dates) = self.steps {
+            return Some(stretch_around(dates, inside, as_micros(step))?.end - 1);
+        }
+        // Rounding never turns the order of two numbers round.
+        while inside < last {
+            let middle = inside.midpoint(last).max(inside + 1);
+            match self.step(middle.into())? == step {
+                true => inside = middle,
+                false => last = middle - 1,
+            }
+        }
+        Some(inside)
     }
 
     /// The key of a step.

@@ -33,7 +33,7 @@ pub use cells::{Cell, Cells};
 pub use column::{KeyRef, Keys, Keywords, Lengths, Numbers, double_to_number, number_to_double};
 pub use error::SegmentError;
 pub use ids::{Doc, Ordinal};
-pub use part::Part;
+pub use part::{Part, PartId};
 pub use reader::Reader;
 pub use segment::{Segment, are_sound};
 pub use tail::Tail;

@@ -1,7 +1,10 @@
 //! A tail or a segment, for those who do not care which.
 
+use std::any::Any;
+use std::borrow::Borrow;
 use std::fmt;
-use std::sync::Arc;
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, Weak};
 
 use smallvec::SmallVec;
 use snapdex_schema::{Key, Mapping, Row};
@@ -20,7 +23,32 @@ pub enum Part {
     Segment(Arc<Segment>),
 }
 
+/// Names a part without keeping it. For as long as this lives, no other part has that address.
+#[derive(Clone, Debug)]
+pub struct PartId {
+    address: usize,
+    part: Weak<dyn Any + Send + Sync>,
+}
+
 impl Part {
+    /// What tells it from every other part that exists, or that has a [`PartId`].
+    #[inline]
+    pub fn address(&self) -> usize {
+        match self {
+            Part::Tail(tail) => Arc::as_ptr(tail).addr(),
+            Part::Segment(segment) => Arc::as_ptr(segment).addr(),
+        }
+    }
+
+    /// A name for it, for whoever remembers something about it.
+    pub fn id(&self) -> PartId {
+        let part: Weak<dyn Any + Send + Sync> = match self {
+            Part::Tail(tail) => Arc::<Tail>::downgrade(tail),
+            Part::Segment(segment) => Arc::<Segment>::downgrade(segment),
+        };
+        PartId { address: self.address(), part }
+    }
+
     /// Opens the part for reading.
     pub fn reader(&self) -> Reader<'_> {
         match self {
@@ -73,6 +101,38 @@ impl Part {
     /// See [`Reader::row`].
     pub fn row(&self, doc: Doc) -> Row {
         self.reader().row(doc)
+    }
+}
+
+impl PartId {
+    /// See [`Part::address`], by which a table of ids can be searched.
+    pub fn address(&self) -> usize {
+        self.address
+    }
+
+    /// Whether anybody still has the part.
+    pub fn exists(&self) -> bool {
+        self.part.strong_count() > 0
+    }
+}
+
+impl Borrow<usize> for PartId {
+    fn borrow(&self) -> &usize {
+        &self.address
+    }
+}
+
+impl PartialEq for PartId {
+    fn eq(&self, other: &Self) -> bool {
+        self.address == other.address
+    }
+}
+
+impl Eq for PartId {}
+
+impl Hash for PartId {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.address.hash(state);
     }
 }
 

@@ -120,7 +120,14 @@ fn definition(shards: u16) -> IndexDefinition {
         source: true,
         sort: vec![],
     };
-    IndexDefinition { name: "t".into(), shards, replicas: 2, routing_column: "id".into(), mapping }
+    IndexDefinition {
+        name: "t".into(),
+        shards,
+        replicas: 2,
+        routing_column: "id".into(),
+        caches_counts: true,
+        mapping,
+    }
 }
 
 #[derive(Default)]

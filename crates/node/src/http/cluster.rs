@@ -106,6 +106,8 @@ pub async fn status(State(node): State<Arc<Node>>, call: Call) -> Reply {
 pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
     let report = node.clone().report(Report::default()).await;
     let cleanup = node.shards.cleanup.borrow().clone();
-    let text = node.metrics.render(&node.coordinator.map.borrow(), &report.replicas, &cleanup);
+    let caches = node.coordinator.cache_report();
+    let text =
+        node.metrics.render(&node.coordinator.map.borrow(), &report.replicas, &cleanup, caches);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
 }

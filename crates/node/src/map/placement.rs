@@ -52,7 +52,14 @@ mod tests {
             sort: vec![],
         };
         let (name, routing_column) = ("t".into(), "id".into());
-        let definition = IndexDefinition { name, shards, replicas: 2, routing_column, mapping };
+        let definition = IndexDefinition {
+            name,
+            shards,
+            replicas: 2,
+            routing_column,
+            caches_counts: true,
+            mapping,
+        };
         let member = |n| Member { name: format!("node-{n}"), address: String::new() };
         let nodes: Vec<_> = (1..=nodes).map(member).collect();
         place(&definition, &nodes, |id| down.iter().all(|name| MemberId::of(name) != id), 7)

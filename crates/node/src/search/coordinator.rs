@@ -109,6 +109,11 @@ impl Coordinator {
             .message(move |Busy { node, wait }| told.crew.outlook.note_wait(node, wait))
     }
 
+    /// How this node's caches are doing.
+    pub fn cache_report(&self) -> snapdex_search::CacheReport {
+        self.crew.executor.caches.report()
+    }
+
     /// Tells the other nodes whenever this one has a queue. It never ends.
     pub async fn tell_when_busy(&self) {
         self.crew.tell_when_busy().await;

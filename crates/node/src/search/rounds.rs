@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Deadline;
 use super::cover::{self, Share};
 use super::crew::Crew;
-use super::share::{CallOff, ErrandId, IsUnderWay, Order, SearchShare, Setback};
+use super::share::{CallOff, ErrandId, IsUnderWay, Order, SearchShare, Setback, cache_of};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const MAX_ENQUIRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -252,8 +252,10 @@ impl Search<'_> {
     async fn answer(&self, errand: &Errand, shards: &[u16]) -> Result<Answer, Setback> {
         if errand.node == self.crew.me {
             let (request, layout) = (self.request.clone(), self.layout.clone());
+            let caches = self.crew.executor.caches.clone();
             let work = move |views: &[View], turn| {
-                snapdex_search::answer(&request, &layout.definition.mapping, views, turn)
+                let cache = cache_of(&layout, &caches);
+                snapdex_search::answer(&request, &layout.definition.mapping, views, cache, turn)
             };
             let order = self.order(shards, true);
             return self.crew.executor.run(&order, &errand.is_under_way, work).await;
@@ -273,8 +275,10 @@ impl Search<'_> {
         let Crew { me, network, executor, .. } = self.crew;
         if errand.node == *me {
             let (request, layout) = (self.request.clone(), self.layout.clone());
+            let caches = self.crew.executor.caches.clone();
             let work = move |views: &[View], turn| {
-                snapdex_search::execute(&request, &layout.definition.mapping, &round, views, turn)
+                let (mapping, cache) = (&layout.definition.mapping, cache_of(&layout, &caches));
+                snapdex_search::execute(&request, mapping, &round, views, cache, turn)
             };
             return executor.run(&order, &errand.is_under_way, work).await;
         }

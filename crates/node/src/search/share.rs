@@ -13,7 +13,7 @@ use snapdex_protocol::map::Layout;
 use snapdex_protocol::{Message, requests};
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{Partial, Round};
+use snapdex_search::{Cache, CacheLimits, Caches, Partial, Round};
 use snapdex_segment::{View, are_sound};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -91,6 +91,7 @@ impl From<Error> for Setback {
 pub struct Executor {
     shards: Arc<Shards>,
     pub(super) cores: Cores,
+    pub(super) caches: Arc<Caches>,
     /// The shares that other nodes wait for.
     errands: Mutex<HashMap<ErrandId, Arc<Errand>>>,
 }
@@ -103,7 +104,8 @@ struct Errand {
 
 impl Executor {
     pub fn new(shards: Arc<Shards>, cores: usize) -> std::io::Result<Self> {
-        Ok(Executor { shards, cores: Cores::new(cores)?, errands: Mutex::default() })
+        let caches = Arc::new(Caches::new(CacheLimits::default()));
+        Ok(Executor { shards, caches, cores: Cores::new(cores)?, errands: Mutex::default() })
     }
 
     /// Whether this node's replica of `shard` is likely to answer promptly.
@@ -123,10 +125,18 @@ impl Executor {
         let behind = || Setback::Behind(order.shards.clone());
         let running = async {
             let layout = layout.await.ok_or_else(behind)?;
+            let caches = self.caches.clone();
             let work = move |views: &[View], turn| {
                 let mapping = &layout.definition.mapping;
                 let request = Request::parse(&Body::parse(&body)?, mapping, now_micros)?;
-                snapdex_search::execute(&request, mapping, &round, views, turn)
+                snapdex_search::execute(
+                    &request,
+                    mapping,
+                    &round,
+                    views,
+                    cache_of(&layout, &caches),
+                    turn,
+                )
             };
             self.run(&order, &errand.is_under_way, work).await
         };
@@ -204,6 +214,11 @@ fn expect_sound(shards: &[u16], states: &[State]) -> Result<(), Setback> {
     }
     let damaged = shards.iter().zip(states).filter(|(_, state)| !state.is_sound());
     Err(Setback::Behind(damaged.map(|(&number, _)| number).collect()))
+}
+
+/// The caches, as a search of this index may use them.
+pub(super) fn cache_of<'a>(layout: &Layout, caches: &'a Caches) -> Cache<'a> {
+    caches.of_index(layout.generation.0, layout.definition.caches_counts)
 }
 
 fn refusal(unproven: Unproven) -> Error {

@@ -14,12 +14,12 @@ use snapdex_schema::{Mapping, Result};
 
 use self::field::Context;
 use crate::limits::MAX_RESULT_WINDOW;
-use crate::options::{Options, count};
+use crate::options::{Options, count, flag};
 use crate::{Body, Query, Request, SortBy};
 
 const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
     track_scores typed_keys pit timeout track_total_hits allow_partial_search_results \
-    explain version profile";
+    explain version profile request_cache";
 
 impl Request {
     /// Binds a body to a mapping. Date math counts from `now_micros`.
@@ -54,6 +54,7 @@ impl Request {
             search_after: sort.after,
             source: hits::source(context, options.get("_source"))?,
             aggregations: aggregation::top_level(context, &body.members)?,
+            uses_cache: options.read("request_cache", flag)?.unwrap_or(true),
         })
     }
 }

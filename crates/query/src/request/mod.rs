@@ -37,6 +37,8 @@ pub struct Request {
     pub source: Option<Vec<FieldId>>,
     /// The top-level aggregations, in the order asked.
     pub aggregations: Vec<Aggregation>,
+    /// Whether counts may be taken from a cache, and kept there. It changes no answer.
+    pub uses_cache: bool,
 }
 
 /// One key of the order of hits.

@@ -17,7 +17,7 @@ use clap::Parser;
 use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random, table};
 use snapdex_query::{Body, Request};
 use snapdex_schema::Mapping;
-use snapdex_search::{Answer, Envelope, Gather, Step, answer, execute};
+use snapdex_search::{Answer, Cache, CacheLimits, Caches, Envelope, Gather, Step, answer, execute};
 use snapdex_segment::View;
 
 use self::index::Index;
@@ -63,6 +63,9 @@ struct Options {
     /// Leaves the aggregations out.
     #[arg(long)]
     no_facets: bool,
+    /// Keeps no counts from one search to the next.
+    #[arg(long)]
+    no_cache: bool,
     /// Asks for no hits.
     #[arg(long)]
     no_hits: bool,
@@ -85,6 +88,7 @@ struct Cost {
 struct Runner<'a> {
     options: &'a Options,
     mapping: &'a Mapping,
+    cache: Cache<'a>,
     digest: DefaultHasher,
 }
 
@@ -92,7 +96,10 @@ fn main() {
     let options = Options::parse();
     let (catalogue, mapping) = (Catalogue::new(1, options.rows), Arc::new(table::mapping()));
     let mut index = Index::open(&options.dir, &catalogue, &mapping, options.shards);
-    let mut runner = Runner { options: &options, mapping: &mapping, digest: DefaultHasher::new() };
+    let caches = Caches::new(CacheLimits::default());
+    let cache = caches.of_index(0, !options.no_cache);
+    let mut runner =
+        Runner { options: &options, mapping: &mapping, cache, digest: DefaultHasher::new() };
     let (mut random, mut writes) = (Random::new(options.seed), Random::new(options.seed + 1));
 
     let mix = std::iter::repeat_with(|| catalogue.search(&mut random));
@@ -119,6 +126,7 @@ fn main() {
         let costs: Vec<_> = (0..options.heavy).map(|_| run(body)).collect();
         report(name, costs.iter().collect());
     }
+    println!("{:?}", caches.report());
     let digest = runner.digest.finish();
     println!("{:.1} bytes a version; digest {digest:016x}", index.bytes_a_version());
 }
@@ -148,12 +156,13 @@ impl Runner<'_> {
     fn search(&self, request: &Request, shares: &[Vec<View>], cost: &mut Cost) -> Answer {
         let deadline = Instant::now() + Duration::from_secs(600);
         if let [views] = shares {
-            return answer(request, self.mapping, views, deadline).unwrap();
+            return answer(request, self.mapping, views, self.cache, deadline).unwrap();
         }
         let (mut gather, mut round) = Gather::new(request, self.mapping, shares.len());
         loop {
             let partials = shares.iter().map(|views| {
-                let partial = execute(request, self.mapping, &round, views, deadline).unwrap();
+                let partial =
+                    execute(request, self.mapping, &round, views, self.cache, deadline).unwrap();
                 let bytes = postcard::to_stdvec(&partial).unwrap();
                 cost.bytes += bytes.len();
                 postcard::from_bytes(&bytes).unwrap()

@@ -95,39 +95,62 @@ impl Counts {
         let (limit, total, is_closed) = (self.limit, self.total, self.window.last.is_some());
         let mut groups = self.into_groups();
         groups.sort_unstable_by(|a, b| a.label.cmp(&b.label));
-        let sent = limit.min(fitting(&groups, allowance));
-        let has_more = is_closed || sent < groups.len();
-        groups.truncate(sent);
-        Page { groups, has_more, total }
+        let page = page_of(groups, limit, allowance, total);
+        Page { has_more: page.has_more || is_closed, ..page }
     }
 
-    /// The `size` largest groups, and up to `spare` more that might overtake them elsewhere.
     pub fn into_top(self, size: usize, spare: usize, allowance: usize) -> Top {
         let total = self.total;
-        let mut groups = self.into_groups();
-        let by_rank = |a: &Group, b: &Group| a.rank().cmp(&b.rank());
-        let mut sent = size.clamp(1, allowance.max(1));
-        if sent < groups.len() && spare > 0 {
-            let close = close_to(groups.select_nth_unstable_by(sent - 1, by_rank).1.count);
-            sent += groups[sent..].iter().filter(|group| group.count >= close).take(spare).count();
-        }
-        if sent < groups.len() {
-            groups.select_nth_unstable_by(sent, by_rank);
-            groups.truncate(sent + 1);
-        }
-        if fitting(&groups, allowance) < groups.len() {
-            groups.sort_unstable_by(by_rank);
-            sent = sent.min(fitting(&groups, allowance));
-            groups.truncate(sent + 1);
-        }
-        let best_of_rest = if sent < groups.len() { groups.pop() } else { None };
-        Top { groups, best_of_rest, total }
+        top_of(self.into_groups(), size, spare, allowance, total)
     }
+}
+
+/// The first of some groups, which are in the order of their labels.
+pub(super) fn page_of(mut groups: Vec<Group>, limit: usize, allowance: usize, total: u64) -> Page {
+    let sent = limit.min(fitting(&groups, allowance));
+    let has_more = sent < groups.len();
+    groups.truncate(sent);
+    Page { groups, has_more, total }
+}
+
+/// The `size` largest groups, and up to `spare` more that might overtake them elsewhere.
+pub(super) fn top_of(
+    mut groups: Vec<Group>,
+    size: usize,
+    spare: usize,
+    allowance: usize,
+    total: u64,
+) -> Top {
+    let mut sent = size.clamp(1, allowance.max(1));
+    if sent < groups.len() && spare > 0 {
+        let close = close_to(groups.select_nth_unstable_by(sent - 1, by_rank).1.count);
+        sent += groups[sent..].iter().filter(|group| group.count >= close).take(spare).count();
+    }
+    if sent < groups.len() {
+        groups.select_nth_unstable_by(sent, by_rank);
+        groups.truncate(sent + 1);
+    }
+    fitted(groups, sent, allowance, total)
+}
+
+/// The top of up to `sent` groups. If there is one more, it is the best of the rest, and comes last.
+pub(super) fn fitted(mut groups: Vec<Group>, mut sent: usize, allowance: usize, total: u64) -> Top {
+    if fitting(&groups, allowance) < groups.len() {
+        groups.sort_unstable_by(by_rank);
+        sent = sent.min(fitting(&groups, allowance));
+        groups.truncate(sent + 1);
+    }
+    let best_of_rest = if sent < groups.len() { groups.pop() } else { None };
+    Top { groups, best_of_rest, total }
+}
+
+fn by_rank(a: &Group, b: &Group) -> std::cmp::Ordering {
+    a.rank().cmp(&b.rank())
 }
 
 /// The least count here of a group that may well match, over all shares, one with `count`. If rows
 /// are spread by chance, a group's counts differ between shares by about their square root.
-fn close_to(count: u64) -> u64 {
+pub(super) fn close_to(count: u64) -> u64 {
     count.saturating_sub(4 * count.isqrt()).min(count / 2)
 }
 

@@ -8,9 +8,6 @@ use crate::deadline::Deadline;
 use crate::docs::Rows;
 use crate::matching::Compiler;
 
-/// Up to so many edges, a pass over a block for each is faster than a search among them for each doc.
-const FEW_EDGES: usize = 16;
-
 /// The rows that match a query.
 pub(super) fn matching<'a>(
     query: &Query,
@@ -71,22 +68,12 @@ pub(super) fn count_ranges(
     edges.dedup();
     let slice_of = |number: i128| edges.partition_point(|&edge| edge <= number);
 
-    // The only edge that is commonly wide is that of a range with no start.
-    let narrow = |&edge: &i128| i64::try_from(edge.max(i64::MIN.into())).ok();
-    let narrow_edges: Option<Vec<_>> = edges.iter().map(narrow).collect();
-    let narrow_edges = narrow_edges.filter(|edges| edges.len() <= FEW_EDGES);
-
-    let (mut slices, mut block) = (vec![0; edges.len() + 1], Vec::new());
+    let mut slices = vec![0; edges.len() + 1];
     for (view, docs) in rows.parts() {
         let reader = view.part().reader();
         let column = NumberColumn::open(&ranges.values, mapping, &reader);
         docs.each_block(deadline, |docs| {
-            match &narrow_edges {
-                Some(edges) if column.gather(docs, &mut block) => {
-                    count_slices(edges, &block, &mut slices);
-                }
-                _ => column.each(docs, |_, number| slices[slice_of(number)] += 1),
-            }
+            column.each(docs, |_, number| slices[slice_of(number)] += 1);
             Ok(())
         })?;
     }
@@ -98,14 +85,4 @@ pub(super) fn count_ranges(
     }));
     let count = |first, last| before[slice_of(last) + 1].saturating_sub(before[slice_of(first)]);
     Ok(numbers.iter().map(|range| count(*range.start(), *range.end())).collect())
-}
-
-fn count_slices(edges: &[i64], numbers: &[i64], slices: &mut [u64]) {
-    let mut counted = 0;
-    for (slice, &edge) in slices.iter_mut().zip(edges) {
-        let below = numbers.iter().filter(|&&number| number < edge).count();
-        *slice += (below - counted) as u64;
-        counted = below;
-    }
-    slices[edges.len()] += (numbers.len() - counted) as u64;
 }

@@ -9,7 +9,6 @@ use snapdex_schema::{FieldType, Mapping, Result};
 
 use super::combinations::{Splitter, each_combination};
 use super::counts::Counts;
-use super::leaders::{Leaders, nth_largest};
 use super::ordinals::OrdinalCounts;
 use super::source::{Source, label_of};
 use crate::column::Column;
@@ -83,14 +82,10 @@ impl<'a> Grouping<'a> {
         wanted: usize,
         ordinals: &mut OrdinalCounts,
     ) -> Result<Counts> {
-        if let [source @ Source { nulls: None, .. }] = &mut self.sources[..] {
-            if !matches!(self.mapping.field(source.values.field).kind, FieldType::Keyword { .. }) {
-                return largest_numbers(source, self.mapping, rows, wanted, self.deadline);
-            }
-            if source.values.missing.is_none() {
-                let leaders = Leaders::tally(source.values, rows, ordinals, self.deadline)?;
-                return leaders.count(wanted, source.descending);
-            }
+        if let [source @ Source { nulls: None, .. }] = &mut self.sources[..]
+            && !matches!(self.mapping.field(source.values.field).kind, FieldType::Keyword { .. })
+        {
+            return largest_numbers(source, self.mapping, rows, wanted, self.deadline);
         }
         let mut counts = Counts::of_all();
         self.count(rows, &mut counts, ordinals)?;
@@ -158,6 +153,14 @@ fn largest_numbers(
         }
     }
     Ok(counts)
+}
+
+/// The `n`-th largest of `counts`, from 1, or 0 if there are fewer.
+fn nth_largest(mut counts: Vec<u64>, n: usize) -> u64 {
+    match n.checked_sub(1).filter(|&at| at < counts.len()) {
+        Some(at) => *counts.select_nth_unstable_by_key(at, |&count| std::cmp::Reverse(count)).1,
+        None => 0,
+    }
 }
 
 fn drain(numbers: &mut HashMap<i128, u64>, descending: bool, counts: &mut Counts) {

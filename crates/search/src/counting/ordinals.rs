@@ -10,6 +10,7 @@ use snapdex_schema::Result;
 use snapdex_segment::Ordinal;
 
 use super::counts::Counts;
+use crate::cache::place;
 use crate::column::KeywordColumn;
 use crate::deadline::Deadline;
 use crate::docs::DocSet;
@@ -49,7 +50,7 @@ impl OrdinalCounts {
             let mut new = 0;
             for at in 0..block.len() {
                 let ordinal = block[at];
-                let count = &mut counts[slot(ordinal)];
+                let count = &mut counts[place(ordinal)];
                 block[new] = ordinal;
                 new += usize::from(*count == 0);
                 *count += 1;
@@ -57,17 +58,8 @@ impl OrdinalCounts {
             self.seen.extend_from_slice(&block[..new]);
             Ok(())
         })?;
-        let take = |ordinal| (ordinal, std::mem::take(&mut self.counts[slot(ordinal)]));
+        let take = |ordinal| (ordinal, std::mem::take(&mut self.counts[place(ordinal)]));
         Ok(self.seen.drain(..).map(take).collect())
-    }
-
-    /// The counts of `ordinals` in a tally that was made here.
-    pub fn look_up(&mut self, tally: &Tally, ordinals: &[Option<Ordinal>]) -> Vec<u64> {
-        tally.iter().for_each(|&(ordinal, count)| self.counts[slot(ordinal)] = count);
-        let count = |ordinal: &Option<Ordinal>| self.counts.get(slot((*ordinal)?)).copied();
-        let found = ordinals.iter().map(|ordinal| count(ordinal).unwrap_or(0).into()).collect();
-        tally.iter().for_each(|&(ordinal, _)| self.counts[slot(ordinal)] = 0);
-        found
     }
 
     /// Adds a part's tally to the share's counts.
@@ -97,10 +89,4 @@ impl OrdinalCounts {
         }
         Ok(())
     }
-}
-
-/// Where an ordinal is counted. [`Ordinal::NULL`] comes first.
-#[inline]
-fn slot(ordinal: Ordinal) -> usize {
-    ordinal.0.wrapping_add(1) as usize
 }

@@ -3,47 +3,71 @@
 use std::slice;
 
 use foldhash::HashMap;
-use snapdex_query::{Aggregation, AggregationKind};
+use snapdex_query::{Aggregation, AggregationKind, Request};
 use snapdex_schema::{Mapping, Result};
-use snapdex_segment::View;
 
 use super::counts::Counts;
 use super::fixed::{count_ranges, in_range, matching};
 use super::grouping::Grouping;
 use super::metrics::figures;
 use super::ordinals::OrdinalCounts;
+use super::slots::{Cube, Facet, Ground, reply_together};
+use crate::cache::{Cache, Memo};
 use crate::deadline::Deadline;
 use crate::docs::Rows;
 use crate::label::Label;
 use crate::round::{Ask, Asks, Group, Page, Reply, malformed};
 
-/// One share's replies, where `matches` are the rows that the query matches in `views`.
-pub(crate) fn reply_to(
-    asks: &Asks,
-    aggregations: &[Aggregation],
-    mapping: &Mapping,
-    views: &[View],
-    matches: &Rows,
-    deadline: &Deadline,
-) -> Result<Vec<Reply>> {
-    let mut walk = Walk {
-        mapping,
-        views,
-        deadline,
-        asks: asks.list.iter(),
-        allowance: asks.allowance,
-        replies: Vec::new(),
-        ordinals: OrdinalCounts::default(),
-        all_labels: HashMap::default(),
-    };
-    walk.level(aggregations, matches)?;
-    Ok(walk.replies)
+/// The most facets in one pass. Each has an array of counts meanwhile.
+const FACETS_A_PASS: usize = 12;
+/// The most cubes that are kept from round to round.
+const KEPT_CUBES: usize = 4;
+
+/// The rows that a query matches in one share, and what earlier rounds have learnt of them.
+pub(crate) struct Matches<'a> {
+    request: &'a Request,
+    rows: Rows<'a>,
+    memo: Option<Memo<'a>>,
+    cubes: Cubes,
+}
+
+type Cubes = HashMap<*const Aggregation, Cube>;
+
+impl<'a> Matches<'a> {
+    pub fn new(request: &'a Request, rows: Rows<'a>, cache: Cache<'a>) -> Self {
+        let is_wanted = request.uses_cache && !request.aggregations.is_empty();
+        let memo = is_wanted.then(|| Memo::open(cache, &request.query, &rows)).flatten();
+        Matches { request, rows, memo, cubes: Cubes::default() }
+    }
+
+    /// The share's replies to one round.
+    pub fn reply_to(&mut self, asks: &Asks, ground: Ground) -> Result<Vec<Reply>> {
+        let mut walk = Walk {
+            mapping: ground.mapping,
+            deadline: ground.deadline,
+            ground,
+            matches: &self.rows,
+            memo: self.memo.as_ref(),
+            cubes: &mut self.cubes,
+            asks: asks.list.iter(),
+            allowance: asks.allowance,
+            replies: Vec::new(),
+            ordinals: OrdinalCounts::default(),
+            all_labels: HashMap::default(),
+        };
+        walk.level(&self.request.aggregations, &self.rows)?;
+        Ok(walk.replies)
+    }
 }
 
 struct Walk<'a> {
     mapping: &'a Mapping,
-    views: &'a [View],
     deadline: &'a Deadline,
+    ground: Ground<'a>,
+    /// The rows of the top level, which are those that `memo` and `cubes` are about.
+    matches: &'a Rows<'a>,
+    memo: Option<&'a Memo<'a>>,
+    cubes: &'a mut Cubes,
     asks: slice::Iter<'a, Ask>,
     allowance: usize,
     replies: Vec<Reply>,
@@ -53,8 +77,57 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    fn level(&mut self, aggregations: &[Aggregation], rows: &Rows) -> Result<()> {
-        aggregations.iter().try_for_each(|aggregation| self.reply(aggregation, rows))
+    fn level(&mut self, mut aggregations: &[Aggregation], rows: &Rows) -> Result<()> {
+        // Slots count in 32 bits.
+        let len = u32::try_from(rows.len()).ok().filter(|_| self.ground.cache.has_slots());
+        let is_top = std::ptr::eq(rows, self.matches);
+        while let Some(first) = aggregations.first() {
+            let mut done = len.map_or(Ok(0), |_| self.facets(aggregations, rows, is_top))?;
+            if done == 0 {
+                match len.and_then(|len| self.cube(first, len, is_top)) {
+                    Some(cube) => self.reply_from(cube, first, rows, is_top)?,
+                    None => self.reply(first, rows)?,
+                }
+                done = 1;
+            }
+            aggregations = &aggregations[done..];
+        }
+        Ok(())
+    }
+
+    /// Answers for as many of the first aggregations as are facets, and says how many that was.
+    fn facets(&mut self, aggregations: &[Aggregation], rows: &Rows, is_top: bool) -> Result<usize> {
+        let asked = aggregations.iter().zip(self.asks.as_slice()).take(FACETS_A_PASS);
+        let facets: Vec<_> =
+            asked.map_while(|(of, ask)| Facet::new(of, ask, self.allowance, self.ground)).collect();
+        if let Some(last) = facets.len().checked_sub(1) {
+            self.deadline.spend(16 * facets.len())?;
+            self.asks.nth(last);
+            let memo = self.memo.filter(|_| is_top);
+            self.replies.extend(reply_together(&facets, rows, memo, self.ground)?);
+        }
+        Ok(facets.len())
+    }
+
+    fn cube(&mut self, of: &Aggregation, rows: u32, is_top: bool) -> Option<Cube> {
+        let kept = is_top.then(|| self.cubes.remove(&std::ptr::from_ref(of))).flatten();
+        let is_asked = !matches!(self.asks.as_slice(), [Ask::Skip, ..]);
+        kept.or_else(|| is_asked.then(|| Cube::new(of, rows as usize, self.ground))?)
+    }
+
+    fn reply_from(
+        &mut self,
+        cube: Cube,
+        of: &Aggregation,
+        rows: &Rows,
+        is_top: bool,
+    ) -> Result<()> {
+        let (memo, asks) = (self.memo.filter(|_| is_top), (&mut self.asks, self.allowance));
+        cube.reply((rows, memo), asks, &mut self.replies, self.ground)?;
+        if is_top && self.cubes.len() < KEPT_CUBES {
+            self.cubes.insert(of, cube);
+        }
+        Ok(())
     }
 
     fn reply(&mut self, aggregation: &Aggregation, rows: &Rows) -> Result<()> {
@@ -118,7 +191,7 @@ impl Walk<'_> {
         let key = std::ptr::from_ref(aggregation);
         if !self.all_labels.contains_key(&key) {
             let mut visible = Rows::default();
-            self.views.iter().for_each(|view| visible.add_visible(view));
+            self.ground.views.iter().for_each(|view| visible.add_visible(view));
             let groups = self.count(aggregation, &visible, Counts::of_all())?.into_groups();
             let mut labels: Vec<_> = groups.into_iter().map(|Group { label, .. }| label).collect();
             labels.sort_unstable();

@@ -6,8 +6,9 @@ use proptest::prelude::*;
 use snapdex_larkspur::Random;
 use snapdex_query::Request;
 use snapdex_schema::{KeyType, Row};
+use snapdex_search::Caches;
 
-use crate::layout::Layout;
+use crate::layout::{Layout, NO_SLOTS};
 use crate::requests::Requests;
 use crate::rows::{Table, mapping, pick};
 
@@ -32,7 +33,8 @@ impl World {
         let hidden = 0..pick(random, &[0, size / 10, size + 3]);
         let hidden: Vec<_> = hidden.map(|id| table.row(id as i64, random)).collect();
         let spread = Layout::random(&mapping, &rows, &hidden, random);
-        World { clean: Layout::plain(&mapping, &[&rows]), spread, rows }
+        let clean = Layout { caches: Caches::new(NO_SLOTS), ..Layout::plain(&mapping, &[&rows]) };
+        World { clean, spread, rows }
     }
 
     /// Some requests that the parser accepts, with their bodies.

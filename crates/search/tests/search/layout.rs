@@ -8,15 +8,28 @@ use serde::de::DeserializeOwned;
 use snapdex_larkspur::Random;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result, Row};
-use snapdex_search::{Answer, Envelope, Gather, Partial, Step, answer, execute};
+use snapdex_search::{
+    Answer, CacheLimits, Caches, Envelope, Gather, Partial, Step, answer, execute,
+};
 use snapdex_segment::{Doc, Part, Tail, View, write};
 
 use crate::rows::skewed;
+
+/// With these, everything is counted the general way.
+pub const NO_SLOTS: CacheLimits = CacheLimits { glossary_bytes: 0, count_bytes: 0, ..EAGER };
+/// With these, every query's counts are kept, and so few of them that they often fall short.
+pub const EAGER: CacheLimits = CacheLimits {
+    glossary_bytes: 1 << 24,
+    count_bytes: 1 << 24,
+    least_matches: 1,
+    spare_groups: 2,
+};
 
 /// An index's views, share by share.
 pub struct Layout {
     pub mapping: Arc<Mapping>,
     pub shares: Vec<Vec<View>>,
+    pub caches: Caches,
 }
 
 /// A response, and how many rounds it took.
@@ -29,7 +42,7 @@ impl Layout {
     /// One tail for each share, with nothing hidden.
     pub fn plain(mapping: &Arc<Mapping>, shares: &[&[Row]]) -> Layout {
         let shares = shares.iter().map(|rows| vec![View::all(tail(mapping, rows.iter()))]);
-        Layout { mapping: mapping.clone(), shares: shares.collect() }
+        Layout { mapping: mapping.clone(), shares: shares.collect(), caches: Caches::new(EAGER) }
     }
 
     /// Tails and segments of unequal sizes, in which `hidden` rows lie among the visible.
@@ -51,7 +64,7 @@ impl Layout {
             let share = random.below(shares.len() as u64) as usize;
             shares[share].push(view(mapping, &part, random.percent(60)));
         }
-        Layout { mapping: mapping.clone(), shares }
+        Layout { mapping: mapping.clone(), shares, caches: Caches::new(EAGER) }
     }
 
     pub fn request(&self, body: &str) -> Result<Request> {
@@ -60,7 +73,13 @@ impl Layout {
 
     /// Searches as if one share had every view.
     pub fn answer(&self, request: &Request) -> Result<String> {
-        let answer = answer(request, &self.mapping, &self.shares.concat(), far_off())?;
+        let answer = answer(
+            request,
+            &self.mapping,
+            &self.shares.concat(),
+            self.caches.of_index(0, true),
+            far_off(),
+        )?;
         Ok(self.print(&answer, request))
     }
 
@@ -80,7 +99,14 @@ impl Layout {
             for views in &self.shares {
                 partials.extend(carry(
                     rounds,
-                    execute(request, &self.mapping, &sent, views, far_off())?,
+                    execute(
+                        request,
+                        &self.mapping,
+                        &sent,
+                        views,
+                        self.caches.of_index(0, true),
+                        far_off(),
+                    )?,
                 ));
             }
             match gather.absorb(partials)? {

@@ -95,6 +95,12 @@ fn buckets_that_hold_millions_of_rows_between_them_are_entered_a_few_at_a_time()
 fn a_search_past_its_deadline_is_unavailable() {
     let layout = layout(&counts(0..10), &[]);
     let (request, views) = (layout.request("{}").unwrap(), layout.shares.concat());
-    let late = snapdex_search::answer(&request, &layout.mapping, &views, Instant::now());
+    let late = snapdex_search::answer(
+        &request,
+        &layout.mapping,
+        &views,
+        layout.caches.of_index(0, true),
+        Instant::now(),
+    );
     assert_eq!(late.unwrap_err().kind, ErrorKind::Unavailable);
 }

@@ -1,6 +1,7 @@
 //! One snapshot has one answer, however its rows are laid out.
 
 mod agreement;
+mod cache;
 mod layout;
 mod limits;
 mod requests;

@@ -92,7 +92,7 @@ impl Requests {
         }
     }
 
-    fn aggregations(&mut self, depth: u32, is_top: bool) -> Value {
+    pub fn aggregations(&mut self, depth: u32, is_top: bool) -> Value {
         let all = self.some(2, |it| it.aggregation(depth, is_top)).into_iter().enumerate();
         all.map(|(at, aggregation)| (format!("a{at}"), aggregation)).collect::<Map<_, _>>().into()
     }

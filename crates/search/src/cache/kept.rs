@@ -1,0 +1,155 @@
+//! A set of docs put by in little room, and how another differs from it.
+//!
+//! A list is kept as packed gaps, at a byte or two a doc. Nearly all of it will turn up again in the
+//! same order, so comparing is mostly a matter of finding that a whole run is equal.
+
+use bitpacking::{BitPacker, BitPacker4x};
+use bytemuck::{cast_slice, cast_slice_mut};
+use snapdex_segment::{Doc, push_bits};
+
+use crate::docs::DocSet;
+
+const RUN_DOCS: usize = BitPacker4x::BLOCK_LEN;
+/// How many docs are compared in one step.
+const STEP_DOCS: usize = 8;
+
+/// Some docs of one part.
+pub(super) enum Kept {
+    /// Whole runs, each as its width and its gaps, and the docs that are left over.
+    Listed {
+        runs: Vec<u8>,
+        rest: Vec<Doc>,
+    },
+    Bits(Vec<u64>),
+}
+
+/// What has come and gone, in order.
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Difference {
+    pub added: Vec<Doc>,
+    pub removed: Vec<Doc>,
+}
+
+impl Kept {
+    pub fn new(docs: &DocSet) -> Self {
+        match docs {
+            DocSet::Listed { docs, .. } => Kept::listed(docs),
+            DocSet::Bits(words) => Kept::Bits(words.clone()),
+        }
+    }
+
+    fn listed(docs: &[Doc]) -> Self {
+        let (packer, (whole, rest)) = (BitPacker4x::new(), docs.as_chunks::<RUN_DOCS>());
+        let (mut runs, mut before, mut gaps) = (Vec::new(), 0, [0; 4 * RUN_DOCS]);
+        for run in whole.iter().map(|run| cast_slice::<Doc, u32>(run)) {
+            let width_bits = packer.num_bits_sorted(before, run);
+            let size_bytes = packer.compress_sorted(before, run, &mut gaps, width_bits);
+            runs.push(width_bits);
+            runs.extend_from_slice(&gaps[..size_bytes]);
+            before = run[RUN_DOCS - 1];
+        }
+        runs.shrink_to_fit();
+        Kept::Listed { runs, rest: rest.to_vec() }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Kept::Listed { runs, rest } => runs.len() + size_of_val(&rest[..]),
+            Kept::Bits(words) => size_of_val(&words[..]),
+        }
+    }
+
+    /// What turns these docs into `now`, unless that is over `most` docs, or a set of another kind.
+    pub fn difference(&self, now: &DocSet, most: usize) -> Option<Difference> {
+        let mut difference = Difference::default();
+        match (self, now) {
+            (Kept::Listed { runs, rest }, DocSet::Listed { docs, .. }) => {
+                let (packer, mut run) = (BitPacker4x::new(), [Doc(0); RUN_DOCS]);
+                let (mut runs, mut now) = (&runs[..], &docs[..]);
+                while let Some((&width_bits, gaps)) = runs.split_first() {
+                    let (before, docs) = (run[RUN_DOCS - 1].0, cast_slice_mut(&mut run));
+                    runs = &gaps[packer.decompress_sorted(before, gaps, docs, width_bits)..];
+                    now = difference.pass(&run, now);
+                    difference.within(most)?;
+                }
+                now = difference.pass(rest, now);
+                difference.added.extend_from_slice(now);
+            }
+            (Kept::Bits(before), DocSet::Bits(now)) => {
+                let word = |words: &[u64], at: usize| words.get(at).copied().unwrap_or(0);
+                for at in 0..before.len().max(now.len()) {
+                    let (before, now) = (word(before, at), word(now, at));
+                    if before != now {
+                        push_bits(&mut difference.added, Doc(64 * at as u32), &[now & !before]);
+                        push_bits(&mut difference.removed, Doc(64 * at as u32), &[before & !now]);
+                        difference.within(most)?;
+                    }
+                }
+            }
+            _ => return None,
+        }
+        difference.within(most).map(|()| difference)
+    }
+}
+
+impl Difference {
+    /// Compares as far as `before` goes, and returns what is left of `now`.
+    fn pass<'a>(&mut self, mut before: &[Doc], mut now: &'a [Doc]) -> &'a [Doc] {
+        loop {
+            while let Some((ours, after_ours)) = before.split_first_chunk::<STEP_DOCS>()
+                && let Some((theirs, after_theirs)) = now.split_first_chunk::<STEP_DOCS>()
+                && cast_slice::<Doc, u32>(ours) == cast_slice::<Doc, u32>(theirs)
+            {
+                (before, now) = (after_ours, after_theirs);
+            }
+            let same = before.iter().zip(now).take_while(|(ours, theirs)| ours == theirs).count();
+            (before, now) = (&before[same..], &now[same..]);
+            match (before.first(), now.first()) {
+                (None, _) => return now,
+                (Some(ours), Some(theirs)) if theirs < ours => {
+                    self.added.extend(now.split_off_first());
+                }
+                (Some(_), _) => self.removed.extend(before.split_off_first()),
+            }
+        }
+    }
+
+    fn within(&self, most: usize) -> Option<()> {
+        (self.added.len() + self.removed.len() <= most).then_some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::{btree_set, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn set(docs: &BTreeSet<u32>, part_docs: u32) -> DocSet {
+        let mut set = DocSet::new(part_docs);
+        set.extend(&docs.iter().copied().map(Doc).collect::<Vec<_>>());
+        set
+    }
+
+    proptest! {
+        #[test]
+        fn the_difference_is_that_of_the_sets(
+            before in prop_oneof![vec(0..3000u32, 0..600), vec(0..3000u32, 2000)],
+            flipped in btree_set(0..3100u32, 0..40),
+            part_docs in prop_oneof![Just(3100), Just(1 << 20)],
+        ) {
+            let before = BTreeSet::from_iter(before);
+            let now = &before ^ &flipped;
+            let only = |ours: &BTreeSet<_>, theirs| ours.difference(theirs).copied().map(Doc).collect();
+            let plain = Difference { added: only(&now, &before), removed: only(&before, &now) };
+            let (kept, now) = (Kept::new(&set(&before, part_docs)), set(&now, part_docs));
+            prop_assert_eq!(kept.difference(&now, flipped.len()), Some(plain));
+            if let Some(fewer) = flipped.len().checked_sub(1) {
+                prop_assert_eq!(kept.difference(&now, fewer), None);
+            }
+        }
+    }
+}

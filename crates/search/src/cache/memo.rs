@@ -1,0 +1,145 @@
+//! Counts that outlive writes.
+//!
+//! An entry holds some docs of the large segments, the *base*, and what was counted over exactly
+//! those docs. A search finds its matches as it always does, which is the cheap part, and compares:
+//!
+//! ```text
+//!   counts of the matches = counts of the base + counts of the added − counts of the removed
+//! ```
+//!
+//! That holds for any two sets of docs. So an entry serves every snapshot, older or newer, with or
+//! without a writer's own changes, and a wrong entry could only be a slow one. The matches in small
+//! parts are always among the added, since those parts will soon be merged away. When too much has
+//! come and gone, the entry is made anew.
+
+use std::any::Any;
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use snapdex_query::Query;
+use snapdex_segment::{Part, PartId, View};
+
+use super::kept::Kept;
+use super::{Cache, Caches, key};
+use crate::docs::{DocSet, Rows};
+
+/// A segment is large if the largest is no more than so many times its size.
+const LARGE_RATIO: u32 = 32;
+/// A base is given up when one in so many of its docs has come or gone.
+const DRIFT_RATIO: u64 = 8;
+/// The most aggregations that an entry has counts for. The oldest gives way.
+const ENTRY_COUNTS: usize = 24;
+
+/// What is kept for one query.
+#[derive(Clone)]
+pub(super) struct Entry {
+    base: Arc<[(PartId, Kept)]>,
+    /// Each with its size in bytes. What they are is the business of whoever counted them.
+    counts: Vec<(Arc<dyn Any + Send + Sync>, usize)>,
+}
+
+/// A query's entry, and how one search's matches differ from its base.
+pub(crate) struct Memo<'a> {
+    caches: &'a Caches,
+    key: u64,
+    entry: RefCell<Entry>,
+    /// The matches that are not in the base.
+    pub added: Rows<'a>,
+    /// The docs of the base that are not matches. They may not be visible, but can be read.
+    pub removed: Rows<'a>,
+}
+
+impl<'a> Memo<'a> {
+    /// Finds or begins an entry, if counts are kept and these are worth keeping.
+    pub fn open(cache: Cache<'a>, query: &Query, matches: &Rows<'a>) -> Option<Self> {
+        let Cache { caches, keeps_counts: true, .. } = cache else { return None };
+        let segment_docs = |view: &View| match view.part() {
+            Part::Segment(segment) => segment.len(),
+            Part::Tail(_) => 0,
+        };
+        let largest = matches.parts().map(|(view, _)| segment_docs(view)).max()?;
+        let (large, small): (Vec<_>, Vec<_>) =
+            matches.parts().partition(|(view, _)| segment_docs(view) > largest / LARGE_RATIO);
+        let in_large: u64 = large.iter().map(|(_, docs)| docs.len()).sum();
+        if in_large < caches.limits.least_matches.max(matches.len().div_ceil(2)) {
+            return None;
+        }
+        let parts = large.iter().map(|(view, _)| view.part().address());
+        let key = parts.fold(key::of_query(query), |key, part| key::hash((key, part)));
+
+        let found = caches.counts.get(&key).and_then(|(entry, _)| {
+            let changes = entry.changes(&large, (in_large / DRIFT_RATIO) as usize)?;
+            Some((Entry::clone(&entry), changes))
+        });
+        let (entry, (mut added, removed)) =
+            found.unwrap_or_else(|| (Entry::new(&large), Default::default()));
+        small.into_iter().for_each(|(view, docs)| added.add(view, docs.clone()));
+        Some(Memo { caches, key, entry: RefCell::new(entry), added, removed })
+    }
+
+    /// How many groups to keep, beyond those that are asked for.
+    pub fn spare_groups(&self) -> usize {
+        self.caches.limits.spare_groups
+    }
+
+    /// Counts of the base that `fits` accepts.
+    pub fn find<T: Any + Send + Sync>(&self, fits: impl Fn(&T) -> bool) -> Option<Arc<T>> {
+        let entry = self.entry.borrow();
+        let (found, _) = entry.counts.iter().find(|it| it.0.downcast_ref().is_some_and(&fits))?;
+        found.clone().downcast().ok()
+    }
+
+    /// Notes that what was found has saved some counting.
+    pub fn note_hit(&self) {
+        self.caches.hits.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Keeps counts of the base, in the place of any that `fits` accepts.
+    pub fn keep<T: Any + Send + Sync>(
+        &self,
+        counts: T,
+        size_bytes: usize,
+        fits: impl Fn(&T) -> bool,
+    ) {
+        self.caches.misses.fetch_add(1, Ordering::Relaxed);
+        let mut entry = self.entry.borrow_mut();
+        entry.counts.retain(|it| !it.0.downcast_ref().is_some_and(&fits));
+        entry.counts.truncate(ENTRY_COUNTS - 1);
+        entry.counts.insert(0, (Arc::new(counts), size_of::<T>() + size_bytes));
+        self.caches.counts.insert(self.key, (Arc::new(entry.clone()), entry.size_bytes()));
+    }
+}
+
+impl Entry {
+    fn new(parts: &[(&View, &DocSet)]) -> Self {
+        let base = parts.iter().map(|(view, docs)| (view.part().id(), Kept::new(docs)));
+        Entry { base: base.collect(), counts: Vec::new() }
+    }
+
+    /// The added and the removed, unless the parts are others, or over `most` docs differ.
+    fn changes<'a>(
+        &self,
+        parts: &[(&'a View, &DocSet)],
+        mut most: usize,
+    ) -> Option<(Rows<'a>, Rows<'a>)> {
+        let ours = self.base.iter().map(|(part, _)| part.address());
+        if !ours.eq(parts.iter().map(|(view, _)| view.part().address())) {
+            return None;
+        }
+        let (mut added, mut removed) = (Rows::default(), Rows::default());
+        for ((_, kept), &(view, docs)) in self.base.iter().zip(parts) {
+            let difference = kept.difference(docs, most)?;
+            most -= difference.added.len() + difference.removed.len();
+            added.extend(view, &difference.added);
+            removed.extend(view, &difference.removed);
+        }
+        Some((added, removed))
+    }
+
+    fn size_bytes(&self) -> usize {
+        const PART_BYTES: usize = 256;
+        let base = self.base.iter().map(|(_, kept)| PART_BYTES + kept.size_bytes());
+        base.chain(self.counts.iter().map(|&(_, size_bytes)| size_bytes)).sum()
+    }
+}

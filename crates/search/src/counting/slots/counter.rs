@@ -1,0 +1,150 @@
+//! The array that a facet is counted in.
+//!
+//! Fifty matches must not pay for clearing or scanning a million counts. So a counter notes which
+//! slots it has used, clears only those, and is kept by its thread for the next search.
+
+use std::cell::RefCell;
+
+use snapdex_segment::{Doc, Ordinal};
+
+use super::axis::{Block, Reading, Words};
+use super::tally::{Count, Tally};
+use super::vectorised;
+use crate::cache::place;
+
+/// How many counts a thread keeps between searches.
+const IDLE_COUNTS: usize = 1 << 23;
+/// Up to so many edges or terms, a pass over a block for each is quicker than a step for each doc.
+const FEW_PASSES: usize = 12;
+/// Up to so many terms, a block is counted by ordinal, and only the sums are given their slots.
+const FEW_TERMS: usize = 255;
+/// That takes at least so many docs for each term to pay.
+const DOCS_A_TERM: usize = 4;
+/// Neighbours are counted apart, or each would wait for the one before, whose term is often its own.
+const WAYS: usize = 4;
+
+thread_local! {
+    static IDLE: RefCell<Vec<Counter>> = const { RefCell::new(Vec::new()) };
+}
+
+/// A count for each slot.
+#[derive(Default)]
+pub(super) struct Counter {
+    counts: Vec<u32>,
+    /// The slots whose counts are not zero.
+    used: Vec<u32>,
+}
+
+impl Counter {
+    /// One that is all zeros.
+    pub fn new() -> Self {
+        IDLE.with_borrow_mut(Vec::pop).unwrap_or_default()
+    }
+
+    /// Counts the values of some ascending docs.
+    pub fn count(&mut self, reading: &Reading, docs: &[Doc], block: &mut Block) {
+        match reading {
+            Reading::Words(words) => {
+                if let Some(slot) = words.run(docs, block) {
+                    return self.add(slot, docs.len() as u32);
+                }
+                if words.terms.len() as usize <= FEW_TERMS.min(docs.len() / DOCS_A_TERM) {
+                    return self.count_few(words, docs, block);
+                }
+            }
+            Reading::Slices(numbers, slices)
+                if slices.edges.len() <= FEW_PASSES && numbers.is_full() =>
+            {
+                numbers.gather(docs, &mut block.numbers);
+                return slices.count(&block.numbers, |slot, count| self.add(slot, count));
+            }
+            _ => {}
+        }
+        reading.read(docs, block);
+        self.add_each(&mut block.slots);
+    }
+
+    fn count_few(&mut self, words: &Words, docs: &[Doc], block: &mut Block) {
+        words.keywords.gather_all(docs, &mut block.ordinals);
+        let (ordinals, all) = (&block.ordinals[..], (0..words.terms.len()).map(Ordinal));
+        let counts: Vec<u32> = if words.terms.len() as usize <= FEW_PASSES {
+            let count = |term| {
+                vectorised(
+                    #[inline(always)]
+                    || ordinals.iter().map(|&ordinal| u32::from(ordinal == term)).sum(),
+                )
+            };
+            all.clone().map(count).collect()
+        } else {
+            let mut counts = [[0; WAYS]; FEW_TERMS + 1];
+            let mut count = |ordinals: &[Ordinal]| {
+                for (way, &ordinal) in ordinals.iter().enumerate() {
+                    counts[place(ordinal) % (FEW_TERMS + 1)][way] += 1;
+                }
+            };
+            let (whole, rest) = ordinals.as_chunks::<WAYS>();
+            whole.iter().for_each(|ordinals| count(ordinals));
+            count(rest);
+            all.clone().map(|term| counts[place(term)].iter().sum()).collect()
+        };
+        block.ordinals.clear();
+        block.ordinals.extend(all);
+        words.translate(block);
+        block.slots.iter().zip(counts).for_each(|(&slot, count)| self.add(slot, count));
+    }
+
+    pub fn add(&mut self, slot: u32, count: u32) {
+        self.make_room(slot);
+        if self.counts[slot as usize] == 0 && count > 0 {
+            self.used.push(slot);
+        }
+        self.counts[slot as usize] += count;
+    }
+
+    /// Adds one for each of `slots`, which it overwrites.
+    fn add_each(&mut self, slots: &mut [u32]) {
+        self.make_room(vectorised(
+            #[inline(always)]
+            || slots.iter().fold(0, |last, &slot| last.max(slot)),
+        ));
+        // Whether a slot is new is not predictable, so it is noted without a branch.
+        let (counts, mut new) = (&mut self.counts[..], 0);
+        for at in 0..slots.len() {
+            let slot = slots[at];
+            let count = &mut counts[slot as usize];
+            slots[new] = slot;
+            new += usize::from(*count == 0);
+            *count += 1;
+        }
+        self.used.extend_from_slice(&slots[..new]);
+    }
+
+    #[inline]
+    fn make_room(&mut self, slot: u32) {
+        if self.counts.len() <= slot as usize {
+            self.counts.resize((slot as usize + 1).next_power_of_two(), 0);
+        }
+    }
+
+    /// A slot's count, which is then zero.
+    #[inline]
+    pub fn take(&mut self, slot: u32) -> u32 {
+        self.counts.get_mut(slot as usize).map_or(0, std::mem::take)
+    }
+
+    /// What has been counted and not taken, apart from NULLs.
+    pub fn finish(mut self) -> Tally {
+        self.take(0);
+        let counts = &mut self.counts[..];
+        let take = |slot| Count { slot, rows: std::mem::take(&mut counts[slot as usize]) };
+        let mut counts: Vec<_> = self.used.drain(..).map(take).collect();
+        counts.retain(|count| count.rows > 0);
+        IDLE.with_borrow_mut(|idle| {
+            let idle_counts: usize = idle.iter().map(|idle| idle.counts.len()).sum();
+            if idle_counts + self.counts.len() <= IDLE_COUNTS {
+                idle.push(self);
+            }
+        });
+        Tally::complete(counts)
+    }
+}

@@ -1,0 +1,141 @@
+//! The caches change no answer, whichever snapshots use them in turn, and however small they are.
+
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use serde_json::{Value, json};
+use snapdex_larkspur::Random;
+use snapdex_schema::KeyType;
+use snapdex_search::{CacheLimits, Caches};
+use snapdex_segment::{Doc, Part, View};
+
+use crate::layout::{EAGER, Layout, NO_SLOTS};
+use crate::requests::Requests;
+use crate::rows::{Table, mapping, pick};
+
+const TAME: Table = Table { key_type: KeyType::Int, null_percent: 0, extreme_percent: 0 };
+
+/// One aggregation of each shape that the cache keeps.
+fn kept_shapes() -> Value {
+    let months = json!({"field": "at", "calendar_interval": "week", "time_zone": "Europe/London"});
+    json!({
+        "codes": {"terms": {"field": "code", "size": 2}},
+        "tags": {"terms": {"field": "tags", "size": 3, "order": [{"_count": "desc"}, {"_key": "desc"}]}},
+        "counts": {"terms": {"field": "count", "size": 4}},
+        "prices": {"range": {"field": "price", "ranges": [{"to": -1}, {"from": -2, "to": 3}, {"from": 0}]}},
+        "ratios": {"histogram": {"field": "ratio", "interval": 3}, "aggs": {"n": {"stats": {"field": "count"}}}},
+        "names": {"terms": {"field": "name", "size": 5}, "aggs": {
+            "mean": {"avg": {"field": "small"}},
+            "weeks": {"date_histogram": months, "aggs": {"sum": {"sum": {"field": "price"}}}},
+        }},
+    })
+}
+
+fn layout(table: &Table, size: i64, random: &mut Random) -> Layout {
+    let mapping = Arc::new(mapping(table.key_type, pick(random, &[None, Some(2), Some(3)])));
+    let rows: Vec<_> = (0..size + size / 10).map(|id| table.row(id, random)).collect();
+    let (rows, hidden) = rows.split_at(size as usize);
+    Layout::random(&mapping, rows, hidden, random)
+}
+
+/// Another snapshot of the same parts, in which some docs have begun or ended, and tails have grown.
+fn changed(shares: &[Vec<View>], table: &Table, most: u64, random: &mut Random) -> Vec<Vec<View>> {
+    let mut shares = shares.to_vec();
+    for view in shares.iter_mut().flatten() {
+        if let Part::Tail(tail) = view.part() {
+            let doc = tail.push(&table.row(random.bits() as u32 as i64, random));
+            view.show(doc);
+        }
+        for _ in 0..random.below(most + 1) {
+            let doc = Doc(random.below(u64::from(view.part().len()) + 1) as u32);
+            if random.percent(50) { view.hide(doc) } else { view.show(doc) }
+        }
+    }
+    shares
+}
+
+fn plainly(layout: &Layout) -> Layout {
+    let caches = Caches::new(NO_SLOTS);
+    Layout { mapping: layout.mapping.clone(), shares: layout.shares.clone(), caches }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 24, max_shrink_iters: 0, ..Default::default() })]
+
+    #[test]
+    fn snapshots_in_any_order_get_the_plain_answer(seed: u64) {
+        let random = &mut Random::new(seed);
+        let (null_percent, extreme_percent) = (pick(random, &[0, 15]), pick(random, &[0, 0, 0, 1]));
+        let table = Table { null_percent, extreme_percent, ..TAME };
+        let mut layout = layout(&table, pick(random, &[200, 1500, 5000]), random);
+        layout.caches = Caches::new(CacheLimits {
+            glossary_bytes: pick(random, &[EAGER.glossary_bytes, EAGER.glossary_bytes, 5000]),
+            count_bytes: pick(random, &[EAGER.count_bytes, EAGER.count_bytes, 20_000]),
+            ..EAGER
+        });
+        let mut requests = Requests(random.fork(0));
+        let mut bodies: Vec<_> = (0..8).map(|_| requests.body()).collect();
+        bodies[0]["query"] = json!({"match_all": {}});
+        bodies[1]["query"] = json!({"match": {"title": "red"}});
+        for (number, body) in bodies.iter_mut().enumerate() {
+            let aggs = if number < 3 { kept_shapes() } else { requests.aggregations(2, true) };
+            *body = json!({"size": 0, "query": body["query"], "aggs": aggs});
+        }
+        let mut snapshots = vec![layout.shares.clone()];
+        for _ in 0..6 {
+            layout.shares = changed(&pick(random, &snapshots), &table, pick(random, &[3, 3, 60]), random);
+            snapshots.push(layout.shares.clone());
+            for body in &bodies {
+                let Ok(request) = layout.request(&body.to_string()) else { continue };
+                let plain = plainly(&layout).answer(&request);
+                assert_eq!(layout.answer(&request), plain, "in one share: {body}");
+                assert_eq!(layout.gather(&request).map(|it| it.json), plain, "in rounds: {body}");
+            }
+        }
+    }
+}
+
+/// A layout whose rows are in one segment.
+fn sealed(random: &mut Random) -> Layout {
+    let is_sealed = |layout: &Layout| match &layout.shares.concat()[..] {
+        [view] => matches!(view.part(), Part::Segment(_)),
+        _ => false,
+    };
+    std::iter::repeat_with(|| layout(&TAME, 3000, random)).find(is_sealed).unwrap()
+}
+
+#[test]
+fn counts_outlive_writes_and_are_shared_by_queries_that_match_alike() {
+    let random = &mut Random::new(1);
+    let mut layout = sealed(random);
+    layout.caches = Caches::new(CacheLimits { spare_groups: 40, ..EAGER });
+    let (word, small) =
+        (json!({"match": {"title": "red"}}), json!({"range": {"small": {"lt": 4}}}));
+    let mut search = |mut body: Value| {
+        body["aggs"] = kept_shapes();
+        layout.shares = changed(&layout.shares, &TAME, 10, random);
+        let request = layout.request(&body.to_string()).unwrap();
+        assert_eq!(layout.answer(&request), plainly(&layout).answer(&request));
+        let report = layout.caches.report();
+        (report.hits, report.misses)
+    };
+    // Five facets, and the two levels of one cube. The other has extremes, and is not kept.
+    assert_eq!(search(json!({"query": {"bool": {"must": [word], "filter": [small]}}})), (0, 7));
+    let alike = json!({"bool": {"filter": [small, word]}});
+    assert_eq!(search(json!({"query": alike, "sort": "at", "from": 5})), (7, 7));
+    assert_eq!(search(json!({"query": alike, "request_cache": false})), (7, 7));
+    assert_eq!(search(json!({"query": word})), (7, 14));
+}
+
+#[test]
+fn the_caches_stay_within_their_limits() {
+    let mut layout = sealed(&mut Random::new(1));
+    layout.caches = Caches::new(CacheLimits { glossary_bytes: 4200, count_bytes: 50_000, ..EAGER });
+    for below in -10..20 {
+        let body = json!({"query": {"range": {"count": {"lt": below}}}, "aggs": kept_shapes()});
+        layout.answer(&layout.request(&body.to_string()).unwrap()).unwrap();
+        let report = layout.caches.report();
+        assert!((1..=50_000).contains(&report.count_bytes), "{report:?}");
+        assert!((1..=4200).contains(&report.glossary_bytes), "{report:?}");
+    }
+}
