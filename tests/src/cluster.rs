@@ -246,7 +246,7 @@ impl Cluster {
     }
 
     /// Starts a process that logs under `name`.
-    pub(crate) fn spawn(&self, name: &str, command: &mut Command) -> Result<()> {
+    pub fn spawn(&self, name: &str, command: &mut Command) -> Result<()> {
         let logs = self.dir().join("logs");
         fs::create_dir_all(&logs)?;
         let log =

@@ -5,9 +5,9 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use snapdex_tests::{Cluster, Sql, wait_for};
+use snapdex_tests::{Cluster, Sql};
 
-use crate::shop::{self, ROWS, expect_error, expect_state, total};
+use crate::shop::{self, ROWS, expect_broken, expect_error, expect_state, total};
 
 const REBUILD: &str = "drop it and create it again";
 
@@ -88,14 +88,6 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
     expect_broken(&cluster, &["other"])?;
     sql.run("DROP TABLE other")?;
     cluster.wait_for_green()
-}
-
-fn expect_broken(cluster: &Cluster, names: &[&str]) -> Result<()> {
-    wait_for("the status to name the broken indexes", || {
-        let status = cluster.status()?;
-        ensure!(status["health"] == "red" && status["broken_indexes"] == json!(names), "{status}");
-        Ok(())
-    })
 }
 
 /// Copies a process's folder between two of its runs.

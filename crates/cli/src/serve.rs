@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
+use snapdex_disk::Restart;
 use snapdex_protocol::{Cluster, Member};
 
 use crate::config::{Config, Entry};
@@ -89,15 +90,21 @@ enum Role {
 pub async fn node(arguments: NodeArguments) -> Result<()> {
     let Settings { cluster, name, dir, clients: http, listen } =
         arguments.member.settle(Role::Node, arguments.http)?;
-    allow_many_files();
-    snapdex_node::run(snapdex_node::Config { cluster, name, dir, http, listen }).await
+    serve(snapdex_node::run(snapdex_node::Config { cluster, name, dir, http, listen })).await
 }
 
 pub async fn store(arguments: StoreArguments) -> Result<()> {
     let Settings { cluster, name, dir, clients: sql, listen } =
         arguments.member.settle(Role::Store, arguments.sql)?;
+    serve(snapdex_store::run(snapdex_store::Config { cluster, name, dir, sql, listen })).await
+}
+
+/// Runs a member, which ends without an error only in order to be started again.
+async fn serve(member: impl Future<Output = Result<()>>) -> Result<()> {
     allow_many_files();
-    snapdex_store::run(snapdex_store::Config { cluster, name, dir, sql, listen }).await
+    let restart = Restart::arm()?;
+    member.await?;
+    Err(restart.run()).context("cannot start again")
 }
 
 impl MemberArguments {

@@ -48,6 +48,7 @@ fn describe(status: &ClusterStatus) -> String {
     let mut sections =
         vec![format!("Cluster {} is {}. {feed}", status.cluster, colour(status.health))];
     sections.push(members(status));
+    sections.extend(status.stores.iter().chain(&status.nodes).flat_map(disk));
     sections.extend(status.indexes.iter().map(index));
     sections.extend(status.broken_indexes.iter().map(|name| {
         format!("Index {name} no longer matches its table: drop it and create it again.")
@@ -73,6 +74,18 @@ fn members(status: &ClusterStatus) -> String {
     let stores = status.stores.iter().map(|store| row(store, "database"));
     let nodes = status.nodes.iter().map(|node| row(node, "map"));
     table("member,peer address,state,part,live,pinned,removable", stores.chain(nodes))
+}
+
+/// What is wrong with a member's disk, or has been.
+fn disk(member: &MemberStatus) -> Vec<String> {
+    let (name, Some(disk)) = (&member.name, &member.disk) else { return Vec::new() };
+    let trouble =
+        disk.reason.iter().map(|reason| format!("The disk of {name} needs help: {reason}."));
+    let damage = disk
+        .last_damage
+        .iter()
+        .map(|damage| format!("Since it started, {name} found that {damage}."));
+    trouble.chain(damage).collect()
 }
 
 fn index(index: &IndexStatus) -> String {

@@ -17,7 +17,7 @@ use snapdex_protocol::{MemberId, Network, Router};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, Failure};
 use crate::driver::{self, Hosted, Inbox, Input, Seat, Surroundings};
 use crate::events;
 use crate::group::{Events, Group};
@@ -84,6 +84,7 @@ impl Consensus {
             runtime,
             fetcher: fetcher.clone(),
             inbox: inbox.clone(),
+            failure: disk.failure(),
             writer,
         };
         let (written, purged, synced) = (disk.clone(), disk.clone(), inbox.clone());
@@ -196,10 +197,9 @@ impl Consensus {
         self.0.exporter.throttle.set(bytes_a_second);
     }
 
-    /// Waits until the log can no longer be written or read, and says why. Nothing is acknowledged
-    /// from then on: its groups should abstain, and the process start again once the disk is well.
-    pub async fn failure(&self) -> String {
-        self.0.disk.failure().await
+    /// The way to hear that the log has failed, or to make it.
+    pub fn failure(&self) -> Failure {
+        self.0.disk.failure()
     }
 
     /// Takes an operator's word that the members which still answer have lost nothing, so that this
@@ -230,7 +230,7 @@ fn make_durably(dir: &Path) -> std::io::Result<()> {
 fn spawn(name: &'static str, disk: &Disk, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
     let disk = disk.clone();
     let guarded = move || {
-        if std::panic::catch_unwind(AssertUnwindSafe(work)).is_err() && !disk.has_failed() {
+        if std::panic::catch_unwind(AssertUnwindSafe(work)).is_err() && !disk.failure().is_set() {
             halt(&format!("the thread {name} failed as shown above"));
         }
     };

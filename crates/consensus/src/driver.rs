@@ -17,7 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
 
-use crate::disk::Change;
+use crate::disk::{Change, Failure};
 use crate::events::{Event, Import, Outlet};
 use crate::member::{Confirmation, Envelope, Member, Need, Proposal, TICK_MS};
 use crate::transfer::{Export, Fetched, Fetcher};
@@ -187,6 +187,7 @@ pub struct Surroundings {
     pub runtime: Handle,
     pub fetcher: Arc<Fetcher>,
     pub inbox: Inbox,
+    pub failure: Failure,
     pub writer: Sender<Vec<(GroupId, Change, Option<Seat>)>>,
 }
 
@@ -281,6 +282,9 @@ impl Driver {
     fn tick(&mut self, around: &Surroundings) {
         for group in self.groups.keys().copied().collect::<Vec<_>>() {
             if let Some(hosted) = self.touch(group) {
+                if around.failure.is_set() {
+                    hosted.member.abstain(true);
+                }
                 hosted.member.tick();
             }
         }

@@ -29,6 +29,7 @@ mod transfer;
 mod types;
 
 pub use consensus::Consensus;
+pub use disk::Failure;
 pub use events::{Event, Import};
 pub use group::{Events, Group};
 pub use transfer::{Export, Fetched};

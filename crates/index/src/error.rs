@@ -71,7 +71,7 @@ impl IndexError {
     }
 
     /// For a file that a checkpoint names, and that must therefore exist.
-    pub(crate) fn or_missing(self) -> Self {
+    pub fn or_missing(self) -> Self {
         match self {
             IndexError::Io { path, source } if source.kind() == io::ErrorKind::NotFound => {
                 IndexError::damaged(&path, "it is missing")

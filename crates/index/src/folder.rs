@@ -6,6 +6,7 @@
 //!         41.origin             its ledger when it was written
 //!         41.52.history         some commits since, written by checkpoint 52
 //!         57.manifest           the checkpoint: the manifest with the highest number
+//!   dir/damaged/                a folder that would not open, until a peer's takes its place
 //!   dir/staging/                a folder that is being put together
 //! ```
 //!
@@ -29,6 +30,7 @@ use crate::error::{IndexError, Result};
 const FORMAT: u32 = 3;
 
 const STAGING: &str = "staging";
+const DAMAGED: &str = "damaged";
 
 /// The number of a part or of a manifest. Later ones have higher numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,6 +95,23 @@ impl Folder {
         // A job of the replaced replica may still be writing there. The next start tries again.
         let _ = remove_folders_before(dir, number);
         Ok(Folder(path))
+    }
+
+    /// Puts the folder in use in `dir` out of use. Of two that are damaged the first is kept, since
+    /// the second began from nothing.
+    pub fn set_aside(dir: &Path) -> Result<()> {
+        let (Some(Folder(path)), aside) = (Folder::current(dir)?, dir.join(DAMAGED)) else {
+            return Ok(());
+        };
+        match aside.exists() {
+            true => remove_folder(&path),
+            false => fs::rename(&path, aside).map_err(IndexError::io(&path)),
+        }
+    }
+
+    /// Deletes what was set aside in `dir`.
+    pub fn remove_set_aside(dir: &Path) -> Result<()> {
+        remove_folder(&dir.join(DAMAGED))
     }
 
     /// Takes in every file in `source`, by a hard link where it can.

@@ -49,6 +49,7 @@ pub struct Replica {
     merging: Vec<FileId>,
     /// Segments that were merged away, and that no checkpoint needs any more.
     spent: Vec<PathBuf>,
+    room_bytes: u64,
 }
 
 impl Replica {
@@ -88,7 +89,15 @@ impl Replica {
         staged.import(fetched)?;
         let manifest = Manifest::read(&staged, shard)?;
         let state = manifest.load(&staged, &mapping)?;
-        Ok(Replica::resume(staged.promote(dir)?, manifest, state, mapping))
+        let folder = staged.promote(dir)?;
+        Folder::remove_set_aside(dir)?;
+        Ok(Replica::resume(folder, manifest, state, mapping))
+    }
+
+    /// Makes way in `dir` for an empty replica. The damaged one's files stay until a peer's
+    /// checkpoint has been installed.
+    pub fn set_aside(dir: &Path) -> Result<()> {
+        Folder::set_aside(dir)
     }
 
     fn resume(folder: Folder, manifest: Manifest, state: State, mapping: Arc<Mapping>) -> Self {
@@ -104,6 +113,7 @@ impl Replica {
             checkpointing: false,
             merging: Vec::new(),
             spent: Vec::new(),
+            room_bytes: u64::MAX,
         };
         discard(&replica.strays());
         replica.start_tail();
@@ -119,6 +129,11 @@ impl Replica {
     /// Turns automatic cleanup on or off. The setting is not saved.
     pub fn set_cleanup(&mut self, cleanup: Cleanup) {
         self.policy.cleanup = cleanup;
+    }
+
+    /// Starts no merge from now on that looks like writing more than this.
+    pub fn set_room(&mut self, room_bytes: u64) {
+        self.room_bytes = room_bytes;
     }
 
     /// From now, rewrites whatever holds a removable version until none is left, whatever the mode.
@@ -151,6 +166,11 @@ impl Replica {
     /// The replica as it is now, for searches. Later changes do not affect it.
     pub fn state(&self) -> State {
         self.state.clone()
+    }
+
+    /// See [`State::is_sound`].
+    pub fn is_sound(&self) -> bool {
+        self.state.is_sound()
     }
 
     /// Applies an entry of the Raft log, which need not hold a batch. Changes that were applied
@@ -252,7 +272,10 @@ impl Replica {
         self.policy.review_request(&parts, self.last_id);
         let segments = &parts[..ledgers.partition_point(|ledger| !ledger.is_tail())];
         let places = self.policy.choose(segments, self.state.limits.segment_docs)?;
-        let inputs = places.into_iter().map(|place| ledgers[place].clone()).collect();
+        let inputs: Vec<_> = places.into_iter().map(|place| ledgers[place].clone()).collect();
+        if inputs.iter().map(|input| needed_bytes(input)).sum::<u64>() > self.room_bytes {
+            return None;
+        }
 
         let plan = self.plan(inputs, Census::apart);
         self.merging.extend(plan.inputs.iter().map(|input| input.id));
@@ -363,4 +386,11 @@ impl Replica {
     fn job(&self, task: Task) -> Job {
         Job { folder: self.folder.clone(), mapping: self.mapping.clone(), task }
     }
+}
+
+/// About how much of a segment's file its rewrite would keep.
+fn needed_bytes(ledger: &Ledger) -> u64 {
+    let size_bytes = ledger.part().segment().map_or(0, |segment| segment.size_bytes());
+    let removable = ledger.census().removable as f64 / f64::from(ledger.docs.max(1));
+    (size_bytes as f64 * (1.0 - removable)) as u64
 }

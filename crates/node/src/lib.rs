@@ -26,9 +26,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, TryFutureExt};
-use snapdex_consensus::Consensus;
+use snapdex_consensus::Options;
+use snapdex_disk::Disk;
 use snapdex_protocol::upkeep::Vouch;
-use snapdex_protocol::{Cluster, Folder, MapCopy, Network, Router, bind};
+use snapdex_protocol::{Cluster, Folder, MapCopy, MemberId, Network, Router, bind};
+use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 use crate::database::Database;
@@ -52,7 +54,8 @@ pub struct Config {
     pub listen: Option<String>,
 }
 
-/// Runs a node, on a multi-threaded runtime, until something fails that it cannot work around.
+/// Runs a node, on a multi-threaded runtime, until something fails that it cannot work around. It
+/// returns `Ok` when the process should start again, because its disk failed and has recovered.
 pub async fn run(config: Config) -> Result<()> {
     let Config { cluster, name, dir, http, listen } = config;
     cluster.check().map_err(|problem| anyhow!(problem))?;
@@ -62,20 +65,39 @@ pub async fn run(config: Config) -> Result<()> {
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
     let http_listener = bind(&http).await?;
     let folder = Folder::claim(&dir, &cluster, &name)?;
+    let disk = Disk::new(&folder, &cluster, me, &peer_listener)?;
+    disk.supervise(serve(cluster, name, &folder, &disk, peer_listener, http_listener)).await
+}
 
+async fn serve(
+    cluster: Cluster,
+    name: String,
+    folder: &Folder,
+    disk: &Disk,
+    peer_listener: TcpListener,
+    http_listener: TcpListener,
+) -> Result<()> {
+    let me = MemberId::of(&name);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let network = Network::new(&cluster);
     let database = Database::new(network.clone());
-    let consensus = Consensus::open(&folder.path().join("log"), me, network.clone())?;
+    let consensus = disk.open_log(&network, Options::default()).await?;
     let map = MapCopy::default();
     let joined = cluster
         .map_members()
         .contains(&me)
-        .then(|| MapMember::join(folder.path(), &consensus, network.clone(), map.clone()));
+        .then(|| MapMember::join(folder.path(), disk, &consensus, network.clone(), map.clone()));
     let (map_member, applying_map) = joined.transpose()?.unzip();
 
     let shards_dir = folder.path().join("shards");
-    let shards = Arc::new(Shards::new(shards_dir, me, consensus.clone(), database.clone(), cores));
+    let shards = Arc::new(Shards::new(
+        shards_dir,
+        me,
+        disk.clone(),
+        consensus.clone(),
+        database.clone(),
+        cores,
+    ));
     let metrics = metrics::Metrics::default();
     let coordinator = Arc::new(Coordinator::new(
         me,
@@ -87,11 +109,12 @@ pub async fn run(config: Config) -> Result<()> {
         &metrics,
     )?);
     let node = Arc::new(Node { name, map_member, shards: shards.clone(), coordinator, metrics });
-    tracing::info!("{} serves HTTP on {http}", node.name);
+    tracing::info!("{} serves HTTP on {}", node.name, http_listener.local_addr()?);
 
     let mut parts = tokio::task::JoinSet::<Result<()>>::new();
     let router = node.routes(consensus.routes(Router::of(me)));
     let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
+    let router = disk.routes(router);
     let replicas = replica_runtime(cores)?;
     let (following_map, following_feed) = (map.subscribe(), node.clone());
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
@@ -108,7 +131,7 @@ pub async fn run(config: Config) -> Result<()> {
         Ok(())
     });
     if let Some(applying_map) = applying_map {
-        parts.spawn(applying_map);
+        parts.spawn(disk.clone().outlive(applying_map));
     }
     parts.join_next().await.context("the node has nothing to do")??
 }

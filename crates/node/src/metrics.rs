@@ -9,7 +9,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use snapdex_mvcc::FeedBatch;
 use snapdex_protocol::map::ClusterMap;
-use snapdex_protocol::status::{CleanupStatus, ReplicaReport};
+use snapdex_protocol::status::{CleanupStatus, DiskReport, DiskState, ReplicaReport};
 use snapdex_schema::Result;
 use snapdex_search::CacheReport;
 
@@ -73,6 +73,7 @@ impl Metrics {
         replicas: &[ReplicaReport],
         cleanup: &CleanupStatus,
         caches: CacheReport,
+        disk: &DiskReport,
     ) -> String {
         let mut registry = Registry::with_prefix("snapdex");
         registry.register("searches", "Searches that this node coordinated", self.searches.clone());
@@ -120,6 +121,7 @@ impl Metrics {
         each_replica("disk_bytes", "Size of the replica's files", |r| r.disk_bytes);
         register_cleanup(&mut registry, cleanup);
         register_caches(&mut registry, caches);
+        register_disk(&mut registry, disk);
 
         let mut text = String::new();
         let _ = prometheus_client::encoding::text::encode(&mut text, &registry);
@@ -148,6 +150,14 @@ fn register_cleanup(registry: &mut Registry, cleanup: &CleanupStatus) {
     }
     registry.register("cleanup_held_seconds", "Age of the oldest snapshot that holds it back", age);
     registry.register("cleanup_held_position", "That snapshot's position", position);
+}
+
+fn register_disk(registry: &mut Registry, disk: &DiskReport) {
+    let mut gauge = |name, help, value: u64| registry.register(name, help, ConstGauge::new(value));
+    gauge("disk_low", "Whether only the reserve is left", (disk.state == DiskState::Low).into());
+    gauge("disk_failed", "Whether a write has failed", (disk.state == DiskState::Failed).into());
+    gauge("disk_free_bytes", "What the file system has left", disk.free_bytes);
+    gauge("damage_found", "Damaged files found since the node started", disk.damage_found);
 }
 
 /// `text` without the characters that would end a label's value.

@@ -10,11 +10,12 @@ use std::time::Duration;
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::status::{
-    ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, NodeReport, ReplicaStatus,
-    ShardStatus, StoreReport,
+    ClusterStatus, DiskState, GroupReport, Health, IndexStatus, MemberStatus, NodeReport,
+    ReplicaStatus, ShardStatus, StoreReport,
 };
 use snapdex_protocol::to_database::{CatalogueEntry, Describe, Grant};
 use snapdex_protocol::to_node::Report;
+use snapdex_protocol::upkeep::CheckDisk;
 use snapdex_protocol::{Cluster, Member, MemberId, Network};
 use tokio::sync::watch;
 
@@ -22,6 +23,19 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Asks every store and node how it is.
 pub async fn gather(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>) -> ClusterStatus {
+    let members: Vec<_> = network.cluster().members().cloned().collect();
+    let (mut status, mut disks) =
+        tokio::join!(gather_groups(network, map), network.survey(&members, &CheckDisk, PATIENCE));
+    for member in status.stores.iter_mut().chain(&mut status.nodes) {
+        member.disk = disks.remove(&MemberId::of(&member.name));
+        if member.disk.as_ref().is_some_and(|disk| disk.state != DiskState::Sound) {
+            status.health = status.health.min(Health::Yellow);
+        }
+    }
+    status
+}
+
+async fn gather_groups(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>) -> ClusterStatus {
     let cluster = network.cluster();
     let stores = network.survey(&cluster.stores, &Describe, PATIENCE).await;
     let leader = leader(&stores);
@@ -58,6 +72,7 @@ pub async fn gather(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>) -
         up: report.is_some(),
         group: report.flatten(),
         versions: stores.get(&member.id()).map(|report| report.versions),
+        disk: None,
     };
     let store =
         |store| member(store, stores.get(&store.id()).map(|report| Some(report.group.clone())));
@@ -80,7 +95,7 @@ fn leader(stores: &HashMap<MemberId, StoreReport>) -> Option<&StoreReport> {
     stores.values().filter(|store| store.group.leading).max_by_key(|store| store.group.term)
 }
 
-/// The database's indexes that have a failed replica.
+/// The database's indexes that have a failed replica, or a shard of which every copy is damaged.
 fn failed_indexes(indexes: &[IndexStatus], present: Option<&Grant>) -> Vec<String> {
     let is_wanted = |index: &&IndexStatus| {
         present
@@ -88,7 +103,9 @@ fn failed_indexes(indexes: &[IndexStatus], present: Option<&Grant>) -> Vec<Strin
     };
     let has_failed = |index: &&IndexStatus| {
         let replicas = index.shards.iter().flat_map(|shard| &shard.replicas);
+        let is_unfit = |replica: &ReplicaStatus| replica.report.as_ref().is_some_and(|r| !r.ready);
         replicas.filter_map(|replica| replica.report.as_ref()).any(|report| report.failed)
+            || index.shards.iter().any(|shard| shard.replicas.iter().all(is_unfit))
     };
     indexes.iter().filter(is_wanted).filter(has_failed).map(|index| index.name.clone()).collect()
 }

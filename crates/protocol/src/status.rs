@@ -58,6 +58,43 @@ pub struct MemberStatus {
     /// For a store, what its tables hold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub versions: Option<Versions>,
+    /// How its disk is, if it said.
+    pub disk: Option<DiskReport>,
+}
+
+/// What a process says of its disk.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// What the disk is good for.
+    pub state: DiskState,
+    /// Why, unless it is sound.
+    pub reason: Option<String>,
+    /// What its file system has left.
+    pub free_bytes: u64,
+    /// With less than this free, the disk is low.
+    pub reserve_bytes: u64,
+    /// Whether its log is open, and is not one that took the place of a damaged one and has yet to
+    /// be refilled.
+    pub has_log: bool,
+    /// How often it has found a file damaged since it started.
+    pub damage_found: u64,
+    /// What it found last. That may well have been mended since.
+    pub last_damage: Option<String>,
+}
+
+/// What a disk is good for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskState {
+    /// Everything.
+    #[default]
+    Sound,
+    /// Only the reserve is left, which is for cleanup.
+    Low,
+    /// A write or an fsync has failed, so the process acknowledges nothing.
+    Failed,
+    /// A store's log is damaged, and too few others have theirs for it to be given up.
+    Damaged,
 }
 
 /// One generation of an index.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Position;
 
 use crate::requests;
+use crate::status::DiskReport;
 
 /// How long a process works on a [`CleanUp`] before it says how far it has got.
 pub const CLEANUP_ROUND: Duration = Duration::from_secs(5);
@@ -13,6 +14,7 @@ pub const CLEANUP_ROUND: Duration = Duration::from_secs(5);
 requests! {
     CleanUp = 60 => Cleaned;
     Vouch = 61 => ();
+    CheckDisk = 62 => DiskReport;
 }
 
 /// Removes all that can be removed, whether or not cleanup is on and however little it gains.
@@ -35,3 +37,7 @@ pub struct Cleaned {
 /// An operator's word that the members which still answer have lost nothing.
 #[derive(Serialize, Deserialize)]
 pub struct Vouch;
+
+/// Asks how a process's disk is. It is answered even by one that could not start because of it.
+#[derive(Serialize, Deserialize)]
+pub struct CheckDisk;

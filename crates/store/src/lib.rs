@@ -15,6 +15,7 @@ mod descriptor;
 mod escort;
 mod leader;
 mod replica;
+mod room;
 mod store;
 mod token;
 
@@ -22,9 +23,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use snapdex_consensus::{Consensus, Options};
+use snapdex_consensus::Options;
+use snapdex_disk::Disk;
 use snapdex_protocol::upkeep::Vouch;
-use snapdex_protocol::{Cluster, Folder, Network, Router, bind};
+use snapdex_protocol::{Cluster, Folder, Member, Network, Router, bind};
+use tokio::net::TcpListener;
 
 use crate::replica::Replica;
 use crate::store::Store;
@@ -44,7 +47,8 @@ pub struct Config {
     pub listen: Option<String>,
 }
 
-/// Runs a store, on a multi-threaded runtime, until something fails that it cannot work around.
+/// Runs a store, on a multi-threaded runtime, until something fails that it cannot work around. It
+/// returns `Ok` when the process should start again, because its disk failed and has recovered.
 pub async fn run(config: Config) -> Result<()> {
     let Config { cluster, name, dir, sql, listen } = config;
     cluster.check().map_err(|problem| anyhow!(problem))?;
@@ -53,21 +57,34 @@ pub async fn run(config: Config) -> Result<()> {
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
     let sql_listener = bind(&sql).await?;
     let folder = Folder::claim(&dir, &cluster, &name)?;
+    let disk = Disk::new(&folder, &cluster, member.id(), &peer_listener)?;
+    disk.supervise(serve(&cluster, member, &folder, &disk, peer_listener, sql_listener)).await
+}
 
-    let network = Network::new(&cluster);
+async fn serve(
+    cluster: &Cluster,
+    member: &Member,
+    folder: &Folder,
+    disk: &Disk,
+    peer_listener: TcpListener,
+    sql_listener: TcpListener,
+) -> Result<()> {
+    let network = Network::new(cluster);
     // A change of leader ends every session, so the lead is never moved for tidiness.
     let options = Options { return_to_preferred: false, ..Options::default() };
-    let log_dir = folder.path().join("log");
-    let consensus = Consensus::open_with(&log_dir, member.id(), network.clone(), options)?;
-    let (replica, applying) = Replica::join(folder.path(), &consensus, &cluster).await?;
+    let consensus = disk.open_log(&network, options).await?;
+    let (replica, applying) = Replica::join(folder.path(), disk, &consensus, cluster).await?;
+    let rationing = room::ration(disk.clone(), replica.clone(), network.clone());
     let store = Arc::new(Store::new(member.id(), replica, network));
     let router = snapdex_link::routes(consensus.routes(Router::of(member.id())), store.clone());
     let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
-    tracing::info!("{name} serves SQL on {sql}");
+    let router = disk.routes(router);
+    tracing::info!("{} serves SQL on {}", member.name, sql_listener.local_addr()?);
 
     let mut parts = tokio::task::JoinSet::new();
-    parts.spawn(router.serve(peer_listener, &cluster));
+    parts.spawn(router.serve(peer_listener, cluster));
     parts.spawn(snapdex_sql::serve(sql_listener, store.clone()));
+    parts.spawn(rationing);
     parts.spawn(store.clone().keep_clean());
     parts.spawn(store.lead_when_elected());
     tokio::select! {

@@ -1,24 +1,44 @@
 //! How the log fails: once, and for the rest of the process's life.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::{Arc, Weak};
+
+use tokio::sync::watch;
 
 use super::Disk;
 
-impl Disk {
-    /// Waits until the log has failed, and says why.
-    pub async fn failure(&self) -> String {
-        let mut failure = self.failure.subscribe();
-        let reason = failure.wait_for(Option::is_some).await;
-        reason.ok().and_then(|reason| reason.clone()).unwrap_or_default()
+/// Why the log has failed, if it has. From then on it acknowledges nothing and every group
+/// abstains; the process should start again once its disk works. This does not keep the log open.
+#[derive(Clone)]
+pub struct Failure(Weak<watch::Sender<Option<String>>>);
+
+impl Failure {
+    /// Waits for the reason. There is none if the log is closed first.
+    pub async fn wait(&self) -> Option<String> {
+        let mut reason = self.0.upgrade()?.subscribe();
+        reason.wait_for(Option::is_some).await.ok()?.clone()
     }
 
-    pub fn has_failed(&self) -> bool {
-        self.failure.borrow().is_some()
+    /// Makes the log fail, unless it has already.
+    pub fn set(&self, reason: String) {
+        if let Some(failure) = self.0.upgrade() {
+            failure.send_modify(|failure| _ = failure.get_or_insert(reason));
+        }
+    }
+
+    pub(crate) fn is_set(&self) -> bool {
+        self.0.upgrade().is_some_and(|failure| failure.borrow().is_some())
+    }
+}
+
+impl Disk {
+    pub fn failure(&self) -> Failure {
+        Failure(Arc::downgrade(&self.failure))
     }
 
     /// Does `work`, unless the log has failed. The engine panics when an fsync fails.
     pub(super) fn attempt(&self, verb: &str, work: impl FnOnce() -> raft_engine::Result<()>) {
-        if self.has_failed() {
+        if self.failure().is_set() {
             return;
         }
         match catch_unwind(AssertUnwindSafe(work)) {
@@ -36,7 +56,7 @@ impl Disk {
     }
 
     fn fail(&self, verb: &str, problem: &str) {
-        let reason = format!("cannot {verb} the Raft log in {}: {problem}", self.engine.path());
-        self.failure.send_modify(|failure| _ = failure.get_or_insert(reason));
+        let log = self.engine.path();
+        self.failure().set(format!("cannot {verb} the Raft log in {log}: {problem}"));
     }
 }

@@ -24,6 +24,7 @@ use raft_engine::{Command, Engine, LogBatch, MessageExt};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
+pub use self::failure::Failure;
 use crate::member::{Archive, Hard, Outline, Stored, Write};
 use crate::types::GroupId;
 
@@ -42,7 +43,7 @@ pub struct Disk {
     purging: Arc<Mutex<()>>,
     /// The number of the last batch that was synced, in any run.
     batches: Arc<AtomicU64>,
-    failure: watch::Sender<Option<String>>,
+    failure: Arc<watch::Sender<Option<String>>>,
 }
 
 pub enum Change {

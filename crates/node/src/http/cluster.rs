@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
-use snapdex_protocol::status::{ClusterStatus, Health};
+use snapdex_protocol::status::{ClusterStatus, Health, MemberStatus};
 use snapdex_protocol::to_node::Report;
 use snapdex_schema::ErrorKind;
 use tokio::time::sleep;
@@ -83,6 +83,10 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
     let reports = || shards().flat_map(|shard| &shard.replicas).map(|replica| &replica.report);
     let (replicas, open) = (reports().count(), reports().flatten().count());
     let active = reports().flatten().filter(|report| report.ready && report.group.voting).count();
+    let trouble = |member: &MemberStatus| {
+        Some(format!("{}: {}", member.name, member.disk.as_ref()?.reason.as_ref()?))
+    };
+    let troubles: Vec<_> = status.stores.iter().chain(&status.nodes).filter_map(trouble).collect();
     json!({
         "cluster_name": status.cluster,
         "status": status.health,
@@ -94,6 +98,7 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
         "relocating_shards": 0,
         "initializing_shards": open - active,
         "unassigned_shards": replicas - open,
+        "disk_troubles": troubles,
     })
 }
 
@@ -107,7 +112,7 @@ pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
     let report = node.clone().report(Report::default()).await;
     let cleanup = node.shards.cleanup.borrow().clone();
     let caches = node.coordinator.cache_report();
-    let text =
-        node.metrics.render(&node.coordinator.map.borrow(), &report.replicas, &cleanup, caches);
+    let (map, disk) = (node.coordinator.map.borrow().clone(), node.shards.disk.report());
+    let text = node.metrics.render(&map, &report.replicas, &cleanup, caches, &disk);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
 }

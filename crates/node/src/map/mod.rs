@@ -6,27 +6,29 @@
 
 mod placement;
 
-use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use snapdex_consensus::{Consensus, Entry, Event, Events, Group, GroupId, Origin};
+use snapdex_disk::Disk;
 use snapdex_mvcc::Generation;
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::status::GroupReport;
 use snapdex_protocol::to_node::{ChangeMap, NotLeader, Report};
-use snapdex_protocol::{MapCopy, Network, write_atomically};
+use snapdex_protocol::{MapCopy, Network, read_summed, write_summed};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
 use crate::group;
 
 const GROUP: GroupId = GroupId(1);
 const FILE: &str = "map";
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a node may take to show that it is up, if it is to be given new shards.
 const ROLL_CALL: Duration = Duration::from_secs(1);
 
@@ -55,16 +57,14 @@ impl MapMember {
     /// Joins the group. The future applies its log, and ends only on an error.
     pub fn join(
         dir: &Path,
+        disk: &Disk,
         consensus: &Consensus,
         network: Network,
         copy: MapCopy,
     ) -> Result<(MapMember, impl Future<Output = Result<()>> + use<>)> {
         let path = dir.join(FILE);
-        let saved = match Saved::read(&path) {
-            Err(error) if is_missing(&error) => Saved::default(),
-            saved => saved?,
-        };
         let members = network.cluster().map_members();
+        let saved = Saved::open(&path, disk, members.len() > 1)?;
         let (group, events) = consensus.join(GROUP, &members, saved.applied, Origin::Unknown)?;
         let applied = watch::Sender::new(saved.applied);
         let member = MapMember {
@@ -73,7 +73,7 @@ impl MapMember {
             copy: copy.clone(),
             applied: applied.subscribe(),
         };
-        Ok((member, Applier { path, saved, group, copy, applied }.run(events)))
+        Ok((member, Applier { path, disk: disk.clone(), saved, group, copy, applied }.run(events)))
     }
 
     /// Makes a change, if this node leads the group.
@@ -104,6 +104,7 @@ impl MapMember {
 
 struct Applier {
     path: PathBuf,
+    disk: Disk,
     saved: Saved,
     group: Group,
     copy: MapCopy,
@@ -113,17 +114,22 @@ struct Applier {
 impl Applier {
     async fn run(mut self, mut events: Events) -> Result<()> {
         self.save()?;
-        while let Some(event) = events.next().await {
-            match event {
+        loop {
+            let Ok(event) = timeout(CHECK_INTERVAL, events.next()).await else {
+                self.mend()?;
+                continue;
+            };
+            match event.context("the map's Raft group has stopped")? {
                 Event::Committed(entries) => {
                     entries.iter().for_each(|entry| self.saved.apply(entry));
                     self.save()?;
                 }
                 Event::Export(export) => {
+                    self.mend()?;
                     export.provide(self.saved.applied, std::slice::from_ref(&self.path));
                 }
                 Event::Import(import) => {
-                    let fetched = Saved::read(&import.dir.join(FILE))?;
+                    let Ok(fetched) = Saved::read(&import.dir.join(FILE)) else { continue };
                     if fetched.applied > self.saved.applied {
                         self.saved = fetched;
                         self.save()?;
@@ -132,7 +138,13 @@ impl Applier {
                 }
             }
         }
-        anyhow::bail!("the map's Raft group has stopped")
+    }
+
+    /// Writes the file again if it has been damaged.
+    fn mend(&self) -> Result<()> {
+        let Err(error) = block_in_place(|| Saved::read(&self.path)) else { return Ok(()) };
+        self.disk.note_damage(&format!("{} is damaged: {error}", self.path.display()));
+        self.save()
     }
 
     fn save(&self) -> Result<()> {
@@ -160,24 +172,28 @@ impl Saved {
         map.version = entry.index;
     }
 
+    /// What is at `path`. If that is damaged and there are peers, the map starts from nothing.
+    fn open(path: &Path, disk: &Disk, has_peers: bool) -> Result<Saved> {
+        match Saved::read(path) {
+            Ok(saved) => return Ok(saved),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Saved::default()),
+            Err(error) => disk.note_damage(&format!("{} is damaged: {error}", path.display())),
+        }
+        if !has_peers {
+            bail!(
+                "the only copy of the map is damaged; empty this folder, and run `snapdex rebuild`"
+            );
+        }
+        disk.set_aside(path)?;
+        Ok(Saved::default())
+    }
+
     fn write(&self, path: &Path) -> Result<()> {
-        let mut bytes = postcard::to_stdvec(self)?;
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        write_atomically(path, &bytes).with_context(|| format!("cannot write {}", path.display()))
+        let written = write_summed(path, &postcard::to_stdvec(self)?);
+        written.with_context(|| format!("cannot write {}", path.display()))
     }
 
-    fn read(path: &Path) -> Result<Saved> {
-        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let (body, checksum) = bytes.split_at(bytes.len().saturating_sub(4));
-        ensure!(
-            checksum == crc32fast::hash(body).to_le_bytes(),
-            "{} is damaged; empty this node's folder to refill it from its peers",
-            path.display()
-        );
-        Ok(postcard::from_bytes(body)?)
+    fn read(path: &Path) -> io::Result<Saved> {
+        postcard::from_bytes(&read_summed(path)?).map_err(io::Error::other)
     }
-}
-
-fn is_missing(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::NotFound)
 }

@@ -13,15 +13,16 @@ use anyhow::{Context, Result};
 use futures::future::{BoxFuture, OptionFuture};
 use rand::seq::IndexedRandom;
 use snapdex_consensus::{Event, Events, Group};
+use snapdex_disk::Disk;
 use snapdex_index::{Cleanup, Done, IndexError, Job, Replica, State};
 use snapdex_mvcc::{FeedBatch, Position, ShardId};
 use snapdex_protocol::MemberId;
-use snapdex_protocol::status::CleanupStatus;
+use snapdex_protocol::status::{CleanupStatus, DiskState};
 use snapdex_protocol::to_database::FeedReply;
 use snapdex_protocol::to_node::Applied;
 use snapdex_schema::Mapping;
 use tokio::sync::watch;
-use tokio::task::{JoinSet, block_in_place};
+use tokio::task::{JoinError, JoinSet, block_in_place};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -62,6 +63,9 @@ pub struct Driver {
     pub replica: Replica,
     pub group: Group,
     pub database: Database,
+    pub disk: Disk,
+    /// What is wrong with its files, from when that is found until they have been replaced.
+    pub damage: Option<String>,
     pub slots: JobSlots,
     pub cleanup: watch::Receiver<CleanupStatus>,
     /// An operator wants all that can be removed to go, once the replica has reached this position.
@@ -107,6 +111,8 @@ impl Driver {
         let mut reading: Option<BoxFuture<FeedReply>> = None;
         let mut cleanup_wanted = self.cleanup_wanted.subscribe();
         cleanup_wanted.mark_changed();
+        let (mut disk, mut scrubbing) = (self.disk.subscribe(), self.scrub());
+        disk.mark_changed();
         let mut lull = inbox.lull.clone();
         loop {
             let received = self.replica.received();
@@ -114,13 +120,13 @@ impl Driver {
             tokio::select! {
                 event = events.next(), if !self.replica.is_backlogged() => self.take(event).await?,
                 batch = inbox.next(received), if !is_reading => {
-                    if batch.is_none_or(|batch| self.replica.feed(&batch).is_err()) {
+                    if batch.is_none_or(|batch| !self.feed(&batch)) {
                         reading = Some(self.read_feed(Duration::ZERO));
                     }
                 }
                 Some(reply) = OptionFuture::from(reading.as_mut()) => {
                     let taken = match reply {
-                        FeedReply::Batch(batch) => self.replica.feed(&batch).is_ok(),
+                        FeedReply::Batch(batch) => self.feed(&batch),
                         FeedReply::Trimmed(trimmed) => {
                             self.copy_a_peer(trimmed, &mut events).await?;
                             self.replica.received() >= trimmed
@@ -128,14 +134,23 @@ impl Driver {
                     };
                     reading = (!taken).then(|| self.read_feed(RETRY_PAUSE));
                 }
-                Some(done) = self.jobs.join_next() => self.finish(done??)?,
+                Some(done) = self.jobs.join_next() => self.finish(done)?,
                 _ = checkpoints.tick() => {
                     self.pass(&mut lull);
                     self.start_checkpoint();
                     self.start_merge();
                 }
+                _ = disk.changed() => self.follow_disk(),
+                found = &mut scrubbing => {
+                    self.note_scrubbed(found);
+                    scrubbing = self.scrub();
+                }
                 _ = cleanup_wanted.changed() => {}
                 () = lull.changed(), if is_awaited => {}
+            }
+            if !self.is_sound() {
+                self.mend(&mut events).await?;
+                reading = Some(self.read_feed(Duration::ZERO));
             }
             self.start_wanted_cleanup(&mut lull);
             self.advance_errand();
@@ -146,7 +161,17 @@ impl Driver {
         }
     }
 
-    fn publish(&self) {
+    /// A replica whose disk is short of room takes no entries, so that cleanup has the rest.
+    pub(super) fn follow_disk(&self) {
+        self.group.abstain(self.disk.state() != DiskState::Sound);
+    }
+
+    /// Says whether the batch was taken.
+    fn feed(&mut self, batch: &FeedBatch) -> bool {
+        self.is_sound() && self.replica.feed(batch).is_ok()
+    }
+
+    pub(super) fn publish(&self) {
         let durable_position = self.published.borrow().durable_position;
         self.published.send_replace(Published::of(&self.replica, durable_position, self.errand));
     }
@@ -182,6 +207,7 @@ impl Driver {
 
     async fn take(&mut self, event: Option<Event>) -> Result<()> {
         match event.context("its Raft group has stopped")? {
+            _ if !self.is_sound() => {}
             Event::Committed(entries) => {
                 for entry in entries {
                     self.replica.apply(entry.index, postcard::from_bytes(&entry.data).ok());
@@ -189,7 +215,10 @@ impl Driver {
             }
             Event::Export(export) => {
                 let checkpoint = self.replica.checkpoint();
-                block_in_place(|| export.provide(checkpoint.log_index, &checkpoint.files));
+                // One that has nothing would take the place of the peer's, which has something.
+                if checkpoint.log_index > 0 {
+                    block_in_place(|| export.provide(checkpoint.log_index, &checkpoint.files));
+                }
             }
             Event::Import(import) => {
                 if import.index <= self.replica.log_index() || self.install(&import.dir).await? {
@@ -209,7 +238,7 @@ impl Driver {
         let (shard, group) = (self.shard, self.group.clone());
         tracing::warn!("shard {shard} needs feed that is no longer kept, so it copies a peer");
         let mut fetching = pin!(group.fetch(peer));
-        while self.replica.received() < trimmed {
+        while self.replica.received() < trimmed && self.is_sound() {
             tokio::select! {
                 fetched = &mut fetching => {
                     if let Ok(fetched) = fetched && self.install(&fetched.dir).await? {
@@ -225,9 +254,9 @@ impl Driver {
     }
 
     /// Installs a peer's checkpoint, unless it turns out to be damaged.
-    async fn install(&mut self, fetched: &Path) -> Result<bool> {
+    pub(super) async fn install(&mut self, fetched: &Path) -> Result<bool> {
         while let Some(done) = self.jobs.join_next().await {
-            self.replica.finish(done??)?;
+            self.take_in(done)?;
         }
         let (shard, mapping) = (self.shard, self.mapping.clone());
         match block_in_place(|| Replica::install(&self.dir, fetched, shard, mapping)) {
@@ -256,7 +285,9 @@ impl Driver {
 
     fn start_checkpoint(&mut self) {
         self.apply_setting();
-        if let Some(job) = self.replica.start_checkpoint() {
+        if self.may_write()
+            && let Some(job) = self.replica.start_checkpoint()
+        {
             self.spawn(job, self.slots.checkpoints.clone());
         }
     }
@@ -264,7 +295,10 @@ impl Driver {
     /// Cleanups are merges too.
     fn start_merge(&mut self) {
         self.apply_setting();
-        if let Some(job) = self.replica.start_merge() {
+        self.replica.set_room(self.disk.room_bytes());
+        if self.may_write()
+            && let Some(job) = self.replica.start_merge()
+        {
             self.spawn(job, self.slots.merges.clone());
         }
     }
@@ -274,8 +308,21 @@ impl Driver {
         self.replica.set_cleanup(if automatic { Cleanup::Automatic } else { Cleanup::Off });
     }
 
-    fn finish(&mut self, done: Done) -> Result<()> {
-        block_in_place(|| self.replica.finish(done))?;
+    fn may_write(&mut self) -> bool {
+        self.disk.state() != DiskState::Failed && self.is_sound()
+    }
+
+    /// A job that reads a damaged segment may well panic.
+    fn take_in(&mut self, done: Result<Result<Done>, JoinError>) -> Result<()> {
+        if self.is_sound() {
+            let done = done??;
+            block_in_place(|| self.replica.finish(done)).unwrap_or_else(|e| self.note_failure(e));
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, done: Result<Result<Done>, JoinError>) -> Result<()> {
+        self.take_in(done)?;
         self.note_checkpoint();
         self.start_merge();
         Ok(())

@@ -123,7 +123,7 @@ impl Hosted {
         ReplicaReport {
             shard: self.shard,
             group: self.group.report().await,
-            ready: stats.ready,
+            ready: stats.ready && state.is_sound(),
             failed: state.failure().is_some() || matches!(proof, Some(Err(Unproven::Failed(_)))),
             position: stats.position,
             durable_position,

@@ -8,21 +8,21 @@ mod driver;
 mod feed;
 mod hosted;
 mod jobs;
+mod mend;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use snapdex_consensus::{Consensus, GroupId, Origin};
-use snapdex_index::{IndexError, Replica};
-use snapdex_mvcc::{Generation, Position, ShardId};
+use snapdex_disk::Disk;
+use snapdex_mvcc::{Generation, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{Boot, ClusterMap, Layout};
 use snapdex_protocol::status::CleanupStatus;
-use snapdex_schema::Mapping;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
@@ -42,6 +42,7 @@ pub struct Shards {
     dir: PathBuf,
     me: MemberId,
     boot: Boot,
+    pub disk: Disk,
     consensus: Consensus,
     database: Database,
     slots: JobSlots,
@@ -57,6 +58,7 @@ impl Shards {
     pub fn new(
         dir: PathBuf,
         me: MemberId,
+        disk: Disk,
         consensus: Consensus,
         database: Database,
         cores: usize,
@@ -64,7 +66,7 @@ impl Shards {
         let (slots, cleanup) = (JobSlots::new(cores), watch::Sender::default());
         let (boot, feed, open, opened) =
             (Boot(rand::random()), Feed::default(), RwLock::default(), watch::Sender::new(()));
-        Shards { dir, me, boot, consensus, database, slots, feed, cleanup, open, opened }
+        Shards { dir, me, boot, disk, consensus, database, slots, feed, cleanup, open, opened }
     }
 
     /// This run of the process.
@@ -99,7 +101,7 @@ impl Shards {
     }
 
     /// Keeps the replicas in step with the map, running them on `runtime`. It ends only when one
-    /// fails, which is the end of the node: its disk can no longer be trusted.
+    /// fails for some other reason than its disk, which is the end of the node.
     pub async fn follow(
         self: &Arc<Self>,
         mut map: watch::Receiver<Arc<ClusterMap>>,
@@ -112,7 +114,7 @@ impl Shards {
             let current = map.borrow_and_update().clone();
             for shard in stored.extract_if(.., |shard| shard.generation <= current.latest) {
                 if current.has_dropped(shard.generation) {
-                    block_in_place(|| self.delete(shard))?;
+                    block_in_place(|| self.delete(shard));
                 }
             }
             for (_, stop) in running.extract_if(|generation, _| current.has_dropped(*generation)) {
@@ -123,6 +125,7 @@ impl Shards {
                     let stop = CancellationToken::new();
                     for (shard, _) in layout.iter().filter(|(_, nodes)| nodes.contains(&self.me)) {
                         let host = self.clone().host(layout.clone(), shard, stop.clone());
+                        let host = self.disk.clone().outlive(host);
                         let context = move || format!("the replica of shard {shard} failed");
                         tasks.spawn_on(async move { host.await.with_context(context) }, runtime);
                     }
@@ -145,14 +148,23 @@ impl Shards {
     ) -> Result<()> {
         let dir = self.dir.join(shard.to_string());
         let mapping = Arc::new(layout.definition.mapping.clone());
-        let replica = block_in_place(|| open_replica(&dir, shard, &mapping, layout.start))?;
-
         let members = &layout.shards[usize::from(shard.number)];
+        let has_peers = members.len() > 1;
+        let open = || mend::open(&self.disk, &dir, shard, &mapping, layout.start, has_peers);
+        let Some(replica) = block_in_place(open)? else {
+            return self.leave_shut(shard, stop).await;
+        };
+
         let origin =
             if layout.witnesses.contains(&self.boot) { Origin::New } else { Origin::Unknown };
-        let (group, events) = block_in_place(|| {
-            self.consensus.join(group_id(shard), members, replica.log_index(), origin)
-        })?;
+        let join = || self.consensus.join(group_id(shard), members, replica.log_index(), origin);
+        let (group, events) = match block_in_place(join) {
+            Err(error @ snapdex_consensus::Error::Join { .. }) if !has_peers => {
+                self.disk.note_damage(&format!("shard {shard} is lost: {error}"));
+                return self.leave_shut(shard, stop).await;
+            }
+            joined => joined?,
+        };
 
         let durable_position = replica.checkpoint().position;
         let published = watch::Sender::new(Published::of(&replica, durable_position, Errand::None));
@@ -170,6 +182,8 @@ impl Shards {
             replica,
             group,
             database: self.database.clone(),
+            disk: self.disk.clone(),
+            damage: None,
             slots: self.slots.clone(),
             cleanup: self.cleanup.subscribe(),
             cleanup_wanted,
@@ -179,7 +193,16 @@ impl Shards {
         };
         driver.run(events, inbox, stop).await?;
         self.open.write().remove(&shard);
-        block_in_place(|| self.delete(shard))
+        block_in_place(|| self.delete(shard));
+        Ok(())
+    }
+
+    /// Keeps the files of a shard's only copy, which is of no use, until its generation is dropped.
+    async fn leave_shut(&self, shard: ShardId, stop: CancellationToken) -> Result<()> {
+        tracing::error!("shard {shard} has no other copy; run `snapdex rebuild` for its index");
+        stop.cancelled().await;
+        block_in_place(|| self.delete(shard));
+        Ok(())
     }
 
     /// The shards that have a folder. Some may have been dropped while the node was away.
@@ -194,28 +217,12 @@ impl Shards {
     }
 
     /// The folder goes last, since it is what reminds a restarted node to finish the job.
-    fn delete(&self, shard: ShardId) -> Result<()> {
+    fn delete(&self, shard: ShardId) {
         self.consensus.remove(group_id(shard));
         let dir = self.dir.join(shard.to_string());
-        fs::remove_dir_all(&dir).with_context(|| format!("cannot delete {}", dir.display()))
-    }
-}
-
-/// Opens a replica. A damaged one starts again from nothing, and is refilled by its peers.
-fn open_replica(
-    dir: &Path,
-    shard: ShardId,
-    mapping: &Arc<Mapping>,
-    start: Position,
-) -> Result<Replica> {
-    let open = || Replica::open(dir, shard, mapping.clone(), start);
-    match open() {
-        Err(error @ IndexError::Damaged { .. }) => {
-            tracing::error!("{error}");
-            fs::remove_dir_all(dir)?;
-            Ok(open()?)
+        if let Err(error) = fs::remove_dir_all(&dir) {
+            tracing::warn!("cannot delete {} until the next start: {error}", dir.display());
         }
-        opened => Ok(opened?),
     }
 }
 

@@ -181,6 +181,11 @@ impl Transaction {
         !self.definitions.is_empty() || !self.writes.is_empty()
     }
 
+    /// Whether committing it would write any row, as opposed to deleting some.
+    pub fn makes_rows(&self) -> bool {
+        self.writes.values().any(|(_, own)| own.read().survivors().next().is_some())
+    }
+
     /// The last command that changed anything, and has not been rolled back.
     pub fn last_change(&self) -> Option<Command> {
         let writes = self.writes.values().filter_map(|(_, own)| own.read().last_command());

@@ -25,6 +25,10 @@ const MAX_INLINE_CHANGES: usize = 2000;
 
 /// Commits `transaction`, which has changes.
 pub async fn commit(leader: &Leader, relay: Relay, transaction: Transaction) -> Result<()> {
+    if leader.is_cramped() && transaction.makes_rows() {
+        return Err(SqlState("53100")
+            .because("the stores' disks are nearly full; make room, or delete rows or tables"));
+    }
     let count = transaction.written_tables().map(|table| transaction.change_count(table.id()));
     let is_large = count.sum::<usize>() > MAX_INLINE_CHANGES;
     let mut pieces = labour(is_large, || transaction.record()).pieces;

@@ -140,6 +140,11 @@ impl Leader {
         }
     }
 
+    /// Whether the stores are so short of room that no row may be added.
+    pub fn is_cramped(&self) -> bool {
+        self.replica.is_cramped.load(Ordering::Relaxed)
+    }
+
     /// An id that no other writer of this incarnation has.
     pub fn new_writer(&self) -> u64 {
         self.last_writer.fetch_add(1, Ordering::Relaxed) + 1

@@ -10,7 +10,8 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use snapdex_disk::Disk;
 
 use super::state::{Frozen, Thawed};
 
@@ -46,12 +47,19 @@ pub struct Draft {
 struct PacedFile {
     file: File,
     unsynced_bytes: usize,
+    /// The file ends with this, for the scrubber.
+    sum: crc32fast::Hasher,
 }
 
 impl Checkpoints {
     /// Reads the checkpoint in `dir`. If there is none it writes `empty`, so that there is always
-    /// one to give a peer.
-    pub fn open(dir: &Path, empty: Frozen) -> Result<(Checkpoints, Thawed)> {
+    /// one to give a peer. So it does if that is damaged, and a peer can make up for it.
+    pub fn open(
+        dir: &Path,
+        disk: &Disk,
+        empty: Frozen,
+        has_peers: bool,
+    ) -> Result<(Checkpoints, Thawed)> {
         let mut checkpoints = Checkpoints {
             dir: dir.into(),
             log_index: 0,
@@ -60,13 +68,22 @@ impl Checkpoints {
             items: 0,
         };
         let _ = fs::remove_file(dir.join(DRAFT));
-        if !checkpoints.path().try_exists()? {
-            let draft = checkpoints.writer(empty)()?;
-            checkpoints.adopt(draft)?;
+        let found = checkpoints.path().try_exists()?.then(|| Draft::read(dir));
+        if let Some(Err(damage)) = &found {
+            if !has_peers {
+                bail!("{damage:#}. There is no other copy: restore this folder from a backup");
+            }
+            disk.note_damage(&format!("{FILE} is damaged: {damage:#}"));
+            disk.set_aside(&checkpoints.path())?;
         }
-        let (current, thawed) = Draft::read(dir).with_context(|| {
-            format!("to copy it from the other stores, empty {} and start again", dir.display())
-        })?;
+        let (current, thawed) = match found {
+            Some(Ok(found)) => found,
+            _ => {
+                let draft = checkpoints.writer(empty)()?;
+                checkpoints.adopt(draft)?;
+                Draft::read(dir)?
+            }
+        };
         checkpoints.adopt(current)?;
         Ok((checkpoints, thawed))
     }
@@ -101,17 +118,26 @@ impl Checkpoints {
             >= MIN_WASTE_BYTES.max(self.size_bytes / WASTE_SHARE)
     }
 
+    /// About the most that a checkpoint of so many `items` would take.
+    pub fn next_bytes(&self, items: u64) -> u64 {
+        let most_bytes = self.size_bytes + self.logged_since_bytes;
+        (most_bytes / self.items.max(1) + 1).saturating_mul(items).min(most_bytes)
+    }
+
     /// The work of writing `frozen`, for another thread. Only one may run at a time.
     pub fn writer(&mut self, frozen: Frozen) -> impl FnOnce() -> Result<Draft> + use<> {
         self.logged_since_bytes = 0;
         let draft = Draft { path: self.dir.join(DRAFT), log_index: frozen.log_index() };
         move || {
             let write = || {
-                let mut out = PacedFile { file: File::create(&draft.path)?, unsynced_bytes: 0 };
+                let (file, sum) = (File::create(&draft.path)?, Default::default());
+                let mut out = PacedFile { file, unsynced_bytes: 0, sum };
                 frozen.write(&mut out)?;
+                out.file.write_all(&out.sum.finalize().to_le_bytes())?;
                 out.file.sync_all()
             };
-            write().with_context(|| format!("cannot write {}", draft.path.display()))?;
+            let written = write().inspect_err(|_| drop(fs::remove_file(&draft.path)));
+            written.with_context(|| format!("cannot write {}", draft.path.display()))?;
             Ok(draft)
         }
     }
@@ -151,6 +177,7 @@ impl Write for PacedFile {
         }
         let written = self.file.write(bytes)?;
         self.unsynced_bytes += written;
+        self.sum.update(&bytes[..written]);
         Ok(written)
     }
 

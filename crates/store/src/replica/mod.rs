@@ -9,10 +9,12 @@ mod state;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
 use snapdex_consensus::{Consensus, Entry, Event, Events, Group, GroupId, Import, Origin};
+use snapdex_disk::{Damage, Disk};
 use snapdex_protocol::{Cluster, Member};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -37,6 +39,8 @@ const REST_PERIOD: Duration = Duration::from_secs(5);
 pub struct Replica {
     pub group: Group,
     pub state: Arc<State>,
+    /// Whether the stores are so short of room that no row may be added.
+    pub is_cramped: Arc<AtomicBool>,
     consensus: Consensus,
     /// Asks the applier for a checkpoint, if one would free space. It answers by hanging up.
     shrinking: mpsc::Sender<oneshot::Sender<()>>,
@@ -44,6 +48,7 @@ pub struct Replica {
 
 struct Applier {
     replica: Replica,
+    disk: Disk,
     checkpoints: Checkpoints,
     writing: JoinSet<Result<Draft>>,
     /// Whoever asked for the checkpoint that is being written.
@@ -56,11 +61,13 @@ impl Replica {
     /// lives, which resolves only if that fails.
     pub async fn join(
         dir: &Path,
+        disk: &Disk,
         consensus: &Consensus,
         cluster: &Cluster,
     ) -> Result<(Replica, impl Future<Output = Error> + use<>)> {
         let state = Arc::new(State::default());
-        let (mut checkpoints, thawed) = block_in_place(|| Checkpoints::open(dir, state.freeze()))?;
+        let open = || Checkpoints::open(dir, disk, state.freeze(), cluster.stores.len() > 1);
+        let (mut checkpoints, thawed) = block_in_place(open)?;
         state.restore(thawed);
         checkpoints.count_items(state.items());
         let members: Vec<_> = cluster.stores.iter().map(Member::id).collect();
@@ -70,9 +77,11 @@ impl Replica {
         group.checkpointed(state.log_index());
 
         let (shrinking, askers) = mpsc::channel(1);
-        let replica = Replica { group, state, consensus: consensus.clone(), shrinking };
+        let (consensus, is_cramped) = (consensus.clone(), Arc::default());
+        let replica = Replica { group, state, is_cramped, consensus, shrinking };
         let applier = Applier {
             replica: replica.clone(),
+            disk: disk.clone(),
             checkpoints,
             writing: JoinSet::new(),
             asker: None,
@@ -108,8 +117,14 @@ impl Applier {
         mut askers: mpsc::Receiver<oneshot::Sender<()>>,
     ) -> Result<()> {
         let mut period_end = std::pin::pin!(sleep(REST_PERIOD));
+        let (disk, path) = (self.disk.clone(), self.checkpoints.path());
+        let mut scrubbing = std::pin::pin!(disk.scrub(vec![path.clone()]));
         loop {
             tokio::select! {
+                found = &mut scrubbing => {
+                    found.iter().for_each(|damage| self.mend(damage));
+                    scrubbing.set(disk.scrub(vec![path.clone()]));
+                }
                 Some(draft) = self.writing.join_next() => {
                     self.adopt(draft??)?;
                     self.asker = None;
@@ -130,6 +145,12 @@ impl Applier {
                 }
                 event = events.next() => match event {
                     Some(Event::Committed(entries)) => self.apply(&entries)?,
+                    // The peer has lost state for which its log was cut. It will ask again.
+                    Some(Event::Export(export)) if export.at_least() > self.checkpoints.log_index() => {
+                        if export.at_least() <= self.replica.state.log_index() {
+                            self.start_checkpoint();
+                        }
+                    }
                     Some(Event::Export(export)) => {
                         export.provide(self.checkpoints.log_index(), &[self.checkpoints.path()]);
                     }
@@ -143,8 +164,18 @@ impl Applier {
         }
     }
 
+    /// What is in memory was read when the file was sound, so no peer is needed.
+    fn mend(&mut self, damage: &Damage) {
+        self.disk.note_damage(&damage.description);
+        // It may be that there is nothing left to keep.
+        let _ = self.disk.set_aside(&damage.path);
+        self.start_checkpoint();
+    }
+
     fn start_checkpoint(&mut self) {
-        if self.writing.is_empty() {
+        let fits =
+            || self.checkpoints.next_bytes(self.replica.state.items()) < self.disk.room_bytes();
+        if self.writing.is_empty() && fits() {
             self.checkpoints.count_items(self.replica.state.items());
             self.writing.spawn_blocking(self.checkpoints.writer(self.replica.state.freeze()));
         }
@@ -162,7 +193,9 @@ impl Applier {
 
     fn install(&mut self, import: Import) -> Result<()> {
         if import.index > self.replica.state.log_index() {
-            let (draft, thawed) = Draft::read(&import.dir)?;
+            let read = Draft::read(&import.dir);
+            let read = read.inspect_err(|error| tracing::warn!("a peer's checkpoint: {error:#}"));
+            let Ok((draft, thawed)) = read else { return Ok(()) };
             self.adopt(draft)?;
             self.replica.state.restore(thawed);
             self.checkpoints.count_items(self.replica.state.items());

@@ -1,0 +1,124 @@
+//! Setting damaged files aside, and when a process may do without its log.
+//!
+//! Without its log a member is as one with an empty disk, which the rejoin rule allows for a
+//! minority. But the rule cannot count how many have forgotten, and if a majority of the stores
+//! each gave up a damaged log by itself, a commit that only they had would be lost without a word.
+//! A member with a damaged log does know. So a store first waits until others that still have
+//! their logs are too many for any majority to have left them all out; and from then until it has
+//! caught up, a note in its folder keeps it from being counted as one of those.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use snapdex_consensus::{Consensus, Error, Options};
+use snapdex_protocol::status::DiskState;
+use snapdex_protocol::upkeep::CheckDisk;
+use snapdex_protocol::{Member, Network, write_atomically};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use crate::Disk;
+use crate::space::try_out;
+
+const LOG: &str = "log";
+const SET_ASIDE: &str = "damaged";
+/// Present from when a store sets its log aside until it has caught up.
+const REFILLING: &str = "refilling";
+const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Disk {
+    /// Opens the process's log. One that is damaged is set aside for an empty one, if that is safe.
+    pub async fn open_log(&self, network: &Network, options: Options) -> Result<Consensus> {
+        let (me, dir) = (self.0.me, self.0.dir.join(LOG));
+        let open = || block_in_place(|| Consensus::open_with(&dir, me, network.clone(), options));
+        let consensus = match open() {
+            Err(damage @ Error::Damaged { .. }) => {
+                // A disk that fails can make a sound log look damaged.
+                block_in_place(|| try_out(&self.0.dir))?;
+                self.note_damage(&damage.to_string());
+                self.wait_until_log_may_go(network, &damage).await?;
+                self.set_aside(&dir)?;
+                open()?
+            }
+            opened => opened?,
+        };
+        let has_log = !self.0.dir.join(REFILLING).try_exists()?;
+        self.0.report.send_modify(|report| report.has_log = has_log);
+        self.bind_to(&consensus);
+        Ok(consensus)
+    }
+
+    /// Notes that a store has all that it ever acknowledged.
+    pub fn note_caught_up(&self) -> io::Result<()> {
+        if !self.0.report.borrow().has_log {
+            fs::remove_file(self.0.dir.join(REFILLING))?;
+            self.0.report.send_modify(|report| report.has_log = true);
+        }
+        Ok(())
+    }
+
+    /// Tells operators of a damaged file.
+    pub fn note_damage(&self, damage: &str) {
+        tracing::error!("{damage}");
+        self.0.report.send_if_modified(|report| {
+            report.damage_found += 1;
+            report.last_damage = Some(damage.into());
+            false
+        });
+    }
+
+    /// Keeps a damaged file or folder for good. A folder is moved, and a file gains a second name.
+    pub fn set_aside(&self, path: &Path) -> io::Result<()> {
+        let (found, folder) = (path.metadata()?, self.0.dir.join(SET_ASIDE));
+        let name = path.file_name().unwrap_or_default().display();
+        let kept = folder.join(format!("{name}.{}", found.ino()));
+        fs::create_dir_all(&folder)?;
+        if found.is_dir() {
+            fs::rename(path, &kept)?;
+        } else if !kept.exists() {
+            fs::hard_link(path, &kept)?;
+        }
+        tracing::warn!("{} has been set aside as {}", path.display(), kept.display());
+        [&folder, &self.0.dir].into_iter().try_for_each(|dir| fs::File::open(dir)?.sync_all())
+    }
+
+    async fn wait_until_log_may_go(&self, network: &Network, damage: &Error) -> Result<()> {
+        let cluster = &self.0.cluster;
+        let is_store = cluster.stores.iter().any(|store| store.id() == self.0.me);
+        match (is_store, cluster.stores.len(), cluster.nodes.len()) {
+            (true, 1, _) => {
+                bail!("{damage}. There is no other copy: restore this folder from a backup")
+            }
+            (false, _, 1) => bail!("{damage}. Empty this folder, and run `snapdex rebuild`"),
+            // What a node holds can be built again, and a replica that lacks something cannot answer.
+            (false, ..) => return Ok(()),
+            (true, ..) => {}
+        }
+        let reason = format!("{damage}; waiting for other stores that still have their logs");
+        self.0.report.send_modify(|report| {
+            (report.state, report.reason) = (DiskState::Damaged, Some(reason));
+        });
+        tokio::select! {
+            Err(error) = self.stand_by() => return Err(error),
+            () = others_have_logs(network, &cluster.stores) => {}
+        }
+        write_atomically(&self.0.dir.join(REFILLING), &[])?;
+        self.0.report.send_modify(|report| (report.state, report.reason) = Default::default());
+        Ok(())
+    }
+}
+
+async fn others_have_logs(network: &Network, stores: &[Member]) {
+    let outside_a_majority = (stores.len() - 1) / 2;
+    loop {
+        let reports = network.survey(stores, &CheckDisk, 4 * SURVEY_INTERVAL).await;
+        if reports.values().filter(|report| report.has_log).count() > outside_a_majority {
+            return;
+        }
+        sleep(SURVEY_INTERVAL).await;
+    }
+}

@@ -1,0 +1,206 @@
+//! The state of a process's disk, and the process's life around it.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Error, Result};
+use snapdex_consensus::Consensus;
+use snapdex_protocol::status::{DiskReport, DiskState};
+use snapdex_protocol::upkeep::CheckDisk;
+use snapdex_protocol::{Cluster, Folder, MemberId, Router};
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::space::{Space, try_out};
+
+const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
+const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A fault that the trial does not show must not make the process spin.
+const SHORTEST_LIFE: Duration = Duration::from_secs(5);
+/// A part may end because the log has failed a moment before we hear of that.
+const GRACE: Duration = Duration::from_millis(200);
+
+/// The disk under a process's folder.
+#[derive(Clone)]
+pub struct Disk(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub dir: PathBuf,
+    pub me: MemberId,
+    pub cluster: Cluster,
+    /// The socket that peers call, for saying what is wrong when nothing else is running.
+    listener: OwnedFd,
+    /// Its watchers are woken when the state changes, and not for the figures.
+    pub report: watch::Sender<DiskReport>,
+    /// One file is scrubbed at a time.
+    pub scrubbing: Mutex<()>,
+}
+
+impl Disk {
+    /// The disk of the member `me`, whose peers reach it at `listener`.
+    pub fn new(
+        folder: &Folder,
+        cluster: &Cluster,
+        me: MemberId,
+        listener: &TcpListener,
+    ) -> io::Result<Disk> {
+        let disk = Disk(Arc::new(Shared {
+            dir: folder.path().into(),
+            me,
+            cluster: cluster.clone(),
+            listener: listener.as_fd().try_clone_to_owned()?,
+            report: watch::Sender::default(),
+            scrubbing: Mutex::default(),
+        }));
+        disk.measure();
+        Ok(disk)
+    }
+
+    /// Runs `process`, and returns `Ok` when it should start again because its disk failed and has
+    /// recovered. Only an error that has nothing to do with the disk ends it for good.
+    pub async fn supervise(&self, process: impl Future<Output = Result<()>>) -> Result<()> {
+        let living = async {
+            if let Err(error) = process.await {
+                self.absorb(error).await?;
+            }
+            self.stand_by().await
+        };
+        tokio::select! {
+            ended = living => ended,
+            () = self.recovery() => Ok(()),
+        }
+    }
+
+    /// Runs one part of the process. If the disk is its undoing, the other parts go on without it.
+    pub async fn outlive(self, part: impl Future<Output = Result<()>>) -> Result<()> {
+        let Err(error) = part.await else { return Ok(()) };
+        self.absorb(error).await?;
+        std::future::pending().await
+    }
+
+    /// Notes that a write or an fsync has failed. The disk stays failed until the process ends.
+    pub fn fail(&self, reason: String) {
+        self.0.report.send_if_modified(|report| {
+            let is_news = report.state != DiskState::Failed;
+            if is_news {
+                tracing::error!("acknowledging nothing until the disk works again: {reason}");
+                (report.state, report.reason) = (DiskState::Failed, Some(reason));
+            }
+            is_news
+        });
+    }
+
+    /// How it is just now.
+    pub fn report(&self) -> DiskReport {
+        self.0.report.borrow().clone()
+    }
+
+    /// Its state just now.
+    pub fn state(&self) -> DiskState {
+        self.0.report.borrow().state
+    }
+
+    /// Changes whenever its state does.
+    pub fn subscribe(&self) -> watch::Receiver<DiskReport> {
+        self.0.report.subscribe()
+    }
+
+    /// How much a merge or a checkpoint may write.
+    pub fn room_bytes(&self) -> u64 {
+        let DiskReport { state, free_bytes, reserve_bytes, .. } = *self.0.report.borrow();
+        let room_bytes = Space { free_bytes, reserve_bytes }.room_bytes();
+        if state == DiskState::Failed { 0 } else { room_bytes }
+    }
+
+    /// Adds the answer to those who ask how it is.
+    pub fn routes(&self, router: Router) -> Router {
+        router.request_with(self, async |disk, CheckDisk| disk.report())
+    }
+
+    /// Has the log and the disk fail together, whichever is first.
+    pub(crate) fn bind_to(&self, consensus: &Consensus) {
+        let (disk, failure) = (self.clone(), consensus.failure());
+        let (mut report, ours) = (self.subscribe(), failure.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                reason = failure.wait() => reason.into_iter().for_each(|reason| disk.fail(reason)),
+                _ = report.wait_for(has_failed) => ours.set("the disk has failed".into()),
+            }
+        });
+    }
+
+    /// Answers for the disk alone, for as long as the future lives.
+    pub(crate) async fn stand_by(&self) -> Result<()> {
+        let listener = TcpListener::from_std(self.0.listener.try_clone()?.into())?;
+        self.routes(Router::of(self.0.me)).serve(listener, &self.0.cluster).await;
+        Ok(())
+    }
+
+    /// Gives the error back, unless the disk is to blame for it.
+    async fn absorb(&self, error: Error) -> Result<()> {
+        if error
+            .chain()
+            .any(|cause| cause.downcast_ref().and_then(io::Error::raw_os_error).is_some())
+        {
+            self.fail(format!("{error:#}"));
+        }
+        let mut report = self.subscribe();
+        let failed = timeout(GRACE, report.wait_for(has_failed)).await.is_ok();
+        if failed { Ok(()) } else { Err(error) }
+    }
+
+    /// Watches the disk until it has failed, and works again.
+    async fn recovery(&self) {
+        let earliest = Instant::now() + SHORTEST_LIFE;
+        while self.state() != DiskState::Failed {
+            sleep(MEASURE_INTERVAL).await;
+            let disk = self.clone();
+            let _ = spawn_blocking(move || disk.measure()).await;
+        }
+        loop {
+            sleep_until(earliest.max(Instant::now() + TRIAL_INTERVAL)).await;
+            let disk = self.clone();
+            let trial = spawn_blocking(move || {
+                disk.measure();
+                try_out(&disk.0.dir)
+            });
+            if let Ok(Ok(())) = trial.await {
+                return tracing::warn!("the disk works again, so the process starts again");
+            }
+        }
+    }
+
+    fn measure(&self) {
+        let space = match Space::of(&self.0.dir) {
+            Ok(space) => space,
+            Err(error) => {
+                return self.fail(format!("cannot use {}: {error}", self.0.dir.display()));
+            }
+        };
+        self.0.report.send_if_modified(|report| {
+            (report.free_bytes, report.reserve_bytes) = (space.free_bytes, space.reserve_bytes);
+            (report.state, report.reason) = match report.state {
+                DiskState::Sound if space.is_low(false) => {
+                    let reason = format!("less than {} MiB is free", space.reserve_bytes >> 20);
+                    tracing::error!("taking no more data until the disk has room: {reason}");
+                    (DiskState::Low, Some(reason))
+                }
+                DiskState::Low if !space.is_low(true) => {
+                    tracing::info!("the disk has room again");
+                    (DiskState::Sound, None)
+                }
+                _ => return false,
+            };
+            true
+        });
+    }
+}
+
+fn has_failed(report: &DiskReport) -> bool {
+    report.state == DiskState::Failed
+}

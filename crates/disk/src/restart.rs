@@ -1,0 +1,59 @@
+//! Starting the process again in place, under the same pid, so that nothing need supervise it.
+//!
+//! This is also the answer to SIGBUS, which comes of touching a mapped page that has been cut from
+//! its file or cannot be read. The next start finds that file by its checksum, without touching
+//! such a page, so the signal does not come again.
+
+use std::ffi::{CString, OsString, c_char, c_int};
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::sync::OnceLock;
+
+use nix::libc;
+use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
+
+static ARMED: OnceLock<Restart> = OnceLock::new();
+
+/// The command that this process was started by, ready for a signal handler to run.
+pub struct Restart {
+    program: CString,
+    /// Ends with a null.
+    arguments: Vec<Option<&'static c_char>>,
+}
+
+impl Restart {
+    /// Notes the command, and has it run on SIGBUS.
+    pub fn arm() -> io::Result<&'static Restart> {
+        let text = |text: OsString| CString::new(text.into_vec());
+        let mut arguments = Vec::new();
+        for argument in std::env::args_os() {
+            let bytes =
+                text(argument)?.into_bytes_with_nul().into_iter().map(|byte| byte as c_char);
+            arguments.push(Vec::leak(bytes.collect()).first());
+        }
+        arguments.push(None);
+        let program = text(std::env::current_exe()?.into())?;
+        let restart = ARMED.get_or_init(|| Restart { program, arguments });
+        // A signal that is blocked while it is handled would stay so in the next life.
+        let handler = SigHandler::Handler(on_bus_error);
+        let action = SigAction::new(handler, SaFlags::SA_NODEFER, SigSet::empty());
+        // SAFETY: the handler allocates nothing, and calls only what a handler may.
+        unsafe { sigaction(Signal::SIGBUS, &action) }?;
+        Ok(restart)
+    }
+
+    /// Replaces the process, and returns only if that fails.
+    pub fn run(&self) -> io::Error {
+        // SAFETY: the strings end with a zero and the list with a null, which is what `None` is.
+        unsafe { libc::execv(self.program.as_ptr(), self.arguments.as_ptr().cast()) };
+        io::Error::last_os_error()
+    }
+}
+
+extern "C" fn on_bus_error(_: c_int) {
+    let said = b"error: a mapped file was cut short or cannot be read; starting again\n";
+    // SAFETY: the bytes are there to be read.
+    unsafe { libc::write(libc::STDERR_FILENO, said.as_ptr().cast(), said.len()) };
+    ARMED.get().map(Restart::run);
+    std::process::abort();
+}

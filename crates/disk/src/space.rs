@@ -1,0 +1,53 @@
+//! How much room a file system has, and whether it takes writes.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+/// The reserve is one part in this many of the file system, within these bounds.
+const RESERVE_SHARE: u64 = 20;
+const MIN_RESERVE_BYTES: u64 = 8 << 20;
+const MAX_RESERVE_BYTES: u64 = 1 << 30;
+const TRIAL_BYTES: usize = 256 << 10;
+
+/// A file system at one moment.
+#[derive(Clone, Copy)]
+pub struct Space {
+    pub free_bytes: u64,
+    pub reserve_bytes: u64,
+}
+
+impl Space {
+    pub fn of(dir: &Path) -> io::Result<Space> {
+        let figures = nix::sys::statvfs::statvfs(dir)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(figures.fragment_size());
+        let share = bytes(figures.blocks()) / RESERVE_SHARE;
+        // A file system that gives no size is not thereby full.
+        let free_bytes = if share == 0 { u64::MAX } else { bytes(figures.blocks_available()) };
+        Ok(Space { free_bytes, reserve_bytes: share.clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES) })
+    }
+
+    /// A disk that `was_low` must gain a little more than it lost, lest it flicker.
+    pub fn is_low(self, was_low: bool) -> bool {
+        self.free_bytes < self.reserve_bytes + if was_low { self.reserve_bytes / 4 } else { 0 }
+    }
+
+    /// What a merge or a checkpoint may take for a while. The rest of the reserve is the log's.
+    pub fn room_bytes(self) -> u64 {
+        self.free_bytes.saturating_sub(self.reserve_bytes / 2)
+    }
+}
+
+/// Fails unless `dir` has room to start a process in, and takes a write and an fsync.
+pub fn try_out(dir: &Path) -> io::Result<()> {
+    let space = Space::of(dir)?;
+    if space.free_bytes < space.reserve_bytes / 4 {
+        return Err(nix::Error::ENOSPC.into());
+    }
+    let path = dir.join("trial");
+    let written = File::create(&path).and_then(|mut file| {
+        file.write_all(&vec![1; TRIAL_BYTES])?;
+        file.sync_all()
+    });
+    written.and(fs::remove_file(path))
+}

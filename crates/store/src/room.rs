@@ -1,0 +1,43 @@
+//! What the stores do when disks run short.
+//!
+//! While a majority has room, a store that has none abstains, and the others go on without it. If
+//! all abstained there would be no snapshots to search at, and no way to delete anything. So once
+//! there is no such majority they all take part, on their reserves, and the leader refuses whatever
+//! would add a row.
+//!
+//! Each store decides for itself from what the others said a moment ago. If they disagree for that
+//! moment, it costs a little of the reserve or a little time.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use snapdex_disk::Disk;
+use snapdex_protocol::Network;
+use snapdex_protocol::status::DiskState;
+use snapdex_protocol::upkeep::CheckDisk;
+use tokio::time::sleep;
+
+use crate::replica::Replica;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Keeps the replica's part in step with the stores' disks, for ever.
+pub async fn ration(disk: Disk, replica: Replica, network: Network) {
+    let stores = network.cluster().stores.clone();
+    loop {
+        let reports = network.survey(&stores, &CheckDisk, PATIENCE).await;
+        let count = |state| reports.values().filter(|report| report.state == state).count();
+        let majority_has_room = count(DiskState::Sound) > stores.len() / 2;
+        replica.is_cramped.store(!majority_has_room && count(DiskState::Low) > 0, Relaxed);
+        replica.group.abstain(match disk.state() {
+            DiskState::Sound => false,
+            DiskState::Low => majority_has_room,
+            DiskState::Failed | DiskState::Damaged => true,
+        });
+        if replica.group.status().borrow().voting {
+            disk.note_caught_up().unwrap_or_else(|error| disk.fail(error.to_string()));
+        }
+        sleep(INTERVAL).await;
+    }
+}

@@ -1,0 +1,193 @@
+//! A damaged file is found and replaced, with no operator and no wrong answer.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use snapdex_tests::{Cluster, wait_for};
+
+use crate::shop::{self, disk_of, expect_error, expect_prices, reprice, wait_for_disk};
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    Flip,
+    Cut,
+    Delete,
+}
+
+const HARMS: [Harm; 3] = [Harm::Flip, Harm::Cut, Harm::Delete];
+const NODE_FILES: [&str; 6] = [".segment", ".origin", ".manifest", "map", "identity.json", "log"];
+const STORE_FILES: [&str; 3] = ["checkpoint", "identity.json", "log"];
+
+impl Harm {
+    fn strike(self, path: &Path) -> Result<()> {
+        let bytes = fs::read(path)?;
+        // A log's newest file ends with room that is yet to be used.
+        let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        let file = File::options().write(true).open(path)?;
+        match self {
+            Harm::Flip => {
+                let flipped: Vec<_> = bytes[used / 4..used / 2].iter().map(|b| b ^ 1).collect();
+                file.write_all_at(&flipped, used as u64 / 4)?;
+            }
+            Harm::Cut => file.set_len(used as u64 / 2)?,
+            Harm::Delete => fs::remove_file(path)?,
+        }
+        Ok(())
+    }
+
+    /// Strikes every file of one kind in a process's folder.
+    fn strike_all(self, cluster: &Cluster, name: &str, kind: &str) -> Result<()> {
+        let files = files(&cluster.process(name)?.dir, kind);
+        ensure!(!files.is_empty(), "{name} has no {kind}");
+        files.iter().try_for_each(|file| self.strike(file))
+    }
+}
+
+#[test]
+fn a_node_starts_whichever_of_its_files_are_damaged() -> Result<()> {
+    starts_whatever_is_damaged(Cluster::options().stores(1).start()?, "node-1", &NODE_FILES)
+}
+
+#[test]
+fn a_store_starts_whichever_of_its_files_are_damaged() -> Result<()> {
+    starts_whatever_is_damaged(Cluster::options().nodes(1).start()?, "store-1", &STORE_FILES)
+}
+
+fn starts_whatever_is_damaged(cluster: Cluster, name: &str, kinds: &[&str]) -> Result<()> {
+    shop::create(&cluster, 2)?;
+    let mut cases: Vec<Vec<_>> = Vec::new();
+    // Each kind alone, since one file's damage could hide another's, and then all together.
+    cases.extend(kinds.iter().zip(HARMS.iter().cycle()).map(|(kind, harm)| vec![(*kind, *harm)]));
+    cases.extend(HARMS.map(|harm| kinds.iter().map(|kind| (*kind, harm)).collect()));
+    for (case, raised) in cases.iter().zip(1..) {
+        reprice(&cluster, raised)?;
+        settle(&cluster)?;
+        cluster.kill(name)?;
+        case.iter().try_for_each(|(kind, harm)| harm.strike_all(&cluster, name, kind))?;
+        cluster.restart(name)?;
+        cluster.wait_for_green().with_context(|| format!("after {case:?}"))?;
+        expect_prices(&cluster.http(0), raised)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_segment_that_is_damaged_while_in_use_gives_no_answer_and_is_replaced() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    shop::create(&cluster, 2)?;
+    let cases = [(Harm::Flip, ".segment"), (Harm::Cut, ".segment"), (Harm::Delete, ".origin")];
+    for ((harm, kind), raised) in cases.into_iter().zip(1..) {
+        reprice(&cluster, raised)?;
+        settle(&cluster)?;
+        let before = files(&cluster.process("node-1")?.dir, ".origin");
+        harm.strike_all(&cluster, "node-1", kind)?;
+        // Other replicas answer for it from the very next search.
+        expect_prices(&cluster.http(0), raised)?;
+        wait_for("the replicas to be replaced", || {
+            let now = files(&cluster.process("node-1")?.dir, ".origin");
+            ensure!(now.len() >= 3 && now.iter().all(|file| !before.contains(file)), "{now:?}");
+            Ok(())
+        })?;
+        cluster.wait_for_green()?;
+    }
+    // It has only its own copies to answer from now.
+    ["node-2", "node-3"].iter().try_for_each(|name| cluster.kill(name))?;
+    expect_prices(&cluster.http(0), 3)
+}
+
+#[test]
+fn the_last_copies_of_a_shard_are_kept_and_refuse_to_answer() -> Result<()> {
+    let cluster = Cluster::options().nodes(2).stores(1).start()?;
+    shop::create(&cluster, 1)?;
+    settle(&cluster)?;
+    let names = ["node-1", "node-2"];
+    let segments = || -> Result<Vec<_>> {
+        let found = cluster.nodes().into_iter().flat_map(|node| files(&node.dir, ".segment"));
+        let mut contents = found.map(fs::read).collect::<Result<Vec<_>, _>>()?;
+        contents.sort();
+        Ok(contents)
+    };
+    names.iter().try_for_each(|name| Harm::Flip.strike_all(&cluster, name, ".segment"))?;
+    let damaged = segments()?;
+    for _ in 0..2 {
+        expect_error(cluster.http(0).get("/shop/_search?timeout=1s")?, 503, "snapdex status")?;
+        shop::expect_broken(&cluster, &["shop"])?;
+        assert_eq!(segments()?, damaged);
+        cluster.kill("node-1").and_then(|()| cluster.restart("node-1"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_running_process_writes_its_checkpoint_or_map_again_from_memory() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    shop::create(&cluster, 0)?;
+    for (name, kind) in [("store-1", "checkpoint"), ("node-1", "map")] {
+        Harm::Flip.strike_all(&cluster, name, kind)?;
+        let path = cluster.process(name)?.dir.join(kind);
+        let damaged = fs::read(&path)?;
+        wait_for("a new file", || {
+            ensure!(disk_of(&cluster, name)?["damage_found"] != 0 && fs::read(&path)? != damaged);
+            Ok(())
+        })?;
+    }
+    assert_eq!(fs::read_dir(cluster.process("store-1")?.dir.join("damaged"))?.count(), 1);
+    cluster.kill_all().and_then(|()| cluster.restart_all())?;
+    expect_prices(&cluster.http(0), 0)
+}
+
+/// The last commit is in the two damaged logs alone.
+#[test]
+fn a_majority_of_the_stores_never_give_up_their_logs() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).start()?;
+    shop::create(&cluster, 0)?;
+    cluster.kill("store-3")?;
+    reprice(&cluster, 1)?;
+    let mut sound = Vec::new();
+    for name in ["store-1", "store-2"] {
+        let dir = &cluster.process(name)?.dir;
+        wait_for("the log's reach to be noted", || Ok(fs::metadata(dir.join("log/log/reach"))?))?;
+    }
+    for name in ["store-1", "store-2"] {
+        cluster.kill(name)?;
+        for path in files(&cluster.process(name)?.dir, ".raftlog") {
+            sound.push((fs::read(&path)?, path.clone()));
+            File::options().write(true).open(path)?.set_len(64)?;
+        }
+    }
+    ["store-1", "store-2", "store-3"].iter().try_for_each(|name| cluster.restart(name))?;
+    ["store-1", "store-2"].iter().try_for_each(|name| wait_for_disk(&cluster, name, "damaged"))?;
+    expect_error(cluster.http(0).get("/shop/_search?timeout=3s")?, 503, "no leader")?;
+
+    // With one log put back, the other can go.
+    cluster.kill("store-1")?;
+    let dir = &cluster.process("store-1")?.dir;
+    sound
+        .iter()
+        .filter(|(_, path)| path.starts_with(dir))
+        .try_for_each(|(b, p)| fs::write(p, b))?;
+    cluster.restart("store-1")?;
+    cluster.wait_for_green()?;
+    ensure!(cluster.process("store-2")?.dir.join("damaged").is_dir());
+    expect_prices(&cluster.http(0), 1)
+}
+
+/// Has every process write its state to files, and cut its log.
+fn settle(cluster: &Cluster) -> Result<()> {
+    cluster.wait_for_green()?;
+    ensure!(cluster.command(&["cleanup"])?.status.success());
+    Ok(())
+}
+
+/// The files under `dir` whose names end with `kind`.
+fn files(dir: &Path, kind: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    let is_kept_aside = |path: &PathBuf| kind != ".segment" && path.ends_with("damaged");
+    let within = |path: PathBuf| match path.is_dir() {
+        true => files(&path, kind),
+        false => Vec::from_iter(path.to_string_lossy().ends_with(kind).then_some(path)),
+    };
+    paths.filter(|path| !is_kept_aside(path)).flat_map(within).collect()
+}

@@ -1,0 +1,102 @@
+//! A disk that is full or failing stops acknowledgements, and nothing else.
+
+use anyhow::{Result, ensure};
+use snapdex_tests::{Cluster, Disk, Machines, wait_for};
+
+use crate::shop::{self, expect_prices, expect_state, reprice, wait_for_disk};
+
+const UPDATE: &str = "UPDATE shop SET price = 0";
+
+#[test]
+fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> Result<()> {
+    let machines = Machines::new()?;
+    let cluster = machines.host(Cluster::options().stores(1)).start()?;
+    let mut sql = shop::create(&cluster, 2)?;
+    let pids = || cluster.nodes().iter().map(|node| node.pid()).collect::<Result<Vec<_>>>();
+    let pids_before = pids()?;
+
+    machines.set_disk("node-1", Disk::Full)?;
+    reprice(&cluster, 1)?;
+    wait_for_disk(&cluster, "node-1", "failed")?;
+    expect_prices(&cluster.http(0), 1)?;
+    let health = cluster.http(0).get("/_cluster/health")?.ok()?;
+    ensure!(health["status"] != "green" && health["disk_troubles"][0].is_string(), "{health}");
+    ensure!(cluster.http(0).get("/metrics")?.text.contains("snapdex_disk_failed 1"));
+
+    // What this one writes is there to be read back, and is still not durable.
+    machines.set_disk("node-2", Disk::SyncFails)?;
+    expect_state(sql.run(UPDATE), "57014")?;
+    (0..3).try_for_each(|node| expect_prices(&cluster.http(node), 1))?;
+
+    ["node-1", "node-2"].iter().try_for_each(|name| machines.set_disk(name, Disk::Sound))?;
+    cluster.wait_for_green()?;
+    reprice(&cluster, 2)?;
+    (0..3).try_for_each(|node| expect_prices(&cluster.http(node), 2))?;
+    assert_eq!(pids()?, pids_before);
+    Ok(())
+}
+
+#[test]
+fn stores_that_cannot_write_give_up_the_lead_and_lose_nothing() -> Result<()> {
+    let machines = Machines::new()?;
+    let cluster = machines.host(Cluster::options().nodes(1)).start()?;
+    shop::create(&cluster, 0)?;
+
+    let first = cluster.store_leader()?;
+    machines.set_disk(&first, Disk::SyncFails)?;
+    reprice(&cluster, 1)?;
+    wait_for_disk(&cluster, &first, "failed")?;
+    let second = cluster.store_leader()?;
+    assert_ne!(first, second);
+
+    let mut sql = cluster.sql()?;
+    machines.set_disk(&second, Disk::Full)?;
+    ensure!(sql.run("UPDATE shop SET price = id + 2").is_err(), "one store acknowledged alone");
+
+    // A process that starts on a full disk stays up, to say so.
+    cluster.kill(&second)?;
+    let command = &cluster.process(&second)?.command;
+    cluster.spawn(&second, std::process::Command::new(&command[0]).args(&command[1..]))?;
+    wait_for_disk(&cluster, &second, "failed")?;
+
+    [&first, &second].iter().try_for_each(|name| machines.set_disk(name, Disk::Sound))?;
+    cluster.wait_for_green()?;
+    let raised = cluster.sql()?.value("SELECT price - id FROM shop WHERE id = 1")?.parse()?;
+    ensure!(raised == 1 || raised == 2, "an acknowledged commit was lost");
+    expect_prices(&cluster.http(0), raised)
+}
+
+#[test]
+fn the_reserve_is_kept_for_searching_and_for_making_room() -> Result<()> {
+    let machines = Machines::new()?;
+    let cluster = machines.host(Cluster::options()).start()?;
+    shop::create(&cluster, 2)?.run("CREATE TABLE other (id bigint PRIMARY KEY)")?;
+    cluster.sql()?.run("INSERT INTO other VALUES (1), (2)")?;
+
+    // The others go on without one store that is short of room.
+    let leader = cluster.store_leader()?;
+    machines.set_disk(&leader, Disk::Low)?;
+    wait_for("another leader", || {
+        ensure!(cluster.store_leader()? != leader);
+        Ok(())
+    })?;
+    reprice(&cluster, 1)?;
+
+    let names = || cluster.processes().iter().map(|process| &process.name);
+    names().try_for_each(|name| machines.set_disk(name, Disk::Low))?;
+    names().try_for_each(|name| wait_for_disk(&cluster, name, "low"))?;
+    let upsert = "INSERT INTO other VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1";
+    wait_for("a refusal", || expect_state(cluster.sql()?.run(upsert), "53100"))?;
+    expect_prices(&cluster.http(0), 1)?;
+    cluster.sql()?.run("DELETE FROM other; SELECT snapdex.drop_index('shop')")?;
+    wait_for("the index's files to go", || {
+        for node in cluster.nodes() {
+            ensure!(std::fs::read_dir(node.dir.join("shards"))?.count() == 0, "{}", node.name);
+        }
+        Ok(())
+    })?;
+
+    names().try_for_each(|name| machines.set_disk(name, Disk::Sound))?;
+    wait_for("a commit", || cluster.sql()?.run(upsert))?;
+    cluster.wait_for_green()
+}
