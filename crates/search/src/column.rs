@@ -13,6 +13,10 @@ use crate::label::number_of;
 const NEGATIVE_ZERO: i128 = -1;
 
 /// The values of a field that is not `text`.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it lives on the stack, and opening one must be cheap"
+)]
 pub(crate) enum Column<'a> {
     Numbers(NumberColumn<'a>),
     Keywords(KeywordColumn<'a>),

@@ -81,9 +81,9 @@ impl<'a> Share<'a> {
     fn statistics(&self) -> Result<Vec<WordStatistics>> {
         let words = Words::of(self.request);
         let mut statistics = words.nothing();
-        for view in self.parts() {
+        for (view, lexicon) in self.parts().zip(words.lexicons(self.parts())) {
             let reader = view.part().reader();
-            words.count(self.compiler(&reader), view, None, &mut statistics)?;
+            words.count(self.compiler(&reader).knowing(&lexicon), view, None, &mut statistics)?;
         }
         Ok(statistics)
     }
@@ -97,9 +97,8 @@ impl<'a> Share<'a> {
             return hits.finish(&self.deadline);
         }
         let (mut found, mut counted) = (Vec::with_capacity(self.views.len()), words.nothing());
-        for view in self.parts() {
+        for (view, lexicon) in self.parts().zip(words.lexicons(self.parts())) {
             let reader = view.part().reader();
-            let lexicon = words.lexicon(&reader);
             let part = self.compiler(&reader).knowing(&lexicon);
             let matches = find(part.filter(&request.query)?, view, &self.deadline)?;
             let (count, narrowed) = (matches.len(), self.narrow(part, &matches)?);

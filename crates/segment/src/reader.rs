@@ -11,7 +11,7 @@ use crate::column::{Keys, Keywords, Lengths, Numbers, Stored};
 use crate::ids::Doc;
 use crate::segment::Segment;
 use crate::tail::{Guard, Tail};
-use crate::terms::Terms;
+use crate::terms::{Bands, Terms};
 
 /// An open part. A tail cannot grow while it has one, so keep it for one part's search at most.
 pub struct Reader<'a> {
@@ -86,6 +86,11 @@ impl<'a> Reader<'a> {
             Source::Tail(tail) => tail.fields[field.index()].numbers(),
             Source::Segment(segment) => segment.numbers(field),
         }
+    }
+
+    /// An integer field's docs by value, if the part lists them.
+    pub fn bands(&self, field: FieldId) -> Option<Bands<'_>> {
+        if let Source::Segment(segment) = &self.source { segment.bands(field) } else { None }
     }
 
     /// The primary keys.

@@ -137,7 +137,10 @@ impl<'a> Compiler<'a> {
         match &ranges[..] {
             _ if bounds.is_empty() || !overlaps(&ranges, &bounds) => Filter::None,
             [only] if column.is_full() && covers(only, &bounds) => Filter::All,
-            _ => Filter::Numbers(Box::new(AnyNumber { column, ranges, docs: None })),
+            _ => {
+                let bands = self.reader.bands(field);
+                Filter::Numbers(Box::new(AnyNumber { column, bands, ranges, docs: None }))
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 //! A query bound to one part, as a test of blocks of docs.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
-use snapdex_segment::{Doc, Keywords, Lengths, Numbers, Ordinal, Terms};
+use snapdex_segment::{Bands, Doc, Keywords, Lengths, Numbers, Ordinal, Terms};
 
 use super::phrase::Phrase;
 use super::postings::Cursor;
@@ -42,9 +42,10 @@ pub(crate) struct AnyKeyword<'a> {
 /// A number in one of some ranges. They are checked on the column, and lead only if looked up.
 pub(crate) struct AnyNumber<'a> {
     pub column: Numbers<'a>,
+    pub bands: Option<Bands<'a>>,
     /// Ascending, and not overlapping.
     pub ranges: Vec<RangeInclusive<i128>>,
-    /// How many docs have such a number, if that has been looked up and is worth leading with.
+    /// How many docs their bands have, if that has been looked up and is worth leading with.
     pub docs: Option<u64>,
 }
 
@@ -146,6 +147,22 @@ impl<'a> Filter<'a> {
             each(place);
         }
         matches
+    }
+}
+
+impl<'a> AnyNumber<'a> {
+    /// For each range, the bands that may have its numbers. None if the part has no bands.
+    pub fn bands(&self) -> impl Iterator<Item = (&Bands<'a>, Range<usize>)> {
+        self.bands.iter().flat_map(|all| self.ranges.iter().map(move |it| (all, all.meeting(it))))
+    }
+
+    /// Whether every doc of those bands has one of the numbers.
+    pub fn fills_its_bands(&self) -> bool {
+        self.bands().zip(&self.ranges).all(|((all, bands), range)| {
+            bands.is_empty()
+                || range.contains(all.bounds(bands.start).start())
+                    && range.contains(all.bounds(bands.end - 1).end())
+        })
     }
 }
 

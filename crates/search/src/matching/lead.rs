@@ -9,9 +9,8 @@ use super::filter::{EVERY_DOC, Filter, overlaps};
 use crate::deadline::Deadline;
 use crate::docs::{BLOCK_DOCS, DocSet};
 
-/// Looking a number up takes two binary searches that miss the cache. That is worth trying only if
-/// there would otherwise be this many candidates.
-const WORTH_A_LOOKUP: u64 = 4096;
+/// A band has some hundreds of docs, so bands are worth trying only in place of more candidates.
+const WORTH_A_LOOKUP: u64 = 2048;
 /// Docs that are looked up come out of order, so a scan is better if they are over one in so many.
 const SCAN_RATIO: u64 = 8;
 
@@ -138,6 +137,9 @@ fn sole_leader<'a>(filter: &Filter<'a>) -> Option<Postings<'a>> {
     match (filter, filter.leaders()) {
         (Filter::Term(cursor), _) => Some(cursor.restart()),
         (Filter::Phrase(phrase), _) => Some(phrase.rarest().restart()),
+        (Filter::Numbers(any), _) if any.ranges.len() == 1 => {
+            any.bands().find(|(_, bands)| bands.len() == 1).map(|(all, it)| all.postings(it.start))
+        }
         (_, [only]) => sole_leader(only),
         _ => None,
     }
@@ -151,9 +153,8 @@ fn look_up_numbers<'a>(filter: Filter<'a>, most: u64, deadline: &Deadline) -> Re
     Ok(match filter {
         Filter::Numbers(mut any) => {
             deadline.spend(64 * any.ranges.len())?;
-            let counts =
-                any.ranges.iter().map(|range| Some(any.column.lookup(range)?.len() as u64));
-            any.docs = counts.sum::<Option<u64>>().filter(|&docs| docs <= most);
+            let docs = any.bands().map(|(all, bands)| all.doc_count(bands)).sum();
+            any.docs = Some(docs).filter(|&docs| any.bands.is_some() && docs <= most);
             Filter::Numbers(any)
         }
         Filter::And(clauses) => Filter::and(in_each(clauses)?),
@@ -182,11 +183,9 @@ fn add_candidates(filter: &Filter, docs: &mut DocSet, deadline: &Deadline) -> Re
         }),
         Filter::Keywords(any) => (any.ordinals.iter().cloned().flatten())
             .try_for_each(|at| docs.add_postings(any.terms.postings(Ordinal(at)), deadline)),
-        Filter::Numbers(any) => {
-            let found = any.ranges.iter().filter_map(|range| any.column.lookup(range));
-            found.flatten().for_each(|doc| docs.extend(&[doc]));
-            deadline.check()
-        }
+        Filter::Numbers(any) => any.bands().try_for_each(|(all, mut bands)| {
+            bands.try_for_each(|band| docs.add_postings(all.postings(band), deadline))
+        }),
         _ => filter.leaders().iter().try_for_each(|leader| add_candidates(leader, docs, deadline)),
     }
 }
@@ -213,7 +212,8 @@ fn left_to_check(filter: Filter) -> Filter {
 
 fn all_candidates_match(filter: &Filter) -> bool {
     match filter {
-        Filter::Term(_) | Filter::Set(_) | Filter::Keywords(_) | Filter::Numbers(_) => true,
+        Filter::Term(_) | Filter::Set(_) | Filter::Keywords(_) => true,
+        Filter::Numbers(any) => any.fills_its_bands(),
         Filter::AtLeast(1, clauses) => clauses.iter().all(all_candidates_match),
         _ => false,
     }

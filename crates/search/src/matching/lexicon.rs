@@ -5,7 +5,10 @@
 
 use smallvec::SmallVec;
 use snapdex_schema::FieldId;
-use snapdex_segment::{Ordinal, Reader};
+use snapdex_segment::{Ordinal, Part, Reader, Terms};
+
+/// About how many lookups are made together.
+const AT_ONCE: usize = 32;
 
 /// Some words, and their ordinals in one part.
 #[derive(Default)]
@@ -16,9 +19,27 @@ pub(crate) struct Lexicon<'a> {
 }
 
 impl<'a> Lexicon<'a> {
-    pub fn new(words: &'a [(FieldId, &'a str)], reader: &Reader) -> Self {
-        let ordinals = words.iter().map(|&(field, word)| reader.terms(field).find(word));
-        Lexicon { words, ordinals: ordinals.collect() }
+    /// The lexicons of some parts, in order. Looking in many at once overlaps the waits for memory.
+    pub fn of_each<'p>(
+        words: &'a [(FieldId, &'a str)],
+        parts: impl Iterator<Item = &'p Part>,
+    ) -> Vec<Self> {
+        let parts: Vec<_> = parts.collect();
+        // An open tail cannot grow, so each is opened alone.
+        let are_sealed =
+            |a: &&Part, b: &&Part| matches!((a, b), (Part::Segment(_), Part::Segment(_)));
+        let at_once = AT_ONCE.div_ceil(words.len().max(1));
+        let mut lexicons = Vec::with_capacity(parts.len());
+        for parts in parts.chunk_by(are_sealed).flat_map(|parts| parts.chunks(at_once)) {
+            let readers: Vec<_> = parts.iter().map(|part| part.reader()).collect();
+            let sought = readers
+                .iter()
+                .flat_map(|reader| words.iter().map(|&(field, word)| (reader.terms(field), word)));
+            let mut found = Terms::find_all(&sought.collect::<Vec<_>>()).into_iter();
+            let next = |_| Lexicon { words, ordinals: found.by_ref().take(words.len()).collect() };
+            lexicons.extend(parts.iter().map(next));
+        }
+        lexicons
     }
 
     /// The ordinal of any word of the part.

@@ -5,7 +5,7 @@
 
 use snapdex_query::{Query, Request, SortBy};
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Reader, View};
+use snapdex_segment::View;
 
 use super::bm25::Bm25;
 use crate::matching::{Compiler, Lexicon};
@@ -55,9 +55,9 @@ impl<'a> Words<'a> {
         self.0.is_empty()
     }
 
-    /// Looks the words up in a part.
-    pub fn lexicon(&self, reader: &Reader) -> Lexicon<'_> {
-        Lexicon::new(&self.0, reader)
+    /// Looks the words up in the part of each view.
+    pub fn lexicons<'v>(&self, views: impl Iterator<Item = &'v View>) -> Vec<Lexicon<'_>> {
+        Lexicon::of_each(&self.0, views.map(View::part))
     }
 
     /// Statistics of no docs.

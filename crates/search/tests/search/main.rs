@@ -1,6 +1,7 @@
 //! One snapshot has one answer, however its rows are laid out.
 
 mod agreement;
+mod bounds;
 mod cache;
 mod layout;
 mod limits;

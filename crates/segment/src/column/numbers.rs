@@ -10,16 +10,13 @@
 //!
 //! Only a decimal can outgrow 64 bits, and few do. What is left over goes in a second lane, which
 //! usually takes no room and is never read.
-//!
-//! Integers are often ids, and finding one seller's rows must not mean reading every row. So a
-//! segment lists its docs in order of value too, for each integer field with many values.
 
 use std::ops::RangeInclusive;
 
 use bytemuck::cast_slice;
 use snapdex_schema::{FieldType, Value};
 
-use super::lane::{GrowingLane, Lane, partition_point};
+use super::lane::{GrowingLane, Lane};
 use crate::ids::Doc;
 
 /// One numeric field of one part.
@@ -32,8 +29,6 @@ pub struct Numbers<'a> {
     pub(crate) bounds: Lane<'a>,
     /// The same for the whole part.
     pub(crate) extremes: (i64, i64),
-    /// The docs that are not NULL, by number and then by doc, and how many they are.
-    pub(crate) by_value: Option<(Lane<'a>, u32)>,
 }
 
 impl<'a> Numbers<'a> {
@@ -112,20 +107,6 @@ impl<'a> Numbers<'a> {
             }
         }
         docs.truncate(kept);
-    }
-
-    /// The docs whose number is in `range`, by number and then by doc, if the part can find them
-    /// without a scan. Their count, the iterator's `len`, is known at once.
-    pub fn lookup(
-        &self,
-        range: &RangeInclusive<i128>,
-    ) -> Option<impl ExactSizeIterator<Item = Doc> + use<'a>> {
-        let (docs, len) = self.by_value?;
-        let doc = move |at| Doc(docs.get(at) as u32);
-        let number = |at| i128::from(self.narrow(doc(at)));
-        let start = partition_point(0..len as usize, |at| number(at) < *range.start());
-        let end = partition_point(start..len as usize, |at| number(at) <= *range.end());
-        Some((start..end).map(doc))
     }
 
     /// A range that holds every number of the part. It is empty if all are NULL.

@@ -8,7 +8,7 @@ use snapdex_schema::Mapping;
 use crate::column::{Coding, Symbol};
 
 pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -63,7 +63,7 @@ pub(crate) enum FieldLayout {
         high: LaneId,
         bounds: LaneId,
         extremes: (i64, i64),
-        by_value: Option<(LaneId, u32)>,
+        bands: Option<BandsLayout>,
     },
     Text {
         terms: TermsLayout,
@@ -74,6 +74,14 @@ pub(crate) enum FieldLayout {
         codes: LaneId,
         spans: Option<SpansLayout>,
     },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct BandsLayout {
+    pub len: u32,
+    pub bounds: LaneId,
+    pub starts: LaneId,
+    pub lists: StringsLayout,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -31,7 +31,7 @@ use self::tripwire::{Look, Tripwire};
 use crate::column::{KeyRef, Keys, Keywords, Lane, Lengths, Numbers, Spans, Stored, Strings};
 use crate::error::SegmentError;
 use crate::ids::Doc;
-use crate::terms::Terms;
+use crate::terms::{Bands, Terms};
 
 /// One immutable, memory-mapped, checksummed file. It can still be read once its name is removed.
 pub struct Segment {
@@ -109,14 +109,20 @@ impl Segment {
     }
 
     pub(crate) fn numbers(&self, field: FieldId) -> Numbers<'_> {
-        let FieldLayout::Numbers { present, low, high, bounds, extremes, by_value } =
-            *self.field(field)
+        let FieldLayout::Numbers { present, low, high, bounds, extremes, .. } = *self.field(field)
         else {
             return Numbers::default();
         };
         let [present, low, high, bounds] = [present, low, high, bounds].map(|id| self.lane(id));
-        let by_value = by_value.map(|(docs, len)| (self.lane(docs), len));
-        Numbers { present, low, high, bounds, extremes, by_value }
+        Numbers { present, low, high, bounds, extremes }
+    }
+
+    pub(crate) fn bands(&self, field: FieldId) -> Option<Bands<'_>> {
+        let FieldLayout::Numbers { bands: Some(bands), .. } = *self.field(field) else {
+            return None;
+        };
+        let (bounds, starts) = (self.lane(bands.bounds), self.lane(bands.starts));
+        Some(Bands { len: bands.len, bounds, starts, lists: self.strings(bands.lists) })
     }
 
     pub(crate) fn keywords(&self, field: FieldId) -> Keywords<'_> {

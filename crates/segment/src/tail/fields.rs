@@ -121,7 +121,6 @@ impl GrowingField {
             high: if self.is_wide { self.high.lane() } else { Lane::constant(0) },
             bounds: self.bounds.blocks.lane(),
             extremes: self.bounds.extremes,
-            by_value: None,
         }
     }
 

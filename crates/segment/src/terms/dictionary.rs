@@ -6,6 +6,7 @@
 //! in the cache.
 
 use std::borrow::Cow;
+use std::hint::black_box;
 use std::ops::{Bound, Range, RangeBounds};
 
 use super::growing::GrowingTerms;
@@ -92,6 +93,39 @@ impl<'a> Terms<'a> {
         }
         let found = Ordinal(self.rank(term, |other| other < term)?);
         (found.0 < self.len && self.bytes(found) == term).then_some(found)
+    }
+
+    /// [Finds](Self::find) several terms, each among its own.
+    ///
+    /// Finding one is a dozen cache misses, each of which waits for the last. So all the searches
+    /// first take each step together, only to bring into the cache what they will need.
+    pub fn find_all(sought: &[(Terms, &str)]) -> Vec<Option<Ordinal>> {
+        let searches = sought.iter().filter_map(|(terms, term)| {
+            let Index::Sealed { guide, lists } = &terms.index else { return None };
+            let entries = (terms.len as usize).div_ceil(Self::GUIDE_STEP);
+            Some((guide, Self::guide_entry(term.as_bytes()), 0..entries, [&terms.texts, lists]))
+        });
+        let mut searches: Vec<_> = searches.collect();
+        let longest = searches.iter().map(|(_, _, entries, _)| entries.len()).max().unwrap_or(0);
+        for _ in 0..longest.next_power_of_two().ilog2() {
+            for (guide, entry, left, _) in &mut searches {
+                let half = left.len() / 2;
+                let start = left.start + half * usize::from(guide.get(left.start + half) < *entry);
+                *left = start..start + left.len() - half;
+            }
+        }
+        for (_, _, left, [texts, lists]) in searches {
+            let middle = left.start * Self::GUIDE_STEP + Self::GUIDE_STEP / 2;
+            black_box((texts.onwards(middle).first().copied(), lists.spans.get(middle)));
+        }
+        let found: Vec<_> = sought.iter().map(|(terms, term)| terms.find(term)).collect();
+        for ((terms, _), ordinal) in sought.iter().zip(&found) {
+            if let (Index::Sealed { lists, .. }, Some(ordinal)) = (&terms.index, ordinal) {
+                let list = lists.onwards(ordinal.index());
+                black_box([0, 64].map(|at| list.get(at).copied()));
+            }
+        }
+        found
     }
 
     /// Visits the terms that start with `prefix`, by ascending ordinal.

@@ -1,11 +1,14 @@
 //! The inverted index: a field's terms, and the docs that have each.
 
+mod bands;
 mod dictionary;
+mod gaps;
 mod growing;
 mod impact;
 mod packed;
 mod postings;
 
+pub use bands::Bands;
 pub use dictionary::Terms;
 pub(crate) use growing::{GrowingTerms, Occurrence};
 pub use impact::Impact;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!   list    │ number of docs │ size of an entry │ each block's last doc, end and impact │ block │ …
-//!   block   │ three widths │ gaps between docs │ frequencies − 1 │ positions │
+//!   block   │ three widths │ docs, as gaps │ frequencies − 1 │ positions │
 //! ```
 //!
 //! Each run of numbers is packed to the width of its largest, which is often 0: for the gaps in the
@@ -10,14 +10,11 @@
 //! gaps, so a phrase reads those of one doc without decoding the rest. A list of one block has no
 //! table, since most terms are that rare. Only text has [impacts](Impact).
 
-use bitpacking::{BitPacker, BitPacker4x};
-
+use super::gaps::{BLOCK_DOCS, Gaps, push_block, push_run, read_block, run_bytes, widest};
 use super::growing::Occurrence;
 use super::impact::Impact;
-use crate::column::{BitWriter, Lane, partition_point, width_of};
+use crate::column::{BitWriter, Lane, partition_point};
 use crate::ids::Doc;
-
-pub(super) const BLOCK_DOCS: usize = BitPacker4x::BLOCK_LEN;
 
 const LAST_DOC_BITS: u8 = 32;
 const BLOCK_END_BITS: u8 = 40;
@@ -84,22 +81,14 @@ impl ListWriter {
         }
         let positions = all[..taken].iter().map(|occurrence| occurrence.position);
         let widths = Widths {
-            gap: widest(gaps(&self.docs, after)),
+            gaps: Gaps::choose(&self.docs, after),
             repeat: widest(self.repeats.iter().copied()),
             position: widest(positions.clone()),
         };
         let out = &mut self.blocks;
         out.push(widths.to_header().into(), 16);
-        if self.docs.len() == BLOCK_DOCS {
-            let (packer, mut bytes) = (BitPacker4x::new(), [0; 4 * BLOCK_DOCS]);
-            let len = packer.compress_strictly_sorted(after, &self.docs, &mut bytes, widths.gap);
-            out.push_bytes(&bytes[..len]);
-            let len = packer.compress(&self.repeats, &mut bytes, widths.repeat);
-            out.push_bytes(&bytes[..len]);
-        } else {
-            push_run(out, gaps(&self.docs, after), widths.gap);
-            push_run(out, self.repeats.iter().copied(), widths.repeat);
-        }
+        widths.gaps.write(out, &self.docs, after);
+        push_block(out, &self.repeats, widths.repeat);
         push_run(out, positions, widths.position);
         &all[taken..]
     }
@@ -107,23 +96,6 @@ impl ListWriter {
 
 fn by_doc(occurrences: &[Occurrence]) -> impl Iterator<Item = &[Occurrence]> {
     occurrences.chunk_by(|a, b| a.doc == b.doc)
-}
-
-/// How many docs are passed over before each.
-fn gaps(docs: &[u32], after: Option<u32>) -> impl Iterator<Item = u32> {
-    let mut next = after.map_or(0, |doc| doc + 1);
-    docs.iter().map(move |&doc| doc - std::mem::replace(&mut next, doc + 1))
-}
-
-fn widest(numbers: impl Iterator<Item = u32>) -> u8 {
-    width_of(numbers.fold(0, |all, number| all | number).into())
-}
-
-fn push_run(out: &mut BitWriter, numbers: impl Iterator<Item = u32>, width_bits: u8) {
-    if width_bits > 0 {
-        numbers.for_each(|number| out.push(number.into(), width_bits));
-        out.finish();
-    }
 }
 
 fn push_varint(out: &mut BitWriter, mut number: u32) {
@@ -141,7 +113,7 @@ fn split_varint(bytes: &[u8]) -> (u32, &[u8]) {
 }
 
 struct Widths {
-    gap: u8,
+    gaps: Gaps,
     repeat: u8,
     position: u8,
 }
@@ -149,12 +121,12 @@ struct Widths {
 impl Widths {
     /// No text has 2³¹ words, so five bits will do for the last two.
     fn to_header(&self) -> u16 {
-        u16::from(self.gap) | u16::from(self.repeat) << 6 | u16::from(self.position) << 11
+        u16::from(self.gaps.code()) | u16::from(self.repeat) << 6 | u16::from(self.position) << 11
     }
 
     fn from_header(header: u16) -> Self {
-        let gap = (header as u8 & 63).min(32);
-        Widths { gap, repeat: (header >> 6) as u8 & 31, position: (header >> 11) as u8 }
+        let gaps = Gaps::from_code(header as u8 & 63);
+        Widths { gaps, repeat: (header >> 6) as u8 & 31, position: (header >> 11) as u8 }
     }
 }
 
@@ -259,42 +231,27 @@ impl<'a> ListReader<'a> {
     /// Decodes the next block's docs, and returns how many it has: 0 at the end.
     pub fn read_block(&mut self, docs: &mut [u32; BLOCK_DOCS]) -> usize {
         let len = (self.len as usize).saturating_sub(self.next * BLOCK_DOCS).min(BLOCK_DOCS);
-        let before = self.next.checked_sub(1).filter(|_| len > 0);
+        if len == 0 {
+            return 0;
+        }
+        let before = self.next.checked_sub(1);
         let after = before.map(|block| self.last_doc(block));
         let start = before.map_or(0, |block| self.end(block));
         let Some((header, bytes)) = skip(self.blocks, start).split_first_chunk() else { return 0 };
         let widths = Widths::from_header(u16::from_le_bytes(*header));
-        let run_bytes = |width_bits: u8| (len * usize::from(width_bits)).div_ceil(8);
-        let repeats = skip(bytes, run_bytes(widths.gap));
-        if bytes.len() < run_bytes(widths.gap) + run_bytes(widths.repeat) {
-            return 0;
-        }
-        if len == BLOCK_DOCS {
-            BitPacker4x::new().decompress_strictly_sorted(after, bytes, docs, widths.gap);
-        } else {
-            let (gaps, mut last) = (Lane::packed(bytes, widths.gap), after.unwrap_or(u32::MAX));
-            for (place, doc) in docs[..len].iter_mut().enumerate() {
-                last = last.wrapping_add(gaps.get(place) as u32).wrapping_add(1);
-                *doc = last;
-            }
-        }
+        let Some(repeats) = widths.gaps.read(bytes, after, &mut docs[..len]) else { return 0 };
         self.repeats = (repeats, widths.repeat);
-        self.positions = Lane::packed(skip(repeats, run_bytes(widths.repeat)), widths.position);
-        self.next += usize::from(len > 0);
+        self.positions =
+            Lane::packed(skip(repeats, run_bytes(len, widths.repeat)), widths.position);
+        self.next += 1;
         len
     }
 
     /// Decodes the frequencies of the block that was read last, one for each of its docs.
     pub fn read_frequencies(&self, frequencies: &mut [u32]) {
         let (bytes, width_bits) = self.repeats;
-        if width_bits == 0 {
+        if width_bits == 0 || read_block(bytes, width_bits, frequencies).is_none() {
             return frequencies.fill(1);
-        }
-        if frequencies.len() == BLOCK_DOCS {
-            BitPacker4x::new().decompress(bytes, frequencies, width_bits);
-        } else {
-            let repeats = Lane::packed(bytes, width_bits);
-            frequencies.iter_mut().zip(0..).for_each(|(to, at)| *to = repeats.get(at) as u32);
         }
         frequencies.iter_mut().for_each(|repeats| *repeats += 1);
     }

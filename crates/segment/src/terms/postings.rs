@@ -3,9 +3,10 @@
 //! A block is a plain slice, so the loops that filter, score and count it are the caller's, and know
 //! nothing of how it was kept. Frequencies and positions cost nothing until they are asked for.
 
+use super::gaps::BLOCK_DOCS;
 use super::growing::{List, Occurrence};
 use super::impact::Impact;
-use super::packed::{BLOCK_DOCS, ListReader};
+use super::packed::ListReader;
 use crate::ids::Doc;
 
 /// A cursor over one term's docs, visible or not, in ascending order. It only moves forwards, and

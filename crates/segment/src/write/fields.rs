@@ -13,10 +13,10 @@ use crate::ids::{Doc, Ordinal};
 use crate::reader::Reader;
 use crate::segment::key_table;
 use crate::segment::layout::{
-    DictionaryLayout, FieldLayout, KeyTableLayout, KeysLayout, LaneId, SpansLayout, StoredLayout,
-    TermsLayout,
+    BandsLayout, DictionaryLayout, FieldLayout, KeyTableLayout, KeysLayout, LaneId, SpansLayout,
+    StoredLayout, TermsLayout,
 };
-use crate::terms::{ListWriter, Occurrence, Terms};
+use crate::terms::{Bands, ListWriter, Occurrence, Terms};
 
 /// The compressor learns from the beginnings of this many texts.
 const SAMPLE_DOCS: usize = 2048;
@@ -105,8 +105,7 @@ impl<'a> Plan<'a> {
         let is_integer =
             matches!(self.mapping.field(field).kind, FieldType::Long | FieldType::Integer);
         let is_varied = bounds.extremes.0.saturating_add(LEAST_LOOKUP_SPREAD) <= bounds.extremes.1;
-        let by_value =
-            (is_integer && is_varied).then(|| self.by_value(sink, &number)).transpose()?;
+        let bands = (is_integer && is_varied).then(|| self.bands(sink, &number)).transpose()?;
         let [present, low, high] = [number.clone(), number.clone(), number];
         Ok(FieldLayout::Numbers {
             present: sink.column(move |at| Some(present(at).is_some().into())),
@@ -114,19 +113,36 @@ impl<'a> Plan<'a> {
             high: sink.column(move |at| Some(split(high(at)?).1)),
             bounds: sink.lane(bounds.blocks.len(), |at| bounds.blocks.get(at))?,
             extremes: bounds.extremes,
-            by_value,
+            bands,
         })
     }
 
-    fn by_value(
+    fn bands(
         self,
         sink: &mut Sink<'a>,
         number: impl Fn(usize) -> Option<i128>,
-    ) -> io::Result<(LaneId, u32)> {
+    ) -> io::Result<BandsLayout> {
         let mut docs = Vec::with_capacity(self.order.len());
         docs.extend((0..self.order.len()).filter_map(|at| Some((number(at)? as i64, at as u32))));
         docs.sort_unstable();
-        Ok((sink.lane(docs.len(), |at| docs[at].1.into())?, docs.len() as u32))
+        let bands = Bands::cut(&docs);
+        let (mut lists, mut writer, mut own) = (sink.strings(), ListWriter::default(), Vec::new());
+        for band in &bands {
+            own.clear();
+            own.extend(
+                docs[band.clone()].iter().map(|it| Occurrence { doc: Doc(it.1), position: 0 }),
+            );
+            own.sort_unstable_by_key(|occurrence| occurrence.doc);
+            lists.push(&writer.encode(&own))?;
+        }
+        let bound = |at: usize| docs[[bands[at / 2].start, bands[at / 2].end - 1][at % 2]].0;
+        let start = |at: usize| bands.get(at).map_or(docs.len(), |band| band.start) as i64;
+        Ok(BandsLayout {
+            len: bands.len() as u32,
+            lists: lists.finish()?,
+            bounds: sink.lane(2 * bands.len(), bound)?,
+            starts: sink.lane(bands.len() + 1, start)?,
+        })
     }
 
     fn terms(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<(TermsLayout, OrdinalMap)> {

@@ -76,7 +76,9 @@ fn large_parts_agree_with_their_rows() {
     let mapping = Arc::new(Mapping { sort, ..plain_mapping() });
     let seal = |ids| merge(&[tail(&mapping, many_rows(ids))], |_, _| true);
     let (merged, _) = merge(&[seal(0..6000), seal(6000..9000)], |_, doc| doc.0 % 10 != 0);
-    assert_eq!(merged.reader().numbers(FieldId(3)).lookup(&(0..=9000)).unwrap().len(), 8100);
+    let reader = merged.reader();
+    let bands = reader.bands(FieldId(3)).unwrap();
+    assert_eq!(bands.doc_count(bands.meeting(&(0..=9000))), 8100);
 }
 
 #[test]

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeBounds};
 
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value, analysis};
-use snapdex_segment::{Doc, Numbers, Ordinal, Part, Postings, Reader, Terms, double_to_number};
+use snapdex_segment::{
+    Bands, Doc, Lengths, Numbers, Ordinal, Part, Postings, Reader, Terms, double_to_number,
+};
 
 use crate::rows::edges;
 
@@ -23,7 +25,7 @@ pub fn check(part: &Part, rows: &[Row]) {
                 check_terms(&reader, field, kind, &values);
                 check_keywords(&reader, field, kind, &values);
             }
-            _ => check_numbers(reader.numbers(field), &values),
+            _ => check_numbers(reader.numbers(field), reader.bands(field), &values),
         }
     }
 }
@@ -98,7 +100,7 @@ fn check_rows(part: &Part, rows: &[Row]) {
     }
 }
 
-fn check_numbers(numbers: Numbers<'_>, values: &[&Value]) {
+fn check_numbers(numbers: Numbers<'_>, bands: Option<Bands<'_>>, values: &[&Value]) {
     let (docs, mut gathered) = (docs(values.len()), Vec::new());
     let expected: Vec<_> = values.iter().map(|value| number(value)).collect();
     numbers.gather(&docs, &mut gathered);
@@ -128,9 +130,20 @@ fn check_numbers(numbers: Numbers<'_>, values: &[&Value]) {
         numbers.retain(&mut fast, &range);
         plain.retain(|doc| expected[doc.index()].is_some_and(|number| range.contains(&number)));
         assert_eq!(fast, plain, "docs in {range:?}");
-        if let Some(found) = numbers.lookup(&range) {
-            plain.sort_by_key(|doc| expected[doc.index()]);
-            assert_eq!(Vec::from_iter(found), plain, "docs looked up in {range:?}");
+        if let Some(bands) = bands {
+            let mut found = Vec::new();
+            for band in bands.meeting(&range) {
+                let (mut postings, start) = (bands.postings(band), found.len());
+                while postings.next_block() {
+                    found.extend_from_slice(postings.docs());
+                }
+                let own = found[start..].iter().map(|doc| expected[doc.index()].unwrap());
+                assert_eq!(bands.bounds(band), own.clone().min().unwrap()..=own.max().unwrap());
+            }
+            assert_eq!(bands.doc_count(bands.meeting(&range)), found.len() as u64);
+            found.sort();
+            numbers.retain(&mut found, &range);
+            assert_eq!(found, plain, "docs of the bands that meet {range:?}");
         }
     }
 }
@@ -174,7 +187,8 @@ fn check_terms(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&
         assert!(!terms.is_sorted() || ordinal == Ordinal(rank));
         assert_eq!(terms.doc_count(ordinal) as usize, list.len());
         assert_eq!(terms.find(&format!("{term}~")), None);
-        check_blocks(terms.postings(ordinal), list);
+        check_blocks(terms.postings(ordinal), list, lengths);
+        assert_eq!(Terms::find_all(&[(terms, "~"), (terms, term)])[1], Some(ordinal));
         for stride in [1, 7, 300, 2500] {
             check_seeks(terms.postings(ordinal), list, stride);
         }
@@ -182,10 +196,15 @@ fn check_terms(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&
     check_enumeration(terms, &lists.keys().map(String::as_str).collect::<Vec<_>>());
 }
 
-fn check_blocks(mut postings: Postings<'_>, list: &List) {
+fn check_blocks(mut postings: Postings<'_>, list: &List, lengths: Lengths<'_>) {
     let mut found = Vec::new();
     while postings.next_block() {
+        let impact = postings.impact();
         let (docs, frequencies) = postings.docs_and_frequencies();
+        for (&doc, &frequency) in docs.iter().zip(frequencies) {
+            let shortest = if frequency > 1 { impact.shortest_repeating } else { impact.shortest };
+            assert!(shortest <= lengths.get(doc) && frequency <= impact.most_frequent);
+        }
         found.extend(docs.iter().zip(frequencies).map(|(&doc, &n)| (doc, n as usize)));
         for place in (0..docs.len()).rev() {
             let mut positions = Vec::new();

@@ -39,6 +39,10 @@ pub(super) enum AxisKey {
 }
 
 /// An axis over one part.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it lives on the stack, and opening one must be cheap"
+)]
 pub(super) enum Reading<'a> {
     Words(Words<'a>),
     Offsets(Numbers<'a>, i64),

@@ -1,0 +1,65 @@
+//! Finding the docs that have some integers, without reading every doc's.
+//!
+//! Integers are often ids, and finding one seller's rows must not mean a scan. So a segment cuts the
+//! field's values into *bands* of some hundreds of docs, and keeps postings for each band as for a
+//! term. A common value is a band by itself. Otherwise a band's docs are only candidates, to be
+//! checked on the column, which costs less than the bytes that finer bands would take.
+
+use std::ops::{Range, RangeInclusive};
+
+use super::packed::ListReader;
+use super::postings::Postings;
+use crate::column::{Lane, Strings, partition_point};
+
+/// The bands of one field of one segment, in ascending order.
+#[derive(Clone, Copy)]
+pub struct Bands<'a> {
+    pub(crate) len: u32,
+    /// Each band's least and greatest number in turn.
+    pub(crate) bounds: Lane<'a>,
+    /// How many docs there are before each band, and after the last.
+    pub(crate) starts: Lane<'a>,
+    pub(crate) lists: Strings<'a>,
+}
+
+impl<'a> Bands<'a> {
+    /// A band ends with the value that brings it to so many docs.
+    const DOCS: usize = 512;
+
+    /// Cuts a list of docs into bands, given the number of each. They are in order of that.
+    pub(crate) fn cut<T>(docs: &[(i64, T)]) -> Vec<Range<usize>> {
+        let (mut bands, mut end) = (Vec::<Range<usize>>::new(), 0);
+        for run in docs.chunk_by(|a, b| a.0 == b.0) {
+            end += run.len();
+            match bands.last_mut() {
+                Some(last) if last.len() < Self::DOCS && run.len() < Self::DOCS / 2 => {
+                    last.end = end
+                }
+                _ => bands.push(end - run.len()..end),
+            }
+        }
+        bands
+    }
+
+    /// The bands that may have a number in `range`.
+    pub fn meeting(&self, range: &RangeInclusive<i128>) -> Range<usize> {
+        let all = 0..self.len as usize;
+        let start = partition_point(all.clone(), |band| self.bounds(band).end() < range.start());
+        start..partition_point(start..all.end, |band| self.bounds(band).start() <= range.end())
+    }
+
+    /// A band's least and greatest number.
+    pub fn bounds(&self, band: usize) -> RangeInclusive<i128> {
+        self.bounds.get(2 * band).into()..=self.bounds.get(2 * band + 1).into()
+    }
+
+    /// How many docs some bands have, visible or not.
+    pub fn doc_count(&self, bands: Range<usize>) -> u64 {
+        self.starts.get(bands.end).abs_diff(self.starts.get(bands.start))
+    }
+
+    /// One band's docs.
+    pub fn postings(&self, band: usize) -> Postings<'a> {
+        Postings::sealed(ListReader::new(self.lists.onwards(band)))
+    }
+}
