@@ -26,6 +26,8 @@ const ROWS_A_SHARD: u64 = 2_000_000_000 / 60;
 const WRITES_PER_SECOND: f64 = 1_875.0;
 /// Trials begin at this share of the rate flat out.
 const FIRST_SHARE: f64 = 0.8;
+/// Steps at these shares of it serve only to plot latency against load.
+const LIGHT_SHARES: [f64; 2] = [0.2, 0.5];
 const HOLDS_A_PEAK: u32 = 2;
 /// Shoppers go on at this share of their peak while sellers are measured.
 const SHARE_BESIDE_SELLERS: f64 = 0.8;
@@ -92,6 +94,9 @@ async fn find_peak(run: &Run, part: &'static str, writes: f64, to: &mut Report) 
     let flat_out = run.traffic.step(Rates::flat_out(writes), run.hold / 12, Goal::None).await?;
     let most = flat_out.search_millis.len() as f64 / flat_out.seconds;
     let rates = |searches| Rates { searches, writes };
+    for share in LIGHT_SHARES.into_iter().filter(|_| run.fixed_rate.is_none()) {
+        run.traffic.step(rates(most * share), run.hold / 30, Goal::None).await?;
+    }
     let held = run.peak(Goal::Searches, most * FIRST_SHARE, HOLDS_A_PEAK, rates).await?;
 
     let headline = match part {

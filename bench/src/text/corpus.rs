@@ -89,9 +89,9 @@ impl Passage<'_> {
         format!("{}/{}/{:x}", self.longest(), self.dictionary, self.number)
     }
 
-    /// The first two words. Two million passages have about a million different openings.
+    /// The first three words. Two million passages have over a million different openings.
     pub fn opening(&self) -> String {
-        self.words().take(2).collect::<Vec<_>>().join(" ")
+        self.words().take(3).collect::<Vec<_>>().join(" ")
     }
 
     pub fn longest(&self) -> String {

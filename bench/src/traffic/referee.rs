@@ -5,7 +5,8 @@
 //! same searches there. Only totals and the counts of facets are compared, since each system has
 //! its own scores and its own way with ties, and a total may stop at a bound if it says so.
 //!
-//! The same is done once the peer has caught up. Nothing may differ then, or the set-up is at fault.
+//! The same is done once the peer has caught up. Nothing may differ then, or the set-up is at fault;
+//! so those searches ask for facets to be counted in full, which OpenSearch otherwise need not do.
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -17,24 +18,29 @@ use crate::check::Kind;
 use crate::system::search_by_sql;
 
 const SEARCHES_A_STILL_MOMENT: usize = 25;
+const FACET: &str = r#""terms":{"field""#;
+const FULL_FACET: &str = r#""terms":{"shard_size":1000000,"field""#;
 
 /// Compares some searches in each of several still moments.
 pub async fn compare(market: &Market, kind: Kind, moments: u32) -> Result<()> {
     let in_one_moment = async |moment| {
         sleep(market.minute / 80 * moment).await;
         let (session, mut random) = (market.system.session().await?, market.random());
-        let searches = [(); SEARCHES_A_STILL_MOMENT].map(|()| market.catalogue.search(&mut random));
+        let searches = [(); SEARCHES_A_STILL_MOMENT].map(|()| {
+            let body = market.catalogue.search(&mut random).body;
+            if kind == Kind::AtRest { body.replace(FACET, FULL_FACET) } else { body }
+        });
 
         let still = market.gate.write().await;
         session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await?;
-        let ask = searches.iter().map(|search| market.system.search(&search.body, None));
+        let ask = searches.iter().map(|search| market.system.search(search, None));
         let answers = try_join_all(ask).await?;
         drop(still);
 
         for (search, answer) in searches.iter().zip(answers) {
-            let expected = search_by_sql(&session, &search.body).await?;
+            let expected = search_by_sql(&session, search).await?;
             let verdict = expect_same_counts(&answer, &expected);
-            market.evidence.record(kind, verdict.with_context(|| search.body.clone()));
+            market.evidence.record(kind, verdict.with_context(|| search.clone()));
         }
         anyhow::Ok(())
     };
