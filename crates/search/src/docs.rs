@@ -9,17 +9,18 @@ use std::ops::Range;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Postings, View, push_bits};
 
+use crate::bitmap::Bitmap;
 use crate::deadline::Deadline;
 
 /// About how many docs a block has.
 pub(crate) const BLOCK_DOCS: usize = 1024;
-const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
+pub(crate) const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
 
 /// Some docs of one part.
 #[derive(Clone)]
 pub(crate) enum DocSet {
     Listed { docs: Vec<Doc>, most: usize },
-    Bits(Vec<u64>),
+    Bits(Bitmap),
 }
 
 impl DocSet {
@@ -28,12 +29,22 @@ impl DocSet {
     }
 
     /// A set for about so many docs that will come out of order. Sorting a doc costs as much as
-    /// clearing and reading some hundreds of bits.
+    /// clearing and reading a hundred bits.
     pub fn for_union(part_docs: u32, docs: u64) -> Self {
-        match docs > u64::from(part_docs) / 512 {
-            true => DocSet::Bits(vec![0; part_docs.div_ceil(64) as usize]),
+        match docs > u64::from(part_docs) / 128 {
+            true => DocSet::Bits(Bitmap::with_room(part_docs)),
             false => DocSet::new(part_docs),
         }
+    }
+
+    /// The same docs, as a list if they are too few to be worth a bitmap.
+    pub fn of_bits(bits: Bitmap) -> Self {
+        if bits.len() >= 2 * bits.span().len() as u64 {
+            return DocSet::Bits(bits);
+        }
+        let mut docs = Vec::new();
+        bits.push_docs(&mut docs, bits.span());
+        DocSet::Listed { most: docs.len(), docs }
     }
 
     /// Makes room for so many more.
@@ -51,12 +62,12 @@ impl DocSet {
                 docs.extend_from_slice(more);
             }
             DocSet::Listed { docs, .. } => {
-                let mut words = Vec::new();
-                set_bits(&mut words, docs);
-                set_bits(&mut words, more);
-                *self = DocSet::Bits(words);
+                let mut bits = Bitmap::default();
+                bits.extend(docs);
+                bits.extend(more);
+                *self = DocSet::Bits(bits);
             }
-            DocSet::Bits(words) => set_bits(words, more),
+            DocSet::Bits(bits) => bits.extend(more),
         }
     }
 
@@ -78,7 +89,7 @@ impl DocSet {
     pub fn len(&self) -> u64 {
         match self {
             DocSet::Listed { docs, .. } => docs.len() as u64,
-            DocSet::Bits(words) => words.iter().map(|word| u64::from(word.count_ones())).sum(),
+            DocSet::Bits(bits) => bits.len(),
         }
     }
 
@@ -86,9 +97,7 @@ impl DocSet {
     pub fn contains(&self, doc: Doc) -> bool {
         match self {
             DocSet::Listed { docs, .. } => docs.binary_search(&doc).is_ok(),
-            DocSet::Bits(words) => {
-                words.get(doc.index() / 64).is_some_and(|word| word >> (doc.0 % 64) & 1 == 1)
-            }
+            DocSet::Bits(bits) => bits.contains(doc),
         }
     }
 
@@ -99,16 +108,16 @@ impl DocSet {
 
     /// A range that holds all the docs.
     pub fn reach(&self) -> Range<Doc> {
-        let (first, last) = match self {
+        match self {
             DocSet::Listed { docs, .. } => {
-                (docs.first().map(|it| it.0), docs.last().map(|it| it.0))
+                let end = docs.last().map_or(0, |last| last.0 + 1);
+                docs.first().copied().unwrap_or_default()..Doc(end)
             }
-            DocSet::Bits(words) => (
-                words.iter().position(|&word| word != 0).map(|at| 64 * at as u32),
-                words.iter().rposition(|&word| word != 0).map(|at| 64 * at as u32 + 63),
-            ),
-        };
-        Doc(first.unwrap_or(0))..Doc(last.map_or(0, |last| last.saturating_add(1)))
+            DocSet::Bits(bits) => {
+                let Range { start, end } = bits.occupied();
+                Doc(64 * start as u32)..Doc(64u32.saturating_mul(end as u32))
+            }
+        }
     }
 
     /// Appends the docs of a range that begins and ends with whole words.
@@ -119,10 +128,8 @@ impl DocSet {
                 let docs = &docs[..docs.len().min(range.end.index() - range.start.index())];
                 to.extend_from_slice(&docs[..docs.partition_point(|&doc| doc < range.end)]);
             }
-            DocSet::Bits(words) => {
-                let [start, end] =
-                    [range.start, range.end].map(|at| words.len().min(at.index() / 64));
-                push_bits(to, range.start, &words[start..end]);
+            DocSet::Bits(bits) => {
+                bits.push_docs(to, range.start.index() / 64..range.end.index() / 64)
             }
         }
     }
@@ -134,10 +141,10 @@ impl DocSet {
             DocSet::Listed { docs, .. } => {
                 to.extend(docs[docs.partition_point(|&doc| doc < from)..].iter().take(count));
             }
-            DocSet::Bits(words) => {
-                for (index, word) in words.iter().enumerate().skip(from.index() / 64) {
-                    let before = from.index().saturating_sub(64 * index);
-                    push_bits(to, Doc(64 * index as u32), &[word >> before << before]);
+            DocSet::Bits(bits) => {
+                for at in (from.index() / 64).max(bits.span().start)..bits.span().end {
+                    let before = from.index().saturating_sub(64 * at);
+                    push_bits(to, Doc(64 * at as u32), &[bits.word(at) >> before << before]);
                     if to.len() >= count {
                         break;
                     }
@@ -170,10 +177,10 @@ impl DocSet {
         let mut each = |block: &[Doc]| deadline.spend(block.len()).and_then(|()| each(block));
         match self {
             DocSet::Listed { docs, .. } => docs.chunks(BLOCK_DOCS).try_for_each(each),
-            DocSet::Bits(words) => {
+            DocSet::Bits(bits) => {
                 let mut block = Vec::with_capacity(2 * BLOCK_DOCS);
-                for (words, first) in words.chunks(BLOCK_WORDS).zip((0..).step_by(BLOCK_DOCS)) {
-                    push_bits(&mut block, Doc(first), words);
+                for first in bits.span().step_by(BLOCK_WORDS) {
+                    bits.push_docs(&mut block, first..first + BLOCK_WORDS);
                     if block.len() >= BLOCK_DOCS {
                         each(&block)?;
                         block.clear();
@@ -182,15 +189,6 @@ impl DocSet {
                 each(&block)
             }
         }
-    }
-}
-
-fn set_bits(words: &mut Vec<u64>, docs: &[Doc]) {
-    for doc in docs {
-        if words.len() <= doc.index() / 64 {
-            words.resize(doc.index() / 64 + 1, 0);
-        }
-        words[doc.index() / 64] |= 1 << (doc.0 % 64);
     }
 }
 
@@ -203,7 +201,8 @@ pub(crate) struct Rows<'a> {
 impl<'a> Rows<'a> {
     /// Adds all that a view shows.
     pub fn add_visible(&mut self, view: &'a View) {
-        self.parts.push((view, DocSet::Bits(view.words().collect())));
+        self.parts
+            .push((view, DocSet::Bits(Bitmap::visible(view, Doc(0)..Doc(view.part().len())))));
     }
 
     /// Adds some docs of another part.

@@ -16,6 +16,7 @@
 //! With only one, [`answer`] takes the same steps in place.
 //! There is no I/O here, and there are no threads.
 
+mod bitmap;
 mod cache;
 mod column;
 mod counting;

@@ -7,7 +7,6 @@
 //! BM25 needs totals over exactly the visible docs. They change with the bits, so they live here,
 //! and a search never has to add them up.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use snapdex_schema::FieldId;
@@ -115,19 +114,6 @@ impl View {
             bitmap::sift(&self.visible.pages, &mut buffer[..docs.len()]) as u64
         });
         visible.sum()
-    }
-
-    /// Appends the visible docs of a range.
-    pub fn push_docs(&self, docs: &mut Vec<Doc>, range: Range<Doc>) {
-        let (start, words) = (docs.len(), range.start.index() / 64..range.end.index().div_ceil(64));
-        let pages = self.visible.pages.iter().zip((0..).step_by(PAGE_WORDS));
-        let pages = pages.skip(words.start / PAGE_WORDS);
-        for (page, first) in pages.take_while(|&(_, first)| first < words.end) {
-            let within = words.start.saturating_sub(first)..PAGE_WORDS.min(words.end - first);
-            bitmap::push_bits(docs, Doc(64 * (first + within.start) as u32), &page[within]);
-        }
-        docs.truncate(start + docs[start..].partition_point(|&doc| doc < range.end));
-        docs.drain(start..start + docs[start..].partition_point(|&doc| doc < range.start));
     }
 
     /// One word of the bitmap, which goes on for ever with zeros.

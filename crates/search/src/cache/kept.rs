@@ -7,6 +7,7 @@ use bitpacking::{BitPacker, BitPacker4x};
 use bytemuck::{cast_slice, cast_slice_mut};
 use snapdex_segment::{Doc, push_bits};
 
+use crate::bitmap::Bitmap;
 use crate::docs::DocSet;
 
 const RUN_DOCS: usize = BitPacker4x::BLOCK_LEN;
@@ -20,7 +21,7 @@ pub(super) enum Kept {
         runs: Vec<u8>,
         rest: Vec<Doc>,
     },
-    Bits(Vec<u64>),
+    Bits(Bitmap),
 }
 
 /// What has come and gone, in order.
@@ -34,7 +35,7 @@ impl Kept {
     pub fn new(docs: &DocSet) -> Self {
         match docs {
             DocSet::Listed { docs, .. } => Kept::listed(docs),
-            DocSet::Bits(words) => Kept::Bits(words.clone()),
+            DocSet::Bits(bits) => Kept::Bits(bits.clone()),
         }
     }
 
@@ -55,7 +56,7 @@ impl Kept {
     pub fn size_bytes(&self) -> usize {
         match self {
             Kept::Listed { runs, rest } => runs.len() + size_of_val(&rest[..]),
-            Kept::Bits(words) => size_of_val(&words[..]),
+            Kept::Bits(bits) => bits.size_bytes(),
         }
     }
 
@@ -76,9 +77,9 @@ impl Kept {
                 difference.added.extend_from_slice(now);
             }
             (Kept::Bits(before), DocSet::Bits(now)) => {
-                let word = |words: &[u64], at: usize| words.get(at).copied().unwrap_or(0);
-                for at in 0..before.len().max(now.len()) {
-                    let (before, now) = (word(before, at), word(now, at));
+                let (ours, theirs) = (before.span(), now.span());
+                for at in ours.start.min(theirs.start)..ours.end.max(theirs.end) {
+                    let (before, now) = (before.word(at), now.word(at));
                     if before != now {
                         push_bits(&mut difference.added, Doc(64 * at as u32), &[now & !before]);
                         push_bits(&mut difference.removed, Doc(64 * at as u32), &[before & !now]);

@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use snapdex_segment::{Bands, Doc, Keywords, Lengths, Numbers, Ordinal, Terms};
+use snapdex_segment::{Bands, Doc, Keywords, Lengths, Numbers, Ordinal, Terms, push_bits};
 
 use super::phrase::Phrase;
 use super::postings::Cursor;
@@ -132,6 +132,28 @@ impl<'a> Filter<'a> {
             Filter::AtLeast(least, clauses) => {
                 retain_by_votes(docs, clauses, |votes| votes >= *least);
             }
+        }
+    }
+
+    /// As [`retain`](Self::retain), for words of a bitmap whose first bit is `first`.
+    pub fn mask(&mut self, first: Doc, words: &mut [u64], docs: &mut Vec<Doc>) {
+        let is_done = match self {
+            Filter::All => true,
+            Filter::And(clauses) => {
+                clauses.iter_mut().for_each(|clause| clause.mask(first, words, docs));
+                true
+            }
+            Filter::Numbers(any) => {
+                matches!(&any.ranges[..], [range] if any.column.mask(first, words, range))
+            }
+            _ => false,
+        };
+        if !is_done {
+            docs.clear();
+            push_bits(docs, first, words);
+            self.retain(docs);
+            words.fill(0);
+            docs.iter().for_each(|doc| words[(doc.0 - first.0) as usize / 64] |= 1 << (doc.0 % 64));
         }
     }
 

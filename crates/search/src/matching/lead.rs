@@ -6,8 +6,9 @@ use snapdex_schema::Result;
 use snapdex_segment::{Doc, Numbers, Ordinal, Postings, View};
 
 use super::filter::{EVERY_DOC, Filter, overlaps};
+use crate::bitmap::Bitmap;
 use crate::deadline::Deadline;
-use crate::docs::{BLOCK_DOCS, DocSet};
+use crate::docs::{BLOCK_DOCS, BLOCK_WORDS, DocSet};
 
 /// A band has some hundreds of docs, so bands are worth trying only in place of more candidates.
 const WORTH_A_LOOKUP: u64 = 2048;
@@ -17,9 +18,6 @@ const SCAN_RATIO: u64 = 8;
 /// The visible matches of one part.
 pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<DocSet> {
     let part_docs = view.part().len();
-    if matches!(filter, Filter::All) {
-        return Ok(DocSet::Bits(view.words().collect()));
-    }
     let mut reach = Doc(0)..Doc(part_docs);
     let mut filter = take_runs(filter, &mut reach);
     let reach_docs = u64::from(reach.end.0.saturating_sub(reach.start.0));
@@ -30,14 +28,12 @@ pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<D
     if expected(&filter) >= WORTH_A_LOOKUP {
         filter = look_up_numbers(filter, reach_docs / SCAN_RATIO, deadline)?;
     }
-    let mut search = Search { view, reach, deadline, matches: DocSet::new(part_docs) };
+    let search = Search { view, reach, deadline, matches: DocSet::new(part_docs) };
     match filter.cost() {
-        _ if reach_docs == 0 => {}
-        0 => {}
-        EVERY_DOC => search.scan(filter)?,
-        _ => search.follow(filter)?,
+        cost if cost == 0 || reach_docs == 0 => Ok(search.matches),
+        EVERY_DOC => search.scan(filter),
+        _ => search.follow(filter),
     }
-    Ok(search.matches)
 }
 
 /// Takes out the required terms whose docs are one run, and narrows `reach` to it instead.
@@ -67,35 +63,45 @@ struct Search<'a> {
 
 impl Search<'_> {
     /// Tries every visible doc, except in the zones whose bounds rule a match out.
-    fn scan(&mut self, mut filter: Filter) -> Result<()> {
-        let (Range { start, end }, mut docs) = (self.reach.clone(), Vec::new());
-        let step = BLOCK_DOCS as u32 / Numbers::ZONE_DOCS;
-        let zones = start.0 / Numbers::ZONE_DOCS..end.0.div_ceil(Numbers::ZONE_DOCS);
-        self.matches.reserve((end.0 - start.0) as usize);
-        for first in zones.clone().step_by(step as usize) {
-            let some = first..zones.end.min(first + step);
-            let Some(from) = some.clone().find(|&zone| may_match(&filter, zone)) else { continue };
-            let [from, to] = [from, some.end].map(|at| Doc(at.saturating_mul(Numbers::ZONE_DOCS)));
-            docs.clear();
-            self.view.push_docs(&mut docs, from.max(start)..to.min(end));
-            self.check(&mut filter, &mut docs)?;
+    fn scan(self, mut filter: Filter) -> Result<DocSet> {
+        let (mut bits, mut docs) = (Bitmap::visible(self.view, self.reach), Vec::new());
+        for (first, words) in bits.pieces_mut(BLOCK_WORDS) {
+            let mut zones = first.0 / Numbers::ZONE_DOCS
+                ..=(first.0 + 64 * words.len() as u32 - 1) / Numbers::ZONE_DOCS;
+            if zones.any(|zone| may_match(&filter, zone)) {
+                self.deadline.spend(8 * words.len())?;
+                filter.mask(first, words, &mut docs);
+            } else {
+                words.fill(0);
+            }
         }
-        Ok(())
+        Ok(DocSet::of_bits(bits))
     }
 
     /// Tries the candidates of a filter that has some.
-    fn follow(&mut self, filter: Filter) -> Result<()> {
+    fn follow(mut self, filter: Filter) -> Result<DocSet> {
         if let Some(postings) = sole_leader(&filter) {
-            return self.follow_postings(postings, left_to_check(filter));
+            self.follow_postings(postings, left_to_check(filter))?;
+            return Ok(self.matches);
         }
-        let mut candidates = DocSet::for_union(self.view.part().len(), filter.cost());
+        let part_docs = self.view.part().len();
+        let mut candidates = DocSet::for_union(part_docs, filter.cost());
         add_candidates(&filter, &mut candidates, self.deadline)?;
         candidates.sort();
         let (mut rest, mut docs) = (left_to_check(filter), Vec::new());
-        candidates.each_block(self.deadline, |block| {
-            block.clone_into(&mut docs);
-            self.sift(&mut rest, &mut docs)
-        })
+        match (candidates, &rest) {
+            (DocSet::Bits(mut bits), Filter::All) if self.reach == (Doc(0)..Doc(part_docs)) => {
+                bits.keep_visible(self.view);
+                Ok(DocSet::of_bits(bits))
+            }
+            (candidates, _) => {
+                candidates.each_block(self.deadline, |block| {
+                    block.clone_into(&mut docs);
+                    self.sift(&mut rest, &mut docs)
+                })?;
+                Ok(self.matches)
+            }
+        }
     }
 
     fn follow_postings(&mut self, mut postings: Postings, mut rest: Filter) -> Result<()> {
@@ -120,14 +126,10 @@ impl Search<'_> {
     fn sift(&mut self, filter: &mut Filter, docs: &mut Vec<Doc>) -> Result<()> {
         docs.truncate(docs.partition_point(|&doc| doc < self.reach.end));
         docs.drain(..docs.partition_point(|&doc| doc < self.reach.start));
+        self.deadline.spend(docs.len())?;
         self.view.retain(docs);
-        self.check(filter, docs)
-    }
-
-    fn check(&mut self, filter: &mut Filter, visible: &mut Vec<Doc>) -> Result<()> {
-        self.deadline.spend(visible.len())?;
-        filter.retain(visible);
-        self.matches.extend(visible);
+        filter.retain(docs);
+        self.matches.extend(docs);
         Ok(())
     }
 }

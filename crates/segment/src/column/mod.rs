@@ -9,6 +9,7 @@ mod gather;
 mod keys;
 mod keywords;
 mod lane;
+mod mask;
 mod numbers;
 mod stored;
 mod strings;

@@ -109,6 +109,17 @@ impl<'a> Numbers<'a> {
         docs.truncate(kept);
     }
 
+    /// As [`retain`](Self::retain), for words of a bitmap whose first bit is `first`, a multiple of
+    /// 64. It does nothing, and returns false, if there are NULLs or numbers of over 64 bits.
+    pub fn mask(&self, first: Doc, words: &mut [u64], range: &RangeInclusive<i128>) -> bool {
+        let (least, most) = (clamp(*range.start()), clamp(*range.end()));
+        let is_plain = self.is_narrow() && self.is_full() && range.contains(&least.into());
+        if is_plain {
+            self.low.mask(first.index() / 64, words, least..=most);
+        }
+        is_plain
+    }
+
     /// A range that holds every number of the part. It is empty if all are NULL.
     pub fn bounds(&self) -> RangeInclusive<i128> {
         self.widen(self.extremes)

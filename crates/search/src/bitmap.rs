@@ -1,0 +1,104 @@
+//! A bitmap of some stretch of a part's docs.
+//!
+//! In a sorted segment a query's matches often lie together, so a bitmap need not begin at doc 0.
+
+use std::ops::Range;
+
+use snapdex_segment::{Doc, View, push_bits};
+
+/// Docs as bits. All before and after its words are absent.
+#[derive(Clone, Default)]
+pub(crate) struct Bitmap {
+    /// The place of the first word in a bitmap of the whole part.
+    first: usize,
+    words: Vec<u64>,
+}
+
+impl Bitmap {
+    /// No docs, with room for those of a part.
+    pub fn with_room(part_docs: u32) -> Self {
+        Bitmap { first: 0, words: vec![0; part_docs.div_ceil(64) as usize] }
+    }
+
+    /// The docs of a range that a view shows.
+    pub fn visible(view: &View, range: Range<Doc>) -> Self {
+        let first = range.start.index() / 64;
+        let mut words: Vec<_> =
+            (first..range.end.index().div_ceil(64)).map(|at| view.word(at)).collect();
+        if let Some(word) = words.first_mut() {
+            *word &= u64::MAX << (range.start.0 % 64);
+        }
+        if let Some(word) = words.last_mut() {
+            *word &= u64::MAX >> (range.end.0.wrapping_neg() % 64);
+        }
+        Bitmap { first, words }
+    }
+
+    /// Takes out the docs that a view does not show.
+    pub fn keep_visible(&mut self, view: &View) {
+        self.words.iter_mut().zip(self.first..).for_each(|(word, at)| *word &= view.word(at));
+    }
+
+    pub fn len(&self) -> u64 {
+        self.words.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        size_of_val(&self.words[..])
+    }
+
+    /// The places of the words that it keeps.
+    pub fn span(&self) -> Range<usize> {
+        self.first..self.first + self.words.len()
+    }
+
+    /// The word at any place.
+    #[inline]
+    pub fn word(&self, at: usize) -> u64 {
+        self.words.get(at.wrapping_sub(self.first)).copied().unwrap_or(0)
+    }
+
+    /// The words, so many at a time, each piece with the doc of its first bit.
+    pub fn pieces_mut(&mut self, words: usize) -> impl Iterator<Item = (Doc, &mut [u64])> {
+        let firsts = (self.first..).step_by(words).map(|at| Doc(64 * at as u32));
+        firsts.zip(self.words.chunks_mut(words))
+    }
+
+    #[inline]
+    pub fn contains(&self, doc: Doc) -> bool {
+        self.word(doc.index() / 64) >> (doc.0 % 64) & 1 == 1
+    }
+
+    /// Adds docs, in any order.
+    pub fn extend(&mut self, docs: &[Doc]) {
+        for doc in docs {
+            let at = doc.index() / 64;
+            if !self.span().contains(&at) {
+                self.widen_to(at);
+            }
+            self.words[at - self.first] |= 1 << (doc.0 % 64);
+        }
+    }
+
+    fn widen_to(&mut self, at: usize) {
+        if at < self.first {
+            self.words.splice(0..0, std::iter::repeat_n(0, std::mem::take(&mut self.first)));
+        }
+        self.words.resize(self.words.len().max(at + 1 - self.first), 0);
+    }
+
+    /// The places of the words from the first that has a doc to the last.
+    pub fn occupied(&self) -> Range<usize> {
+        let end = self.words.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
+        let start = self.words[..end].iter().position(|&word| word != 0).unwrap_or(0);
+        self.first + start..self.first + end
+    }
+
+    /// Appends the docs of the words at some places.
+    #[inline]
+    pub fn push_docs(&self, docs: &mut Vec<Doc>, places: Range<usize>) {
+        let span = self.span();
+        let [start, end] = [places.start, places.end].map(|at| at.clamp(span.start, span.end));
+        push_bits(docs, Doc(64 * start as u32), &self.words[start - span.start..end - span.start]);
+    }
+}

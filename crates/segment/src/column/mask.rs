@@ -1,0 +1,120 @@
+//! Testing a lane's values for docs that lie side by side, a word of a bitmap at a time.
+//!
+//! Eight records are a whole number of bytes, so for every eight docs the loads have the same
+//! offsets and shifts. Values are compared as codes, and no list of docs is ever made.
+
+use std::ops::RangeInclusive;
+
+use super::lane::Lane;
+
+impl Lane<'_> {
+    /// Clears the bits whose values are outside `range`. The first is for the place `64 × first`.
+    pub fn mask(&self, first: usize, words: &mut [u64], range: RangeInclusive<i64>) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: the processor has AVX2.
+        if is_x86_feature_detected!("avx2") && unsafe { avx2::mask(self, first, words, &range) } {
+            return;
+        }
+        self.mask_plainly(first, words, &range);
+    }
+
+    fn mask_plainly(&self, first: usize, words: &mut [u64], range: &RangeInclusive<i64>) {
+        for (word, first) in words.iter_mut().zip((64 * first..).step_by(64)) {
+            let is_in = |bit| u64::from(range.contains(&self.get(first + bit))) << bit;
+            if *word != 0 {
+                *word &= (0..64).fold(0, |all, bit| all | is_in(bit));
+            }
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx2 {
+    use std::arch::x86_64::*;
+    use std::array::from_fn;
+    use std::ops::RangeInclusive;
+
+    use bytemuck::cast;
+
+    use super::Lane;
+
+    /// A code may start seven bits into a load of 32.
+    const WIDEST_MASK: u64 = (1 << 25) - 1;
+    /// How far ahead of the loads memory is asked for.
+    const AHEAD_BYTES: usize = 1024;
+
+    /// The codes just below and just above those in `range`, if codes order as their values do.
+    fn fences(lane: &Lane, range: &RangeInclusive<i64>) -> Option<[i32; 2]> {
+        let most =
+            i64::try_from(lane.mask).ok().filter(|_| lane.mask <= WIDEST_MASK && lane.step > 0)?;
+        lane.base.checked_add(lane.step.checked_mul(most)?)?;
+        let code = |value: i128| (value - i128::from(lane.base)).div_euclid(lane.step.into());
+        let fences = [code(i128::from(*range.start()) - 1), code((*range.end()).into()) + 1];
+        Some(fences.map(|code| code.clamp(-1, i128::from(most) + 1) as i32))
+    }
+
+    /// Says whether it could do it.
+    #[target_feature(enable = "avx2")]
+    pub fn mask(lane: &Lane, first: usize, words: &mut [u64], range: &RangeInclusive<i64>) -> bool {
+        let Some(fences) = fences(lane, range) else { return false };
+        let eight_bytes = lane.stride_bits;
+        let end_byte = 8 * (first + words.len()) * eight_bytes + lane.offset_bits / 8 + 4;
+        if end_byte > lane.bytes.len() {
+            return false;
+        }
+        let bits: [i32; 8] = from_fn(|at| (at * lane.stride_bits + lane.offset_bits) as i32);
+        let [offsets, shifts]: [__m256i; 2] = cast([bits.map(|it| it / 8), bits.map(|it| it % 8)]);
+        let [below, above, mask] =
+            [fences[0], fences[1], lane.mask as i32].map(|it| _mm256_set1_epi32(it));
+        for (word, at) in words.iter_mut().zip(first..).filter(|(word, _)| **word != 0) {
+            let mut passed = 0;
+            for eighth in 0..8 {
+                let bytes = lane.bytes.as_ptr().wrapping_add((8 * at + eighth) * eight_bytes);
+                _mm_prefetch::<_MM_HINT_T0>(bytes.wrapping_add(AHEAD_BYTES).cast());
+                // SAFETY: the last load of the last word ends at or before `end_byte`.
+                let loaded = unsafe { _mm256_i32gather_epi32::<1>(bytes.cast(), offsets) };
+                let codes = _mm256_and_si256(_mm256_srlv_epi32(loaded, shifts), mask);
+                let is_in = _mm256_and_si256(
+                    _mm256_cmpgt_epi32(codes, below),
+                    _mm256_cmpgt_epi32(above, codes),
+                );
+                passed |= (_mm256_movemask_ps(cast(is_in)) as u64) << (8 * eighth);
+            }
+            *word &= passed;
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::column::Coding;
+
+    fn number() -> impl Strategy<Value = i64> {
+        prop_oneof![4 => -300..300i64, 1 => any::<i64>(), 1 => Just(i64::MIN), 1 => Just(i64::MAX)]
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(2000))]
+
+        #[test]
+        fn masking_is_testing_one_by_one(
+            bytes in vec(any::<u8>(), 0..2000),
+            (width_bits, gap_bits, offset_bits) in (0..30u8, 0..20u16, 0..20u16),
+            (base, step) in (number(), prop_oneof![1..5i64, number()]),
+            (least, most) in (number(), number()),
+            (first, words) in (0..3usize, vec(prop_oneof![Just(0), any::<u64>()], 0..4)),
+        ) {
+            let stride_bits = u16::from(width_bits) + gap_bits;
+            let lane = Lane::new(&bytes, Coding { width_bits, stride_bits, offset_bits, base, step });
+            let (mut fast, mut plain) = (words.clone(), words);
+            lane.mask(first, &mut fast, least..=most);
+            lane.mask_plainly(first, &mut plain, &(least..=most));
+            prop_assert_eq!(fast, plain);
+        }
+    }
+}
