@@ -117,7 +117,8 @@ fn the_last_copies_of_a_shard_are_kept_and_refuse_to_answer() -> Result<()> {
         assert_eq!(segments()?, damaged);
         cluster.kill("node-1").and_then(|()| cluster.restart("node-1"))?;
     }
-    Ok(())
+    ensure!(cluster.command(&["rebuild", "shop"])?.status.success());
+    expect_prices(&cluster.http(0), 0)
 }
 
 #[test]

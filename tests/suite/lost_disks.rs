@@ -9,7 +9,7 @@ use snapdex_tests::{Cluster, Sql};
 
 use crate::shop::{self, ROWS, expect_broken, expect_error, expect_state, total};
 
-const REBUILD: &str = "drop it and create it again";
+const REBUILD: &str = "snapdex rebuild";
 
 #[test]
 fn nodes_that_are_ahead_of_a_restored_database_refuse_it() -> Result<()> {
@@ -81,8 +81,7 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
     expect_state(sql.run("DELETE FROM shop"), "57014")?;
     expect_broken(&cluster, &["other", "shop"])?;
 
-    sql.run("SELECT snapdex.drop_index('shop')")?;
-    create_index(&mut sql, "shop")?;
+    sql.run("SELECT snapdex.rebuild_index('shop')")?;
     sql.run("DELETE FROM shop WHERE id = 1")?;
     cluster.verify("shop")?;
     expect_broken(&cluster, &["other"])?;
@@ -106,8 +105,7 @@ fn restore(cluster: &Cluster, name: &str, backup: PathBuf) -> Result<()> {
 }
 
 fn rebuild(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
-    sql.run("SELECT snapdex.drop_index('shop')")?;
-    create_index(sql, "shop")?;
+    sql.run("SELECT snapdex.rebuild_index('shop')")?;
     sql.run("UPDATE shop SET price = price + 1")?;
     cluster.wait_for_green()?;
     cluster.verify("shop")

@@ -12,6 +12,7 @@ mod hedging;
 mod http;
 mod lost_disks;
 mod overload;
+mod rebuild;
 mod shop;
 mod status;
 mod transfer;

@@ -23,7 +23,7 @@ pub struct Location {
     /// One or more search nodes
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
     http: Vec<String>,
-    /// The stores, or at least their leader (only `verify` needs them)
+    /// The stores, or at least their leader (only `verify` and `rebuild` need them)
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', requires = "http")]
     sql: Vec<String>,
 }

@@ -8,6 +8,7 @@ mod config;
 mod dev;
 mod locate;
 mod manifest;
+mod rebuild;
 mod serve;
 mod status;
 mod terminal;
@@ -41,6 +42,7 @@ enum Command {
     Store(serve::StoreArguments),
     Status(status::Arguments),
     Verify(verify::Arguments),
+    Rebuild(rebuild::Arguments),
     Cleanup(upkeep::CleanupArguments),
     Pins(upkeep::PinsArguments),
     Vouch(upkeep::VouchArguments),
@@ -71,6 +73,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Store(arguments) => serve::store(arguments).await.map(done),
             Command::Status(arguments) => status::run(arguments).await.map(done),
             Command::Verify(arguments) => verify::run(arguments).await,
+            Command::Rebuild(arguments) => rebuild::run(arguments).await.map(done),
             Command::Cleanup(arguments) => upkeep::cleanup(arguments).await.map(done),
             Command::Pins(arguments) => upkeep::pins(arguments).await.map(done),
             Command::Vouch(arguments) => upkeep::vouch(arguments).await.map(done),

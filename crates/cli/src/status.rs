@@ -51,7 +51,9 @@ fn describe(status: &ClusterStatus) -> String {
     sections.extend(status.stores.iter().chain(&status.nodes).flat_map(disk));
     sections.extend(status.indexes.iter().map(index));
     sections.extend(status.broken_indexes.iter().map(|name| {
-        format!("Index {name} no longer matches its table: drop it and create it again.")
+        format!(
+            "Index {name} is lost, or no longer matches its table: run `snapdex rebuild {name}`."
+        )
     }));
     sections.push(snapshots(&status.snapshots));
     sections.extend(status.cleanup.iter().map(describe_cleanup));

@@ -18,7 +18,7 @@ pub enum Unproven {
     #[error("the snapshot has been closed, or is older than the index")]
     Closed,
     /// The database sent something impossible, or has another history, so any answer might be wrong.
-    #[error("the index no longer matches its table ({0}); drop it and create it again")]
+    #[error("the index no longer matches its table ({0}); run `snapdex rebuild`")]
     Failed(Arc<str>),
 }
 

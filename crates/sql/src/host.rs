@@ -89,6 +89,7 @@ pub enum Purpose {
 pub enum Call<'a> {
     CreateIndex { table: &'a str, body: &'a str },
     DropIndex { table: &'a str },
+    RebuildIndex { table: &'a str, body: Option<&'a str> },
     Search { table: &'a str, body: &'a str },
     Scan { table: &'a str, body: &'a str },
     Snapshot,

@@ -47,6 +47,7 @@ pub(crate) enum Hoisted {
 pub(crate) enum Service {
     CreateIndex,
     DropIndex,
+    RebuildIndex,
     Search,
     Scan,
     Snapshot,
@@ -192,7 +193,10 @@ impl Plan {
     /// Whether a read-only transaction may run it.
     pub fn only_reads(&self) -> bool {
         let alters = |hoisted: &Hoisted| {
-            matches!(hoisted, Hoisted::Call(Service::CreateIndex | Service::DropIndex, _))
+            matches!(
+                hoisted,
+                Hoisted::Call(Service::CreateIndex | Service::DropIndex | Service::RebuildIndex, _)
+            )
         };
         matches!(self.action, Action::Query(Query { locking: None, .. }))
             && !self.hoisted.iter().any(alters)

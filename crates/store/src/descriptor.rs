@@ -15,6 +15,8 @@ use snapdex_schema::{IndexDefinition, Key, Row, Value};
 #[derive(Serialize, Deserialize)]
 pub struct Descriptor {
     pub generation: Generation,
+    /// If it took the place of one with the same mapping, the first snapshot that it can answer.
+    pub answers_since: Option<Position>,
     pub definition: Arc<IndexDefinition>,
 }
 
@@ -35,12 +37,13 @@ impl Descriptor {
     }
 }
 
-/// The table's index, as nodes hear of it. This is asked often, so it reads only the first field.
+/// The table's index, as nodes hear of it. This is asked often, so it reads only the first fields.
 pub fn catalogue_entry(table: &Table) -> Option<CatalogueEntry> {
     let attachment = table.attachment()?;
-    let (generation, _) = postcard::take_from_bytes(&attachment.descriptor).ok()?;
-    let (name, since) = (table.schema().name.clone(), Position(attachment.since.0));
-    Some(CatalogueEntry { name, generation, since })
+    let ((generation, answers_since), _): ((_, Option<_>), _) =
+        postcard::take_from_bytes(&attachment.descriptor).ok()?;
+    let since = answers_since.unwrap_or(Position(attachment.since.0));
+    Some(CatalogueEntry { name: table.schema().name.clone(), generation, since })
 }
 
 /// Reads the body of `create_index`.

@@ -59,9 +59,7 @@ pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
     let differences = count(findings.differences, "difference");
     say(format_args!("The index and the table {table} differ: {differences} in {rows}."));
     findings.first_differences.iter().for_each(|difference| say(format_args!("  {difference}")));
-    say(
-        "The table is right. To rebuild the index, call snapdex.drop_index and snapdex.create_index.",
-    );
+    say("The table is right. To build the index from it again, run `snapdex rebuild`.");
     Ok(ExitCode::FAILURE)
 }
 

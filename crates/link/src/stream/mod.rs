@@ -115,7 +115,7 @@ impl Stream {
                 State::Dropped => return Ok(()),
                 State::Fenced => break "no longer hears this database, which has a new leader",
                 State::Lost => {
-                    break "has lost step with the database; drop the index and create it again";
+                    break "has lost step with the database; run `snapdex rebuild`";
                 }
             }
             if timeout(PATIENCE, state.changed()).await.is_err() {

@@ -24,6 +24,9 @@ use crate::metrics::Metrics;
 use crate::shards::Shards;
 
 /// How long this node's map may lag another coordinator's before a share is handed back.
+/// A limit, since an index that the nodes have lost looks dropped every time.
+const REBUILDS_OUTLIVED: usize = 8;
+
 const MAP_PATIENCE: Duration = Duration::from_millis(200);
 /// How often a search that waits for the database looks whether there is any hope.
 const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
@@ -128,7 +131,23 @@ impl Coordinator {
     }
 
     /// Searches `index` at the body's token, or else at a fresh snapshot.
+    /// If a rebuild takes over meanwhile, the search starts again on the new generation.
     pub async fn search(
+        &self,
+        index: Option<&str>,
+        body: &Body,
+        deadline: Deadline,
+    ) -> Result<Answered> {
+        for _ in 0..REBUILDS_OUTLIVED {
+            match self.search_once(index, body, deadline).await {
+                Err(error) if error == dropped() => {}
+                outcome => return outcome,
+            }
+        }
+        Err(dropped())
+    }
+
+    async fn search_once(
         &self,
         index: Option<&str>,
         body: &Body,

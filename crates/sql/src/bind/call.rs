@@ -13,9 +13,11 @@ use crate::function;
 use crate::plan::{Hoisted, Reduction, Service};
 use crate::value::{Type, Value};
 
-const SERVICES: [(&str, Service, &[Type]); 9] = [
+const SERVICES: [(&str, Service, &[Type]); 11] = [
     ("snapdex.create_index", Service::CreateIndex, &[Type::Text, Type::Text]),
     ("snapdex.drop_index", Service::DropIndex, &[Type::Text]),
+    ("snapdex.rebuild_index", Service::RebuildIndex, &[Type::Text]),
+    ("snapdex.rebuild_index", Service::RebuildIndex, &[Type::Text, Type::Text]),
     ("snapdex.search", Service::Search, &[Type::Text, Type::Text]),
     ("snapdex.scan", Service::Scan, &[Type::Text, Type::Text]),
     ("snapdex.snapshot", Service::Snapshot, &[]),
@@ -28,7 +30,9 @@ const SERVICES: [(&str, Service, &[Type]); 9] = [
 impl Service {
     pub(super) fn returns(self) -> Type {
         match self {
-            Service::CreateIndex | Service::DropIndex | Service::Sleep => Type::Void,
+            Service::CreateIndex | Service::DropIndex | Service::RebuildIndex | Service::Sleep => {
+                Type::Void
+            }
             Service::Search | Service::Scan => Type::Json,
             Service::Snapshot | Service::Setting => Type::Text,
             Service::BackendPid => Type::Int4,
@@ -89,7 +93,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn scalar_call(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
-        if let Some((_, service, parameters)) = SERVICES.iter().find(|(known, ..)| *known == name) {
+        let named = SERVICES.iter().filter(|(known, ..)| *known == name);
+        let best = named.min_by_key(|(.., parameters)| parameters.len() != args.len());
+        if let Some((_, service, parameters)) = best {
             return self.service(name, *service, parameters, args);
         }
         let op = match (name, args.len()) {

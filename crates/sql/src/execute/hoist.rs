@@ -46,6 +46,9 @@ impl Execution<'_> {
         let call = match service {
             Service::CreateIndex => Call::CreateIndex { table: text(0), body: text(1) },
             Service::DropIndex => Call::DropIndex { table: text(0) },
+            Service::RebuildIndex => {
+                Call::RebuildIndex { table: text(0), body: args.get(1).map(Value::text) }
+            }
             Service::Search => Call::Search { table: text(0), body: text(1) },
             Service::Scan => Call::Scan { table: text(0), body: text(1) },
             Service::Snapshot => Call::Snapshot,

@@ -7,6 +7,10 @@
 //! A commit that was queued before the capture began is ahead of the barrier, and so in the base.
 //! Any other sends its changes first, however long ago it made them. The shards discard the changes
 //! of commits that B includes, and apply the rest on top of it.
+//!
+//! The barrier is an empty commit, and so has a position. Any snapshot from B on was therefore taken
+//! after the capture began, and a token for it has marks in the new generation too. So a generation
+//! that replaces another can answer for the searches that are under way when it takes over.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -59,7 +63,8 @@ impl Build {
         leader.captures.start(capture.clone(), Keeper::Builder);
         let claim = Claim { leader: leader.clone(), capture };
 
-        leader.queue.push(Operation::Barrier).await?;
+        let (writer, last_piece) = (leader.new_writer(), Default::default());
+        leader.queue.push(Operation::Commit { writer, last_piece, for_feed: None }).await?;
         let base = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
         let same_since = table.last_written().min(base.position());
         claim.send_base(View::committed(table, &base), notices).await?;
@@ -73,7 +78,7 @@ impl Build {
 
     pub fn descriptor(&self) -> Descriptor {
         let definition = self.claim.capture.index.definition().clone();
-        Descriptor { generation: self.generation(), definition }
+        Descriptor { generation: self.generation(), answers_since: None, definition }
     }
 }
 

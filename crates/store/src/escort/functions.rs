@@ -3,7 +3,7 @@
 use snapdex_mvcc as mvcc;
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_rows::{Error, Position, Result, SqlState, Table, Transaction};
-use snapdex_schema::ErrorKind;
+use snapdex_schema::{ErrorKind, IndexDefinition};
 use snapdex_sql::Notices;
 
 use super::build::Build;
@@ -23,12 +23,38 @@ impl Escort {
         let definition = parse_definition(table.schema(), body)?;
         if table.attachment().is_some() {
             return Err(SqlState::DUPLICATE_TABLE.because(format!(
-                "index [{name}] already exists; call snapdex.drop_index first to replace it"
+                "index [{name}] already exists; call snapdex.rebuild_index to replace it"
             )));
         }
         let command = transaction.command();
         let build = Build::run(&self.leader, &table, definition, command, notices).await?;
         transaction.attach(&table, Some(build.descriptor().to_bytes()));
+        self.builds.push(build);
+        Ok(())
+    }
+
+    /// Builds a new generation beside the old, of which it needs nothing but the definition.
+    pub(super) async fn rebuild_index(
+        &mut self,
+        transaction: &mut Transaction,
+        name: &str,
+        body: Option<&str>,
+        notices: &Notices,
+    ) -> Result<()> {
+        let table = transaction.open_to_attach(name).await?;
+        let old = Descriptor::of(&table).ok_or_else(|| no_index(name))?;
+        let definition = match body {
+            Some(body) => parse_definition(table.schema(), body)?,
+            None => IndexDefinition::clone(&old.definition),
+        };
+        // One snapshot has one answer, so another mapping must wait for the commit.
+        let answers_alike = definition.mapping == old.definition.mapping
+            && self.own_build(old.generation).is_none();
+        let command = transaction.command();
+        let build = Build::run(&self.leader, &table, definition, command, notices).await?;
+        let answers_since = answers_alike.then(|| mvcc::Position(build.base.position().0));
+        let descriptor = Descriptor { answers_since, ..build.descriptor() };
+        transaction.attach(&table, Some(descriptor.to_bytes()));
         self.builds.push(build);
         Ok(())
     }
@@ -46,16 +72,23 @@ impl Escort {
         name: &str,
         body: &str,
     ) -> Result<String> {
-        let table = transaction.open(name).await?;
-        let (generation, position) = self.locate(transaction, &table)?;
-        self.relay.catch_up(&self.leader, transaction).await?;
-        let snapshot = self.leader.sign(position, self.relay.own(transaction));
-        let answer = self.leader.link.search(generation, snapshot, body).await;
-        if answer.is_err() {
+        loop {
+            let table = transaction.open(name).await?;
+            let (generation, position) = self.locate(transaction, &table)?;
+            self.relay.catch_up(&self.leader, transaction).await?;
+            let snapshot = self.leader.sign(position, self.relay.own(transaction));
+            let error = match self.leader.link.search(generation, snapshot, body).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
             // Shards refuse a deposed leader's snapshots, and then that is what the client must hear.
             self.leader.confirm().await?;
+            let now = transaction.table(name).as_ref().and_then(catalogue_entry);
+            let was_rebuilt = now.is_some_and(|now| now.generation != generation);
+            if error.kind != ErrorKind::NoIndex || !was_rebuilt {
+                return Err(error.into());
+            }
         }
-        Ok(answer?)
     }
 
     pub(super) async fn scan(

@@ -80,6 +80,9 @@ impl snapdex_sql::Escort for Escort {
             Call::CreateIndex { table, body } => {
                 self.create_index(transaction, table, body, notices).await?;
             }
+            Call::RebuildIndex { table, body } => {
+                self.rebuild_index(transaction, table, body, notices).await?;
+            }
             Call::DropIndex { table } => self.drop_index(transaction, table).await?,
         }
         Ok(String::new())

@@ -94,7 +94,7 @@ impl Leader {
             last_writer: AtomicU64::new(0),
             ended: CancellationToken::new(),
         };
-        for (table, Descriptor { generation, definition }) in indexed() {
+        for (table, Descriptor { generation, definition, .. }) in indexed() {
             let index = leader.link.index(generation).expect("the link was started with it");
             let projection = Projection::new(table.schema(), &definition);
             let projection = projection.expect("it was checked when the index was created");

@@ -62,8 +62,6 @@ pub enum Operation {
     SetCleanup {
         automatic: bool,
     },
-    /// Nothing, but whoever waits for it has waited for all before it.
-    Barrier,
 }
 
 /// A snapshot that is held open on every store.
@@ -265,7 +263,6 @@ impl State {
             Operation::TrimFeed(through) => self.feed.trim(through),
             Operation::Horizon(_) => _ = database.apply(&Record::default())?,
             Operation::SetCleanup { automatic } => self.cleanup.lock().is_off = !automatic,
-            Operation::Barrier => {}
         }
         Ok(())
     }
