@@ -16,7 +16,7 @@ const CORES_A_NODE: usize = 4;
 const THIS_THREAD: Pid = Pid::from_raw(0);
 
 /// The machine's cores, shared out.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cores {
     pub nodes: Vec<Vec<usize>>,
     pub stores: Vec<usize>,

@@ -37,7 +37,7 @@ pub use crate::options::Options;
 use crate::options::SystemName;
 pub use crate::report::Report;
 use crate::scenarios::{Run, Scenario, Script};
-use crate::system::{Host, OpenSearch, Postgres, Shape, Snapdex, System, Table};
+use crate::system::{Fallible, Host, OpenSearch, Postgres, Shape, Snapdex, System, Table};
 use crate::traffic::Traffic;
 
 /// Starts a system, runs a scenario against it, and removes it again.
@@ -109,6 +109,9 @@ fn start(options: &Options, shape: Shape, report: &mut Report) -> Result<(Arc<dy
         "pinned": cores.are_separate(),
     }));
     let system: Arc<dyn System> = match options.system {
+        SystemName::Snapdex if matches!(options.scenario, Scenario::Failover) => {
+            Arc::new(Fallible::start(options, shape, &cores)?)
+        }
         SystemName::Snapdex => Arc::new(Snapdex::start(options, shape, &cores)?),
         SystemName::Opensearch => Arc::new(OpenSearch::start(options, shape, &cores)?),
         SystemName::Postgres => Arc::new(Postgres::start(options, &cores)?),

@@ -47,6 +47,15 @@ fn writes_runs() {
 }
 
 #[test]
+fn no_search_fails_when_a_process_does() {
+    let report = run(&options("failover --rate 100")).unwrap();
+    let figures = last_line(&report);
+    assert!(report.exit_code() == 0 && figures["checked"].as_u64() > Some(0), "{report}");
+    assert_eq!(figures["failed_searches"], 0, "{report}");
+    assert_eq!(figures["faults"].as_object().map(|faults| faults.len()), Some(6), "{report}");
+}
+
+#[test]
 fn dead_runs() {
     let report = run(&options("dead")).unwrap();
     let figures = last_line(&report);

@@ -144,7 +144,7 @@ impl Cluster {
     }
 
     /// The same, to change the commands that they are restarted with.
-    pub(crate) fn processes_mut(&mut self) -> &mut [Process] {
+    pub fn processes_mut(&mut self) -> &mut [Process] {
         &mut self.processes
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Every period is a multiple of the hold, so a short hold makes a quick run of the same script.
 
+mod failover;
 mod slice;
 mod writes;
 
@@ -43,7 +44,7 @@ pub enum Scenario {
     Report,
     /// Real text with text keys, unique queries and wide facets: CPU a search, by kind
     Text,
-    /// Not yet
+    /// Slice at 60% of its peak, while a node and then the leading store is killed, paused, cut off
     Failover,
     /// Not yet
     Full,
@@ -81,6 +82,7 @@ impl Scenario {
     pub fn script(self) -> Result<&'static dyn Script> {
         match self {
             Scenario::Slice => Ok(&slice::Slice),
+            Scenario::Failover => Ok(&failover::Failover),
             Scenario::Writes => Ok(&writes::Writes),
             Scenario::Dead | Scenario::Report => bail!("{self} runs only with --system snapdex"),
             other => bail!("the driver cannot run {other} yet"),

@@ -23,7 +23,7 @@ use crate::traffic::{Goal, Rates, Step};
 
 /// The target has 2 billion rows in 60 shards.
 const ROWS_A_SHARD: u64 = 2_000_000_000 / 60;
-const WRITES_PER_SECOND: f64 = 1_875.0;
+pub const WRITES_PER_SECOND: f64 = 1_875.0;
 /// Trials begin at this share of the rate flat out.
 const FIRST_SHARE: f64 = 0.8;
 /// Steps at these shares of it serve only to plot latency against load.
@@ -89,7 +89,12 @@ impl Script for Slice {
 }
 
 /// Reports a peak under the name `part`, and returns its rates.
-async fn find_peak(run: &Run, part: &'static str, writes: f64, to: &mut Report) -> Result<Rates> {
+pub async fn find_peak(
+    run: &Run,
+    part: &'static str,
+    writes: f64,
+    to: &mut Report,
+) -> Result<Rates> {
     run.traffic.begin_part(part);
     let flat_out = run.traffic.step(Rates::flat_out(writes), run.hold / 12, Goal::None).await?;
     let most = flat_out.search_millis.len() as f64 / flat_out.seconds;

@@ -1,10 +1,13 @@
 //! What the driver needs of a system: a database that speaks PostgreSQL's protocol and takes the
 //! writes, and something that answers searches in OpenSearch's JSON.
 
+mod balancer;
+mod fallible;
 mod host;
 mod http;
 mod opensearch;
 mod postgres;
+mod relays;
 mod snapdex;
 mod table;
 mod upkeep;
@@ -18,6 +21,7 @@ use bytes::Bytes;
 use serde_json::Value;
 use tokio_postgres::Client;
 
+pub use self::fallible::{Fallible, Fault};
 pub use self::host::Host;
 use self::http::Http;
 pub use self::opensearch::OpenSearch;
@@ -106,6 +110,11 @@ pub trait System: Send + Sync {
         Ok(())
     }
 
+    /// The means to make its processes fail, if it was started with them.
+    fn fallible(&self) -> Option<&Fallible> {
+        None
+    }
+
     async fn counters(&self) -> Result<Counters>;
 
     fn processes(&self) -> Result<Processes>;
@@ -117,8 +126,15 @@ pub trait System: Send + Sync {
 impl Pin {
     /// Pins a fresh snapshot of an index.
     async fn take(http: &Http, index: &str) -> Result<Pin> {
-        let path = format!("/{index}/_search/point_in_time?keep_alive=24h");
-        let pinned: Value = serde_json::from_slice(&http.post(&path, String::new()).await?)?;
+        Pin::from_response(&http.post(&Pin::path(index), String::new()).await?)
+    }
+
+    fn path(index: &str) -> String {
+        format!("/{index}/_search/point_in_time?keep_alive=24h")
+    }
+
+    fn from_response(response: &[u8]) -> Result<Pin> {
+        let pinned: Value = serde_json::from_slice(response)?;
         Ok(Pin(pinned["pit_id"].as_str().context("the response has no pit_id")?.into()))
     }
 

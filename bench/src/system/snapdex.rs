@@ -34,9 +34,20 @@ pub struct Snapdex {
 impl Snapdex {
     /// Starts a cluster on the stores' cores, and then starts each node again on its own.
     pub fn start(options: &Options, shape: Shape, cores: &Cores) -> Result<Self> {
+        Snapdex::start_with(options, shape, cores, |_| Ok(()))
+    }
+
+    /// The same, with a chance to `prepare` the cluster before its nodes are moved.
+    pub(super) fn start_with(
+        options: &Options,
+        shape: Shape,
+        cores: &Cores,
+        prepare: impl FnOnce(&mut Cluster) -> Result<()>,
+    ) -> Result<Self> {
         pin_this_thread(&cores.stores)?;
         let cluster = Cluster::options().nodes(shape.nodes).stores(shape.stores);
-        let cluster = cluster.under(&options.dir).start()?;
+        let mut cluster = cluster.under(&options.dir).start()?;
+        prepare(&mut cluster)?;
         let store_dir =
             options.store_dir.as_ref().map(|to| move_stores(&cluster, to)).transpose()?;
         for (node, cores) in cluster.nodes().into_iter().zip(&cores.nodes) {
@@ -66,6 +77,17 @@ impl Snapdex {
     /// Moves every node to `cores`.
     pub fn move_nodes(&self, cores: &[usize]) -> Result<()> {
         self.processes()?.nodes.into_iter().try_for_each(|pid| pin_process(pid, cores))
+    }
+
+    pub(super) fn search_path(&self, pin: Option<&Pin>) -> String {
+        // The report of a large table may need more than the default time.
+        let options = match (pin, self.passes_cache_by.load(Ordering::Relaxed)) {
+            (None, false) => "",
+            (None, true) => "?request_cache=false",
+            (Some(_), false) => "?timeout=30s",
+            (Some(_), true) => "?timeout=30s&request_cache=false",
+        };
+        format!("/{}/_search{options}", self.index)
     }
 
     async fn create_index(&self, table: &Table) -> Result<()> {
@@ -116,14 +138,7 @@ impl System for Snapdex {
     }
 
     async fn search(&self, body: &str, pin: Option<&Pin>) -> Result<Bytes> {
-        // The report of a large table may need more than the default time.
-        let options = match (pin, self.passes_cache_by.load(Ordering::Relaxed)) {
-            (None, false) => "",
-            (None, true) => "?request_cache=false",
-            (Some(_), false) => "?timeout=30s",
-            (Some(_), true) => "?timeout=30s&request_cache=false",
-        };
-        self.http.post(&format!("/{}/_search{options}", self.index), Pin::put(pin, body)).await
+        self.http.post(&self.search_path(pin), Pin::put(pin, body)).await
     }
 
     async fn search_within(&self, session: &Client, body: &str) -> Result<Bytes> {

@@ -64,7 +64,7 @@ pub struct Step {
     pub rates: Rates,
     goal: Goal,
     /// Whether arrivals went on for as long as they were meant to.
-    is_whole: bool,
+    pub is_whole: bool,
     /// From the first arrival to the last answer.
     pub seconds: f64,
     pub search_millis: Series,
@@ -73,6 +73,8 @@ pub struct Step {
     pub repeats: usize,
     /// Of the transactions that committed a change.
     pub commit_millis: Series,
+    /// The longest time in which none did.
+    pub commit_pause_millis: f64,
     pub failures: u64,
     /// How long after they were due the driver got round to requests.
     pub lateness_millis: Series,
@@ -110,6 +112,9 @@ struct Tally {
     matches: Vec<f64>,
     hashes: Vec<u64>,
     commit_millis: Vec<f64>,
+    /// When the last commit came, from the start, and the longest wait for one.
+    last_commit: Duration,
+    commit_pause: Duration,
     lateness_millis: Vec<f64>,
     slow: u64,
     failures: u64,
@@ -135,6 +140,9 @@ pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goa
         matches: Series::from_iter(tally.matches),
         repeats: tally.hashes.into_iter().filter(|&hash| !notes.searches_sent.insert(hash)).count(),
         commit_millis: Series::from_iter(tally.commit_millis),
+        commit_pause_millis: millis(
+            tally.commit_pause.max(length.saturating_sub(tally.last_commit)),
+        ),
         failures: tally.failures,
         lateness_millis: Series::from_iter(tally.lateness_millis),
         used,
@@ -260,7 +268,12 @@ impl Progress {
 
         let mut tally = self.tally.lock();
         let counts = outcome == Some(Outcome::Changed);
-        tally.commit_millis.extend(counts.then_some(took));
+        if counts {
+            let now = self.began.elapsed();
+            tally.commit_pause = tally.commit_pause.max(now - tally.last_commit);
+            tally.last_commit = now;
+            tally.commit_millis.push(took);
+        }
         let is_slow = self.goal == Goal::Commits && counts && took > COMMIT_LIMIT_MILLIS;
         self.count(&mut tally, lateness, is_slow, outcome.is_none());
     }

@@ -94,7 +94,7 @@ impl Sessions {
     /// Runs a transaction as soon as a session is free. A session that fails is not used again.
     pub async fn run(&self, write: &Write, catalogue: &Catalogue) -> Result<Outcome> {
         let _place = self.places.acquire().await?;
-        let idle = self.idle.lock().pop();
+        let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.client.is_closed());
         let session = match idle {
             Some(session) => session,
             None => Session::open(&*self.system).await?,

@@ -1,0 +1,214 @@
+//! Snapdex behind a balancer and relays, with the means to make its processes fail.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde_json::Value;
+use snapdex_tests::{Cluster, Http, Role};
+use tokio::task::spawn_blocking;
+use tokio_postgres::Client;
+
+use super::balancer::Balancer;
+use super::relays::Relays;
+use super::{Counters, Pin, Processes, Shape, Snapdex, System, Table};
+use crate::cores::{Cores, pin_this_thread};
+use crate::options::Options;
+
+/// What befalls a process.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    Killed,
+    Paused,
+    CutOff,
+}
+
+pub struct Fallible {
+    snapdex: Snapdex,
+    index: &'static str,
+    balancer: Arc<Balancer>,
+    relays: Relays,
+    cores: Cores,
+    is_hurt: AtomicBool,
+    failed_searches: AtomicU64,
+}
+
+/// Counts a search as failed when it is dropped, as it is if its caller gives up, unless forgotten.
+struct Unanswered<'a>(&'a AtomicU64);
+
+impl Fallible {
+    pub fn start(options: &Options, shape: Shape, cores: &Cores) -> Result<Fallible> {
+        pin_this_thread(&cores.driver)?;
+        let relays = Relays::new()?;
+        let snapdex = Snapdex::start_with(options, shape, cores, |cluster| {
+            cluster.kill_all()?;
+            cluster.processes_mut().iter_mut().try_for_each(|process| relays.insert_in(process))?;
+            cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
+            cluster.wait_for_green()
+        })?;
+        let [nodes, stores] = [snapdex.cluster.nodes(), snapdex.cluster.stores()]
+            .map(|processes| processes.iter().map(|each| each.address.clone()).collect::<Vec<_>>());
+        Ok(Fallible {
+            snapdex,
+            index: options.scenario.table_name(),
+            balancer: Balancer::new(nodes, &stores),
+            relays,
+            cores: cores.clone(),
+            is_hurt: AtomicBool::new(false),
+            failed_searches: AtomicU64::new(0),
+        })
+    }
+
+    /// The process of this role that is missed most: the leading store, or a node that leads shards.
+    pub async fn victim(&self, role: Role) -> Result<String> {
+        self.blocking(move |cluster| {
+            if role == Role::Store {
+                return cluster.store_leader();
+            }
+            let is_lead = |line: &&str| line.starts_with("snapdex_leading") && line.ends_with(" 1");
+            let leads = |address| {
+                let metrics = Http::new(address).get("/metrics");
+                metrics.map_or(0, |metrics| metrics.text.lines().filter(is_lead).count())
+            };
+            let node = cluster.nodes().into_iter().max_by_key(|node| leads(&node.address));
+            Ok(node.context("there are no nodes")?.name.clone())
+        })
+        .await
+    }
+
+    pub async fn hurt(&self, victim: &str, fault: Fault) -> Result<()> {
+        self.is_hurt.store(true, Relaxed);
+        let name = victim.to_string();
+        match fault {
+            Fault::Killed => self.blocking(move |cluster| cluster.kill(&name)).await,
+            Fault::Paused => self.blocking(move |cluster| cluster.pause(&name)).await,
+            Fault::CutOff => {
+                self.relays.cut_off(Some(victim));
+                Ok(())
+            }
+        }
+    }
+
+    /// Fails if the others do not miss the victim, as they would not if a relay were bypassed.
+    pub async fn expect_missed(&self, victim: &str) -> Result<()> {
+        let name = victim.to_string();
+        self.blocking(move |cluster| {
+            let other = cluster.nodes().into_iter().find(|node| node.name != name);
+            let http = Http::new(&other.context("there is no other node")?.address);
+            let health = http.get("/_cluster/health")?.ok()?;
+            ensure!(health["status"] != "green", "health is green without {name}");
+            Ok(())
+        })
+        .await
+    }
+
+    /// Undoes a fault, and waits until the cluster could stand another.
+    pub async fn heal(&self, victim: &str, fault: Fault) -> Result<()> {
+        let node = self.snapdex.cluster.nodes().iter().position(|node| node.name == victim);
+        let cores = node.map_or(&self.cores.stores, |at| &self.cores.nodes[at]).clone();
+        let name = victim.to_string();
+        self.relays.cut_off(None);
+        self.blocking(move |cluster| {
+            let restart = || pin_this_thread(&cores).and_then(|()| cluster.restart(&name));
+            match fault {
+                Fault::Killed => std::thread::scope(|scope| scope.spawn(restart).join())
+                    .map_err(|_| anyhow!("the restart panicked"))??,
+                Fault::Paused => cluster.resume(&name)?,
+                Fault::CutOff => {}
+            }
+            cluster.wait_for_green()
+        })
+        .await?;
+        self.is_hurt.store(false, Relaxed);
+        Ok(())
+    }
+
+    /// The searches that have failed so far, less those whose transaction was lost with its store.
+    pub fn failed_searches(&self) -> u64 {
+        self.failed_searches.load(Relaxed)
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Cluster) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let cluster = self.snapdex.cluster.clone();
+        spawn_blocking(move || work(&cluster)).await?
+    }
+}
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_add(1, Relaxed);
+    }
+}
+
+#[async_trait]
+impl System for Fallible {
+    async fn load(&self, table: &Table) -> Result<Value> {
+        self.snapdex.load(table).await
+    }
+
+    async fn open(&self) -> Result<()> {
+        self.balancer.start_probing(self.index);
+        Ok(())
+    }
+
+    async fn session(&self) -> Result<Client> {
+        self.balancer.session().await
+    }
+
+    async fn search(&self, body: &str, pin: Option<&Pin>) -> Result<Bytes> {
+        let unanswered = Unanswered(&self.failed_searches);
+        let answer =
+            self.balancer.post(&self.snapdex.search_path(pin), Pin::put(pin, body)).await?;
+        std::mem::forget(unanswered);
+        Ok(answer)
+    }
+
+    async fn search_within(&self, session: &Client, body: &str) -> Result<Bytes> {
+        let answer = self.snapdex.search_within(session, body).await;
+        // A session that outlives the failure of its search has not lost its store.
+        if answer.is_err() && session.batch_execute("").await.is_ok() {
+            self.failed_searches.fetch_add(1, Relaxed);
+        }
+        answer
+    }
+
+    async fn pin(&self) -> Result<Pin> {
+        Pin::from_response(&self.balancer.post(&Pin::path(self.index), String::new()).await?)
+    }
+
+    async fn scan(&self, pin: &Pin, body: &str) -> Result<Bytes> {
+        self.snapdex.scan(pin, body).await
+    }
+
+    async fn search_and_scan_within(&self, session: &Client, body: &str) -> Result<[Bytes; 2]> {
+        self.snapdex.search_and_scan_within(session, body).await
+    }
+
+    fn fallible(&self) -> Option<&Fallible> {
+        Some(self)
+    }
+
+    /// Nothing is metered during a fault, since the victim cannot be asked.
+    async fn counters(&self) -> Result<Counters> {
+        if self.is_hurt.load(Relaxed) {
+            return Ok(Counters::default());
+        }
+        self.snapdex.counters().await
+    }
+
+    fn processes(&self) -> Result<Processes> {
+        if self.is_hurt.load(Relaxed) {
+            return Ok(Processes { nodes: Vec::new(), stores: Vec::new() });
+        }
+        self.snapdex.processes()
+    }
+
+    fn logs(&self) -> String {
+        self.snapdex.logs()
+    }
+}
