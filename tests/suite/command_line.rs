@@ -81,7 +81,8 @@ fn dev_stops_every_process_and_resumes_with_its_data() -> Result<()> {
     assert!(cluster.processes().iter().all(|process| !process.is_alive()));
     assert!(!cluster.dir().join("cluster.json").exists());
     assert_refused(cluster.command(&["status"])?, "no cluster is running");
-    assert_refused(cluster.command(&["dev", "--nodes", "5"])?, "made with --nodes 3");
+    assert_refused(cluster.command(&["dev", "--nodes", "2"])?, "has --nodes 3");
+    assert_refused(cluster.command(&["dev", "--stores", "5"])?, "made with --stores 3");
 
     cluster.restart_all()?;
     assert_eq!(cluster.http(0).get("/listings/_count")?.ok()?["count"], 90);

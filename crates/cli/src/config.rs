@@ -42,6 +42,8 @@ pub struct Entry {
     /// Where clients reach it.
     #[serde(rename = "http", alias = "sql")]
     pub clients: Option<String>,
+    /// For a node, what it may fail together with.
+    pub zone: Option<String>,
     /// Its folder. A relative path starts from the file's own folder.
     pub dir: Option<PathBuf>,
 }

@@ -8,6 +8,7 @@ mod config;
 mod dev;
 mod locate;
 mod manifest;
+mod nodes;
 mod rebuild;
 mod serve;
 mod status;
@@ -43,6 +44,9 @@ enum Command {
     Status(status::Arguments),
     Verify(verify::Arguments),
     Rebuild(rebuild::Arguments),
+    Drain(nodes::DrainArguments),
+    Remove(nodes::RemoveArguments),
+    Settings(nodes::SettingsArguments),
     Cleanup(upkeep::CleanupArguments),
     Pins(upkeep::PinsArguments),
     Vouch(upkeep::VouchArguments),
@@ -74,6 +78,9 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Status(arguments) => status::run(arguments).await.map(done),
             Command::Verify(arguments) => verify::run(arguments).await,
             Command::Rebuild(arguments) => rebuild::run(arguments).await.map(done),
+            Command::Drain(arguments) => nodes::drain(arguments).await.map(done),
+            Command::Remove(arguments) => nodes::remove(arguments).await.map(done),
+            Command::Settings(arguments) => nodes::settings(arguments).await.map(done),
             Command::Cleanup(arguments) => upkeep::cleanup(arguments).await.map(done),
             Command::Pins(arguments) => upkeep::pins(arguments).await.map(done),
             Command::Vouch(arguments) => upkeep::vouch(arguments).await.map(done),

@@ -17,11 +17,25 @@ use crate::config::{Config, Entry};
 #[command(after_help = "Examples:
   snapdex node --name node-1 --config snapdex.toml
   snapdex node --name a --dir data/a --http 127.0.0.1:9200 \\
-      --cluster shop --nodes a=127.0.0.1:9400 --stores s=127.0.0.1:9650")]
+      --cluster shop --nodes a=127.0.0.1:9400 --stores s=127.0.0.1:9650
+  snapdex node --name b --dir data/b --http 127.0.0.1:9201 \\
+      --cluster shop --address 127.0.0.1:9401 --join 127.0.0.1:9650")]
+#[command(mut_arg("nodes", |nodes| nodes.required_unless_present("join")))]
+#[command(mut_arg("stores", |stores| stores.required_unless_present("join")))]
 pub struct NodeArguments {
     /// Where to serve searches
     #[arg(long, value_name = "HOST:PORT", required_unless_present = "config")]
     http: Option<String>,
+    /// Where the other members reach this node, if not where --nodes or the file says
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    address: Option<String>,
+    /// Members of a running cluster, best its stores, in place of --nodes and --stores
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', value_parser = parse_address)]
+    #[arg(requires = "address", conflicts_with_all = ["config", "nodes", "stores"])]
+    join: Vec<String>,
+    /// What this node may fail together with, such as a rack. Copies are kept in different zones
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
     #[command(flatten)]
     member: MemberArguments,
 }
@@ -61,7 +75,7 @@ struct MemberArguments {
     /// The cluster's name, which keeps its processes and folders from joining another's
     #[arg(long, value_name = "NAME", required_unless_present = "config")]
     cluster: Option<String>,
-    /// Every search node, and where the other members reach it
+    /// The search nodes, and where the other members reach them
     #[arg(long, value_name = "NAME=HOST:PORT,…", required_unless_present = "config")]
     #[arg(value_delimiter = ',', value_parser = parse_member)]
     nodes: Vec<Member>,
@@ -79,22 +93,35 @@ struct Settings {
     dir: PathBuf,
     clients: String,
     listen: Option<String>,
+    zone: Option<String>,
 }
 
 #[derive(Clone, Copy)]
 enum Role {
     Node,
+    /// A node that is told of no member but itself.
+    Joiner,
     Store,
 }
 
 pub async fn node(arguments: NodeArguments) -> Result<()> {
-    let Settings { cluster, name, dir, clients: http, listen } =
-        arguments.member.settle(Role::Node, arguments.http)?;
-    serve(snapdex_node::run(snapdex_node::Config { cluster, name, dir, http, listen })).await
+    let NodeArguments { http, address, join, zone, mut member } = arguments;
+    let role = if join.is_empty() { Role::Node } else { Role::Joiner };
+    if let Role::Joiner = role {
+        member.nodes.push(Member { name: member.name.clone(), address: String::new() });
+    }
+    let Settings { mut cluster, name, dir, clients: http, listen, zone: filed_zone } =
+        member.settle(role, http)?;
+    if let Some((address, me)) = address.zip(cluster.nodes.iter_mut().find(|n| n.name == name)) {
+        me.address = address;
+    }
+    let zone = zone.or(filed_zone);
+    serve(snapdex_node::run(snapdex_node::Config { cluster, join, name, zone, dir, http, listen }))
+        .await
 }
 
 pub async fn store(arguments: StoreArguments) -> Result<()> {
-    let Settings { cluster, name, dir, clients: sql, listen } =
+    let Settings { cluster, name, dir, clients: sql, listen, .. } =
         arguments.member.settle(Role::Store, arguments.sql)?;
     serve(snapdex_store::run(snapdex_store::Config { cluster, name, dir, sql, listen })).await
 }
@@ -120,10 +147,12 @@ impl MemberArguments {
                 (Cluster { name: cluster.unwrap_or_default(), nodes, stores }, Entry::default())
             }
         };
-        cluster.check().map_err(|reason| anyhow!(reason))?;
+        if !matches!(role, Role::Joiner) {
+            cluster.check().map_err(|reason| anyhow!(reason))?;
+        }
 
         let (members, kind, protocol) = match role {
-            Role::Node => (&cluster.nodes, "nodes", "http"),
+            Role::Node | Role::Joiner => (&cluster.nodes, "nodes", "http"),
             Role::Store => (&cluster.stores, "stores", "sql"),
         };
         let names: Vec<_> = members.iter().map(|member| member.name.as_str()).collect();
@@ -133,7 +162,14 @@ impl MemberArguments {
         let missing = |key| format!("{name} has no `{key}` in the file; add it, or give --{key}");
         let dir = dir.or(entry.dir).with_context(|| missing("dir"))?;
         let clients = clients.or(entry.clients).with_context(|| missing(protocol))?;
-        Ok(Settings { cluster, name, dir, clients, listen: listen.or(entry.listen) })
+        Ok(Settings {
+            cluster,
+            name,
+            dir,
+            clients,
+            listen: listen.or(entry.listen),
+            zone: entry.zone,
+        })
     }
 }
 
@@ -146,8 +182,11 @@ fn allow_many_files() {
 
 fn parse_member(text: &str) -> Result<Member> {
     let (name, address) = text.split_once('=').context("expected NAME=HOST:PORT")?;
-    crate::client::split_address(address)?;
-    Ok(Member { name: name.into(), address: address.into() })
+    Ok(Member { name: name.into(), address: parse_address(address)? })
+}
+
+fn parse_address(text: &str) -> Result<String> {
+    crate::client::split_address(text).map(|_| text.into())
 }
 
 #[cfg(test)]

@@ -7,8 +7,8 @@ use clap::Args;
 use comfy_table::{Table, presets};
 use indicatif::{BinaryBytes, HumanCount, HumanDuration};
 use snapdex_protocol::status::{
-    CleanupStatus, ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, OpenSnapshot,
-    ReplicaStatus, ShardStatus,
+    CleanupStatus, ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus,
+    NodeState, OpenSnapshot, ReplicaStatus, ShardStatus,
 };
 
 use crate::locate::Location;
@@ -49,6 +49,7 @@ fn describe(status: &ClusterStatus) -> String {
         vec![format!("Cluster {} is {}. {feed}", status.cluster, colour(status.health))];
     sections.push(members(status));
     sections.extend(status.stores.iter().chain(&status.nodes).flat_map(disk));
+    sections.extend(moves(status));
     sections.extend(status.indexes.iter().map(index));
     sections.extend(status.broken_indexes.iter().map(|name| {
         format!(
@@ -64,18 +65,43 @@ fn describe(status: &ClusterStatus) -> String {
 }
 
 fn members(status: &ClusterStatus) -> String {
-    let row = |member: &MemberStatus, group: &str| {
-        let state = if member.up { "up" } else { "down" };
+    let row = |member: &MemberStatus, group: &str, rest: Vec<String>| {
         let part = member.group.as_ref().map(|report| format!("{} of the {group}", part(report)));
-        let counts = member.versions.into_iter().flat_map(|v| [v.live, v.pinned, v.removable]);
-        [member.name.clone(), member.address.clone(), state.into(), part.unwrap_or_default()]
-            .into_iter()
-            .chain(counts.map(|count| HumanCount(count).to_string()))
-            .collect()
+        let first = [member.name.clone(), member.address.clone(), state(member)];
+        first.into_iter().chain([part.unwrap_or_default()]).chain(rest).collect()
     };
-    let stores = status.stores.iter().map(|store| row(store, "database"));
-    let nodes = status.nodes.iter().map(|node| row(node, "map"));
-    table("member,peer address,state,part,live,pinned,removable", stores.chain(nodes))
+    let stores = status.stores.iter().map(|store| {
+        let counts = store.versions.into_iter().flat_map(|v| [v.live, v.pinned, v.removable]);
+        row(store, "database", counts.map(|count| HumanCount(count).to_string()).collect())
+    });
+    let nodes = status.nodes.iter().map(|node| {
+        let replicas = node.replicas.map(|count| count.to_string());
+        row(node, "map", [replicas, node.zone.clone()].map(Option::unwrap_or_default).into())
+    });
+    let stores = table("store,peer address,state,part,live,pinned,removable", stores);
+    format!("{stores}\n\n{}", table("node,peer address,state,part,replicas,zone", nodes))
+}
+
+fn state(member: &MemberStatus) -> String {
+    let standing = match member.state {
+        None | Some(NodeState::Serving) => "",
+        Some(NodeState::Draining) => ", draining",
+        Some(NodeState::Drained) => ", drained",
+        Some(NodeState::Away) => ", away",
+        Some(NodeState::Removing) => ", removing",
+    };
+    format!("{}{standing}", if member.up { "up" } else { "down" })
+}
+
+fn moves(status: &ClusterStatus) -> Option<String> {
+    let row = |MoveStatus { index, shard, stage, from, to }: &MoveStatus| {
+        let shard =
+            index.as_ref().zip(*shard).map(|(index, shard)| format!("{index}, shard {shard}"));
+        let [from, to] = [from, to].map(|node| node.clone().unwrap_or_default());
+        vec![shard.unwrap_or("the map".into()), stage.clone(), from, to]
+    };
+    let moves = || table("replica of,stage,from,to", status.moves.iter().map(row));
+    (!status.moves.is_empty()).then(|| format!("Moves\n{}", moves()))
 }
 
 /// What is wrong with a member's disk, or has been.

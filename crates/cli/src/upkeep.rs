@@ -143,7 +143,7 @@ fn describe_pins(pins: &[PinStatus]) -> String {
     table("id,index,position,age,expires in", pins.iter().map(row))
 }
 
-fn read<T: DeserializeOwned>(answer: Value) -> Result<T> {
+pub fn read<T: DeserializeOwned>(answer: Value) -> Result<T> {
     serde_json::from_value(answer)
         .context("the node's answer is not understood; is it of this release?")
 }

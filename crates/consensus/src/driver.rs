@@ -301,7 +301,7 @@ impl Driver {
     fn complain(&self, around: &Surroundings) {
         let mut groups_by_peer = std::collections::BTreeMap::<_, usize>::new();
         for peer in self.groups.values().flat_map(|hosted| hosted.member.awaited()) {
-            *groups_by_peer.entry(around.network.cluster().name_of(peer)).or_default() += 1;
+            *groups_by_peer.entry(around.network.name_of(peer)).or_default() += 1;
         }
         for (peer, groups) in groups_by_peer {
             tracing::warn!(

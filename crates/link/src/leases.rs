@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use snapdex_mvcc::Position;
 use snapdex_protocol::to_database::{LEASE, Lease};
-use snapdex_protocol::{Cluster, MemberId};
+use snapdex_protocol::{Member, MemberId};
 
 /// One incarnation's record of the leases, and of when each was renewed.
 pub struct Leases(Mutex<HashMap<MemberId, (Lease, Instant)>>);
@@ -21,16 +21,16 @@ pub struct Leases(Mutex<HashMap<MemberId, (Lease, Instant)>>);
 impl Leases {
     /// Waits out the leases of the last incarnation, which left the horizon at `horizon`: every
     /// node is taken to hold it there until the node says otherwise.
-    pub fn inherit(cluster: &Cluster, horizon: Position, now: Instant) -> Leases {
+    pub fn inherit(nodes: &[Member], horizon: Position, now: Instant) -> Leases {
         let inherited = |node| (node, (Lease { node, oldest: horizon, searching_for: None }, now));
-        Leases(Mutex::new(cluster.nodes.iter().map(|node| inherited(node.id())).collect()))
+        Leases(Mutex::new(nodes.iter().map(|node| inherited(node.id())).collect()))
     }
 
-    /// Replaces a node's lease.
+    /// Replaces a node's lease. One that has run out is forgotten, since its node may have left.
     pub fn renew(&self, lease: Lease, now: Instant) {
-        if let Some(held) = self.0.lock().get_mut(&lease.node) {
-            *held = (lease, now);
-        }
+        let mut leases = self.0.lock();
+        leases.retain(|_, (_, renewed)| now.duration_since(*renewed) < LEASE);
+        leases.insert(lease.node, (lease, now));
     }
 
     /// The lease that reaches furthest back, of those that have not run out.
@@ -45,8 +45,6 @@ impl Leases {
 
 #[cfg(test)]
 mod tests {
-    use snapdex_protocol::Member;
-
     use super::*;
 
     #[test]
@@ -54,13 +52,17 @@ mod tests {
         let member = |name: &str| Member { name: name.into(), address: String::new() };
         let nodes = vec![member("prompt"), member("silent")];
         let (node, start) = (nodes[0].id(), Instant::now());
-        let cluster = Cluster { name: "test".into(), nodes, stores: Vec::new() };
-        let leases = Leases::inherit(&cluster, Position(5), start);
+        let leases = Leases::inherit(&nodes, Position(5), start);
         let oldest = |after| leases.oldest(start + after).map(|lease| lease.oldest.0);
 
         leases.renew(Lease { node, oldest: Position(9), searching_for: None }, start + LEASE / 2);
         assert_eq!(oldest(LEASE / 2), Some(5));
         assert_eq!(oldest(LEASE), Some(9));
         assert_eq!(oldest(LEASE * 2), None);
+
+        let joined =
+            Lease { node: MemberId::of("joined"), oldest: Position(11), searching_for: None };
+        leases.renew(joined, start + LEASE * 2);
+        assert_eq!(oldest(LEASE * 2), Some(11));
     }
 }

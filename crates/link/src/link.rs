@@ -162,7 +162,8 @@ impl Shared {
         let (network, report) = (&self.nodes.network, Report::default());
         loop {
             let _ = timeout(UPKEEP_INTERVAL, self.dropped_one.notified()).await;
-            let reports = network.survey(&network.cluster().nodes, &report, UPKEEP_INTERVAL).await;
+            let reports =
+                network.survey(&self.nodes.map.get().nodes(), &report, UPKEEP_INTERVAL).await;
 
             // No generation is on its way into the map while we decide.
             let not_adding = self.last_generation.lock().await;

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use snapdex_mvcc::Generation;
-use snapdex_protocol::map::{ClusterMap, Layout};
+use snapdex_protocol::map::{ClusterMap, Layout, Subject};
 use snapdex_protocol::to_node::{ChangeMap, NotLeader, Ping, Search};
-use snapdex_protocol::{Canvass, MapCopy, MemberId, Network, Request};
+use snapdex_protocol::{Canvass, MapCopy, Member, MemberId, Network, Request};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,10 +29,10 @@ pub struct Nodes {
     next_coordinator: AtomicUsize,
 }
 
-/// Finds, and then remembers, the leader of a Raft group.
+/// Finds, and then remembers, the leader of a Raft group, whose members may change.
 pub struct Leader {
-    members: Vec<MemberId>,
-    guess: Mutex<MemberId>,
+    subject: Subject,
+    guess: Mutex<Option<MemberId>>,
 }
 
 impl Nodes {
@@ -52,8 +53,8 @@ impl Nodes {
 
     /// Has the map's leader make a change, and returns a map from after it.
     pub async fn change_map(&self, change: &ChangeMap) -> Result<Arc<ClusterMap>> {
-        let leader = Leader::among(self.network.cluster().map_members());
-        let map = timeout(PATIENCE, leader.call(&self.network, change)).await.map_err(|_| {
+        let leader = Leader::of(Subject::Map);
+        let map = timeout(PATIENCE, leader.call(self, change)).await.map_err(|_| {
             ErrorKind::Unavailable.because(
                 "the search cluster's map has no leader; run `snapdex status` to see which nodes \
                  are down",
@@ -95,9 +96,12 @@ impl Nodes {
     /// The node whose turn it is, passing over those that are down if it can. While a node that was
     /// asked is not known to have failed, only one other is.
     fn next_coordinator(&self, asked: &[MemberId]) -> Option<MemberId> {
-        let nodes = &self.network.cluster().nodes;
+        let mut nodes: Vec<_> = self.map.get().roster.keys().copied().collect();
+        if nodes.is_empty() {
+            nodes.extend(self.network.nodes().iter().map(Member::id));
+        }
         let first = self.next_coordinator.fetch_add(1, Relaxed);
-        let in_turn = (0..nodes.len()).map(|n| nodes[(first + n) % nodes.len()].id());
+        let in_turn = (0..nodes.len()).map(|n| nodes[(first + n) % nodes.len()]);
         let free = in_turn.filter(|node| asked.len() < 2 && !asked.contains(node));
         free.min_by_key(|&node| self.network.is_down(node))
     }
@@ -111,19 +115,31 @@ impl Nodes {
 }
 
 impl Leader {
-    pub fn among(members: Vec<MemberId>) -> Self {
-        Leader { guess: Mutex::new(members[0]), members }
+    pub fn of(subject: Subject) -> Self {
+        Leader { subject, guess: Mutex::default() }
     }
 
     /// Repeats `request` until a leader answers it, however long that takes.
-    pub async fn call<R, T>(&self, network: &Network, request: &R) -> T
+    pub async fn call<R, T>(&self, nodes: &Nodes, request: &R) -> T
     where
         R: Request<Reply = Result<T, NotLeader>>,
     {
-        let guess = *self.guess.lock();
-        let canvass = Canvass { members: &self.members, guess, patience: SILENCE };
-        let (leader, reply) = canvass.call(network, request, |reply| reply).await;
-        *self.guess.lock() = leader;
-        reply
+        let (mut maps, subject) = (nodes.map.subscribe(), self.subject);
+        loop {
+            let members = maps.borrow().hosts(subject);
+            let guess = self.guess.lock().filter(|guess| members.contains(guess));
+            let canvass = guess.or(members.first().copied()).map(async |guess| {
+                let canvass = Canvass { members: &members, guess, patience: SILENCE };
+                canvass.call(&nodes.network, request, |reply| reply).await
+            });
+            let moved = async { maps.wait_for(|map| map.hosts(subject) != members).await.is_ok() };
+            tokio::select! {
+                Some((leader, reply)) = OptionFuture::from(canvass) => {
+                    *self.guess.lock() = Some(leader);
+                    return reply;
+                }
+                _ = moved => {}
+            }
+        }
     }
 }

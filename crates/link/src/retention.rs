@@ -3,12 +3,15 @@
 //! A replica that restarts needs the feed from its last checkpoint on. We keep it for all of them
 //! while that is cheap, and for a majority of each shard whatever it costs. So any minority can be
 //! lost and leave a replica that can go on; one that finds its part gone copies a peer's files.
+//!
+//! A replica that is being made needs the feed from the checkpoint that it is copying, and would never
+//! finish if that went meanwhile. So it too is waited for whatever it costs, while its node answers.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::map::{ClusterMap, Stage, Subject};
 use snapdex_protocol::status::NodeReport;
 
 use crate::Feed;
@@ -20,14 +23,16 @@ const MAX_RECORDS_FOR_STRAGGLERS: usize = 1 << 20;
 #[derive(Default)]
 pub struct Retention {
     durable: HashMap<(ShardId, MemberId), Position>,
+    answered: HashSet<MemberId>,
 }
 
 impl Retention {
     /// Takes in the reports of the nodes that answered.
     pub fn update(&mut self, map: &ClusterMap, reports: HashMap<MemberId, NodeReport>) {
         self.durable.retain(|(shard, node), _| {
-            !reports.contains_key(node) && !map.has_dropped(shard.generation)
+            !reports.contains_key(node) && map.hosts(Subject::Shard(*shard)).contains(node)
         });
+        self.answered = reports.keys().copied().collect();
         for (node, report) in reports {
             let replicas = report.replicas.into_iter();
             self.durable.extend(replicas.map(|r| ((r.shard, node), r.durable_position)));
@@ -45,6 +50,12 @@ impl Retention {
                 positions.sort();
                 all = all.min(positions[0]);
                 majorities = majorities.min(positions[(positions.len() - 1) / 2]);
+                if let Some(Stage::Copying { to, .. }) = map.stage(Subject::Shard(shard))
+                    && self.answered.contains(&to)
+                {
+                    let needed = durable(to).unwrap_or(layout.start);
+                    (all, majorities) = (all.min(needed), majorities.min(needed));
+                }
             }
         }
         if feed.records_after(all) > MAX_RECORDS_FOR_STRAGGLERS { majorities } else { all }
@@ -56,7 +67,7 @@ mod tests {
     use std::sync::Arc;
 
     use snapdex_mvcc::{Event, FeedRecord, Generation, Succession};
-    use snapdex_protocol::map::{Boot, Layout};
+    use snapdex_protocol::map::{Boot, Layout, Move};
     use snapdex_protocol::status::{GroupReport, ReplicaReport};
     use snapdex_schema::{IndexDefinition, KeyType, Mapping};
 
@@ -88,6 +99,7 @@ mod tests {
             version: 1,
             latest: GENERATION,
             layouts: [(GENERATION, Arc::new(layout))].into(),
+            ..ClusterMap::default()
         }
     }
 
@@ -136,6 +148,22 @@ mod tests {
         assert_eq!(after(&[(3, Some(30))]), Position(30), "it is back, with an older disk");
         assert_eq!(after(&[(3, None)]), START, "it is back, with an empty disk");
         assert_eq!(retention.needless_through(&ClusterMap::default(), &feed), feed.head());
+    }
+
+    #[test]
+    fn the_feed_is_kept_for_a_replica_that_is_being_made_while_its_node_answers() {
+        let head = MAX_RECORDS_FOR_STRAGGLERS as u64 + 100;
+        let (mut retention, feed, mut moving) = (Retention::default(), feed(head), map());
+        let stage = Stage::Copying { to: MemberId(4), from: Some(MemberId(1)) };
+        let shard = Subject::Shard(ShardId { generation: GENERATION, number: 0 });
+        moving.moves.insert(shard, Move { stage, since: 1 });
+        let mut after = |heard: &[_]| {
+            needless(&mut retention, &feed, heard);
+            retention.needless_through(&moving, &feed)
+        };
+        assert_eq!(after(&[(1, Some(head)), (2, Some(head)), (3, Some(head)), (4, None)]), START);
+        assert_eq!(after(&[(4, Some(20))]), Position(20));
+        assert_eq!(after(&[]), Position(head));
     }
 
     #[test]

@@ -17,6 +17,7 @@ mod lease;
 mod map;
 mod metrics;
 mod node;
+mod placement;
 mod search;
 mod shards;
 mod status;
@@ -28,13 +29,15 @@ use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, TryFutureExt};
 use snapdex_consensus::Options;
 use snapdex_disk::Disk;
+use snapdex_protocol::directory::Directory;
+use snapdex_protocol::map::Site;
 use snapdex_protocol::upkeep::Vouch;
-use snapdex_protocol::{Cluster, Folder, MapCopy, MemberId, Network, Router, bind};
+use snapdex_protocol::{Cluster, Folder, Network, Router, bind};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 use crate::database::Database;
-use crate::map::MapMember;
+use crate::map::Keeper;
 use crate::node::Node;
 use crate::search::Coordinator;
 use crate::shards::Shards;
@@ -42,10 +45,14 @@ use crate::shards::Shards;
 /// What a node needs to start.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The cluster's members.
+    /// The cluster's members. One that joins need name only itself.
     pub cluster: Cluster,
+    /// The addresses of members that can name the rest, if `cluster` does not.
+    pub join: Vec<String>,
     /// Which of its nodes this is.
     pub name: String,
+    /// What it may fail together with.
+    pub zone: Option<String>,
     /// Where it keeps its files.
     pub dir: PathBuf,
     /// The address to serve HTTP on.
@@ -57,37 +64,36 @@ pub struct Config {
 /// Runs a node, on a multi-threaded runtime, until something fails that it cannot work around. It
 /// returns `Ok` when the process should start again, because its disk failed and has recovered.
 pub async fn run(config: Config) -> Result<()> {
-    let Config { cluster, name, dir, http, listen } = config;
-    cluster.check().map_err(|problem| anyhow!(problem))?;
+    let Config { mut cluster, join, name, zone, dir, http, listen } = config;
     let member = cluster.nodes.iter().find(|node| node.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's nodes"))?;
-    let me = member.id();
+    let site = Site { member: member.clone(), zone };
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
     let http_listener = bind(&http).await?;
     let folder = Folder::claim(&dir, &cluster, &name)?;
-    let disk = Disk::new(&folder, &cluster, me, &peer_listener)?;
-    disk.supervise(serve(cluster, name, &folder, &disk, peer_listener, http_listener)).await
+    if !join.is_empty() {
+        cluster = map::introduced(folder.path(), &cluster.name, &site.member, &join).await;
+    }
+    cluster.check().map_err(|problem| anyhow!(problem))?;
+    let disk = Disk::new(&folder, &cluster, site.member.id(), &peer_listener)?;
+    disk.supervise(serve(cluster, site, &folder, &disk, peer_listener, http_listener)).await
 }
 
 async fn serve(
     cluster: Cluster,
-    name: String,
+    site: Site,
     folder: &Folder,
     disk: &Disk,
     peer_listener: TcpListener,
     http_listener: TcpListener,
 ) -> Result<()> {
-    let me = MemberId::of(&name);
+    let (me, name) = (site.member.id(), site.member.name.clone());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let network = Network::new(&cluster);
     let database = Database::new(network.clone());
     let consensus = disk.open_log(&network, Options::default()).await?;
-    let map = MapCopy::default();
-    let joined = cluster
-        .map_members()
-        .contains(&me)
-        .then(|| MapMember::join(folder.path(), disk, &consensus, network.clone(), map.clone()));
-    let (map_member, applying_map) = joined.transpose()?.unzip();
+    let directory = Directory::open(folder.path(), network.clone());
+    let keeper = Keeper::new(folder.path(), me, disk.clone(), consensus.clone(), directory.clone());
 
     let shards_dir = folder.path().join("shards");
     let shards = Arc::new(Shards::new(
@@ -103,20 +109,29 @@ async fn serve(
         me,
         network.clone(),
         database.clone(),
-        map.subscribe(),
+        directory.map.subscribe(),
         shards.clone(),
         cores,
         &metrics,
     )?);
-    let node = Arc::new(Node { name, map_member, shards: shards.clone(), coordinator, metrics });
+    let node = Arc::new(Node {
+        name,
+        directory: directory.clone(),
+        keeper,
+        shards: shards.clone(),
+        coordinator,
+        metrics,
+    });
     tracing::info!("{} serves HTTP on {}", node.name, http_listener.local_addr()?);
 
     let mut parts = tokio::task::JoinSet::<Result<()>>::new();
-    let router = node.routes(consensus.routes(Router::of(me)));
+    let router =
+        node.routes(consensus.routes(directory.routes(Router::of(me), Some(site.clone()))));
     let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
     let router = disk.routes(router);
     let replicas = replica_runtime(cores)?;
-    let (following_map, following_feed) = (map.subscribe(), node.clone());
+    let (following_map, following_feed) = (directory.saved.subscribe(), node.clone());
+    let keeping = node.clone();
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
     parts.spawn(http::serve(node, http_listener).err_into());
     parts.spawn(async move { shards.follow(following_map, replicas.handle()).await });
@@ -126,13 +141,19 @@ async fn serve(
             shards.feed.follow(&database, metrics),
             coordinator.in_flight.renew(me, &database, &shards.cleanup),
             coordinator.tell_when_busy(),
-            map.follow(&network)
         );
         Ok(())
     });
-    if let Some(applying_map) = applying_map {
-        parts.spawn(disk.clone().outlive(applying_map));
-    }
+    parts.spawn(disk.clone().outlive(async move { keeping.keeper.follow().await }));
+    parts.spawn(directory.clone().run().map(Ok));
+    parts.spawn(async move {
+        tokio::join!(
+            directory.announce(&site.member),
+            map::found_if_new(&directory, me),
+            map::stay_enrolled(&directory, &site)
+        );
+        Ok(())
+    });
     parts.join_next().await.context("the node has nothing to do")??
 }
 

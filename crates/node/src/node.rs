@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all};
+use futures::future::join_all;
 use snapdex_protocol::Router;
+use snapdex_protocol::directory::Directory;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::NodeReport;
 use snapdex_protocol::to_node::{
@@ -16,7 +17,7 @@ use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::map::MapMember;
+use crate::map::{ChangeRoster, Keeper};
 use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline};
 use crate::shards::Shards;
@@ -27,7 +28,8 @@ const MOMENT: Duration = Duration::from_millis(200);
 /// The parts of a node.
 pub struct Node {
     pub name: String,
-    pub map_member: Option<MapMember>,
+    pub directory: Directory,
+    pub keeper: Keeper,
     pub shards: Arc<Shards>,
     pub coordinator: Arc<Coordinator>,
     pub metrics: Metrics,
@@ -40,6 +42,7 @@ impl Node {
             .routes(router)
             .request_with(self, Node::append)
             .request_with(self, Node::change_map)
+            .request_with(self, Node::change_roster)
             .request_with(self, Node::watch_map)
             .request_with(self, Node::report)
             .request_with(self, Node::clean_up)
@@ -61,7 +64,14 @@ impl Node {
     }
 
     async fn change_map(self: Arc<Self>, change: ChangeMap) -> Result<Arc<ClusterMap>, NotLeader> {
-        self.map_member.as_ref().ok_or_else(NotLeader::default)?.change(change).await
+        self.keeper.member()?.change(change).await
+    }
+
+    async fn change_roster(
+        self: Arc<Self>,
+        change: ChangeRoster,
+    ) -> Result<Result<Arc<ClusterMap>>, NotLeader> {
+        self.keeper.member()?.change_roster(change).await
     }
 
     async fn watch_map(self: Arc<Self>, watch: WatchMap) -> Option<Arc<ClusterMap>> {
@@ -76,7 +86,7 @@ impl Node {
         let replicas = hosted.iter().map(|hosted| hosted.report(expected.as_ref(), until));
         NodeReport {
             boot: self.shards.boot(),
-            map: OptionFuture::from(self.map_member.as_ref().map(MapMember::report)).await,
+            map: self.keeper.report().await,
             map_version,
             replicas: join_all(replicas).await,
         }

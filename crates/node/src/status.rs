@@ -1,59 +1,62 @@
 //! The picture of the whole cluster, made by asking every process just now.
 //!
 //! Green is a licence to destroy a disk, so it rests on nothing remembered: each member must itself
-//! say that it votes, and its leader, in the same term, that all have caught up.
+//! say that it votes, and its leader, in the same term, that all have caught up. A node that
+//! has been drained or replaced holds nothing, so its silence does not count.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_mvcc::{Position, ShardId};
-use snapdex_protocol::map::{ClusterMap, Layout};
+use snapdex_protocol::directory::Directory;
+use snapdex_protocol::map::{ClusterMap, Duty, Layout, Stage, Subject};
 use snapdex_protocol::status::{
-    ClusterStatus, DiskState, GroupReport, Health, IndexStatus, MemberStatus, NodeReport,
-    ReplicaStatus, ShardStatus, StoreReport,
+    ClusterStatus, DiskState, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus,
+    NodeReport, NodeState, ReplicaStatus, ShardStatus, StoreReport,
 };
 use snapdex_protocol::to_database::{CatalogueEntry, Describe, Grant};
 use snapdex_protocol::to_node::Report;
 use snapdex_protocol::upkeep::CheckDisk;
-use snapdex_protocol::{Cluster, Member, MemberId, Network};
-use tokio::sync::watch;
+use snapdex_protocol::{Member, MemberId, Network};
+
+use crate::placement::{self, Survey};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Asks every store and node how it is.
-pub async fn gather(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>) -> ClusterStatus {
-    let members: Vec<_> = network.cluster().members().cloned().collect();
-    let (mut status, mut disks) =
-        tokio::join!(gather_groups(network, map), network.survey(&members, &CheckDisk, PATIENCE));
+pub async fn gather(directory: &Directory, me: MemberId) -> ClusterStatus {
+    let members: Vec<_> = directory.cluster().members().cloned().collect();
+    let (mut status, mut disks) = tokio::join!(
+        gather_groups(directory, me),
+        directory.network.survey(&members, &CheckDisk, PATIENCE)
+    );
     for member in status.stores.iter_mut().chain(&mut status.nodes) {
         member.disk = disks.remove(&MemberId::of(&member.name));
-        if member.disk.as_ref().is_some_and(|disk| disk.state != DiskState::Sound) {
+        if member.disk.as_ref().is_some_and(|disk| disk.state != DiskState::Sound)
+            && member.replicas != Some(0)
+        {
             status.health = status.health.min(Health::Yellow);
         }
     }
     status
 }
 
-async fn gather_groups(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>) -> ClusterStatus {
-    let cluster = network.cluster();
+async fn gather_groups(directory: &Directory, me: MemberId) -> ClusterStatus {
+    let (network, cluster) = (&directory.network, &directory.cluster());
     let stores = network.survey(&cluster.stores, &Describe, PATIENCE).await;
     let leader = leader(&stores);
     let present = leader.and_then(|leader| leader.present.as_ref());
     let position = present.map(|present| present.snapshot.position);
     let report = Report { expected: present.map(|present| present.snapshot.clone()) };
     let nodes = network.survey(&cluster.nodes, &report, PATIENCE).await;
-    let map = map.borrow().clone();
+    let map = directory.map.get();
 
-    let picture = Picture { cluster, nodes: &nodes, position };
+    let picture = Picture { network, map: &map, nodes: &nodes, position };
     let indexes: Vec<_> = map.layouts.values().map(|layout| picture.index(layout)).collect();
     let store_groups =
         cluster.stores.iter().map(|store| Some(stores.get(&store.id())?.group.clone()));
-    let map_groups = cluster.map_members().into_iter().map(|id| nodes.get(&id)?.map.clone());
-    let knows_the_map = |node: &Member| {
-        nodes.get(&node.id()).is_some_and(|report| report.map_version == map.version)
-    };
-    let all_know_the_map = cluster.nodes.iter().all(knows_the_map);
+    let map_groups = map.hosts(Subject::Map).into_iter().map(|id| nodes.get(&id)?.map.clone());
+    let all_know_the_map = map.roster.contains_key(&me) && picture.all_know_the_map();
     let mut broken_indexes = failed_indexes(&indexes, present);
     if let Some(present) = present.filter(|_| all_know_the_map) {
         broken_indexes.extend(lost_indexes(network, present, &map).await);
@@ -61,6 +64,7 @@ async fn gather_groups(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>
     let health = [
         group_health(&store_groups.collect::<Vec<_>>()),
         group_health(&map_groups.collect::<Vec<_>>()),
+        picture.placing_health(Subject::Map),
         if all_know_the_map { Health::Green } else { Health::Yellow },
         if broken_indexes.is_empty() { Health::Green } else { Health::Red },
     ];
@@ -73,6 +77,12 @@ async fn gather_groups(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>
         group: report.flatten(),
         versions: stores.get(&member.id()).map(|report| report.versions),
         disk: None,
+        zone: map.roster.get(&member.id()).and_then(|node| node.site.zone.clone()),
+        state: picture.state(member.id()),
+        replicas: map
+            .roster
+            .contains_key(&member.id())
+            .then(|| map.replicas_on(member.id()) as u64),
     };
     let store =
         |store| member(store, stores.get(&store.id()).map(|report| Some(report.group.clone())));
@@ -84,6 +94,13 @@ async fn gather_groups(network: &Network, map: &watch::Receiver<Arc<ClusterMap>>
         stores: cluster.stores.iter().map(store).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
         indexes,
+        moves: map
+            .moves
+            .iter()
+            .map(|(&subject, each)| picture.moving(subject, each.stage))
+            .collect(),
+        settled: all_know_the_map
+            && placement::is_settled(&map, &Survey::new(&nodes, &Survey::default())),
         broken_indexes,
         snapshots: leader.map(|leader| leader.snapshots.clone()).unwrap_or_default(),
         cleanup: leader.and_then(|leader| leader.cleanup.clone()),
@@ -124,22 +141,67 @@ async fn lost_indexes(network: &Network, before: &Grant, map: &ClusterMap) -> Ve
 }
 
 struct Picture<'a> {
-    cluster: &'a Cluster,
+    network: &'a Network,
+    map: &'a ClusterMap,
     nodes: &'a HashMap<MemberId, NodeReport>,
     position: Option<Position>,
 }
 
 impl Picture<'_> {
+    /// Whether every node that should be up is, and has this very map.
+    fn all_know_the_map(&self) -> bool {
+        self.map.roster.iter().all(|(id, node)| match self.nodes.get(id) {
+            Some(report) => report.map_version == self.map.version,
+            None => node.is_away || node.duty != Duty::Serving,
+        })
+    }
+
+    fn state(&self, id: MemberId) -> Option<NodeState> {
+        let node = self.map.roster.get(&id)?;
+        Some(match node.duty {
+            Duty::Serving if node.is_away => NodeState::Away,
+            Duty::Serving => NodeState::Serving,
+            Duty::Draining if self.map.replicas_on(id) == 0 => NodeState::Drained,
+            Duty::Draining => NodeState::Draining,
+            Duty::Removing => NodeState::Removing,
+        })
+    }
+
+    fn moving(&self, subject: Subject, stage: Stage) -> MoveStatus {
+        let (stage, from, to) = match stage {
+            Stage::Copying { to, from } => ("copying", from, Some(to)),
+            Stage::Switching(from) => ("switching", Some(from), None),
+            Stage::Retiring(from) => ("retiring", Some(from), None),
+        };
+        let shard = if let Subject::Shard(shard) = subject { Some(shard) } else { None };
+        let layout = shard.and_then(|shard| self.map.layouts.get(&shard.generation));
+        MoveStatus {
+            index: layout.map(|layout| layout.definition.name.clone()),
+            shard: shard.map(|shard| shard.number),
+            stage: stage.into(),
+            from: from.map(|node| self.network.name_of(node)),
+            to: to.map(|node| self.network.name_of(node)),
+        }
+    }
+
+    /// A replica that is coming, going or yet to be made is not one that is caught up and voting.
+    fn placing_health(&self, subject: Subject) -> Health {
+        let is_placed =
+            self.map.stage(subject).is_none() && !placement::lacks_copies(self.map, subject);
+        if is_placed { Health::Green } else { Health::Yellow }
+    }
+
     fn index(&self, layout: &Layout) -> IndexStatus {
         IndexStatus {
             name: layout.definition.name.clone(),
             generation: layout.generation,
-            shards: layout.iter().map(|(shard, holders)| self.shard(shard, holders)).collect(),
+            shards: layout.iter().map(|(shard, _)| self.shard(shard)).collect(),
         }
     }
 
-    fn shard(&self, shard: ShardId, holders: &[MemberId]) -> ShardStatus {
-        let replicas: Vec<_> = holders.iter().map(|&node| self.replica(shard, node)).collect();
+    fn shard(&self, shard: ShardId) -> ShardStatus {
+        let hosts = self.map.hosts(Subject::Shard(shard));
+        let replicas: Vec<_> = hosts.into_iter().map(|node| self.replica(shard, node)).collect();
         let group =
             |replica: &ReplicaStatus| replica.report.as_ref().map(|report| report.group.clone());
         let is_current = |replica: &ReplicaStatus| {
@@ -150,7 +212,9 @@ impl Picture<'_> {
         let leader = leaders.max_by_key(|replica| group(replica).map(|group| group.term));
         ShardStatus {
             number: shard.number,
-            health: group_health(&replicas.iter().map(group).collect::<Vec<_>>()).min(currency),
+            health: group_health(&replicas.iter().map(group).collect::<Vec<_>>())
+                .min(currency)
+                .min(self.placing_health(Subject::Shard(shard))),
             leader: leader.map(|replica| replica.node.clone()),
             replicas,
         }
@@ -161,7 +225,7 @@ impl Picture<'_> {
         let report = reports.into_iter().find(|report| report.shard == shard).cloned();
         let lag = self.position.zip(report.as_ref());
         let lag = lag.map(|(position, report)| position.0.saturating_sub(report.position.0));
-        ReplicaStatus { node: self.cluster.name_of(node), lag, report }
+        ReplicaStatus { node: self.network.name_of(node), lag, report }
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Cluster {
     /// Tells this cluster's processes and folders from another's.
     pub name: String,
-    /// The search nodes.
+    /// The search nodes of a new cluster. Later they are only where to look for the map's roster.
     pub nodes: Vec<Member>,
     /// The replicas of the database, or whatever embeds its link.
     pub stores: Vec<Member>,
@@ -53,19 +53,6 @@ impl Cluster {
     /// The nodes, then the stores.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.nodes.iter().chain(&self.stores)
-    }
-
-    /// The name of the member `id`, for people to read.
-    pub fn name_of(&self, id: MemberId) -> String {
-        let member = self.members().find(|member| member.id() == id);
-        member.map_or_else(|| id.to_string(), |member| member.name.clone())
-    }
-
-    /// The nodes that replicate the cluster's map: the first five by name.
-    pub fn map_members(&self) -> Vec<MemberId> {
-        let mut nodes: Vec<&Member> = self.nodes.iter().collect();
-        nodes.sort_by_key(|node| &node.name);
-        nodes.into_iter().take(5).map(Member::id).collect()
     }
 
     /// Says what is wrong with the list of members, if anything is.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, Member, read_summed, write_atomically, write_summed};
+use crate::{Cluster, read_summed, write_atomically, write_summed};
 
 /// The version of the folder's layout.
 const FORMAT: u32 = 5;
@@ -37,8 +37,7 @@ struct Identity {
     format: u32,
     cluster: String,
     member: String,
-    /// Raft's majorities are counted among these, so a restart must not change them.
-    nodes: Vec<String>,
+    /// For a store, all of them: its majorities are counted among these, so they must not change.
     stores: Vec<String>,
 }
 
@@ -112,17 +111,13 @@ fn expect_empty(path: &Path) -> io::Result<()> {
 
 impl Identity {
     fn new(cluster: &Cluster, member: &str) -> Self {
-        let names = |members: &[Member]| {
-            let mut names: Vec<String> = members.iter().map(|m| m.name.clone()).collect();
-            names.sort();
-            names
-        };
+        let mut stores: Vec<String> = cluster.stores.iter().map(|m| m.name.clone()).collect();
+        stores.sort();
         Identity {
             format: FORMAT,
             cluster: cluster.name.clone(),
             member: member.into(),
-            nodes: names(&cluster.nodes),
-            stores: names(&cluster.stores),
+            stores: if stores.iter().any(|store| store == member) { stores } else { Vec::new() },
         }
     }
 
@@ -148,11 +143,10 @@ impl Identity {
                 found.member, found.cluster, self.member, self.cluster
             ));
         }
-        if (&found.nodes, &found.stores) != (&self.nodes, &self.stores) {
+        if found.stores != self.stores {
             return Err(format!(
-                "its cluster was made with the nodes {} and the stores {}; \
-                 addresses may change, but members may not",
-                found.nodes.join(", "),
+                "its cluster was made with the stores {}; \
+                 their addresses may change, but the stores may not",
                 found.stores.join(", ")
             ));
         }
@@ -163,10 +157,11 @@ impl Identity {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Member;
 
-    fn cluster(name: &str, nodes: &[&str]) -> Cluster {
+    fn cluster(name: &str, stores: &[&str]) -> Cluster {
         let member = |name: &&str| Member { name: name.to_string(), address: String::new() };
-        Cluster { name: name.into(), nodes: nodes.iter().map(member).collect(), stores: vec![] }
+        Cluster { name: name.into(), nodes: vec![], stores: stores.iter().map(member).collect() }
     }
 
     fn refusal(path: &Path, cluster: &Cluster, name: &str) -> String {
@@ -183,7 +178,7 @@ mod tests {
 
         assert!(refusal(path, &ours, "b").contains("belongs to a"));
         assert!(refusal(path, &cluster("bank", &["a", "b"]), "a").contains("cluster shop"));
-        assert!(refusal(path, &cluster("shop", &["a"]), "a").contains("members may not"));
+        assert!(refusal(path, &cluster("shop", &["a"]), "a").contains("stores may not"));
         Folder::claim(path, &cluster("shop", &["b", "a"]), "a").unwrap();
     }
 

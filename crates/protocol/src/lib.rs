@@ -1,17 +1,20 @@
 //! How processes find and talk to one another.
 //!
-//! A [`Cluster`] names its members, and each member owns a [`Folder`]. The transport carries typed
-//! requests and messages between them. [`to_node`] and [`to_database`] are everything that the
+//! A [`Cluster`] names the members to start from, a [`directory`] finds the rest, and each owns a
+//! [`Folder`]. The transport carries typed requests and messages between them.
+//! [`to_node`] and [`to_database`] are everything that the
 //! cluster and a database say to each other: whatever speaks them can take the stand-in's place.
 
 mod canvass;
 mod cluster;
+pub mod directory;
 mod files;
 mod folder;
 mod grant;
 pub mod map;
 mod map_copy;
 mod membership;
+pub mod record;
 pub mod status;
 pub mod to_database;
 pub mod to_node;

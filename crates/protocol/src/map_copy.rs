@@ -1,14 +1,17 @@
 //! A process's copy of the cluster's map, which only ever moves forward.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::Network;
-use crate::map::ClusterMap;
+use crate::map::{ClusterMap, Rank};
 use crate::to_node::{LONG_POLL, WatchMap};
+use crate::{Member, MemberId, Network};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -38,19 +41,36 @@ impl MapCopy {
         });
     }
 
-    /// Keeps up with whichever of the map's members knows most. It never ends.
+    /// Keeps up with whichever of the map's keepers knows most. It never ends.
+    ///
+    /// All the keepers that an old copy names may have gone, so each other node has a turn as well.
     pub async fn follow(&self, network: &Network) {
-        let follow_one = |member| async move {
-            loop {
-                let request = WatchMap { after: self.get().rank() };
-                match timeout(2 * LONG_POLL, network.call(member, &request)).await {
-                    Ok(Ok(Some(map))) => self.offer(map),
-                    Ok(Ok(None)) => {}
-                    _ => sleep(RETRY_PAUSE).await,
-                }
-            }
-        };
-        let members = network.cluster().map_members();
-        futures::future::join_all(members.into_iter().map(follow_one)).await;
+        for turn in 0_usize.. {
+            let (held, nodes) = (self.get(), network.nodes());
+            let mut sources: Vec<_> = match held.is_blank() {
+                true => nodes.iter().map(Member::id).collect(),
+                false => held.keepers.clone(),
+            };
+            let other = turn.checked_rem(nodes.len()).map(|at| nodes[at].id());
+            sources.extend(other.filter(|other| !sources.contains(other)));
+
+            let ask = |node| later_map(network, node, held.rank());
+            let asking = async {
+                let mut calls: FuturesUnordered<_> = sources.into_iter().map(ask).collect();
+                let Some(map) = calls.next().await else { return pending().await };
+                self.offer(map);
+            };
+            let _ = timeout(LONG_POLL, asking).await;
+        }
+    }
+}
+
+/// Asks `node` until it has a map that is later than `after`.
+async fn later_map(network: &Network, node: MemberId, after: Rank) -> Arc<ClusterMap> {
+    loop {
+        match network.call(node, &WatchMap { after }).await {
+            Ok(Some(map)) => return map,
+            Ok(None) | Err(_) => sleep(RETRY_PAUSE).await,
+        }
     }
 }

@@ -22,6 +22,10 @@ pub struct ClusterStatus {
     pub nodes: Vec<MemberStatus>,
     /// The generations in the map, those being built among them.
     pub indexes: Vec<IndexStatus>,
+    /// The replicas that are on their way to or from a node.
+    pub moves: Vec<MoveStatus>,
+    /// Whether no move is under way or due.
+    pub settled: bool,
     /// The indexes that the nodes have lost, or that no longer match their tables.
     pub broken_indexes: Vec<String>,
     /// The snapshots that the database holds open.
@@ -60,6 +64,46 @@ pub struct MemberStatus {
     pub versions: Option<Versions>,
     /// How its disk is, if it said.
     pub disk: Option<DiskReport>,
+    /// For a node, its zone, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
+    /// For a node, how it stands in the roster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state: Option<NodeState>,
+    /// For a node, how many replicas the map gives it, its own among them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replicas: Option<u64>,
+}
+
+/// How a node stands in the roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// It takes its share of the replicas.
+    Serving,
+    /// It is handing them over.
+    Draining,
+    /// It has none left, and may be switched off.
+    Drained,
+    /// It has been silent for so long that its replicas are made again elsewhere.
+    Away,
+    /// The same, by an operator's word, and then it leaves the roster.
+    Removing,
+}
+
+/// A move that is under way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MoveStatus {
+    /// The index, unless it is a replica of the map that moves.
+    pub index: Option<String>,
+    /// The shard's number, likewise.
+    pub shard: Option<u16>,
+    /// `copying`, `switching` or `retiring`.
+    pub stage: String,
+    /// The node that will lose a replica, if one will.
+    pub from: Option<String>,
+    /// The node that is gaining one, until it has.
+    pub to: Option<String>,
 }
 
 /// What a process says of its disk.

@@ -25,6 +25,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use snapdex_consensus::Options;
 use snapdex_disk::Disk;
+use snapdex_protocol::directory::Directory;
 use snapdex_protocol::upkeep::Vouch;
 use snapdex_protocol::{Cluster, Folder, Member, Network, Router, bind};
 use tokio::net::TcpListener;
@@ -70,19 +71,24 @@ async fn serve(
     sql_listener: TcpListener,
 ) -> Result<()> {
     let network = Network::new(cluster);
+    let directory = Directory::open(folder.path(), network.clone());
     // A change of leader ends every session, so the lead is never moved for tidiness.
     let options = Options { return_to_preferred: false, ..Options::default() };
     let consensus = disk.open_log(&network, options).await?;
     let (replica, applying) = Replica::join(folder.path(), disk, &consensus, cluster).await?;
     let rationing = room::ration(disk.clone(), replica.clone(), network.clone());
     let store = Arc::new(Store::new(member.id(), replica, network));
-    let router = snapdex_link::routes(consensus.routes(Router::of(member.id())), store.clone());
+    let router = snapdex_link::routes(
+        consensus.routes(directory.routes(Router::of(member.id()), None)),
+        store.clone(),
+    );
     let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
     let router = disk.routes(router);
     tracing::info!("{} serves SQL on {}", member.name, sql_listener.local_addr()?);
 
     let mut parts = tokio::task::JoinSet::new();
     parts.spawn(router.serve(peer_listener, cluster));
+    parts.spawn(directory.run());
     parts.spawn(snapdex_sql::serve(sql_listener, store.clone()));
     parts.spawn(rationing);
     parts.spawn(store.clone().keep_clean());

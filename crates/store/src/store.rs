@@ -86,7 +86,7 @@ impl Store {
         SqlState::CANNOT_CONNECT_NOW.because(match leader {
             Some(leader) if leader == self.me => "this store is taking over; try again".into(),
             Some(leader) => {
-                let name = self.network.cluster().name_of(leader);
+                let name = self.network.name_of(leader);
                 format!("this store does not lead the database; connect to {name}")
             }
             None => "the stores have no leader just now; try again".into(),

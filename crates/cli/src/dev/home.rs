@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::Arguments;
@@ -29,6 +29,7 @@ pub struct Shape {
     pub cluster: String,
     pub nodes: u16,
     pub stores: u16,
+    pub zones: Option<u16>,
     pub port: u16,
     pub demo: Option<Demo>,
 }
@@ -90,26 +91,32 @@ impl Shape {
             cluster: format!("dev-{:08x}", rand::random::<u32>()),
             nodes: arguments.nodes.unwrap_or(3),
             stores: arguments.stores.unwrap_or(3),
+            zones: arguments.zones,
             port: arguments.port.unwrap_or(9200),
             demo: None,
         }
     }
 
-    /// The saved shape. Its ports may move, but its members are fixed.
+    /// The saved shape. Its ports and zones may change, and it may gain nodes.
     fn resume(saved: &[u8], arguments: &Arguments) -> Result<Shape> {
         let shape: Shape = serde_json::from_slice(saved)
             .with_context(|| format!("its {SHAPE} is damaged, or of another release"))?;
-        for (flag, asked, saved) in [
-            ("--nodes", arguments.nodes, shape.nodes),
-            ("--stores", arguments.stores, shape.stores),
-        ] {
-            if asked.is_some_and(|asked| asked != saved) {
-                bail!(
-                    "its cluster was made with {flag} {saved}, which cannot change; \
-                     leave out {flag} to resume it, or give another --dir"
-                );
-            }
-        }
-        Ok(Shape { port: arguments.port.unwrap_or(shape.port), ..shape })
+        let Shape { nodes, stores, .. } = shape;
+        ensure!(
+            arguments.stores.is_none_or(|asked| asked == stores),
+            "its cluster was made with --stores {stores}, which cannot change; \
+             leave out --stores to resume it, or give another --dir"
+        );
+        ensure!(
+            arguments.nodes.is_none_or(|asked| asked >= nodes),
+            "its cluster has --nodes {nodes}, which can only grow; leave out --nodes to resume it, \
+             and use `snapdex drain` to empty a node"
+        );
+        Ok(Shape {
+            nodes: arguments.nodes.unwrap_or(nodes),
+            zones: arguments.zones.or(shape.zones),
+            port: arguments.port.unwrap_or(shape.port),
+            ..shape
+        })
     }
 }

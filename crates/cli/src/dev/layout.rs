@@ -26,6 +26,7 @@ struct Place {
     name: String,
     clients: String,
     peers: String,
+    zone: Option<String>,
 }
 
 /// The processes to start, with no pids yet.
@@ -51,7 +52,8 @@ pub fn plan(home: &Home) -> Result<Manifest> {
         let dir = home.path().join(&place.name);
         let own =
             [&binary, verb, "--name", &place.name, "--dir", &text(&dir)?, clients, &place.clients];
-        let command = own.into_iter().chain(cluster).map(String::from).collect();
+        let zone = place.zone.iter().flat_map(|zone| ["--zone", zone]);
+        let command = own.into_iter().chain(zone).chain(cluster).map(String::from).collect();
         Ok(Process { name: place.name.clone(), role, pid: 0, dir, command })
     };
     let stores = stores.iter().map(|at| process(at, Role::Store { sql: at.clients.clone() }));
@@ -61,7 +63,7 @@ pub fn plan(home: &Home) -> Result<Manifest> {
 
 /// Fails if any port is taken, so that no process is started only to be stopped again.
 pub async fn expect_free_ports(shape: &Shape) -> Result<()> {
-    for Place { name, clients, peers } in nodes(shape).into_iter().chain(stores(shape)) {
+    for Place { name, clients, peers, .. } in nodes(shape).into_iter().chain(stores(shape)) {
         for address in [clients, peers] {
             retry(PORT_PATIENCE, || TcpListener::bind(&address)).await.map_err(|error| {
                 anyhow!(
@@ -75,7 +77,9 @@ pub async fn expect_free_ports(shape: &Shape) -> Result<()> {
 }
 
 fn nodes(shape: &Shape) -> Vec<Place> {
-    places("node", shape.nodes, shape.port, shape.port + 200)
+    let zone = |at: u16| Some(format!("zone-{}", at.checked_rem(shape.zones?)? + 1));
+    let nodes = places("node", shape.nodes, shape.port, shape.port + 200);
+    nodes.into_iter().zip(0..).map(|(place, at)| Place { zone: zone(at), ..place }).collect()
 }
 
 fn stores(shape: &Shape) -> Vec<Place> {
@@ -87,6 +91,7 @@ fn places(kind: &str, count: u16, client_port: u16, peer_port: u16) -> Vec<Place
         name: format!("{kind}-{}", at + 1),
         clients: format!("127.0.0.1:{}", client_port + at),
         peers: format!("127.0.0.1:{}", peer_port + at),
+        zone: None,
     };
     (0..count).map(place).collect()
 }

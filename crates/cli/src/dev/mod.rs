@@ -45,12 +45,15 @@ pub struct Arguments {
     /// Where the cluster keeps its data and logs
     #[arg(long, value_name = "PATH", default_value = DEFAULT_DIR)]
     dir: PathBuf,
-    /// Search nodes [default: 3, or as before]
+    /// Search nodes. More than before adds to the cluster [default: 3, or as before]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(layout::NODES))]
     nodes: Option<u16>,
     /// Replicas of the database [default: 3, or as before]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(layout::STORES))]
     stores: Option<u16>,
+    /// Deal the nodes in turn to this many zones [default: none, or as before]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(layout::NODES))]
+    zones: Option<u16>,
     /// Every listener takes a loopback port from P to P+499 [default: 9200, or as before]
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(layout::FIRST_PORTS))]
     port: Option<u16>,
@@ -144,6 +147,8 @@ async fn check_ready(client: &Client) -> Result<()> {
         let details = format!("snapdex status --http {}", client.nodes[0]);
         return Err(anyhow!("health is {}; `{details}` shows why", health["status"]));
     }
+    let enrolled = health["number_of_nodes"].as_u64().unwrap_or(0);
+    ensure!(enrolled >= client.nodes.len() as u64, "only {enrolled} nodes have joined");
     client.session().await?;
     Ok(())
 }

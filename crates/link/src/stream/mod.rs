@@ -18,6 +18,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use snapdex_mvcc::{Change, Incarnation, Serial, ShardId};
+use snapdex_protocol::map::Subject;
 use snapdex_protocol::to_node::Append;
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::{Notify, watch};
@@ -165,10 +166,10 @@ impl Stream {
 
     async fn deliver(&self, incarnation: Incarnation, nodes: &Nodes) -> State {
         let layout = nodes.layout(self.shard.generation).await;
-        let Some(members) = layout.shards.get(usize::from(self.shard.number)) else {
+        if usize::from(self.shard.number) >= layout.shards.len() {
             return State::Lost;
-        };
-        let leader = &Leader::among(members.clone());
+        }
+        let leader = &Leader::of(Subject::Shard(self.shard));
         let mut window = Window::new(incarnation, self.capacity_bytes);
         let mut calls = FuturesUnordered::new();
         self.stirred_until(|due| due != Due::Never).await;
@@ -176,7 +177,7 @@ impl Stream {
         loop {
             while let Some((batch, receipt)) = window.send() {
                 let append = Append { shard: self.shard, batch };
-                calls.push(async move { (receipt, leader.call(&nodes.network, &append).await) });
+                calls.push(async move { (receipt, leader.call(nodes, &append).await) });
             }
             let (receipt, applied) = tokio::select! {
                 biased;

@@ -11,7 +11,7 @@ use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{Grant, Lease, Refusal, Terms};
 use snapdex_protocol::to_node::{Append, Applied, NotLeader, WatchMap};
 use snapdex_protocol::upkeep::Cleaned;
-use snapdex_protocol::{Cluster, Member, Network, Router, bind};
+use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, bind};
 use snapdex_schema::{
     Field, FieldType, IndexDefinition, Key, KeyType, Mapping, Result, Row, Value,
 };
@@ -51,11 +51,17 @@ impl Stage {
             generation,
             definition: definition.clone(),
             start: Position(0),
-            shards: vec![cluster.map_members(); shards.into()],
+            shards: vec![NODES.map(MemberId::of).to_vec(); shards.into()],
             witnesses: vec![],
         };
         let layouts = [(generation, Arc::new(layout))].into();
-        let map = Arc::new(ClusterMap { version: 1, latest: generation, layouts });
+        let map = Arc::new(ClusterMap {
+            version: 1,
+            latest: generation,
+            layouts,
+            keepers: NODES.map(MemberId::of).into(),
+            ..ClusterMap::default()
+        });
         let (delivered, deliveries) = mpsc::channel(1);
         for (name, listener) in listeners {
             tokio::spawn(node(name, &map, delivered.clone()).serve(listener, &cluster));

@@ -61,15 +61,18 @@ pub async fn health(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
             .map_err(|_| ErrorKind::Invalid.because("[wait_for_status] is green, yellow or red"))?,
         None => Health::Red,
     };
+    let wants_rest = call.take("wait_for_no_relocating_shards").is_some_and(|flag| flag != "false");
     call.expect_no_more()?;
+    let will_do =
+        |status: &ClusterStatus| status.health >= wanted && (status.settled || !wants_rest);
     let status = loop {
-        let status = gather(&node.coordinator.network, &node.coordinator.map).await;
-        if status.health >= wanted || deadline.has_passed() {
+        let status = gather(&node.directory, node.coordinator.me).await;
+        if will_do(&status) || deadline.has_passed() {
             break status;
         }
         sleep(HEALTH_INTERVAL).await;
     };
-    let timed_out = status.health < wanted;
+    let timed_out = !will_do(&status);
     let mut response = call.reply(health_json(&status, timed_out).to_string())?;
     if timed_out {
         *response.status_mut() = StatusCode::REQUEST_TIMEOUT;
@@ -95,7 +98,7 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
         "number_of_data_nodes": nodes,
         "active_primary_shards": shards().filter(|shard| shard.leader.is_some()).count(),
         "active_shards": active,
-        "relocating_shards": 0,
+        "relocating_shards": status.moves.iter().filter(|each| each.index.is_some()).count(),
         "initializing_shards": open - active,
         "unassigned_shards": replicas - open,
         "disk_troubles": troubles,
@@ -104,7 +107,7 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
 
 pub async fn status(State(node): State<Arc<Node>>, call: Call) -> Reply {
     call.expect_no_more()?;
-    let status = gather(&node.coordinator.network, &node.coordinator.map).await;
+    let status = gather(&node.directory, node.coordinator.me).await;
     call.reply(json!(status).to_string())
 }
 

@@ -2,6 +2,7 @@
 
 mod call;
 mod cluster;
+mod nodes;
 mod pins;
 mod search;
 mod upkeep;
@@ -12,7 +13,7 @@ use axum::Router;
 use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::{Html, Response};
-use axum::routing::{delete, get, head, post};
+use axum::routing::{delete, get, head, post, put};
 use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
 use tower_http::decompression::RequestDecompressionLayer;
@@ -32,6 +33,9 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> std::io::Result<()
         .route("/_pins", get(pins::list))
         .route("/_pins/{id}", delete(pins::release))
         .route("/_cleanup", post(upkeep::clean_up).put(upkeep::set_cleanup))
+        .route("/_nodes/{name}", delete(nodes::remove))
+        .route("/_nodes/{name}/drain", put(nodes::drain).delete(nodes::undrain))
+        .route("/_placement", get(nodes::settings).put(nodes::settings))
         .route("/_vouch", post(upkeep::vouch))
         .route("/", get(cluster::welcome))
         .route("/{index}", head(cluster::exists))

@@ -30,7 +30,7 @@ pub async fn clean_up(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
         true => None,
         false => Some(deadline.database(node.coordinator.database.settle_horizon()).await?),
     };
-    let (mut busy, mut absent) = (members(network.cluster()), Vec::new());
+    let (mut busy, mut absent) = (members(&node.directory.cluster()), Vec::new());
     loop {
         let request = CleanUp { through: through.take() };
         let replies = network.survey(&busy, &request, CLEANUP_ROUND + PATIENCE).await;
@@ -66,7 +66,7 @@ pub async fn set_cleanup(State(node): State<Arc<Node>>, mut call: Call) -> Reply
 pub async fn vouch(State(node): State<Arc<Node>>, call: Call) -> Reply {
     call.expect_no_more()?;
     let network = &node.coordinator.network;
-    let (cluster, report) = (network.cluster(), Report::default());
+    let (cluster, report) = (&node.directory.cluster(), Report::default());
     let members = members(cluster);
     let (stores, nodes) = tokio::join!(
         network.survey(&cluster.stores, &Describe, PATIENCE),

@@ -1,199 +1,152 @@
 //! The Raft group that holds the cluster's map.
 //!
-//! Its log is a list of generations added and dropped. The leader places a new generation before it
-//! proposes it, so applying an entry decides nothing. The map is small and changes rarely, and is
-//! simply written whole after each change.
+//! The map is small and changes rarely, so each entry of the log is a whole new map, and applying one
+//! decides nothing. The leader makes one change at a time, to the latest map that it knows. If every
+//! keeper has lost its disk, that may be a copy from some other node, and so the group takes it up.
+//!
+//! The map names its own keepers. A node joins the group and leaves it as its copy says, just as it
+//! does with shards, and the first copy of all is made outside the group (`founding.rs`).
 
-mod placement;
+mod applier;
+mod edits;
+mod founding;
+mod joining;
+mod steward;
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use serde::{Deserialize, Serialize};
-use snapdex_consensus::{Consensus, Entry, Event, Events, Group, GroupId, Origin};
+use anyhow::Result;
+use parking_lot::RwLock;
+use snapdex_consensus::{Consensus, Group, GroupId};
 use snapdex_disk::Disk;
-use snapdex_mvcc::Generation;
-use snapdex_protocol::map::{ClusterMap, Layout};
+use snapdex_protocol::directory::Directory;
+use snapdex_protocol::map::{ClusterMap, Subject};
 use snapdex_protocol::status::GroupReport;
-use snapdex_protocol::to_node::{ChangeMap, NotLeader, Report};
-use snapdex_protocol::{MapCopy, Network, read_summed, write_summed};
-use tokio::sync::watch;
+use snapdex_protocol::to_node::NotLeader;
+use snapdex_protocol::{MapCopy, MemberId, Network};
+use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
-use tokio::time::timeout;
 
+use self::applier::Applier;
+pub use self::edits::ChangeRoster;
+pub use self::founding::found_if_new;
+pub use self::joining::{ask_leader, introduced, stay_enrolled};
 use crate::group;
 
 const GROUP: GroupId = GroupId(1);
-const FILE: &str = "map";
-const CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a node may take to show that it is up, if it is to be given new shards.
-const ROLL_CALL: Duration = Duration::from_secs(1);
 
-#[derive(Serialize, Deserialize)]
-enum Edit {
-    Add(Box<Layout>),
-    Drop(Vec<Generation>),
+/// This node's part in keeping the map, whenever it has one.
+pub struct Keeper {
+    me: MemberId,
+    dir: PathBuf,
+    disk: Disk,
+    consensus: Consensus,
+    directory: Directory,
+    member: RwLock<Option<Arc<MapMember>>>,
 }
 
-/// This node's part in the map's group.
+/// A member of the map's group.
 pub struct MapMember {
     group: Group,
     network: Network,
     copy: MapCopy,
     applied: watch::Receiver<u64>,
+    /// Held from reading the map until the next has been applied.
+    editing: Mutex<()>,
 }
 
-/// What the member's file holds.
-#[derive(Default, Serialize, Deserialize)]
-struct Saved {
-    applied: u64,
-    map: ClusterMap,
+impl Keeper {
+    pub fn new(
+        dir: &Path,
+        me: MemberId,
+        disk: Disk,
+        consensus: Consensus,
+        directory: Directory,
+    ) -> Self {
+        Keeper { me, dir: dir.into(), disk, consensus, directory, member: RwLock::default() }
+    }
+
+    /// This node's member of the group, if it has one now.
+    pub fn member(&self) -> Result<Arc<MapMember>, NotLeader> {
+        self.member.read().clone().ok_or_else(NotLeader::default)
+    }
+
+    pub async fn report(&self) -> Option<GroupReport> {
+        Some(self.member().ok()?.group.report().await)
+    }
+
+    /// Joins and leaves the group as the map says. It ends only on an error.
+    pub async fn follow(&self) -> Result<()> {
+        let mut maps = self.directory.saved.subscribe();
+        let is_mine = |map: &Arc<ClusterMap>| map.hosts(Subject::Map).contains(&self.me);
+        let mut map = maps.wait_for(|map| !map.is_blank()).await?.clone();
+        loop {
+            if is_mine(&map) {
+                self.keep(&map).await?;
+            }
+            self.consensus.remove(GROUP);
+            Applier::delete(&self.dir)?;
+            map = maps.wait_for(is_mine).await?.clone();
+        }
+    }
+
+    /// Runs a member of the group, until the map says that this node has none.
+    async fn keep(&self, map: &ClusterMap) -> Result<()> {
+        let has_peers = map.keepers != [self.me];
+        let applier = Applier::open(&self.dir, &self.disk, self.directory.map.clone(), has_peers)?;
+        let (applied, origin) = (applier.subscribe(), group::origin(map, Subject::Map));
+        let (group, events) = block_in_place(|| {
+            self.consensus.join(GROUP, &map.aim(Subject::Map), *applied.borrow(), origin)
+        })?;
+        let member = Arc::new(MapMember {
+            group: group.clone(),
+            network: self.directory.network.clone(),
+            copy: self.directory.map.clone(),
+            applied,
+            editing: Mutex::default(),
+        });
+        *self.member.write() = Some(member.clone());
+        let maps = self.directory.saved.subscribe();
+        let outcome = tokio::select! {
+            outcome = applier.run(&group, events) => outcome,
+            () = steward::run(&member, self.me) => Ok(()),
+            () = group::aim_while_hosted(&group, Subject::Map, self.me, maps) => Ok(()),
+        };
+        *self.member.write() = None;
+        outcome
+    }
 }
 
 impl MapMember {
-    /// Joins the group. The future applies its log, and ends only on an error.
-    pub fn join(
-        dir: &Path,
-        disk: &Disk,
-        consensus: &Consensus,
-        network: Network,
-        copy: MapCopy,
-    ) -> Result<(MapMember, impl Future<Output = Result<()>> + use<>)> {
-        let path = dir.join(FILE);
-        let members = network.cluster().map_members();
-        let saved = Saved::open(&path, disk, members.len() > 1)?;
-        let (group, events) = consensus.join(GROUP, &members, saved.applied, Origin::Unknown)?;
-        let applied = watch::Sender::new(saved.applied);
-        let member = MapMember {
-            group: group.clone(),
-            network,
-            copy: copy.clone(),
-            applied: applied.subscribe(),
-        };
-        Ok((member, Applier { path, disk: disk.clone(), saved, group, copy, applied }.run(events)))
-    }
+    /// Has `change` make the next map, if this node leads. Returns what that said, and the map as it
+    /// then is.
+    async fn edit<T>(
+        &self,
+        change: impl FnOnce(&mut ClusterMap) -> T,
+    ) -> Result<(T, Arc<ClusterMap>), NotLeader> {
+        let _editing = self.editing.lock().await;
+        let confirmed = self.group.confirm().await.map_err(|_| self.not_leader())?;
+        self.wait_until_applied(confirmed.index).await?;
 
-    /// Makes a change, if this node leads the group.
-    pub async fn change(&self, change: ChangeMap) -> Result<Arc<ClusterMap>, NotLeader> {
-        let edit = match change {
-            ChangeMap::Drop(generations) => Edit::Drop(generations),
-            ChangeMap::Add { generation, definition, start } => {
-                self.group.confirm().await.map_err(|_| group::not_leader(&self.group))?;
-                let nodes = &self.network.cluster().nodes;
-                let roll_call = Report::default();
-                let up = self.network.survey(nodes, &roll_call, ROLL_CALL).await;
-                let turn = self.copy.get().version as usize;
-                let shards = placement::place(&definition, nodes, |id| up.contains_key(&id), turn);
-                let witnesses = up.values().map(|report| report.boot).collect();
-                Edit::Add(Box::new(Layout { generation, definition, start, shards, witnesses }))
-            }
-        };
-        let edit = postcard::to_stdvec(&edit).expect("plain data always encodes");
-        let index = group::propose(&self.group, edit.into()).await?;
-        let _ = self.applied.clone().wait_for(|applied| *applied >= index).await;
-        Ok(self.copy.get())
-    }
-
-    pub async fn report(&self) -> GroupReport {
-        self.group.report().await
-    }
-}
-
-struct Applier {
-    path: PathBuf,
-    disk: Disk,
-    saved: Saved,
-    group: Group,
-    copy: MapCopy,
-    applied: watch::Sender<u64>,
-}
-
-impl Applier {
-    async fn run(mut self, mut events: Events) -> Result<()> {
-        self.save()?;
-        loop {
-            let Ok(event) = timeout(CHECK_INTERVAL, events.next()).await else {
-                self.mend()?;
-                continue;
-            };
-            match event.context("the map's Raft group has stopped")? {
-                Event::Committed(entries) => {
-                    entries.iter().for_each(|entry| self.saved.apply(entry));
-                    self.save()?;
-                }
-                Event::Export(export) => {
-                    self.mend()?;
-                    export.provide(self.saved.applied, std::slice::from_ref(&self.path));
-                }
-                Event::Import(import) => {
-                    let Ok(fetched) = Saved::read(&import.dir.join(FILE)) else { continue };
-                    if fetched.applied > self.saved.applied {
-                        self.saved = fetched;
-                        self.save()?;
-                    }
-                    import.done();
-                }
-            }
+        let before = self.copy.get();
+        let unchanged = ClusterMap { version: before.version + 1, ..ClusterMap::clone(&before) };
+        let mut map = unchanged.clone();
+        let outcome = block_in_place(|| change(&mut map));
+        if map != unchanged {
+            let entry = postcard::to_stdvec(&map).expect("plain data always encodes");
+            let proposed = self.group.propose(entry.into(), Some(confirmed.term)).await;
+            self.wait_until_applied(proposed.map_err(|_| self.not_leader())?).await?;
         }
+        Ok((outcome, self.copy.get()))
     }
 
-    /// Writes the file again if it has been damaged.
-    fn mend(&self) -> Result<()> {
-        let Err(error) = block_in_place(|| Saved::read(&self.path)) else { return Ok(()) };
-        self.disk.note_damage(&format!("{} is damaged: {error}", self.path.display()));
-        self.save()
+    async fn wait_until_applied(&self, index: u64) -> Result<(), NotLeader> {
+        let mut applied = self.applied.clone();
+        applied.wait_for(|&applied| applied >= index).await.map(drop).map_err(|_| self.not_leader())
     }
 
-    fn save(&self) -> Result<()> {
-        block_in_place(|| self.saved.write(&self.path))?;
-        self.group.checkpointed(self.saved.applied);
-        self.copy.offer(Arc::new(self.saved.map.clone()));
-        self.applied.send_replace(self.saved.applied);
-        Ok(())
-    }
-}
-
-impl Saved {
-    fn apply(&mut self, entry: &Entry) {
-        let map = &mut self.map;
-        self.applied = entry.index;
-        match postcard::from_bytes(&entry.data) {
-            Ok(Edit::Add(layout)) if layout.generation > map.latest => {
-                map.latest = layout.generation;
-                map.layouts.insert(layout.generation, layout.into());
-            }
-            Ok(Edit::Drop(dropped)) => map.layouts.retain(|kept, _| !dropped.contains(kept)),
-            // A repeat, a request from a deposed database, or an entry of Raft's own.
-            Ok(Edit::Add(_)) | Err(_) => return,
-        }
-        map.version = entry.index;
-    }
-
-    /// What is at `path`. If that is damaged and there are peers, the map starts from nothing.
-    fn open(path: &Path, disk: &Disk, has_peers: bool) -> Result<Saved> {
-        match Saved::read(path) {
-            Ok(saved) => return Ok(saved),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Saved::default()),
-            Err(error) => disk.note_damage(&format!("{} is damaged: {error}", path.display())),
-        }
-        if !has_peers {
-            bail!(
-                "the only copy of the map is damaged; empty this folder, and run `snapdex rebuild`"
-            );
-        }
-        disk.set_aside(path)?;
-        Ok(Saved::default())
-    }
-
-    fn write(&self, path: &Path) -> Result<()> {
-        let written = write_summed(path, &postcard::to_stdvec(self)?);
-        written.with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    fn read(path: &Path) -> io::Result<Saved> {
-        postcard::from_bytes(&read_summed(path)?).map_err(io::Error::other)
+    fn not_leader(&self) -> NotLeader {
+        group::not_leader(&self.group)
     }
 }

@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::{BoxFuture, OptionFuture};
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 use snapdex_consensus::{Event, Events, Group};
 use snapdex_disk::Disk;
 use snapdex_index::{Cleanup, Done, IndexError, Job, Replica, State};
 use snapdex_mvcc::{FeedBatch, Position, ShardId};
 use snapdex_protocol::MemberId;
+use snapdex_protocol::map::{ClusterMap, Subject};
 use snapdex_protocol::status::{CleanupStatus, DiskState};
 use snapdex_protocol::to_database::FeedReply;
 use snapdex_protocol::to_node::Applied;
@@ -58,8 +59,9 @@ pub struct Driver {
     pub shard: ShardId,
     pub dir: PathBuf,
     pub mapping: Arc<Mapping>,
-    /// The other nodes that hold the shard.
-    pub peers: Vec<MemberId>,
+    pub me: MemberId,
+    /// Says which other nodes hold the shard.
+    pub map: watch::Receiver<Arc<ClusterMap>>,
     pub replica: Replica,
     pub group: Group,
     pub database: Database,
@@ -234,7 +236,9 @@ impl Driver {
     /// The group's events are taken meanwhile: commits wait for them if this replica leads, and so
     /// does the peer if it is trying to copy this one.
     async fn copy_a_peer(&mut self, trimmed: Position, events: &mut Events) -> Result<()> {
-        let Some(&peer) = self.peers.choose(&mut rand::rng()) else { return Ok(()) };
+        let holders = self.map.borrow().holders(Subject::Shard(self.shard)).to_vec();
+        let peers = holders.into_iter().filter(|&holder| holder != self.me);
+        let Some(peer) = peers.choose(&mut rand::rng()) else { return Ok(()) };
         let (shard, group) = (self.shard, self.group.clone());
         tracing::warn!("shard {shard} needs feed that is no longer kept, so it copies a peer");
         let mut fetching = pin!(group.fetch(peer));

@@ -1,8 +1,8 @@
 //! The replicas that this node holds.
 //!
 //! They follow the map: a replica is opened when the map gives it to this node, and deleted when
-//! its generation is dropped. Each runs as a task of its own, on threads apart from the network's,
-//! so that applying a huge commit delays only the searches that need it.
+//! it has been moved or its generation dropped. Each runs as a task of its own, on threads apart from
+//! the network's, so that applying a huge commit delays only the searches that need it.
 
 mod driver;
 mod feed;
@@ -15,13 +15,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
 use snapdex_consensus::{Consensus, GroupId, Origin};
 use snapdex_disk::Disk;
 use snapdex_mvcc::{Generation, ShardId};
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::{Boot, ClusterMap, Layout};
+use snapdex_protocol::map::{Boot, ClusterMap, Subject};
 use snapdex_protocol::status::CleanupStatus;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -33,6 +33,7 @@ pub use self::feed::Feed;
 pub use self::hosted::Hosted;
 use self::jobs::JobSlots;
 use crate::database::Database;
+use crate::group;
 
 /// A shard's group id is its generation, followed by this many bits of its number.
 const SHARD_BITS: u32 = 12;
@@ -104,67 +105,62 @@ impl Shards {
     /// fails for some other reason than its disk, which is the end of the node.
     pub async fn follow(
         self: &Arc<Self>,
-        mut map: watch::Receiver<Arc<ClusterMap>>,
+        mut maps: watch::Receiver<Arc<ClusterMap>>,
         runtime: &Handle,
     ) -> Result<()> {
-        let mut running: HashMap<Generation, CancellationToken> = HashMap::default();
-        let mut tasks = JoinSet::new();
+        let (mut running, mut tasks) = (HashSet::default(), JoinSet::new());
         let mut stored = self.stored();
         loop {
-            let current = map.borrow_and_update().clone();
-            for shard in stored.extract_if(.., |shard| shard.generation <= current.latest) {
-                if current.has_dropped(shard.generation) {
+            let map = maps.borrow_and_update().clone();
+            let is_mine = |shard| map.hosts(Subject::Shard(shard)).contains(&self.me);
+            self.consensus.limit_copying(map.settings.copy_bytes_per_second);
+            for shard in stored.extract_if(.., |shard| shard.generation <= map.latest) {
+                if !is_mine(shard) {
                     block_in_place(|| self.delete(shard));
                 }
             }
-            for (_, stop) in running.extract_if(|generation, _| current.has_dropped(*generation)) {
-                stop.cancel();
-            }
-            for layout in current.layouts.values() {
-                running.entry(layout.generation).or_insert_with(|| {
-                    let stop = CancellationToken::new();
-                    for (shard, _) in layout.iter().filter(|(_, nodes)| nodes.contains(&self.me)) {
-                        let host = self.clone().host(layout.clone(), shard, stop.clone());
-                        let host = self.disk.clone().outlive(host);
-                        let context = move || format!("the replica of shard {shard} failed");
-                        tasks.spawn_on(async move { host.await.with_context(context) }, runtime);
-                    }
-                    stop
-                });
+            let shards = map.layouts.values().flat_map(|layout| layout.iter());
+            for (shard, _) in shards.filter(|&(shard, _)| is_mine(shard) && running.insert(shard)) {
+                let host = self.clone().host(shard, map.clone(), maps.clone());
+                let host = self.disk.clone().outlive(host);
+                let context = move || format!("the replica of shard {shard} failed");
+                let task = async move { host.await.with_context(context).map(|()| shard) };
+                tasks.spawn_on(task, runtime);
             }
             tokio::select! {
-                changed = map.changed() => changed?,
-                Some(ended) = tasks.join_next() => ended??,
+                changed = maps.changed() => changed?,
+                Some(ended) = tasks.join_next() => drop(running.take(&ended??)),
             }
         }
     }
 
-    /// Opens a replica, runs it until its generation is dropped, and deletes it.
+    /// Opens a replica that `map` gives to this node, runs it until a later map does not, and
+    /// deletes it.
     async fn host(
         self: Arc<Self>,
-        layout: Arc<Layout>,
         shard: ShardId,
-        stop: CancellationToken,
+        map: Arc<ClusterMap>,
+        maps: watch::Receiver<Arc<ClusterMap>>,
     ) -> Result<()> {
+        let (layout, subject) = (&map.layouts[&shard.generation], Subject::Shard(shard));
         let dir = self.dir.join(shard.to_string());
         let mapping = Arc::new(layout.definition.mapping.clone());
-        let members = &layout.shards[usize::from(shard.number)];
-        let has_peers = members.len() > 1;
+        let (members, has_peers) = (map.aim(subject), map.holders(subject) != [self.me]);
         let open = || mend::open(&self.disk, &dir, shard, &mapping, layout.start, has_peers);
         let Some(replica) = block_in_place(open)? else {
-            return self.leave_shut(shard, stop).await;
+            return self.leave_shut(shard, maps).await;
         };
 
-        let origin =
-            if layout.witnesses.contains(&self.boot) { Origin::New } else { Origin::Unknown };
-        let join = || self.consensus.join(group_id(shard), members, replica.log_index(), origin);
+        let origin = self.origin(&map, shard);
+        let join = || self.consensus.join(group_id(shard), &members, replica.log_index(), origin);
         let (group, events) = match block_in_place(join) {
             Err(error @ snapdex_consensus::Error::Join { .. }) if !has_peers => {
                 self.disk.note_damage(&format!("shard {shard} is lost: {error}"));
-                return self.leave_shut(shard, stop).await;
+                return self.leave_shut(shard, maps).await;
             }
             joined => joined?,
         };
+        drop(map);
 
         let durable_position = replica.checkpoint().position;
         let published = watch::Sender::new(Published::of(&replica, durable_position, Errand::None));
@@ -178,9 +174,10 @@ impl Shards {
             shard,
             dir,
             mapping,
-            peers: members.iter().copied().filter(|&member| member != self.me).collect(),
+            me: self.me,
+            map: maps.clone(),
             replica,
-            group,
+            group: group.clone(),
             database: self.database.clone(),
             disk: self.disk.clone(),
             damage: None,
@@ -191,21 +188,44 @@ impl Shards {
             jobs: JoinSet::new(),
             published,
         };
-        driver.run(events, inbox, stop).await?;
+        let stop = CancellationToken::new();
+        let aiming = async {
+            group::aim_while_hosted(&group, subject, self.me, maps).await;
+            stop.cancel();
+            anyhow::Ok(())
+        };
+        tokio::try_join!(driver.run(events, inbox, stop.clone()), aiming)?;
         self.open.write().remove(&shard);
         block_in_place(|| self.delete(shard));
         Ok(())
     }
 
     /// Keeps the files of a shard's only copy, which is of no use, until its generation is dropped.
-    async fn leave_shut(&self, shard: ShardId, stop: CancellationToken) -> Result<()> {
+    async fn leave_shut(
+        &self,
+        shard: ShardId,
+        mut maps: watch::Receiver<Arc<ClusterMap>>,
+    ) -> Result<()> {
         tracing::error!("shard {shard} has no other copy; run `snapdex rebuild` for its index");
-        stop.cancelled().await;
+        maps.wait_for(|map| map.has_dropped(shard.generation)).await?;
         block_in_place(|| self.delete(shard));
         Ok(())
     }
 
-    /// The shards that have a folder. Some may have been dropped while the node was away.
+    /// A process that was running before the generation existed has forgotten nothing of it, unless
+    /// it has since been left out and deleted its replica. So it is new only to an unchanged group.
+    fn origin(&self, map: &ClusterMap, shard: ShardId) -> Origin {
+        let (subject, layout) = (Subject::Shard(shard), &map.layouts[&shard.generation]);
+        let is_unchanged = map.memberships.get(&subject).is_some_and(|known| {
+            known.index == 0 && known.includes(self.me) && known.voters == map.aim(subject)
+        });
+        match is_unchanged && layout.witnesses.contains(&self.boot) {
+            true => Origin::New,
+            false => group::origin(map, subject),
+        }
+    }
+
+    /// The shards that have a folder. Some may have been moved or dropped while the node was away.
     fn stored(&self) -> Vec<ShardId> {
         let shard = |name: &str| {
             let (generation, number) = name.split_once('-')?;

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use snapdex_link::Leases;
 use snapdex_mvcc::{Horizon, Position, Snapshot};
-use snapdex_protocol::Cluster;
+use snapdex_protocol::Network;
 use snapdex_protocol::status::{CleanupStatus, OpenSnapshot};
 use snapdex_protocol::to_database::{LEASE, Lease, Terms};
 use snapdex_rows::{self as rows, Kept};
@@ -27,7 +27,7 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What the leader knows of the horizon, beyond the log.
 pub struct Holders {
-    cluster: Cluster,
+    network: Network,
     leases: Leases,
     /// The oldest that held back the last horizon.
     oldest: Mutex<Option<OpenSnapshot>>,
@@ -43,10 +43,11 @@ pub struct Horizons<'a> {
 }
 
 impl Holders {
-    pub fn inherit(cluster: &Cluster, state: &State) -> Holders {
-        let leases = Leases::inherit(cluster, state.cleanup().horizon.position(), Instant::now());
+    pub fn inherit(network: &Network, state: &State) -> Holders {
+        let leases =
+            Leases::inherit(&network.nodes(), state.cleanup().horizon.position(), Instant::now());
         let (oldest, advancing) = Default::default();
-        Holders { cluster: cluster.clone(), leases, oldest, advancing }
+        Holders { network: network.clone(), leases, oldest, advancing }
     }
 }
 
@@ -100,7 +101,7 @@ impl Horizons<'_> {
         let open = self.state.database().open_snapshots();
         let snapshot = open.into_iter().min_by_key(|snapshot| (snapshot.position, snapshot.since));
         let search = lease.and_then(|Lease { node, oldest, searching_for }| {
-            let holder = format!("a fresh search on {}", self.holders.cluster.name_of(node));
+            let holder = format!("a fresh search on {}", self.holders.network.name_of(node));
             Some(OpenSnapshot { position: oldest, holder, age_seconds: searching_for?.as_secs() })
         });
         snapshot.map(describe).into_iter().chain(search).min_by_key(|holder| holder.position)

@@ -82,7 +82,7 @@ impl Leader {
         let indexes = indexed().map(|(_, index)| (index.generation, index.definition));
         let leader = Leader {
             database,
-            holders: Holders::inherit(network.cluster(), &replica.state),
+            holders: Holders::inherit(&network, &replica.state),
             link: Link::start(incarnation, for_nodes, network, indexes),
             queue: Queue::new(),
             captures: Captures::default(),

@@ -83,6 +83,8 @@ impl Rig {
         let cluster = Cluster { name: "test".into(), nodes: vec![member("node".into())], stores };
         let dir = TempDir::new().unwrap();
         let _node = Process::start(snapdex_node::run(snapdex_node::Config {
+            join: Vec::new(),
+            zone: None,
             cluster: cluster.clone(),
             name: "node".into(),
             dir: dir.path().join("node"),

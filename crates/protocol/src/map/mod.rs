@@ -1,27 +1,44 @@
-//! The cluster's map: which generations exist, and which nodes hold their shards.
+//! The cluster's map: which nodes and generations there are, and which nodes hold which shards.
 //!
 //! It is a Raft group on a few nodes, and everybody else keeps a copy that may be old. An old copy
 //! can delay a search but not falsify it, because the database says which generation to ask and
 //! each replica proves for itself that it is caught up.
 
-use std::collections::BTreeMap;
+mod moves;
+mod roster;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, ShardId};
 use snapdex_schema::IndexDefinition;
 
-use crate::MemberId;
+pub use self::moves::{Move, Stage, Subject};
+pub use self::roster::{Duty, Enrolment, Settings, Site};
+use crate::{Member, MemberId, Membership};
 
 /// One version of the map.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
-    /// The index of the last log entry that changed the map.
+    /// Each change adds one. It is 0 only in the blank that stands for no map at all.
     pub version: u64,
     /// The highest generation ever added. None at or below it can be added again.
     pub latest: Generation,
     /// The generations that exist.
     pub layouts: BTreeMap<Generation, Arc<Layout>>,
+    /// The nodes.
+    pub roster: BTreeMap<MemberId, Enrolment>,
+    /// Nodes that may no longer be where a process's own list of addresses says.
+    pub moved: BTreeSet<MemberId>,
+    /// The nodes that hold the map. The first is the preferred leader.
+    pub keepers: Vec<MemberId>,
+    /// The moves that are under way.
+    pub moves: BTreeMap<Subject, Move>,
+    /// For each group, the latest membership that it has been seen to commit.
+    pub memberships: BTreeMap<Subject, Membership>,
+    /// How replicas are moved.
+    pub settings: Settings,
 }
 
 /// One generation, and where it lives.
@@ -33,7 +50,7 @@ pub struct Layout {
     pub definition: IndexDefinition,
     /// No commit at or before this position concerns it.
     pub start: Position,
-    /// For each shard, the nodes that hold it. The first is the preferred leader.
+    /// For each shard, the nodes that hold it and may be asked. The first is the preferred leader.
     pub shards: Vec<Vec<MemberId>>,
     /// The processes that were running before the generation existed. They alone know that they
     /// cannot have forgotten anything of it, so they may vote at once.
@@ -53,6 +70,18 @@ impl ClusterMap {
     /// Its place among other copies.
     pub fn rank(&self) -> Rank {
         Rank(self.latest, self.version)
+    }
+
+    /// Whether it only stands in for a map that has not been seen yet.
+    pub fn is_blank(&self) -> bool {
+        self.version == 0
+    }
+
+    /// The nodes of the roster, by name.
+    pub fn nodes(&self) -> Vec<Member> {
+        let mut nodes: Vec<_> = self.roster.values().map(|node| node.site.member.clone()).collect();
+        nodes.sort_by(|a, b| a.name.cmp(&b.name));
+        nodes
     }
 
     /// Whether `generation` is gone for good, as opposed to not added yet.

@@ -1,0 +1,151 @@
+//! `snapdex drain`, `remove` and `settings`: changing which nodes hold the replicas.
+//!
+//! The cluster does the work, and goes on with it whether or not anybody waits here.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use indicatif::{BinaryBytes, HumanDuration};
+use serde_json::{Value, json};
+use snapdex_protocol::map::Settings;
+use snapdex_protocol::status::{ClusterStatus, NodeState};
+use tokio::time::{Instant, sleep};
+
+use crate::client::Client;
+use crate::locate::Location;
+use crate::terminal::{count, say, spinner, warn};
+use crate::upkeep::read;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Where no spinner can be drawn, progress is printed this often.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Move everything off a node, and wait until it may be switched off
+///
+/// Searches and commits go on meanwhile. The node stays drained, even across restarts, until --undo.
+#[derive(Args)]
+pub struct DrainArguments {
+    /// The node's name
+    node: String,
+    /// Have the node take its share again
+    #[arg(long)]
+    undo: bool,
+    /// Return as soon as draining has begun
+    #[arg(long, conflicts_with = "undo")]
+    no_wait: bool,
+    #[command(flatten)]
+    location: Location,
+}
+
+/// Take a node that is switched off, or dead, out of the cluster
+///
+/// Any replicas that it had are made again on other nodes at once. If there are too few, its shards
+/// do with one copy less until a node is added. If it is ever started again, it joins as a new node.
+#[derive(Args)]
+pub struct RemoveArguments {
+    /// The node's name
+    node: String,
+    /// Return without waiting for its replicas to be replaced
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    location: Location,
+}
+
+/// Show or change when a silent node is replaced, and how fast replicas are copied
+#[derive(Args)]
+pub struct SettingsArguments {
+    /// How long a node may be silent before its replicas are made again elsewhere, such as 90s or 5m
+    #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
+    replace_after: Option<u64>,
+    /// The most that each node copies to or from its peers in a second, such as 100MiB
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_size::parse_size(text))]
+    copy_rate: Option<u64>,
+    #[command(flatten)]
+    location: Location,
+}
+
+pub async fn drain(DrainArguments { node, undo, no_wait, location }: DrainArguments) -> Result<()> {
+    let (client, path) = (location.client()?, format!("/_nodes/{node}/drain"));
+    if undo {
+        client.delete(&path).await?;
+        say(format_args!("{node} takes its share again."));
+        return Ok(());
+    }
+    client.put(&path, &Value::Null).await?;
+    if no_wait {
+        say(format_args!("{node} is being drained. `snapdex status` shows how far that has got."));
+        return Ok(());
+    }
+    wait_until_empty(&client, &node, "Draining", (NodeState::Draining, Some(NodeState::Drained)))
+        .await?;
+    say(format_args!("{node} holds nothing, and may be switched off."));
+    Ok(())
+}
+
+pub async fn remove(RemoveArguments { node, no_wait, location }: RemoveArguments) -> Result<()> {
+    let client = location.client()?;
+    client.delete(&format!("/_nodes/{node}")).await?;
+    if no_wait {
+        say(format_args!("{node} is being removed. `snapdex status` shows how far that has got."));
+        return Ok(());
+    }
+    wait_until_empty(&client, &node, "Removing", (NodeState::Removing, None)).await?;
+    say(format_args!("{node} has been removed."));
+    Ok(())
+}
+
+pub async fn settings(arguments: SettingsArguments) -> Result<()> {
+    let SettingsArguments { replace_after, copy_rate, location } = arguments;
+    let wanted =
+        json!({"replace_after_seconds": replace_after, "copy_bytes_per_second": copy_rate});
+    let settings: Settings = read(location.client()?.put("/_placement", &wanted).await?)?;
+    say(format_args!(
+        "A node is replaced once it has been silent for {}.\nEach node copies at most {} a second.",
+        HumanDuration(Duration::from_secs(settings.replace_after_seconds)),
+        BinaryBytes(settings.copy_bytes_per_second)
+    ));
+    Ok(())
+}
+
+/// Waits until the node holds nothing: while its state is `busy`, and then until it is `goal`, or
+/// with no goal, until it has left the roster.
+async fn wait_until_empty(
+    client: &Client,
+    name: &str,
+    verb: &'static str,
+    (busy, goal): (NodeState, Option<NodeState>),
+) -> Result<()> {
+    let spinner = spinner(verb);
+    let mut next_progress = Instant::now() + PROGRESS_INTERVAL;
+    loop {
+        let status = client.get("/_status").await.and_then(read::<ClusterStatus>);
+        let progress = match status.and_then(|status| standing(status, name)) {
+            Ok((state, _)) if state == goal => return Ok(()),
+            Ok((state, left)) if state == Some(busy) => format!("{} to go", count(left, "replica")),
+            Ok(_) => bail!("{name} has been given another duty meanwhile; see `snapdex status`"),
+            Err(error) => format!("{error:#}"),
+        };
+        spinner.set_message(format!("{verb} {name}: {progress}"));
+        if spinner.is_hidden() && Instant::now() >= next_progress {
+            warn(spinner.message());
+            next_progress += PROGRESS_INTERVAL;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// The node's state, if it is in the roster, and how many replicas it has.
+fn standing(status: ClusterStatus, name: &str) -> Result<(Option<NodeState>, u64)> {
+    ensure!(status.nodes.iter().any(|node| node.state.is_some()), "the roster is not known");
+    let node = status.nodes.into_iter().find(|node| node.name == name);
+    Ok(node.map_or((None, 0), |node| (node.state, node.replicas.unwrap_or(0))))
+}
+
+fn parse_seconds(text: &str) -> Result<u64> {
+    Ok(snapdex_query::parse_duration(text)
+        .ok()
+        .context("expected a time such as 90s or 5m")?
+        .as_secs())
+}

@@ -1,0 +1,70 @@
+//! An operator's changes to the roster and to how replicas are moved. None waits for the moves.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use serde::Deserialize;
+use serde_json::json;
+use snapdex_protocol::map::{ClusterMap, Duty};
+use snapdex_schema::{ErrorKind, Result};
+use tokio::time::timeout_at;
+
+use super::call::{Call, Reply};
+use crate::map::{ChangeRoster, ask_leader};
+use crate::node::Node;
+use crate::search::Deadline;
+
+/// Below this a single chunk of a copy would outlast its peer's patience.
+const MIN_COPY_BYTES_PER_SECOND: u64 = 64 << 10;
+
+pub async fn drain(State(node): State<Arc<Node>>, Path(name): Path<String>, call: Call) -> Reply {
+    assign(&node, name, Duty::Draining, call).await
+}
+
+pub async fn undrain(State(node): State<Arc<Node>>, Path(name): Path<String>, call: Call) -> Reply {
+    assign(&node, name, Duty::Serving, call).await
+}
+
+pub async fn remove(State(node): State<Arc<Node>>, Path(name): Path<String>, call: Call) -> Reply {
+    assign(&node, name, Duty::Removing, call).await
+}
+
+/// Shows the settings, after changing any that the body gives.
+pub async fn settings(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Wanted {
+        replace_after_seconds: Option<u64>,
+        copy_bytes_per_second: Option<u64>,
+    }
+
+    let invalid = |reason: String| ErrorKind::Invalid.because(reason);
+    let body = Some(call.body.trim()).filter(|body| !body.is_empty()).unwrap_or("{}");
+    let Wanted { replace_after_seconds, copy_bytes_per_second } = serde_json::from_str(body)
+        .map_err(|error| invalid(format!("the body is not understood: {error}")))?;
+    if replace_after_seconds == Some(0) {
+        Err(invalid("[replace_after_seconds] must be at least 1".into()))?;
+    }
+    if copy_bytes_per_second.is_some_and(|rate| rate < MIN_COPY_BYTES_PER_SECOND) {
+        Err(invalid(format!(
+            "[copy_bytes_per_second] must be at least {MIN_COPY_BYTES_PER_SECOND}"
+        )))?;
+    }
+    let set = ChangeRoster::Set { replace_after_seconds, copy_bytes_per_second };
+    let map = change(&node, &set, &mut call).await?;
+    call.reply(json!(map.settings).to_string())
+}
+
+async fn assign(node: &Node, name: String, duty: Duty, mut call: Call) -> Reply {
+    change(node, &ChangeRoster::Assign(name, duty), &mut call).await?;
+    call.reply(json!({"acknowledged": true}).to_string())
+}
+
+async fn change(node: &Node, change: &ChangeRoster, call: &mut Call) -> Result<Arc<ClusterMap>> {
+    let deadline = Deadline::after(call.take_duration("timeout")?);
+    call.expect_no_more()?;
+    timeout_at(deadline.instant(), ask_leader(&node.directory, change)).await.map_err(|_| {
+        ErrorKind::Unavailable
+            .because("the map has no leader; run `snapdex status` to see which nodes are down")
+    })?
+}

@@ -1,0 +1,132 @@
+//! A keeper's replica of the map: the last map in the group's log, written whole after each change.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use snapdex_consensus::{Entry, Event, Events, Group};
+use snapdex_disk::Disk;
+use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::{MapCopy, record};
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+use tokio::time::timeout;
+
+const FILE: &str = "map";
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct Applier {
+    path: PathBuf,
+    disk: Disk,
+    saved: Saved,
+    copy: MapCopy,
+    applied: watch::Sender<u64>,
+}
+
+/// What the file holds.
+#[derive(Default, Serialize, Deserialize)]
+struct Saved {
+    applied: u64,
+    map: ClusterMap,
+}
+
+impl Applier {
+    /// Opens the replica in `dir`. Each map that it applies is offered to `copy`. If it is
+    /// damaged and there are peers, it starts from nothing.
+    pub fn open(dir: &Path, disk: &Disk, copy: MapCopy, has_peers: bool) -> Result<Applier> {
+        let path = dir.join(FILE);
+        let saved: Saved = match record::read(&path) {
+            Ok(saved) => saved.unwrap_or_default(),
+            Err(error) => {
+                disk.note_damage(&format!("{} is damaged: {error}", path.display()));
+                ensure!(
+                    has_peers,
+                    "the only copy of the map is damaged; empty this folder, and run `snapdex rebuild`"
+                );
+                disk.set_aside(&path)?;
+                Saved::default()
+            }
+        };
+        copy.offer(Arc::new(saved.map.clone()));
+        Ok(Applier {
+            path,
+            disk: disk.clone(),
+            applied: watch::Sender::new(saved.applied),
+            saved,
+            copy,
+        })
+    }
+
+    pub fn delete(dir: &Path) -> io::Result<()> {
+        match fs::remove_file(dir.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// The index of the last entry that has been applied and offered.
+    pub fn subscribe(&self) -> watch::Receiver<u64> {
+        self.applied.subscribe()
+    }
+
+    /// Applies the group's log. It ends only on an error.
+    pub async fn run(mut self, group: &Group, mut events: Events) -> Result<()> {
+        self.save(group)?;
+        loop {
+            let Ok(event) = timeout(CHECK_INTERVAL, events.next()).await else {
+                self.mend(group)?;
+                continue;
+            };
+            match event.context("the map's Raft group has stopped")? {
+                Event::Committed(entries) => {
+                    entries.iter().for_each(|entry| self.saved.apply(entry));
+                    self.save(group)?;
+                }
+                Event::Export(export) => {
+                    self.mend(group)?;
+                    export.provide(self.saved.applied, std::slice::from_ref(&self.path));
+                }
+                Event::Import(import) => {
+                    let Ok(Some(fetched)) = record::read::<Saved>(&import.dir.join(FILE)) else {
+                        continue;
+                    };
+                    if fetched.applied > self.saved.applied {
+                        self.saved = fetched;
+                        self.save(group)?;
+                    }
+                    import.done();
+                }
+            }
+        }
+    }
+
+    /// Writes the file again if it has been damaged.
+    fn mend(&self, group: &Group) -> Result<()> {
+        let Err(error) = block_in_place(|| record::read::<Saved>(&self.path)) else {
+            return Ok(());
+        };
+        self.disk.note_damage(&format!("{} is damaged: {error}", self.path.display()));
+        self.save(group)
+    }
+
+    fn save(&self, group: &Group) -> Result<()> {
+        block_in_place(|| record::write(&self.path, &self.saved))?;
+        group.checkpointed(self.saved.applied);
+        self.copy.offer(Arc::new(self.saved.map.clone()));
+        self.applied.send_replace(self.saved.applied);
+        Ok(())
+    }
+}
+
+impl Saved {
+    /// An entry that is not a map is one of Raft's own.
+    fn apply(&mut self, entry: &Entry) {
+        self.applied = entry.index;
+        if let Ok(map) = postcard::from_bytes(&entry.data) {
+            self.map = map;
+        }
+    }
+}

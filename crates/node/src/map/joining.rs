@@ -1,0 +1,83 @@
+//! How a node finds its cluster, and gets into the roster.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{select_all, select_ok};
+use snapdex_protocol::directory::{Directory, Introduce};
+use snapdex_protocol::map::{ClusterMap, Site, Subject};
+use snapdex_protocol::{Cluster, Member, MemberId, Network, record};
+use snapdex_schema::Result;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::ChangeRoster;
+
+/// Holds the stores' addresses, which no map does.
+const FILE: &str = "known-stores";
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
+const ATTEMPT: Duration = Duration::from_secs(3);
+
+/// Waits until one of `seeds`, or of the members that `dir` remembers, describes the cluster.
+/// There must be a seed.
+pub async fn introduced(dir: &Path, cluster: &str, me: &Member, seeds: &[String]) -> Cluster {
+    let stores: Vec<Member> = record::read(&dir.join(FILE)).ok().flatten().unwrap_or_default();
+    let known = stores.into_iter().chain(Directory::known_map(dir).nodes());
+    let seeds: BTreeSet<_> = known.map(|member| member.address).chain(seeds.to_vec()).collect();
+
+    let ask = |seed: String| async move {
+        let mut next_complaint = Instant::now();
+        loop {
+            match Network::call_at(cluster, &seed, &Introduce).await {
+                Ok(introduction) => return introduction.cluster,
+                Err(error) if Instant::now() >= next_complaint => {
+                    tracing::warn!("cannot ask {seed} about the cluster: {error}");
+                    next_complaint += REFUSAL_PAUSE;
+                }
+                Err(_) => {}
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    };
+    let (mut cluster, ..) = select_all(seeds.into_iter().map(|seed| Box::pin(ask(seed)))).await;
+    if let Err(error) = record::write(&dir.join(FILE), &cluster.stores) {
+        tracing::warn!("{error}");
+    }
+    cluster.nodes.retain(|node| node.name != me.name && node.address != me.address);
+    cluster.nodes.push(me.clone());
+    cluster
+}
+
+/// Sees to it that the roster has this node, where it now is. It never ends.
+pub async fn stay_enrolled(directory: &Directory, site: &Site) {
+    let (mut maps, me) = (directory.map.subscribe(), site.member.id());
+    let is_amiss = |map: &Arc<ClusterMap>| {
+        !map.is_blank() && map.roster.get(&me).is_none_or(|known| known.site != *site)
+    };
+    while maps.wait_for(is_amiss).await.is_ok() {
+        if let Err(error) = ask_leader(directory, &ChangeRoster::Enrol(site.clone())).await {
+            tracing::error!("this node cannot join the cluster: {error}");
+            sleep(REFUSAL_PAUSE).await;
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Has the map's leader make a change, however long it takes to have one.
+pub async fn ask_leader(directory: &Directory, change: &ChangeRoster) -> Result<Arc<ClusterMap>> {
+    let ask = |keeper: MemberId| async move {
+        directory.network.call(keeper, change).await.ok().and_then(Result::ok).ok_or(())
+    };
+    loop {
+        let keepers = directory.map.get().hosts(Subject::Map);
+        if !keepers.is_empty()
+            && let asking = select_ok(keepers.into_iter().map(|keeper| Box::pin(ask(keeper))))
+            && let Ok(Ok((outcome, _))) = timeout(ATTEMPT, asking).await
+        {
+            return outcome.inspect(|map| directory.map.offer(map.clone()));
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,72 @@
+//! The first places of a generation's shards.
+//!
+//! They are dealt round a ring of nodes, each taking the next few in a row. With three copies the nodes
+//! fall into threes that hold the same shards, so one node from each three covers the whole index, and
+//! a search need not talk to more. Neighbours in the ring are in different zones as far as they can be.
+//! Nodes that would break the threes are left out, and given their share by the planner, at once, while
+//! there is nothing to copy.
+
+use snapdex_mvcc::{Generation, ShardId};
+use snapdex_protocol::MemberId;
+use snapdex_protocol::map::{ClusterMap, Subject};
+use snapdex_schema::IndexDefinition;
+
+use super::board::{Board, Condition, KEEPERS, Row};
+use super::{Survey, leaders, planner};
+
+/// The nodes for each shard, its preferred leader first. Nodes that are down are used only if there
+/// are too few others. The roster must not be empty.
+pub fn place_generation(
+    map: &ClusterMap,
+    survey: &Survey,
+    generation: Generation,
+    definition: &IndexDefinition,
+) -> Vec<Vec<MemberId>> {
+    let mut board = Board::new(map, survey);
+    board.racks.iter_mut().flat_map(|rack| &mut rack.rows).for_each(|row| row.is_free = false);
+    let (rack, wanted) = (board.racks.len(), usize::from(definition.replicas) + 1);
+    let mut ring = ring(&board, wanted);
+    let copies = wanted.min(ring.len());
+    ring.truncate(ring.len() - ring.len() % copies);
+    let row = |number: u16| {
+        let first = usize::from(number) * copies;
+        let mut holders: Vec<_> = (first..first + copies).map(|at| ring[at % ring.len()]).collect();
+        holders.sort_by_key(|&seat| board.seats[seat].condition);
+        Row { subject: Subject::Shard(ShardId { generation, number }), holders, is_free: true }
+    };
+    board.add_rack(wanted, (0..definition.shards).map(row).collect());
+    while let Some(step) = planner::next_step(&board).filter(|step| step.to.is_some()) {
+        board.take(step);
+    }
+    leaders::even_out(&mut board, rack);
+    board.racks[rack].rows.iter().map(|row| board.nodes(row)).collect()
+}
+
+/// The first keepers of a map that has only its roster.
+pub fn place_keepers(map: &ClusterMap) -> Vec<MemberId> {
+    let versions = map.roster.keys().map(|&node| (node, map.version)).collect();
+    let mut board = Board::new(map, &Survey { versions, ..Survey::default() });
+    let holders = ring(&board, KEEPERS).into_iter().take(KEEPERS).collect();
+    board.racks[0].rows = vec![Row { subject: Subject::Map, holders, is_free: true }];
+    while let Some(step) = planner::next_step(&board) {
+        board.take(step);
+    }
+    board.nodes(&board.racks[0].rows[0])
+}
+
+/// The seats to deal to. The emptiest come first, since they get what is left over.
+fn ring(board: &Board, copies: usize) -> Vec<usize> {
+    let at_worst = |worst| board.seats.iter().filter(|seat| seat.condition <= worst).count();
+    let mut left: Vec<_> = (0..board.seats.len()).collect();
+    left.sort_by_key(|&seat| (board.seats[seat].condition, board.loads[seat]));
+    left.truncate(at_worst(Condition::Open).max(copies.min(at_worst(Condition::Away))).max(1));
+
+    let mut ring: Vec<usize> = Vec::new();
+    let zone = |seat: usize| board.seats[seat].zone;
+    while !left.is_empty() {
+        let neighbours = || ring.iter().rev().take(copies - 1);
+        let crowding = |&at: &usize| neighbours().filter(|&&n| zone(n) == zone(left[at])).count();
+        ring.push(left.remove((0..left.len()).min_by_key(crowding).unwrap_or(0)));
+    }
+    ring
+}

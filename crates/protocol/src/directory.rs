@@ -1,0 +1,162 @@
+//! How a process comes to know the nodes, when they join, leave and change their addresses.
+//!
+//! The roster is in the map, so every process follows the map and keeps its copy on disk. That is
+//! not enough: the map's own group cannot elect a leader among members that cannot find each other,
+//! and an emptied process has no copy to start from. So each node also announces itself to all that
+//! it knows, again and again, and any process will introduce the rest to whoever asks.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use crate::map::{ClusterMap, Site};
+use crate::{Cluster, MapCopy, Member, Message, Network, Router, record, requests};
+
+const FILE: &str = "known-map";
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Announcements are this far apart, and further in a large cluster.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+const INTERVAL_PER_PEER: Duration = Duration::from_millis(25);
+
+/// Asks any member what it knows of the cluster.
+#[derive(Serialize, Deserialize)]
+pub struct Introduce;
+
+requests! {
+    Introduce = 30 => Introduction;
+}
+
+/// What a member knows of the cluster.
+#[derive(Serialize, Deserialize)]
+pub struct Introduction {
+    /// The stores, and the nodes as far as it knows them.
+    pub cluster: Cluster,
+    /// If it is a node that has never seen a map, itself.
+    pub newcomer: Option<Site>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Announcement {
+    member: Member,
+    has_moved: bool,
+}
+
+impl Message for Announcement {
+    const METHOD: u16 = 31;
+}
+
+/// What this process knows of the cluster. Clones share it.
+#[derive(Clone)]
+pub struct Directory {
+    /// Its peers.
+    pub network: Network,
+    /// The latest map that it has seen.
+    pub map: MapCopy,
+    /// The latest that it will still have after a restart. Replicas are opened and deleted by this
+    /// one, so that none is ever deleted on the word of a map from before it was made.
+    pub saved: MapCopy,
+    path: PathBuf,
+}
+
+impl Directory {
+    /// Starts from the copy of the map in `dir`, if it has a sound one.
+    pub fn open(dir: &Path, network: Network) -> Directory {
+        let (map, saved) = Default::default();
+        let directory = Directory { network, map, saved, path: dir.join(FILE) };
+        let known = Arc::new(Directory::known_map(dir));
+        directory.teach(&ClusterMap::default(), &known);
+        directory.map.offer(known.clone());
+        directory.saved.offer(known);
+        directory
+    }
+
+    /// The copy of the map in `dir`, or an empty map.
+    pub fn known_map(dir: &Path) -> ClusterMap {
+        let read = record::read(&dir.join(FILE)).inspect_err(|error| tracing::warn!("{error}"));
+        read.ok().flatten().unwrap_or_default()
+    }
+
+    /// Adds the answers to peers. A node says what it is, for as long as it has no map.
+    pub fn routes(&self, router: Router, node: Option<Site>) -> Router {
+        let (directory, network) = (self.clone(), self.network.clone());
+        router
+            .request(move |Introduce| std::future::ready(directory.introduce(node.as_ref())))
+            .message(move |Announcement { member, has_moved }| learn(&network, &member, has_moved))
+    }
+
+    /// Follows the map, and keeps the network and the saved copy in step with it. It never ends.
+    pub async fn run(self) {
+        tokio::join!(self.map.follow(&self.network), self.keep_teaching(), self.keep_saving());
+    }
+
+    /// Tells every peer where this node is. It never ends.
+    pub async fn announce(&self, member: &Member) {
+        loop {
+            let map = self.map.get();
+            let has_moved = map.moved.contains(&member.id())
+                || map.roster.get(&member.id()).is_some_and(|known| known.site.member != *member);
+            let announcement = Announcement { member: member.clone(), has_moved };
+            let cluster = self.cluster();
+            for peer in cluster.members().filter_map(|peer| self.network.peer(peer.id())) {
+                peer.send(&announcement);
+            }
+            sleep(ANNOUNCEMENT_INTERVAL + INTERVAL_PER_PEER * cluster.nodes.len() as u32).await;
+        }
+    }
+
+    /// The stores, and the roster; or without a map, every node that has been heard of.
+    pub fn cluster(&self) -> Cluster {
+        let roster = self.map.get().nodes();
+        let nodes = if roster.is_empty() { self.network.nodes() } else { roster };
+        Cluster { nodes, ..self.network.cluster().clone() }
+    }
+
+    fn introduce(&self, node: Option<&Site>) -> Introduction {
+        let newcomer = node.filter(|_| self.map.get().is_blank()).cloned();
+        Introduction { cluster: self.cluster(), newcomer }
+    }
+
+    async fn keep_teaching(&self) {
+        let (mut maps, mut last) = (self.map.subscribe(), self.saved.get());
+        loop {
+            let map = maps.borrow_and_update().clone();
+            self.teach(&last, &map);
+            last = map;
+            let _ = maps.changed().await;
+        }
+    }
+
+    fn teach(&self, last: &ClusterMap, map: &ClusterMap) {
+        let removed = last.roster.keys().filter(|node| !map.roster.contains_key(node));
+        removed.for_each(|&node| self.network.forget(node));
+        for (node, enrolment) in &map.roster {
+            learn(&self.network, &enrolment.site.member, map.moved.contains(node));
+        }
+    }
+
+    async fn keep_saving(&self) {
+        let mut maps = self.map.subscribe();
+        loop {
+            let saved = self.saved.get().rank();
+            let Ok(map) = maps.wait_for(|map| map.rank() > saved).await.map(|map| map.clone())
+            else {
+                return;
+            };
+            match block_in_place(|| record::write(&self.path, &*map)) {
+                Ok(()) => self.saved.offer(map),
+                Err(error) => {
+                    tracing::warn!("{error}");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+}
+
+fn learn(network: &Network, member: &Member, has_moved: bool) {
+    if has_moved { network.learn(member) } else { network.learn_unless_told(member) }
+}
