@@ -89,7 +89,7 @@ impl Disk {
     async fn wait_until_log_may_go(&self, network: &Network, damage: &Error) -> Result<()> {
         let cluster = &self.0.cluster;
         let is_store = cluster.stores.iter().any(|store| store.id() == self.0.me);
-        match (is_store, cluster.stores.len(), cluster.nodes.len()) {
+        match (is_store, cluster.stores.len(), network.nodes().len()) {
             (true, 1, _) => {
                 bail!("{damage}. There is no other copy: restore this folder from a backup")
             }

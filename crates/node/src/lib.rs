@@ -91,8 +91,8 @@ async fn serve(
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let network = Network::new(&cluster);
     let database = Database::new(network.clone());
-    let consensus = disk.open_log(&network, Options::default()).await?;
     let directory = Directory::open(folder.path(), network.clone());
+    let consensus = disk.open_log(&network, Options::default()).await?;
     let keeper = Keeper::new(folder.path(), me, disk.clone(), consensus.clone(), directory.clone());
 
     let shards_dir = folder.path().join("shards");

@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
+use snapdex_protocol::MemberId;
 use snapdex_protocol::status::{ClusterStatus, Health, MemberStatus};
 use snapdex_protocol::to_node::Report;
 use snapdex_schema::ErrorKind;
@@ -66,7 +67,7 @@ pub async fn health(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let will_do =
         |status: &ClusterStatus| status.health >= wanted && (status.settled || !wants_rest);
     let status = loop {
-        let status = gather(&node.directory, node.coordinator.me).await;
+        let status = gather(&node.directory, MemberId::of(&node.name)).await;
         if will_do(&status) || deadline.has_passed() {
             break status;
         }
@@ -107,7 +108,7 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
 
 pub async fn status(State(node): State<Arc<Node>>, call: Call) -> Reply {
     call.expect_no_more()?;
-    let status = gather(&node.directory, node.coordinator.me).await;
+    let status = gather(&node.directory, MemberId::of(&node.name)).await;
     call.reply(json!(status).to_string())
 }
 

@@ -63,7 +63,6 @@ impl Crew {
     }
 
     fn others(&self) -> Vec<MemberId> {
-        let cluster = self.network.cluster();
-        cluster.nodes.iter().map(|node| node.id()).filter(|&node| node != self.me).collect()
+        self.network.nodes().iter().map(|node| node.id()).filter(|&node| node != self.me).collect()
     }
 }

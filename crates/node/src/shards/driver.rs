@@ -236,9 +236,7 @@ impl Driver {
     /// The group's events are taken meanwhile: commits wait for them if this replica leads, and so
     /// does the peer if it is trying to copy this one.
     async fn copy_a_peer(&mut self, trimmed: Position, events: &mut Events) -> Result<()> {
-        let holders = self.map.borrow().holders(Subject::Shard(self.shard)).to_vec();
-        let peers = holders.into_iter().filter(|&holder| holder != self.me);
-        let Some(peer) = peers.choose(&mut rand::rng()) else { return Ok(()) };
+        let Some(peer) = self.any_peer() else { return Ok(()) };
         let (shard, group) = (self.shard, self.group.clone());
         tracing::warn!("shard {shard} needs feed that is no longer kept, so it copies a peer");
         let mut fetching = pin!(group.fetch(peer));
@@ -255,6 +253,13 @@ impl Driver {
             self.publish();
         }
         Ok(())
+    }
+
+    /// One of the other nodes that hold the shard, at random.
+    pub(super) fn any_peer(&self) -> Option<MemberId> {
+        let map = self.map.borrow();
+        let holders = map.holders(Subject::Shard(self.shard)).iter().copied();
+        holders.filter(|&holder| holder != self.me).choose(&mut rand::rng())
     }
 
     /// Installs a peer's checkpoint, unless it turns out to be damaged.

@@ -15,7 +15,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rand::seq::IndexedRandom;
 use snapdex_consensus::Events;
 use snapdex_disk::{Damage, Disk};
 use snapdex_index::{IndexError, Replica};
@@ -98,7 +97,7 @@ impl Driver {
 
     /// The group's events are dropped meanwhile, which refuses a peer that wants our files.
     async fn try_a_peer(&mut self, pause: Duration, events: &mut Events) -> Result<bool> {
-        let (group, peer) = (self.group.clone(), self.peers.choose(&mut rand::rng()).copied());
+        let (group, peer) = (self.group.clone(), self.any_peer());
         let peer = peer.filter(|_| self.disk.state() == DiskState::Sound);
         let mut fetching = pin!(async {
             sleep(pause).await;
