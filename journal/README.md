@@ -28,6 +28,7 @@ in the history, at the commit that its page names.
 
 - [The segment format](segment-format.md)
 - [The tail, and the bitmap of a view](tail.md)
+- [Matching, and hits by bounds](matching-and-hits.md)
 - [Exact top terms](exact-top-terms.md)
 - [Scores that are exact at a snapshot](exact-scores.md)
 

@@ -1,0 +1,62 @@
+# Matching, and hits by bounds
+
+**Decision:** a share first finds all of its matches, as cheaply as it can, and then picks hits from them by bounds. It
+does not prune while it matches, as engines do that need no exact total.
+
+## The problem
+
+Without any facet, a search of the Larkspur mix cost 510 µs at 10 M rows, and a one-word search 700. The profile was
+flat: each match was decoded three times (to count the word, to match and to score), tested against the view twice,
+and then had its length fetched, was scored with two divisions, and was compared as a 128-bit number. Only twenty of
+ten thousand were ever hits.
+
+The usual cure is to skip matches that cannot be hits. We may not: the total, the facets and the word's document
+frequency at the snapshot all need every match. But they need only its *number*, which costs about a nanosecond. So the
+expensive part is skipped, and the cheap part is kept.
+
+## How it was measured
+
+With `crates/search/examples/larkspur --no-facets`: 10 M rows in nine parts, from the body's text to the response's. The
+machine was shared and busy, and the same binary varied by up to a factor of two, so read each row only against the
+size of the change. Every step gave the same digest of all responses.
+
+| mean µs a search | all | one word | two words | browse | seller | bytes a version |
+|---|---|---|---|---|---|---|
+| before | 510 | 699 | 217 | 789 | 457 | 97.0 |
+| matches first; impacts and zones; ranks before labels; `_source` by column | 346 | 511 | 173 | 386 | 304 | 97.3 |
+| the better contenders stay when ties are labelled | 204 | 209 | 134 | 296 | 242 | 97.3 |
+| bands; patched gaps; words looked up in all parts at once | 183 | 185 | 116 | 284 | 187 | 92.4 |
+
+Scanning a dense stretch as a bitmap came after the new counting, so it has no row of its own. With facets and their
+cache, browsing then cost 299 µs, about what it had cost without any facet.
+
+## What was done
+
+- **Impacts.** No score can be stored, since every commit moves the statistics. But a block of postings can store its
+  shortest doc, its shortest doc that repeats the word, and its highest frequency: three bytes, which bound the score at
+  any snapshot. In short texts the best hits are nearly all repeats, so most blocks are never opened for scoring.
+- **Zones.** A sort by a number visits zones of 128 docs best bound first. In doc order, "newest first" over rows that
+  were written in order of time would make every doc a new best.
+- **Ranks before labels.** A contender is one integer until the end. Before, every tie with the worst hit had its key
+  read and a label written.
+- **Runs.** A term of the field that a segment is sorted by is a range of docs. It narrows the other clauses, and its
+  postings are not read.
+- **Bands** replace the list of docs in order of value: postings for each few hundred docs' worth of values, checked on
+  the column. **Patched gaps** suit words that come in bursts, as they do in a sorted segment. Together they saved 4.9
+  bytes a version.
+
+## Wrong guesses
+
+- The first version with impacts hardly helped one-word searches, and I suspected loose bounds. The bounds were fine.
+  When ties filled the list of contenders I labelled *all* of them, the good ones too, so the list never again held
+  twenty better than the tie, and the bar never rose. The answers were right all along; only the profile showed it.
+- I planned MaxScore for words joined by OR, and did not build it. Exact document frequencies read every posting anyway,
+  so skipping could save only a constant factor. Adding up ceilings in a window of docs is one pass, in order.
+- I expected a hash table to be needed for the dictionary. Its cost was not the comparisons but a dozen cache misses in
+  a row for each part, and taking the steps of all parts together overlaps those for no bytes on disk.
+
+## Can the tests fail?
+
+`tests/search/bounds.rs` compares with the scan on 20,000 uneven rows. It caught each of six mistakes that were put in
+by hand: a bar 1% too high, a skipped word or a constant left out of the ceiling, a zone dropped on a tie, a band taken
+as exact, and NULLs left out of a zone's bounds.
