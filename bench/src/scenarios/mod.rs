@@ -143,7 +143,7 @@ impl Run {
         let driver_lateness = step.lateness_millis.percentile(99);
         json!({
             "held": step.passed(),
-            "searches_per_second": search_millis.len() as f64 / seconds,
+            "searches_per_second": step.searches_per_second(),
             "search_p50_ms": search_millis.percentile(50),
             "search_p99_ms": search_millis.percentile(99),
             "transactions_offered_per_second": step.rates.writes,

@@ -10,6 +10,8 @@
 //! The sellers of the mix search a few times a minute, which is too seldom for a p99. So some
 //! hundreds more edit and search, on top of shoppers who leave room for their edits.
 
+use std::ops::RangeInclusive;
+
 use anyhow::Result;
 use async_trait::async_trait;
 use clap::ValueEnum;
@@ -28,6 +30,8 @@ pub const WRITES_PER_SECOND: f64 = 1_875.0;
 const FIRST_SHARE: f64 = 0.8;
 /// Steps at these shares of it serve only to plot latency against load.
 const LIGHT_SHARES: [f64; 2] = [0.2, 0.5];
+const STEPS_OF_WARMING: RangeInclusive<u32> = 4..=12;
+const STILL_RISING: f64 = 1.02;
 const HOLDS_A_PEAK: u32 = 2;
 /// Shoppers go on at this share of their peak while sellers are measured.
 const SHARE_BESIDE_SELLERS: f64 = 0.8;
@@ -63,10 +67,7 @@ impl Script for Slice {
         report.add(json!({"after_build": run.sizes().await?}));
         let is_quiet_first = run.parts.contains(&Part::Quiet);
         if system.is_peer() {
-            run.traffic.begin_part("warm_up");
-            let writes = if is_quiet_first { 0.0 } else { WRITES_PER_SECOND };
-            // A JVM takes this long to compile its searches.
-            run.traffic.step(Rates::flat_out(writes), run.hold * 2 / 3, Goal::None).await?;
+            warm_up(run, if is_quiet_first { 0.0 } else { WRITES_PER_SECOND }).await?;
         }
 
         if is_quiet_first {
@@ -88,6 +89,20 @@ impl Script for Slice {
     }
 }
 
+/// Searches flat out until the rate has stopped rising, since a JVM is slow to compile its searches.
+async fn warm_up(run: &Run, writes: f64) -> Result<()> {
+    run.traffic.begin_part("warm_up");
+    let mut best = 0.0;
+    for number in 1..=*STEPS_OF_WARMING.end() {
+        let step = run.traffic.step(Rates::flat_out(writes), run.hold / 6, Goal::None).await?;
+        if STEPS_OF_WARMING.contains(&number) && step.searches_per_second() < best * STILL_RISING {
+            break;
+        }
+        best = step.searches_per_second().max(best);
+    }
+    Ok(())
+}
+
 /// Reports a peak under the name `part`, and returns its rates.
 pub async fn find_peak(
     run: &Run,
@@ -97,7 +112,7 @@ pub async fn find_peak(
 ) -> Result<Rates> {
     run.traffic.begin_part(part);
     let flat_out = run.traffic.step(Rates::flat_out(writes), run.hold / 12, Goal::None).await?;
-    let most = flat_out.search_millis.len() as f64 / flat_out.seconds;
+    let most = flat_out.searches_per_second();
     let rates = |searches| Rates { searches, writes };
     for share in LIGHT_SHARES.into_iter().filter(|_| run.fixed_rate.is_none()) {
         run.traffic.step(rates(most * share), run.hold / 30, Goal::None).await?;

@@ -324,6 +324,10 @@ impl Step {
         Step { goal, ..self }
     }
 
+    pub fn searches_per_second(&self) -> f64 {
+        self.search_millis.len() as f64 / self.seconds
+    }
+
     /// All the nodes' CPU, that of writes included, for each search.
     pub fn node_cpu_millis_a_search(&self) -> f64 {
         self.used.node_cpu_seconds * 1000.0 / self.search_millis.len() as f64
@@ -336,7 +340,7 @@ impl Step {
             "seconds": self.seconds,
             "passed": self.passed(),
             "searches_offered_per_second": self.rates.searches,
-            "searches_per_second": self.search_millis.len() as f64 / self.seconds,
+            "searches_per_second": self.searches_per_second(),
             "search_p50_ms": self.search_millis.percentile(50),
             "search_p99_ms": self.search_millis.percentile(99),
             "transactions_offered_per_second": self.rates.writes,
