@@ -56,8 +56,8 @@ pub enum Role {
 
 /// A running cluster. Dropping it kills its processes and deletes its folder.
 pub struct Cluster {
-    options: Options,
-    processes: Vec<Process>,
+    pub(crate) options: Options,
+    pub(crate) processes: Vec<Process>,
     running: Mutex<Running>,
     dir: TempDir,
     ports: Ports,

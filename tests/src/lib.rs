@@ -23,6 +23,7 @@ mod binary;
 mod cluster;
 mod faults;
 mod group;
+mod growth;
 mod http;
 mod machines;
 mod ports;

@@ -11,6 +11,7 @@ mod full_disks;
 mod hedging;
 mod http;
 mod lost_disks;
+mod nodes;
 mod overload;
 mod rebuild;
 mod shop;

@@ -1,0 +1,72 @@
+//! Nodes that a cluster did not start with, and nodes that change their address.
+
+use anyhow::{Context, Result};
+
+use crate::{Cluster, Process, Role};
+
+/// From a node's HTTP port to its peers' port, as `dev` lays them out.
+const PEER_PORTS: u16 = 200;
+/// The same for a node that has moved, which is beyond any that a test's cluster uses.
+const MOVED_PEER_PORTS: u16 = 350;
+
+impl Cluster {
+    /// Lists one more node, which will `--join` by way of the stores, and returns its name. It is not
+    /// running until [`Cluster::restart`] starts it.
+    pub fn spare_node(&mut self, zone: Option<&str>) -> Result<String> {
+        let (first, number) = (self.nodes()[0].clone(), self.nodes().len() as u16);
+        let (name, port) = (format!("node-{}", number + 1), first.port()? + number);
+        let stores = first.flag("--stores")?.split(',').filter_map(|store| store.split_once('='));
+        let seeds: Vec<_> = stores.map(|(_, address)| address).collect();
+        let (dir, address, peers) = (self.dir().join(&name), local(port), local(port + PEER_PORTS));
+        let words = [
+            [&first.command[0], "node"],
+            ["--name", &name],
+            ["--dir", &dir.to_string_lossy()],
+            ["--http", &address],
+            ["--address", &peers],
+            ["--cluster", first.flag("--cluster")?],
+            ["--join", &seeds.join(",")],
+        ]
+        .map(|pair| pair.map(String::from));
+        let zone = zone.map(|zone| ["--zone", zone].map(String::from));
+        let command = words.into_iter().chain(zone).flatten().collect();
+        self.processes.push(Process {
+            name: name.clone(),
+            role: Role::Node,
+            dir,
+            address,
+            command,
+        });
+        Ok(name)
+    }
+
+    /// Has one of the nodes that `dev` started take another port for its peers, from its next start.
+    pub fn readdress(&mut self, name: &str) -> Result<()> {
+        let address = local(self.process(name)?.port()? + MOVED_PEER_PORTS);
+        let named = self.processes.iter_mut().filter(|process| process.name == name);
+        named.for_each(|process| process.command.extend(["--address".into(), address.clone()]));
+        Ok(())
+    }
+
+    /// Runs `dev` again after it has ended, with this many nodes.
+    pub fn restart_with_nodes(&mut self, nodes: usize) -> Result<()> {
+        self.options = self.options.clone().nodes(nodes);
+        self.processes = self.run_dev()?;
+        Ok(())
+    }
+}
+
+impl Process {
+    fn port(&self) -> Result<u16> {
+        Ok(self.address.rsplit_once(':').context("an address has a port")?.1.parse()?)
+    }
+
+    fn flag(&self, name: &str) -> Result<&str> {
+        let pair = self.command.windows(2).find(|pair| pair[0] == name);
+        Ok(&pair.with_context(|| format!("{} has no {name}", self.name))?[1])
+    }
+}
+
+fn local(port: u16) -> String {
+    format!("127.0.0.1:{port}")
+}
