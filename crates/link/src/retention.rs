@@ -132,7 +132,16 @@ mod tests {
         };
         let reports = heard.iter().map(|&(node, durable)| {
             let replicas = durable.map(replica).into_iter().collect();
-            (MemberId(node), NodeReport { boot: Boot(0), map: None, map_version: 1, replicas })
+            (
+                MemberId(node),
+                NodeReport {
+                    boot: Boot(0),
+                    map: None,
+                    map_version: 1,
+                    disk: Default::default(),
+                    replicas,
+                },
+            )
         });
         retention.update(&map(), reports.collect());
         retention.needless_through(&map(), feed)

@@ -88,6 +88,7 @@ impl Node {
             boot: self.shards.boot(),
             map: self.keeper.report().await,
             map_version,
+            disk: self.shards.disk.state(),
             replicas: join_all(replicas).await,
         }
     }

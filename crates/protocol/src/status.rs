@@ -185,6 +185,8 @@ pub struct NodeReport {
     pub map: Option<GroupReport>,
     /// The version of its copy of the map.
     pub map_version: u64,
+    /// What its disk is good for.
+    pub disk: DiskState,
     /// The replicas that it has open.
     pub replicas: Vec<ReplicaReport>,
 }

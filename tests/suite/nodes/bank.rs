@@ -20,7 +20,7 @@ const PAUSE: Duration = Duration::from_millis(5);
 pub fn open(cluster: &Cluster) -> Result<()> {
     let mut sql = cluster.sql()?;
     let word = |seed: u64| format!("{:x}", seed.wrapping_pow(13));
-    let noise = |id: u64| (1..=40).map(|n| word(id * 40 + n)).collect::<String>();
+    let noise = |id: u64| (1..=200).map(|n| word(id * 200 + n)).collect::<String>();
     let row = |id| format!("({id}, {BALANCE}, 0, '{}')", noise(id));
     let rows: Vec<_> = (0..ACCOUNTS).map(row).collect();
     let long = json!({"type": "long"});

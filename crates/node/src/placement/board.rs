@@ -32,8 +32,8 @@ pub struct Seat {
 pub enum Condition {
     /// It may be given more.
     Open,
-    /// It is down, and may be back soon. It keeps what it has.
-    Silent,
+    /// It is down, and may be back soon, or it is short of room. It keeps what it has.
+    Closed,
     Away,
     Draining,
     Removing,
@@ -148,9 +148,9 @@ fn seats(map: &ClusterMap, survey: &Survey) -> Vec<Seat> {
         let condition = match enrolment.duty {
             Duty::Removing => Condition::Removing,
             Duty::Draining => Condition::Draining,
-            Duty::Serving if survey.is_up(node) => Condition::Open,
+            Duty::Serving if survey.is_up(node) && !survey.is_ailing(node) => Condition::Open,
             Duty::Serving if enrolment.is_away => Condition::Away,
-            Duty::Serving => Condition::Silent,
+            Duty::Serving => Condition::Closed,
         };
         Seat { node, zone, condition }
     };

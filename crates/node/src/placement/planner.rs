@@ -74,7 +74,7 @@ impl Planner<'_> {
             Some(Condition::Removing) => left > 0,
             Some(Condition::Draining) => is_map && left > 0,
             Some(Condition::Away) => is_map && left >= FEWEST_KEEPERS,
-            Some(Condition::Open | Condition::Silent) | None => false,
+            Some(Condition::Open | Condition::Closed) | None => false,
         }
     }
 

@@ -26,7 +26,7 @@ pub fn advance(map: &mut ClusterMap, survey: &Survey) {
         }
     }
     for (subject, Move { stage, since }) in map.moves.clone() {
-        let next = match turned_round(map, subject, stage) {
+        let next = match turned_round(map, survey, subject, stage) {
             Some(turned) => Some(turned),
             None if survey.all_know(since) => next_stage(map, survey, subject, stage),
             None => continue,
@@ -55,19 +55,28 @@ fn next_stage(
     }
 }
 
-/// What a move must become, if the roster has changed so that it is useless or would never end.
-fn turned_round(map: &ClusterMap, subject: Subject, stage: Stage) -> Option<Stage> {
+/// What a move must become, if a node has changed so that it is useless or would never end.
+fn turned_round(
+    map: &ClusterMap,
+    survey: &Survey,
+    subject: Subject,
+    stage: Stage,
+) -> Option<Stage> {
     let is_gone = |node: MemberId| map.roster.get(&node).is_none_or(|node| node.is_gone());
     let is_draining = |node| map.roster.get(&node).is_some_and(|node| node.duty == Duty::Draining);
     let lost_holder = map.holders(subject).iter().copied().find(|&holder| is_gone(holder));
     match stage {
-        Stage::Copying { to, .. } if is_gone(to) => Some(Stage::Retiring(to)),
+        Stage::Copying { to, .. } if is_gone(to) || survey.is_ailing(to) => {
+            Some(Stage::Retiring(to))
+        }
         Stage::Copying { to, from } if lost_holder.is_some() => {
             (!from.is_some_and(is_gone)).then_some(Stage::Copying { to, from: lost_holder })
         }
         Stage::Copying { to, .. } if is_draining(to) => Some(Stage::Retiring(to)),
         // The group will not let a live member go while it is short of one.
-        Stage::Switching(from) | Stage::Retiring(from) if !is_gone(from) => {
+        Stage::Switching(from) | Stage::Retiring(from)
+            if !is_gone(from) && !survey.is_ailing(from) =>
+        {
             lost_holder.map(|lost| Stage::Copying { to: from, from: Some(lost) })
         }
         _ => None,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use snapdex_mvcc::Position;
 use snapdex_protocol::map::Subject;
-use snapdex_protocol::status::{GroupReport, NodeReport};
+use snapdex_protocol::status::{DiskState, GroupReport, NodeReport};
 use snapdex_protocol::{MemberId, Membership};
 
 /// One round of reports.
@@ -12,6 +12,8 @@ use snapdex_protocol::{MemberId, Membership};
 pub struct Survey {
     /// The version of the map that each node has, of those that answered.
     pub(super) versions: HashMap<MemberId, u64>,
+    /// Those of them whose disks are not sound.
+    pub(super) ailing: HashMap<MemberId, DiskState>,
     pub(super) groups: HashMap<Subject, Group>,
 }
 
@@ -34,6 +36,7 @@ impl Survey {
         let mut survey = Survey::default();
         for (&node, report) in reports {
             survey.versions.insert(node, report.map_version);
+            survey.ailing.extend((report.disk != DiskState::Sound).then_some((node, report.disk)));
             if let Some(group) = &report.map {
                 survey.note(Subject::Map, node, group, Some(Position(0)));
             }
@@ -49,9 +52,14 @@ impl Survey {
         survey
     }
 
-    /// Whether the node answered.
+    /// Whether the node answered, and can keep what it has.
     pub fn is_up(&self, node: MemberId) -> bool {
-        self.versions.contains_key(&node)
+        self.versions.contains_key(&node) && self.ailing.get(&node) != Some(&DiskState::Failed)
+    }
+
+    /// Whether it answered that its disk can take no more.
+    pub(super) fn is_ailing(&self, node: MemberId) -> bool {
+        self.ailing.contains_key(&node)
     }
 
     /// Whether every node that answered has this version of the map, or a later one.

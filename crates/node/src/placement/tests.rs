@@ -1,10 +1,11 @@
 //! Placement against a model of the nodes, whose groups take one step towards their aim each round.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use proptest::prelude::*;
 use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::map::{Enrolment, Layout, Site};
+use snapdex_protocol::status::DiskState;
 use snapdex_protocol::{Member, Membership};
 use snapdex_schema::{IndexDefinition, KeyType, Mapping};
 
@@ -16,6 +17,7 @@ struct World {
     map: ClusterMap,
     nodes: Vec<MemberId>,
     down: BTreeSet<MemberId>,
+    ailing: HashMap<MemberId, DiskState>,
     groups: BTreeMap<Subject, Membership>,
     zones: usize,
     /// Replicas of shards that have been made since their generation was.
@@ -92,6 +94,7 @@ impl World {
         };
         Survey {
             versions: up.map(|&node| (node, self.map.version)).collect(),
+            ailing: self.ailing.clone(),
             groups: self.groups.iter().map(|(&subject, each)| (subject, group(each))).collect(),
         }
     }
@@ -305,6 +308,26 @@ fn with_no_node_to_spare_only_an_operator_gives_up_a_copy() {
     world.enrolment(2).duty = Duty::Removing;
     world.settle();
     assert_eq!(world.map.roster.len(), 2);
+    world.expect_balance();
+}
+
+#[test]
+fn a_node_that_runs_short_of_room_keeps_what_it_has_and_is_given_no_more() {
+    let mut world = World::new(3, 0);
+    world.add_index(12, 2);
+    world.add_node();
+    let newcomer = world.nodes[3];
+    let held = |world: &World| {
+        world.map.subjects().filter(|&each| world.map.holders(each).contains(&newcomer)).count()
+    };
+    (0..4).for_each(|_| _ = world.round());
+    assert!(world.map.moves.values().any(|each| each.stage.guest() == newcomer));
+    let before = held(&world);
+    world.ailing.insert(newcomer, DiskState::Low);
+    world.settle();
+    assert!(before > 0 && held(&world) == before && world.map.moves.is_empty());
+    world.ailing.clear();
+    world.settle();
     world.expect_balance();
 }
 
