@@ -53,7 +53,11 @@ impl Index {
     /// Every commit that the snapshot does not include must have gone through a transaction of
     /// this link.
     pub async fn complete_base(&self, snapshot: &Snapshot) -> Result<()> {
-        let complete = |stream: &Arc<Stream>| stream.push(Change::BaseComplete(snapshot.clone()));
+        let complete = |stream: &Arc<Stream>| {
+            let serial = stream.push(Change::BaseComplete(snapshot.clone()));
+            stream.hurry(serial);
+            serial
+        };
         let serials: Vec<_> = self.streams.iter().map(complete).collect();
         for (stream, serial) in self.streams.iter().zip(serials) {
             stream.durable(serial).await?;

@@ -21,8 +21,10 @@
 //!
 //! Nodes ask for snapshots and read the feed through the [`Database`] trait: see [`routes`].
 
+mod convoy;
 mod database;
 mod feed;
+mod gathering;
 mod index;
 mod leases;
 mod link;
@@ -33,6 +35,7 @@ mod transaction;
 
 pub use database::{Database, routes};
 pub use feed::{Feed, FeedImage};
+pub use gathering::{Gathering, Presence};
 pub use index::{Index, MAX_ROW_BYTES};
 pub use leases::Leases;
 pub use link::Link;

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::convoy::Convoy;
 use crate::nodes::Nodes;
 use crate::retention::Retention;
 use crate::{Database, Index, Transaction};
@@ -31,6 +32,7 @@ struct Shared {
     incarnation: Incarnation,
     database: Arc<dyn Database>,
     nodes: Nodes,
+    convoy: Arc<Convoy>,
     runtime: Handle,
     stopped: CancellationToken,
     /// The generations that the database wants. Upkeep removes all others from the map.
@@ -54,6 +56,7 @@ impl Link {
             incarnation,
             database,
             nodes: Nodes::new(network),
+            convoy: Arc::new(Convoy::new()),
             runtime: Handle::current(),
             stopped: CancellationToken::new(),
             indexes: Mutex::default(),
@@ -67,12 +70,15 @@ impl Link {
         link.spawn(async move {
             tokio::join!(shared.nodes.map.follow(&shared.nodes.network), shared.upkeep());
         });
+        let convoy = link.0.convoy.clone();
+        link.spawn(async move { convoy.run().await });
         link
     }
 
     /// Ends the incarnation: whoever waits for a shard gets an error.
     pub fn stop(&self) {
         self.0.stopped.cancel();
+        self.0.convoy.close();
         for index in self.0.indexes.lock().values() {
             index.streams().iter().for_each(|stream| stream.close_fenced());
         }
@@ -80,7 +86,7 @@ impl Link {
 
     /// Opens a writer. No other in this incarnation may have the same `id`.
     pub fn transaction(&self, id: u64) -> Transaction {
-        Transaction::new(Writer { incarnation: self.0.incarnation, id })
+        Transaction::new(Writer { incarnation: self.0.incarnation, id }, self.0.convoy.clone())
     }
 
     /// The generation's handle, unless it has been dropped.

@@ -13,6 +13,7 @@ use snapdex_mvcc::{
 use snapdex_schema::{Key, Result, Row, Value};
 
 use crate::Index;
+use crate::convoy::Convoy;
 use crate::stream::Stream;
 
 /// An open writer. Dropping it tells the shards that it aborted, so close its tokens first, and
@@ -23,11 +24,12 @@ pub struct Transaction {
     writer: Writer,
     rolled_back: RolledBack,
     touched: BTreeMap<ShardId, (Arc<Stream>, Serial)>,
+    convoy: Arc<Convoy>,
 }
 
 impl Transaction {
-    pub(crate) fn new(writer: Writer) -> Self {
-        Transaction { writer, rolled_back: RolledBack::default(), touched: BTreeMap::new() }
+    pub(crate) fn new(writer: Writer, convoy: Arc<Convoy>) -> Self {
+        Transaction { writer, rolled_back: RolledBack::default(), touched: BTreeMap::new(), convoy }
     }
 
     /// Adds a version, whose routing column holds `routing`. It waits while the shard's queue is
@@ -71,18 +73,20 @@ impl Transaction {
     /// What `command` sees of this writer, if it has changed anything. The changes are sent at
     /// once, and a replica answers only when it has them.
     pub fn own(&self, command: Command) -> Option<Own> {
-        let Commit { writer, rolled_back, marks } = self.flush()?;
+        let Commit { writer, rolled_back, marks } = self.commit()?;
+        self.touched.values().for_each(|(stream, serial)| stream.hurry(*serial));
         Some(Own { writer, command, rolled_back, marks })
     }
 
     /// Waits until a majority of each affected shard has this writer's changes on disk, and returns
     /// what to log with the commit, if it changed anything. On an error the database must abort.
     pub async fn prepare(&self) -> Result<Option<Commit>> {
-        let commit = self.flush();
+        let Some(commit) = self.commit() else { return Ok(None) };
+        let _present = self.convoy.join(self.touched.values().cloned().collect());
         for (stream, serial) in self.touched.values() {
             stream.durable(*serial).await?;
         }
-        Ok(commit)
+        Ok(Some(commit))
     }
 
     /// Leaves the outcome to the feed, since the commit is on its way to the database's log. If it
@@ -91,10 +95,9 @@ impl Transaction {
         self.touched.clear();
     }
 
-    fn flush(&self) -> Option<Commit> {
+    fn commit(&self) -> Option<Commit> {
         let mut marks = Marks::default();
-        for (shard, (stream, serial)) in &self.touched {
-            stream.hurry(*serial);
+        for (shard, (_, serial)) in &self.touched {
             marks.advance(*shard, *serial);
         }
         let rolled_back = self.rolled_back.clone();

@@ -102,7 +102,6 @@ impl Stream {
 
     /// Waits until a majority of the shard's replicas has the changes up to `serial` on disk.
     pub async fn durable(&self, serial: Serial) -> Result<()> {
-        self.hurry(serial);
         self.wait_until(|durable| durable >= serial).await
     }
 

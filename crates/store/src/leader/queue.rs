@@ -1,21 +1,23 @@
 //! The leader's queue for the log.
 //!
 //! Operations are logged in the order in which they were queued, many to an entry. A few entries
-//! are in flight at once, and what arrives while they all are makes the next. Whoever queues an
-//! operation waits for it, which is what bounds the queue.
+//! are in flight at once, and what arrives while they all are makes the next. Each entry also
+//! becomes a batch of the feed for every node, so under load operations gather for a moment first.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use snapdex_link::Gathering;
+use tokio::sync::oneshot;
 
 use crate::replica::{Operation, Replica};
 
 /// An entry ends with the operation that takes it past this size.
 const ENTRY_BYTES: usize = 512 << 10;
 const MAX_ENTRIES_IN_FLIGHT: usize = 4;
+/// Commits come in bursts, as the shards confirm a convoy. This is about as long as a burst lasts.
+const LONGEST_WAIT: Duration = Duration::from_millis(1);
 
 type Receipt = oneshot::Sender<()>;
 
@@ -24,29 +26,25 @@ type Receipt = oneshot::Sender<()>;
 pub struct Deposed;
 
 /// Operations on their way to the log.
-pub struct Queue {
-    /// `None` once the queue is closed.
-    waiting: Mutex<Option<VecDeque<(Operation, Receipt)>>>,
-    stirred: Notify,
-}
+pub struct Queue(Gathering<(Operation, Receipt)>);
 
 impl Queue {
     pub fn new() -> Queue {
-        Queue { waiting: Mutex::new(Some(VecDeque::new())), stirred: Notify::new() }
+        Queue(Gathering::new(LONGEST_WAIT))
     }
 
     /// Queues `operation` at once. The future resolves when this store has applied it.
     pub fn push(&self, operation: Operation) -> impl Future<Output = Result<(), Deposed>> + use<> {
         let (receipt, applied) = oneshot::channel();
-        if let Some(waiting) = &mut *self.waiting.lock() {
-            waiting.push_back((operation, receipt));
+        let present = self.0.push((operation, receipt));
+        async move {
+            let _present = present;
+            applied.await.map_err(|_| Deposed)
         }
-        self.stirred.notify_one();
-        async move { applied.await.map_err(|_| Deposed) }
     }
 
     pub fn close(&self) {
-        self.waiting.lock().take();
+        self.0.close();
     }
 
     /// Proposes what is queued, until an entry fails.
@@ -68,21 +66,12 @@ impl Queue {
     }
 
     async fn next_batch(&self) -> (Vec<Operation>, Vec<Receipt>) {
-        loop {
-            let (mut batch, mut bytes) = (<(Vec<_>, Vec<_>)>::default(), 0);
-            if let Some(waiting) = &mut *self.waiting.lock() {
-                while bytes < ENTRY_BYTES
-                    && let Some(queued) = waiting.pop_front()
-                {
-                    bytes += queued.0.size_bytes();
-                    batch.extend([queued]);
-                }
-            }
-            if bytes > 0 {
-                return batch;
-            }
-            self.stirred.notified().await;
-        }
+        let mut bytes = 0;
+        let fills = |(operation, _): &(Operation, Receipt)| {
+            bytes += operation.size_bytes();
+            bytes >= ENTRY_BYTES
+        };
+        self.0.next(fills).await.into_iter().unzip()
     }
 }
 
