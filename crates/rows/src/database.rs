@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The most that cleanup does under one hold of a table's lock.
-const CHORES: usize = 128;
+const CHORES: usize = 64;
 
 /// A set of tables. Clones are handles on the same one.
 #[derive(Clone, Default)]
@@ -78,6 +78,7 @@ impl Database {
         for table in self.tables() {
             let step = || {
                 let _indexing = self.0.indexing.lock();
+                table.heap.read().warm_chores(&kept, CHORES);
                 table.heap.write().clean(&kept, table.schema().key, CHORES)
             };
             while step() {
@@ -134,11 +135,13 @@ impl Database {
                 }
                 (Step::Table(name), _) => table = catalogue.get(name).cloned(),
                 (Step::Remove { key, moved_to }, Some(table)) => {
+                    table.heap.read().warm(&key);
                     table.heap.write().remove(key, moved_to, position);
                 }
                 (Step::Put(bytes), Some(table)) => {
                     let row = Row::from_bytes(bytes);
                     let key = row.key(table.schema().key);
+                    table.heap.read().warm(&key);
                     table.heap.write().put(key, row, position);
                 }
                 (_, None) => {

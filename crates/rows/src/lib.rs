@@ -29,6 +29,7 @@ mod row;
 mod schema;
 mod secondary;
 mod snapshot;
+mod split_map;
 mod transaction;
 mod view;
 

@@ -4,7 +4,6 @@
 //! so that is when we look for one, and the newcomer is the victim. As in PostgreSQL, a circle that
 //! exists only through the order of a queue is broken by letting someone jump it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -14,13 +13,14 @@ use snapdex_schema::Key;
 use tokio::sync::Notify;
 
 use crate::row::Slot;
+use crate::split_map::SplitMap;
 use crate::{Result, SqlState, TableId};
 
 /// The most locks that are released under one hold of the table's mutex.
 const RELEASE_CHUNK: usize = 256;
 
 /// What can be locked.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Name {
     /// A table's or an index's name: shared to use it, exclusive to create or drop it.
     Relation(String),
@@ -60,8 +60,7 @@ struct Wait {
 
 #[derive(Default)]
 pub(crate) struct LockTable {
-    /// A tree, because a hash table would stall everyone to grow, and then never shrink.
-    holders: BTreeMap<Name, SmallVec<[Claim; 1]>>,
+    holders: SplitMap<Name, SmallVec<[Claim; 1]>>,
     queues: HashMap<Name, Vec<Claim>>,
     waits: HashMap<Owner, Wait>,
 }
@@ -182,7 +181,7 @@ impl LockTable {
     /// Grants the claim, or else queues it and returns what will wake its owner.
     fn request(&mut self, name: &Name, claim: Claim) -> Result<Option<Arc<Notify>>> {
         if !self.queues.contains_key(name) {
-            let holders = self.holders.entry(name.clone()).or_default();
+            let holders = self.holders.get_or_default(name.clone());
             if !holders.iter().any(|held| held.conflicts_with(claim)) {
                 holders.push(claim);
                 return Ok(None);
@@ -199,7 +198,9 @@ impl LockTable {
 
     fn release(&mut self, name: &Name, claim: Claim) {
         if let Some(holders) = self.holders.get_mut(name) {
-            holders.retain(|held| *held != claim);
+            if let Some(at) = holders.iter().position(|held| *held == claim) {
+                holders.swap_remove(at);
+            }
             if holders.is_empty() {
                 self.holders.remove(name);
             }
@@ -235,7 +236,7 @@ impl LockTable {
 
     fn grant(&mut self, waiter: Owner) {
         if let Some(Wait { name, claim, wake, .. }) = self.dequeue(waiter) {
-            self.holders.entry(name).or_default().push(claim);
+            self.holders.get_or_default(name).push(claim);
             wake.notify_one();
         }
     }

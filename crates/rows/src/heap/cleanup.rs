@@ -15,6 +15,7 @@
 //! small, stay until no such statement precedes them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hint::black_box;
 
 use snapdex_schema::Key;
 
@@ -48,6 +49,15 @@ pub struct Census {
 }
 
 impl Heap {
+    /// As [`Heap::warm`], for the next `limit` versions that have ended.
+    pub fn warm_chores(&self, kept: &Kept, limit: usize) {
+        let due = self.chores.ended.iter().take_while(|(until, _)| *until <= kept.present);
+        for &(until, slot) in due.take(limit) {
+            let past = self.history.get(&(slot, until)).map(|past| past.row.clone());
+            black_box((past, self.slots[slot.0 as usize].since));
+        }
+    }
+
     /// Does up to `limit` chores, and says whether there may be more.
     pub fn clean(&mut self, kept: &Kept, key_column: usize, limit: usize) -> bool {
         let mut versions = self.chores.take_released(kept, limit);

@@ -12,6 +12,7 @@
 mod cleanup;
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::ops::{Bound, RangeBounds};
 
 use snapdex_schema::Key;
@@ -139,6 +140,14 @@ impl Heap {
 
     pub fn add_secondary(&mut self, secondary: Secondary) {
         self.secondaries.push(secondary);
+    }
+
+    /// Reads what a change to `key` will touch. Fetching that from memory is nearly all of a change's
+    /// time, and this way readers are not shut out for it.
+    pub fn warm(&self, key: &Key) {
+        if let Some(slot) = self.slot(key) {
+            black_box((self.slots[slot.0 as usize].row.clone(), self.history.get(&(slot, NEVER))));
+        }
     }
 
     /// Gives `key` a new version. Within a commit, removals come first.
