@@ -57,3 +57,4 @@ pub use planted::Bug;
 pub use policy::{Cleanup, Limits};
 pub use replica::Replica;
 pub use state::{State, Stats};
+pub use streams::Streams;

@@ -17,23 +17,35 @@ use snapdex_mvcc::{Batch, Change, Incarnation, Serial};
 pub struct Streams(BTreeMap<Incarnation, Serial>);
 
 impl Streams {
-    /// Advances past `batch`, and returns those of its changes that are new.
-    pub fn admit(&mut self, batch: Batch) -> impl Iterator<Item = Change> + use<> {
-        let repeats = self.advance(&batch).unwrap_or(batch.changes.len());
-        batch.changes.into_iter().skip(repeats)
+    /// A filter that goes on as one would whose [`newest`](Self::newest) is this.
+    pub fn at(incarnation: Incarnation, serial: Serial) -> Streams {
+        Streams(BTreeMap::from([(incarnation, serial)]))
     }
 
-    /// How many of the batch's changes were applied before, or `None` if it is to be ignored.
-    fn advance(&mut self, batch: &Batch) -> Option<usize> {
+    /// Advances past `batch`, and returns those of its changes that are new.
+    pub fn admit(&mut self, batch: Batch) -> impl Iterator<Item = Change> + use<> {
+        let Batch { incarnation, first, changes } = batch;
+        let repeats = self.advance(incarnation, first, changes.len()).unwrap_or(changes.len());
+        changes.into_iter().skip(repeats)
+    }
+
+    /// Advances past a batch of so many `changes`, and returns how many of them were applied before,
+    /// or `None` if it is to be ignored.
+    pub fn advance(
+        &mut self,
+        incarnation: Incarnation,
+        first: Serial,
+        changes: usize,
+    ) -> Option<usize> {
         let (newest, _) = self.newest();
-        if batch.incarnation < newest {
+        if incarnation < newest {
             return None;
         }
-        let last = self.last(batch.incarnation);
-        let follows = batch.first.0.checked_sub(1)?;
+        let last = self.last(incarnation);
+        let follows = first.0.checked_sub(1)?;
         let repeats = last.0.checked_sub(follows)?;
-        let end = Serial(follows + batch.changes.len() as u64);
-        self.0.insert(batch.incarnation, last.max(end));
+        let end = Serial(follows + changes as u64);
+        self.0.insert(incarnation, last.max(end));
         usize::try_from(repeats).ok()
     }
 

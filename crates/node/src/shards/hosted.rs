@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::driver::{Errand, Published};
 use super::feed::Lull;
+use super::forecast::{Forecast, Outline};
 use crate::group;
 
 /// A handle on an open replica.
@@ -22,6 +23,7 @@ pub struct Hosted {
     group: Group,
     published: watch::Receiver<Published>,
     lull: Lull,
+    forecast: watch::Sender<Forecast>,
     /// The last position at which it kept a search waiting in vain.
     missed: AtomicU64,
     pub(super) cleanup_wanted: watch::Sender<Option<Position>>,
@@ -39,20 +41,38 @@ impl Hosted {
             group,
             published,
             lull,
+            forecast: watch::Sender::default(),
             missed: AtomicU64::new(0),
             cleanup_wanted: watch::Sender::default(),
         }
     }
 
-    /// Commits a batch to the shard's log, and says where its stream then stands. Waiting for the
-    /// batch to be applied as well keeps a link from outrunning the index.
+    /// Commits a batch to the shard's log, and says where its stream then stands.
     pub fn append(&self, batch: Bytes) -> impl Future<Output = Result<Applied, NotLeader>> + use<> {
-        let (proposed, mut published) =
-            (group::propose(&self.group, batch), self.published.clone());
+        let proposed = group::propose(&self.group, batch.clone());
+        let (mut published, forecast) = (self.published.clone(), self.forecast.clone());
         async move {
+            let outline = Outline::of(&batch);
             let index = proposed.await?;
-            let applied = published.wait_for(|now| now.log_index >= index).await;
-            applied.map(|now| now.stream).map_err(|_| NotLeader::default())
+            if let Some(outline) = outline {
+                let applied = {
+                    let now = published.borrow();
+                    (now.log_index, now.stream)
+                };
+                forecast.send_modify(|forecast| forecast.add(index, outline, applied));
+            }
+            let mut forecast = forecast.subscribe();
+            loop {
+                if let Some(applied) = forecast.borrow_and_update().reaching(index) {
+                    return Ok(applied);
+                }
+                tokio::select! {
+                    applied = published.wait_for(|now| now.log_index >= index) => {
+                        return applied.map(|now| now.stream).map_err(|_| NotLeader::default());
+                    }
+                    Ok(()) = forecast.changed() => {}
+                }
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod driver;
 mod feed;
+mod forecast;
 mod hosted;
 mod jobs;
 mod mend;
