@@ -4,6 +4,9 @@
 //! and then sends one bundle to each peer and one list of changes to the writer. It never waits for
 //! an fsync or for a caller. Ticks that it misses are not made up, so a process that was starved of
 //! CPU reads its peers' heartbeats before it can suspect them.
+//!
+//! After a crowded turn it pauses. More is surely on its way, and what comes during a pause costs
+//! no wake-up here, and shares its bundles and its fsync. A lone caller never makes a turn crowded.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -25,6 +28,9 @@ use crate::types::{GroupId, Progress, Status};
 
 const TICK: Duration = Duration::from_millis(TICK_MS);
 const INPUTS_A_TURN: usize = 4096;
+/// A turn is crowded if it has this many calls and messages.
+const CROWDED_TURN: usize = 4;
+const PAUSE: Duration = Duration::from_micros(250);
 const BUNDLE_BYTES: usize = 1 << 20;
 /// Peers' messages are dropped while this much of them waits. Callers bound their own requests.
 const INBOX_BYTES: usize = 256 << 20;
@@ -210,10 +216,15 @@ pub fn run(around: &Surroundings, inputs: &Receiver<Input>) {
         let wait =
             if idle { next_tick.saturating_duration_since(Instant::now()) } else { Duration::ZERO };
         let first = inputs.recv_timeout(wait).ok();
+        let mut crowd = 0;
         for input in first.into_iter().chain(inputs.try_iter().take(INPUTS_A_TURN)) {
             if let Input::Stop = input {
                 return driver.write(around);
             }
+            crowd += match &input {
+                Input::Bundle(bundle, _) => bundle.envelopes.len(),
+                _ => 1,
+            };
             driver.take(input, around);
         }
         if Instant::now() >= next_tick {
@@ -221,6 +232,9 @@ pub fn run(around: &Surroundings, inputs: &Receiver<Input>) {
             next_tick = Instant::now() + TICK;
         }
         driver.flush(around);
+        if crowd >= CROWDED_TURN && driver.touched.is_empty() {
+            std::thread::sleep(PAUSE);
+        }
     }
 }
 

@@ -16,7 +16,8 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use super::frame::{self, Frame, Kind, Outbox};
+use super::frame::{self, Frame, Kind};
+use super::outbox::Outbox;
 use super::{Message, Request};
 use crate::{Cluster, Member, MemberId};
 
@@ -189,23 +190,24 @@ impl Peer {
             .ok_or_else(|| failed("the request is too large to send".into()))?;
         let (sender, reply) = oneshot::channel();
         self.0.calls.lock().insert(call.id, sender);
-        if !self.push(&frame) {
+        if !self.outbox().push(&frame) {
             return Err(failed("too much is waiting to be sent to it".into()));
         }
         let body = reply.await.map_err(|error| failed(error.to_string()))?.map_err(failed)?;
         postcard::from_bytes(&body).map_err(|error| failed(format!("a garbled reply: {error}")))
     }
 
-    /// Sends `message`, or drops it if the peer is down or far behind. It never blocks.
+    /// Sends `message`, or drops it if the peer is down or far behind. It never blocks. It may
+    /// cost a system call, so the caller should put all that it has to say in one message.
     pub fn send<M: Message>(&self, message: &M) {
         if let Some(frame) = frame::encode(Kind::Message, M::METHOD, 0, message) {
-            self.push(&frame);
+            self.outbox().write(&frame);
         }
     }
 
-    fn push(&self, frame: &[u8]) -> bool {
+    fn outbox(&self) -> &Outbox {
         self.0.started.call_once(|| drop(self.0.runtime.spawn(keep_connected(self))));
-        self.0.outbox.push(frame)
+        &self.0.outbox
     }
 }
 

@@ -9,14 +9,13 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::Notify;
+use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::{Instant, timeout};
 
+use super::outbox::Outbox;
 use crate::{MemberId, stable_hash};
 
 const MAGIC: &[u8; 8] = b"SNAPDEX\n";
@@ -24,8 +23,6 @@ const VERSION: u16 = 2;
 const PREFIX_BYTES: usize = 8;
 const HEADER_BYTES: usize = 11;
 const MAX_FRAME_BYTES: usize = 256 << 20;
-/// An outbox that holds this much takes no more.
-const OUTBOX_BYTES: usize = 64 << 20;
 const READ_BYTES: usize = 64 << 10;
 
 /// Each side sends something at least this often, an empty frame if need be.
@@ -115,32 +112,6 @@ pub async fn greet(
     Err(io::Error::new(io::ErrorKind::InvalidData, problem))
 }
 
-/// Frames that wait to be written.
-#[derive(Default)]
-pub struct Outbox {
-    bytes: Mutex<Vec<u8>>,
-    filled: Notify,
-}
-
-impl Outbox {
-    /// Queues a frame, or returns false if too much is waiting.
-    pub fn push(&self, frame: &[u8]) -> bool {
-        let mut bytes = self.bytes.lock();
-        if bytes.len() >= OUTBOX_BYTES {
-            return false;
-        }
-        if bytes.is_empty() {
-            self.filled.notify_one();
-        }
-        bytes.extend_from_slice(frame);
-        true
-    }
-
-    pub fn clear(&self) {
-        *self.bytes.lock() = Vec::new();
-    }
-}
-
 /// Writes `outbox` to the stream and hands its frames to `receive`, until the connection fails.
 pub async fn converse(
     stream: TcpStream,
@@ -150,7 +121,7 @@ pub async fn converse(
     let (reader, writer) = stream.into_split();
     let Err(error) = tokio::select! {
         end = read_frames(reader, outbox, receive) => end,
-        end = write_frames(writer, outbox) => end,
+        end = outbox.drain_into(writer) => end,
     };
     error
 }
@@ -196,16 +167,5 @@ async fn read_frames(
                 next_beat.as_mut().reset(Instant::now() + BEAT);
             }
         }
-    }
-}
-
-async fn write_frames(mut writer: OwnedWriteHalf, outbox: &Outbox) -> Ended {
-    let mut writing = Vec::new();
-    loop {
-        std::mem::swap(&mut writing, &mut *outbox.bytes.lock());
-        writer.write_all(&writing).await?;
-        writing.clear();
-        writing.shrink_to(4 * READ_BYTES);
-        outbox.filled.notified().await;
     }
 }

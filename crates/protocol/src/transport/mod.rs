@@ -7,6 +7,7 @@
 
 mod client;
 mod frame;
+mod outbox;
 mod server;
 
 use serde::Serialize;

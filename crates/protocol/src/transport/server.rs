@@ -10,7 +10,8 @@ use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 
-use super::frame::{self, Frame, Kind, Outbox};
+use super::frame::{self, Frame, Kind};
+use super::outbox::Outbox;
 use super::{Message, Request};
 use crate::{Cluster, MemberId};
 

@@ -1,0 +1,134 @@
+//! The frames that wait for one connection, and the task that writes them.
+//!
+//! A frame is usually queued, and the task writes whatever has gathered by the time that it runs.
+//! But waking that task from another thread costs more than the write does. So a sender that does
+//! its own batching may write to an idle connection itself.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::net::tcp::OwnedWriteHalf;
+use tokio::sync::Notify;
+
+/// An outbox that holds this much takes no more.
+const MAX_BYTES: usize = 64 << 20;
+/// A sender has better things to do than to copy more than this into a socket.
+const MAX_DIRECT_BYTES: usize = 64 << 10;
+const KEPT_ROOM_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub struct Outbox {
+    queue: Mutex<Queue>,
+    filled: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    bytes: Vec<u8>,
+    /// The connection, while nothing waits and nothing is being written.
+    idle: Option<Arc<OwnedWriteHalf>>,
+}
+
+/// Keeps senders off a connection that has ended, and the rest of a frame off the next.
+struct Draining<'a>(&'a Outbox);
+
+impl Outbox {
+    /// Queues a frame, or returns false if too much is waiting.
+    pub fn push(&self, frame: &[u8]) -> bool {
+        self.append(&mut self.queue.lock(), frame)
+    }
+
+    /// As [`Outbox::push`], but writes what the connection will take at once.
+    pub fn write(&self, frame: &[u8]) -> bool {
+        let mut queue = self.queue.lock();
+        let idle = queue.idle.as_ref().filter(|_| frame.len() <= MAX_DIRECT_BYTES);
+        // The task will meet any error too.
+        let written = idle.and_then(|writer| writer.try_write(frame).ok()).unwrap_or(0);
+        written == frame.len() || self.append(&mut queue, &frame[written..])
+    }
+
+    fn append(&self, queue: &mut Queue, bytes: &[u8]) -> bool {
+        if queue.bytes.len() >= MAX_BYTES {
+            return false;
+        }
+        if queue.idle.take().is_some() {
+            self.filled.notify_one();
+        }
+        queue.bytes.extend_from_slice(bytes);
+        true
+    }
+
+    pub fn clear(&self) {
+        self.queue.lock().bytes = Vec::new();
+    }
+
+    /// Writes what is queued, until that fails.
+    pub async fn drain_into(&self, writer: OwnedWriteHalf) -> io::Result<Infallible> {
+        let (writer, _draining, mut writing) = (Arc::new(writer), Draining(self), Vec::new());
+        loop {
+            {
+                let mut queue = self.queue.lock();
+                std::mem::swap(&mut writing, &mut queue.bytes);
+                queue.idle = writing.is_empty().then(|| writer.clone());
+            }
+            if writing.is_empty() {
+                self.filled.notified().await;
+            }
+            write_all(&writer, &writing).await?;
+            writing.clear();
+            writing.shrink_to(KEPT_ROOM_BYTES);
+        }
+    }
+}
+
+impl Drop for Draining<'_> {
+    fn drop(&mut self) {
+        *self.0.queue.lock() = Queue::default();
+    }
+}
+
+async fn write_all(writer: &OwnedWriteHalf, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        writer.writable().await?;
+        match writer.try_write(bytes) {
+            Ok(written) => bytes = &bytes[written..],
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error),
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// Nothing is read until all is sent, which is more than a socket holds, so some write is partial.
+    #[tokio::test]
+    async fn frames_keep_their_order_whichever_way_they_go() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (outbox, mut peer) = (Outbox::default(), listener.accept().await.unwrap().0);
+        let sent: Vec<u8> = (0..8_000_000_u32).flat_map(u32::to_le_bytes).collect();
+        let mut received = vec![0; sent.len()];
+        let exchange = async {
+            for (number, frame) in sent.chunks(10_001).enumerate() {
+                assert!(if number % 50 == 7 { outbox.push(frame) } else { outbox.write(frame) });
+                if number % 3 == 0 {
+                    tokio::task::yield_now().await;
+                }
+            }
+            peer.read_exact(&mut received).await.unwrap();
+        };
+        tokio::select! {
+            Err(error) = outbox.drain_into(stream.into_split().1) => panic!("{error}"),
+            () = exchange => assert!(received == sent),
+        }
+    }
+}
