@@ -69,6 +69,7 @@ pub enum Input {
 pub enum Call {
     Propose(Proposal),
     Confirm(Confirmation),
+    HearOfCommit { term: u64, index: u64 },
     Checkpointed(u64),
     AimFor(Vec<MemberId>),
     Progress(oneshot::Sender<Progress>),
@@ -131,6 +132,7 @@ impl Hosted {
         match call {
             Call::Propose(proposal) => self.member.propose(proposal),
             Call::Confirm(reply) => self.member.confirm(reply),
+            Call::HearOfCommit { term, index } => self.member.hear_of_commit(term, index),
             Call::Checkpointed(index) => self.member.checkpointed(index),
             Call::AimFor(members) => self.member.aim_for(members),
             Call::Progress(reply) => drop(reply.send(self.member.progress())),

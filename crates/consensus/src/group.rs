@@ -61,6 +61,12 @@ impl Group {
         async { outcome.await.unwrap_or(Err(NotLeader { hint: None })) }
     }
 
+    /// Passes on word, from whoever proposed it, that the entry logged at `index` in `term` is
+    /// committed. A follower that has it need not then wait to hear that from a leader.
+    pub fn hear_of_commit(&self, term: u64, index: u64) {
+        self.inbox.call(self.seat, Call::HearOfCommit { term, index });
+    }
+
     /// Says that the caller's state is durable up to `index`, so that the log may be cut.
     pub fn checkpointed(&self, index: u64) {
         self.inbox.call(self.seat, Call::Checkpointed(index));

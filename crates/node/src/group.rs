@@ -6,17 +6,18 @@ use bytes::Bytes;
 use snapdex_consensus::{Group, Origin};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, Subject};
-use snapdex_protocol::to_node::NotLeader;
+use snapdex_protocol::to_node::{Logged, NotLeader};
 use tokio::sync::watch;
 
-/// Commits an entry and returns its index. Entries here are safe to repeat, so an unknown outcome
+/// Commits an entry and returns its place. Entries here are safe to repeat, so an unknown outcome
 /// is just another reason to try the next leader. The entry takes its place in the log at once.
 pub fn propose(
     group: &Group,
     entry: Bytes,
-) -> impl Future<Output = Result<u64, NotLeader>> + use<> {
-    let (proposed, group) = (group.propose(entry, None), group.clone());
-    async move { proposed.await.map_err(|_| not_leader(&group)) }
+) -> impl Future<Output = Result<Logged, NotLeader>> + use<> {
+    let term = group.status().borrow().term;
+    let (proposed, group) = (group.propose(entry, Some(term)), group.clone());
+    async move { proposed.await.map(|index| Logged { index, term }).map_err(|_| not_leader(&group)) }
 }
 
 pub fn not_leader(group: &Group) -> NotLeader {

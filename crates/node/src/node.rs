@@ -9,7 +9,7 @@ use snapdex_protocol::directory::Directory;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::NodeReport;
 use snapdex_protocol::to_node::{
-    Append, Applied, ChangeMap, LONG_POLL, NotLeader, Ping, Report, Search, WatchMap,
+    Append, Appended, ChangeMap, Committed, LONG_POLL, NotLeader, Ping, Report, Search, WatchMap,
 };
 use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_query::Body;
@@ -38,6 +38,7 @@ pub struct Node {
 impl Node {
     /// Adds the answers to everything that links and other nodes ask.
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
+        let shards = self.shards.clone();
         self.coordinator
             .routes(router)
             .request_with(self, Node::append)
@@ -46,13 +47,19 @@ impl Node {
             .request_with(self, Node::watch_map)
             .request_with(self, Node::report)
             .request_with(self, Node::clean_up)
+            .message(move |Committed { shard, logged }| {
+                shards.get(shard).inspect(|hosted| hosted.committed(logged));
+            })
             .request(async |Ping| ())
             .request_with(self, Node::search)
     }
 
     /// The batch is proposed on the connection's own task, so that a stream's batches keep their
     /// order: one that overtakes another has to be sent again.
-    fn append(self: Arc<Self>, append: Append) -> impl Future<Output = Result<Applied, NotLeader>> {
+    fn append(
+        self: Arc<Self>,
+        append: Append,
+    ) -> impl Future<Output = Result<Appended, NotLeader>> {
         let appending = self.shards.get(append.shard).map(|it| it.append(append.batch.clone()));
         async move {
             if let Some(appending) = appending {

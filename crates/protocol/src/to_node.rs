@@ -10,13 +10,13 @@ use snapdex_schema::{IndexDefinition, Result};
 
 use crate::map::{ClusterMap, Rank};
 use crate::status::NodeReport;
-use crate::{MemberId, requests};
+use crate::{MemberId, Message, requests};
 
 /// How long a request for news is held when there is none.
 pub const LONG_POLL: Duration = Duration::from_secs(1);
 
 requests! {
-    Append = 20 => Result<Applied, NotLeader>;
+    Append = 20 => Result<Appended, NotLeader>;
     ChangeMap = 21 => Result<Arc<ClusterMap>, NotLeader>;
     WatchMap = 22 => Option<Arc<ClusterMap>>;
     Report = 23 => NodeReport;
@@ -33,6 +33,15 @@ pub struct Append {
     pub batch: Bytes,
 }
 
+/// A leader's acknowledgement of a batch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Appended {
+    /// The stream, with the batch.
+    pub applied: Applied,
+    /// Where the batch is.
+    pub logged: Logged,
+}
+
 /// How far a shard's stream has durably come.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Applied {
@@ -40,6 +49,29 @@ pub struct Applied {
     pub incarnation: Incarnation,
     /// Its last change.
     pub serial: Serial,
+}
+
+/// A place in a shard's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Logged {
+    /// The entry's index.
+    pub index: u64,
+    /// The term of the leader that logged it.
+    pub term: u64,
+}
+
+/// Tells a shard's replicas of a commit in its log, in case their leader stopped between telling the
+/// link and telling them. They could then prove no fresh snapshot until they had elected another.
+#[derive(Serialize, Deserialize)]
+pub struct Committed {
+    /// The shard.
+    pub shard: ShardId,
+    /// An entry that its leader has acknowledged.
+    pub logged: Logged,
+}
+
+impl Message for Committed {
+    const METHOD: u16 = 38;
 }
 
 /// The node does not lead that group, or stopped leading before it knew the outcome.

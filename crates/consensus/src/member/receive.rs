@@ -77,6 +77,15 @@ impl Member {
         self.send(to, Body::Report(report.into()));
     }
 
+    /// A log that has an entry of that term at that index is the leader's up to there.
+    pub fn hear_of_commit(&mut self, term: u64, index: u64) {
+        let is_following = self.leadership.is_none() && term == self.raft.term;
+        let log = &mut self.raft.raft_log;
+        if is_following && index <= log.last_index() && log.match_term(index, term) {
+            log.commit_to(index);
+        }
+    }
+
     fn learn_commit(&mut self, from: MemberId, term: u64, index: u64) {
         let in_log = index <= self.raft.raft_log.last_index();
         if term == self.raft.term && self.leader() == Some(from) && in_log {

@@ -19,10 +19,10 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use snapdex_mvcc::{Change, Incarnation, Serial, ShardId};
 use snapdex_protocol::map::Subject;
-use snapdex_protocol::to_node::Append;
+use snapdex_protocol::to_node::{Append, Appended, Committed, Logged};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 pub use self::queue::{Due, Queue};
 pub use self::window::{Receipt, Verdict, Window};
@@ -31,6 +31,8 @@ use crate::nodes::{Leader, Nodes, PATIENCE};
 /// Changes that nobody is waiting for are held this long, so that a short transaction's travel
 /// together with its commit.
 const LINGER: Duration = Duration::from_millis(20);
+/// When a leader has acknowledged nothing more for this long, its followers are told of the last.
+const QUIET: Duration = Duration::from_millis(50);
 
 /// The stream from this incarnation to one shard.
 pub struct Stream {
@@ -172,13 +174,14 @@ impl Stream {
         let mut window = Window::new(incarnation, self.capacity_bytes);
         let mut calls = FuturesUnordered::new();
         self.stirred_until(|due| due != Due::Never).await;
+        let (mut untold, mut quiet) = (None, Box::pin(sleep(QUIET)));
         let mut next_changes = Box::pin(self.next_changes());
         loop {
             while let Some((batch, receipt)) = window.send() {
                 let append = Append { shard: self.shard, batch };
                 calls.push(async move { (receipt, leader.call(nodes, &append).await) });
             }
-            let (receipt, applied) = tokio::select! {
+            let (receipt, Appended { applied, logged }) = tokio::select! {
                 biased;
                 Some(answered) = calls.next() => answered,
                 changes = &mut next_changes, if window.has_room() => {
@@ -186,7 +189,13 @@ impl Stream {
                     next_changes.set(self.next_changes());
                     continue;
                 }
+                () = &mut quiet, if untold.is_some() => {
+                    untold.take().inspect(|&logged| self.tell_replicas(logged, nodes));
+                    continue;
+                }
             };
+            untold = untold.max(Some(logged));
+            quiet.as_mut().reset(Instant::now() + QUIET);
             match window.answered(receipt, applied) {
                 Verdict::Durable => {}
                 Verdict::Gap => {
@@ -200,6 +209,15 @@ impl Stream {
                 }
             }
             self.advance(State::Durable(window.durable()));
+        }
+    }
+
+    fn tell_replicas(&self, logged: Logged, nodes: &Nodes) {
+        let (map, shard) = (nodes.map.get(), self.shard);
+        let layout = map.layouts.get(&shard.generation);
+        let replicas = layout.and_then(|layout| layout.shards.get(usize::from(shard.number)));
+        for peer in replicas.into_iter().flatten().filter_map(|&node| nodes.network.peer(node)) {
+            peer.send(&Committed { shard, logged });
         }
     }
 

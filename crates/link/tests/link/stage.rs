@@ -9,7 +9,7 @@ use snapdex_mvcc::{Batch, Command, Generation, Incarnation, Position, Serial};
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{Grant, Lease, Refusal, Terms};
-use snapdex_protocol::to_node::{Append, Applied, NotLeader, WatchMap};
+use snapdex_protocol::to_node::{Append, Appended, Applied, NotLeader, WatchMap};
 use snapdex_protocol::upkeep::Cleaned;
 use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, bind};
 use snapdex_schema::{
@@ -108,13 +108,14 @@ fn node(node: &'static str, map: &Arc<ClusterMap>, delivered: mpsc::Sender<Deliv
         .request(move |Append { shard, batch }| {
             let (delivered, (reply, replied)) = (delivered.clone(), oneshot::channel());
             let batch: Batch = postcard::from_bytes(&batch).unwrap();
-            async move {
+            let applied = async move {
                 if batch.changes.is_empty() {
                     return Ok(Applied { incarnation: batch.incarnation, serial: Serial(0) });
                 }
                 _ = delivered.send(Delivery { node, shard: shard.number, batch, reply }).await;
                 replied.await.unwrap_or(Err(NotLeader::default()))
-            }
+            };
+            async { Ok(Appended { applied: applied.await?, logged: Default::default() }) }
         })
 }
 

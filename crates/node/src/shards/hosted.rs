@@ -7,7 +7,7 @@ use snapdex_consensus::Group;
 use snapdex_index::{State, Unproven};
 use snapdex_mvcc::{Position, ShardId, Snapshot};
 use snapdex_protocol::status::ReplicaReport;
-use snapdex_protocol::to_node::{Applied, NotLeader};
+use snapdex_protocol::to_node::{Appended, Logged, NotLeader};
 use snapdex_protocol::upkeep::Cleaned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -48,12 +48,15 @@ impl Hosted {
     }
 
     /// Commits a batch to the shard's log, and says where its stream then stands.
-    pub fn append(&self, batch: Bytes) -> impl Future<Output = Result<Applied, NotLeader>> + use<> {
+    pub fn append(
+        &self,
+        batch: Bytes,
+    ) -> impl Future<Output = Result<Appended, NotLeader>> + use<> {
         let proposed = group::propose(&self.group, batch.clone());
         let (mut published, forecast) = (self.published.clone(), self.forecast.clone());
         async move {
             let outline = Outline::of(&batch);
-            let index = proposed.await?;
+            let logged @ Logged { index, .. } = proposed.await?;
             if let Some(outline) = outline {
                 let applied = {
                     let now = published.borrow();
@@ -64,16 +67,22 @@ impl Hosted {
             let mut forecast = forecast.subscribe();
             loop {
                 if let Some(applied) = forecast.borrow_and_update().reaching(index) {
-                    return Ok(applied);
+                    return Ok(Appended { applied, logged });
                 }
                 tokio::select! {
                     applied = published.wait_for(|now| now.log_index >= index) => {
-                        return applied.map(|now| now.stream).map_err(|_| NotLeader::default());
+                        let applied = applied.map_err(|_| NotLeader::default())?.stream;
+                        return Ok(Appended { applied, logged });
                     }
                     Ok(()) = forecast.changed() => {}
                 }
             }
         }
+    }
+
+    /// Takes the link's word that an entry is committed.
+    pub fn committed(&self, Logged { index, term }: Logged) {
+        self.group.hear_of_commit(term, index);
     }
 
     /// Waits for a state that proves itself caught up to `snapshot`.

@@ -69,6 +69,26 @@ fn a_dead_leader_is_replaced_in_about_a_second_and_gets_its_place_back() {
 }
 
 #[test]
+fn a_follower_takes_the_proposers_word_for_a_commit_only_if_it_has_the_entry() {
+    let mut world = settled(3);
+    let commit_at = |world: &mut World, at| world.member(at).unwrap().progress().commit;
+    world.run(1);
+    let (term, before) = (world.member(A).unwrap().status().term, commit_at(&mut world, A));
+    split(&mut world, &[&[A, B]]);
+    world.propose(A);
+    world.run_until(|world| world.member(B).unwrap().progress().last > before);
+    world.network = Box::new(|packet| if packet.to == A { Fate::Arrives } else { Fate::Lost });
+    world.run_until(|world| commit_at(world, A) > before);
+    world.machines[A].crash(0);
+
+    world.member(B).unwrap().hear_of_commit(term + 1, before + 1);
+    assert_eq!(commit_at(&mut world, B), before);
+    [B, C].iter().for_each(|&at| world.member(at).unwrap().hear_of_commit(term, before + 1));
+    assert_eq!([B, C].map(|at| commit_at(&mut world, at)), [before + 1, before]);
+    world.recover();
+}
+
+#[test]
 fn the_lead_stays_put_if_asked_to() {
     let mut world = settled(3);
     world.machines[A].crash(0);
