@@ -52,8 +52,10 @@ cache, browsing then cost 299 µs, about what it had cost without any facet.
   twenty better than the tie, and the bar never rose. The answers were right all along; only the profile showed it.
 - I planned MaxScore for words joined by OR, and did not build it. Exact document frequencies read every posting anyway,
   so skipping could save only a constant factor. Adding up ceilings in a window of docs is one pass, in order.
-- I expected a hash table to be needed for the dictionary. Its cost was not the comparisons but a dozen cache misses in
-  a row for each part, and taking the steps of all parts together overlaps those for no bytes on disk.
+- I hoped to do without a hash table for the dictionary, by taking the steps of all parts' binary searches together
+  (`eec2187`). With 60 shards, lookups were still 40% of a search. A table on the heap, at about seven bytes a term, won
+  each of three runs in turn: 2,407, 2,125 and 2,339 µs against 3,621, 2,658 and 3,004 with 540 parts; and 164, 153 and
+  163 against 221, 175 and 169 with nine.
 
 ## Can the tests fail?
 

@@ -4,7 +4,7 @@
 //!   │ magic │ format │ postings, terms, text, lanes … │ layout │ its start │ CRC-32 │
 //! ```
 //!
-//! Only the [`Layout`] is decoded onto the heap, and it grows with the fields and not with the docs.
+//! The heap holds only the [`Layout`], which grows with the fields, and tables of the terms.
 //! Nothing is compressed in blocks larger than 128 postings, so any value or row is a few loads
 //! away. There is no store of documents: `_source` is put together from the columns, and only text,
 //! which its words cannot give back, is kept a second time.
@@ -25,13 +25,14 @@ use snapdex_schema::{FieldId, Mapping};
 
 use self::key_table::KeyTable;
 use self::layout::{
-    FORMAT, FieldLayout, KeysLayout, LaneId, Layout, MAGIC, SpansLayout, StringsLayout, TermsLayout,
+    DictionaryLayout, FORMAT, FieldLayout, KeysLayout, LaneId, Layout, MAGIC, SpansLayout,
+    StringsLayout, TermsLayout,
 };
 use self::tripwire::{Look, Tripwire};
 use crate::column::{KeyRef, Keys, Keywords, Lane, Lengths, Numbers, Spans, Stored, Strings};
 use crate::error::SegmentError;
 use crate::ids::Doc;
-use crate::terms::{Bands, Terms};
+use crate::terms::{Bands, TermTable, Terms};
 
 /// One immutable, memory-mapped, checksummed file. It can still be read once its name is removed.
 pub struct Segment {
@@ -40,6 +41,8 @@ pub struct Segment {
     mapping: Arc<Mapping>,
     path: PathBuf,
     tripwire: Tripwire,
+    /// For each field.
+    tables: Vec<Option<TermTable>>,
 }
 
 impl Segment {
@@ -59,7 +62,19 @@ impl Segment {
         if layout.mapping != *mapping || layout.fields.len() != mapping.fields.len() {
             return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));
         }
-        Ok(Segment { bytes, layout, mapping, path: path.into(), tripwire })
+        let mut segment =
+            Segment { bytes, layout, mapping, path: path.into(), tripwire, tables: Vec::new() };
+        segment.tables = segment.mapping.iter().map(|(field, _)| segment.table(field)).collect();
+        Ok(segment)
+    }
+
+    /// Keywords that are nearly unique get no table, since it would grow as the docs do.
+    fn table(&self, field: FieldId) -> Option<TermTable> {
+        const FEW_TERMS: u32 = 1 << 14;
+        let DictionaryLayout { len, texts, .. } = self.terms_layout(field)?.dictionary;
+        let is_text = matches!(self.field(field), FieldLayout::Text { .. });
+        let is_worthwhile = is_text || len <= FEW_TERMS.max(self.len() / 4);
+        is_worthwhile.then(|| TermTable::of(self.strings(texts), len))
     }
 
     /// Verifies the checksum again, unless the segment is already known not to be sound.
@@ -135,7 +150,8 @@ impl Segment {
     pub(crate) fn terms(&self, field: FieldId) -> Terms<'_> {
         self.terms_layout(field).map_or(Terms::none(), |TermsLayout { dictionary, .. }| {
             let (texts, lists) = (self.strings(dictionary.texts), self.strings(dictionary.lists));
-            Terms::sealed(dictionary.len, texts, self.lane(dictionary.guide), lists)
+            let table = self.tables[field.index()].as_ref();
+            Terms::sealed(dictionary.len, texts, self.lane(dictionary.guide), lists, table)
         })
     }
 

@@ -1,9 +1,9 @@
 //! The terms of one field, by text and by ordinal.
 //!
 //! A segment keeps them sorted and whole, so an ordinal's text is a slice of the file: facets and
-//! `_source` ask for that far more often than anything asks for an ordinal. To find a term, a binary
-//! search starts in a *guide* of the first eight bytes of every 16th, which is small enough to stay
-//! in the cache.
+//! `_source` ask for that far more often than anything asks for an ordinal. A term is found by a
+//! [`TermTable`]. For a range of terms, or where there is no table, a binary search starts in a
+//! *guide* of the first eight bytes of every 16th, which is small enough to stay in the cache.
 
 use std::borrow::Cow;
 use std::hint::black_box;
@@ -12,6 +12,7 @@ use std::ops::{Bound, Range, RangeBounds};
 use super::growing::GrowingTerms;
 use super::packed::ListReader;
 use super::postings::Postings;
+use super::table::TermTable;
 use crate::column::{Lane, Strings, partition_point, text_of};
 use crate::ids::Ordinal;
 
@@ -26,7 +27,7 @@ pub struct Terms<'a> {
 #[derive(Clone, Copy)]
 enum Index<'a> {
     Growing(&'a GrowingTerms),
-    Sealed { guide: Lane<'a>, lists: Strings<'a> },
+    Sealed { guide: Lane<'a>, lists: Strings<'a>, table: Option<&'a TermTable> },
 }
 
 impl<'a> Terms<'a> {
@@ -42,7 +43,7 @@ impl<'a> Terms<'a> {
     }
 
     pub(crate) fn none() -> Self {
-        Self::sealed(0, Strings::default(), Lane::default(), Strings::default())
+        Self::sealed(0, Strings::default(), Lane::default(), Strings::default(), None)
     }
 
     pub(crate) fn growing(terms: &'a GrowingTerms) -> Self {
@@ -54,8 +55,9 @@ impl<'a> Terms<'a> {
         texts: Strings<'a>,
         guide: Lane<'a>,
         lists: Strings<'a>,
+        table: Option<&'a TermTable>,
     ) -> Self {
-        Terms { len, texts, index: Index::Sealed { guide, lists } }
+        Terms { len, texts, index: Index::Sealed { guide, lists, table } }
     }
 
     /// How many there are. Ordinals run from 0 up to this.
@@ -88,44 +90,34 @@ impl<'a> Terms<'a> {
     /// The ordinal of `term`, if the part has it.
     pub fn find(&self, term: &str) -> Option<Ordinal> {
         let term = term.as_bytes();
-        if let Index::Growing(terms) = self.index {
-            return terms.find(term);
+        match self.index {
+            Index::Growing(terms) => terms.find(term),
+            Index::Sealed { table: Some(table), .. } => table.find(term, |it| self.bytes(it)),
+            Index::Sealed { table: None, .. } => {
+                let found = Ordinal(self.rank(term, |other| other < term)?);
+                (found.0 < self.len && self.bytes(found) == term).then_some(found)
+            }
         }
-        let found = Ordinal(self.rank(term, |other| other < term)?);
-        (found.0 < self.len && self.bytes(found) == term).then_some(found)
     }
 
     /// [Finds](Self::find) several terms, each among its own.
     ///
-    /// Finding one is a dozen cache misses, each of which waits for the last. So all the searches
-    /// first take each step together, only to bring into the cache what they will need.
+    /// Finding one is a chain of cache misses. So all the searches first take each step together,
+    /// only to bring into the cache what they will need.
     pub fn find_all(sought: &[(Terms, &str)]) -> Vec<Option<Ordinal>> {
-        let searches = sought.iter().filter_map(|(terms, term)| {
-            let Index::Sealed { guide, lists } = &terms.index else { return None };
-            let entries = (terms.len as usize).div_ceil(Self::GUIDE_STEP);
-            Some((guide, Self::guide_entry(term.as_bytes()), 0..entries, [&terms.texts, lists]))
-        });
-        let mut searches: Vec<_> = searches.collect();
-        let longest = searches.iter().map(|(_, _, entries, _)| entries.len()).max().unwrap_or(0);
-        for _ in 0..longest.next_power_of_two().ilog2() {
-            for (guide, entry, left, _) in &mut searches {
-                let half = left.len() / 2;
-                let start = left.start + half * usize::from(guide.get(left.start + half) < *entry);
-                *left = start..start + left.len() - half;
+        let guess = |(terms, term): &(Terms, &str)| match terms.index {
+            Index::Sealed { table: Some(table), .. } => table.guess(term.as_bytes()),
+            _ => None,
+        };
+        let guesses: Vec<_> = sought.iter().map(guess).collect();
+        for ((terms, _), guess) in sought.iter().zip(guesses) {
+            if let (Index::Sealed { lists, .. }, Some(guess)) = (&terms.index, guess) {
+                black_box(
+                    [&terms.texts, lists].map(|it| it.onwards(guess.index()).first().copied()),
+                );
             }
         }
-        for (_, _, left, [texts, lists]) in searches {
-            let middle = left.start * Self::GUIDE_STEP + Self::GUIDE_STEP / 2;
-            black_box((texts.onwards(middle).first().copied(), lists.spans.get(middle)));
-        }
-        let found: Vec<_> = sought.iter().map(|(terms, term)| terms.find(term)).collect();
-        for ((terms, _), ordinal) in sought.iter().zip(&found) {
-            if let (Index::Sealed { lists, .. }, Some(ordinal)) = (&terms.index, ordinal) {
-                let list = lists.onwards(ordinal.index());
-                black_box([0, 64].map(|at| list.get(at).copied()));
-            }
-        }
-        found
+        sought.iter().map(|(terms, term)| terms.find(term)).collect()
     }
 
     /// Visits the terms that start with `prefix`, by ascending ordinal.

@@ -3,12 +3,9 @@
 //! Adding a word is one lookup and one push. Frequencies are not kept, since a reader can count a
 //! doc's run of occurrences.
 
-use std::hash::BuildHasher;
-
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use smallvec::SmallVec;
 
+use super::table::TermTable;
 use crate::column::{GrowingStrings, Strings};
 use crate::ids::{Doc, Ordinal};
 
@@ -29,8 +26,7 @@ pub(crate) struct List {
 /// The terms of one field, numbered as they first appeared.
 #[derive(Default)]
 pub(crate) struct GrowingTerms {
-    ordinals: HashTable<Ordinal>,
-    hasher: RandomState,
+    table: TermTable,
     texts: GrowingStrings,
     lists: Vec<List>,
     occurrences: usize,
@@ -64,15 +60,14 @@ impl GrowingTerms {
             let ordinal = Ordinal(self.len());
             self.texts.push(term);
             self.lists.push(List::default());
-            let hash = |ordinal: &Ordinal| self.hasher.hash_one(self.texts.get(ordinal.index()));
-            *self.ordinals.insert_unique(hash(&ordinal), ordinal, hash).get()
+            self.table.insert(ordinal, |it| self.texts.get(it.index()));
+            ordinal
         })
     }
 
     #[inline]
     pub fn find(&self, term: &[u8]) -> Option<Ordinal> {
-        let hash = self.hasher.hash_one(term);
-        self.ordinals.find(hash, |ordinal| self.texts.get(ordinal.index()) == term).copied()
+        self.table.find(term, |it| self.texts.get(it.index()))
     }
 
     pub fn len(&self) -> u32 {
@@ -88,7 +83,7 @@ impl GrowingTerms {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.ordinals.allocation_size()
+        self.table.size_bytes()
             + self.texts.size_bytes()
             + self.lists.capacity() * size_of::<List>()
             + self.occurrences * size_of::<Occurrence>() * 3 / 2

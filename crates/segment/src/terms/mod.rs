@@ -7,6 +7,7 @@ mod growing;
 mod impact;
 mod packed;
 mod postings;
+mod table;
 
 pub use bands::Bands;
 pub use dictionary::Terms;
@@ -14,3 +15,4 @@ pub(crate) use growing::{GrowingTerms, Occurrence};
 pub use impact::Impact;
 pub(crate) use packed::ListWriter;
 pub use postings::Postings;
+pub(crate) use table::TermTable;
