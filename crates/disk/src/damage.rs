@@ -102,10 +102,7 @@ impl Disk {
         self.0.report.send_modify(|report| {
             (report.state, report.reason) = (DiskState::Damaged, Some(reason));
         });
-        tokio::select! {
-            Err(error) = self.stand_by() => return Err(error),
-            () = others_have_logs(network, &cluster.stores) => {}
-        }
+        others_have_logs(network, &cluster.stores).await;
         write_atomically(&self.0.dir.join(REFILLING), &[])?;
         self.0.report.send_modify(|report| (report.state, report.reason) = Default::default());
         Ok(())

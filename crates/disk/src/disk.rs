@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Error, Result};
+use anyhow::{Context, Error, Result};
 use snapdex_consensus::Consensus;
 use snapdex_protocol::status::{DiskReport, DiskState};
 use snapdex_protocol::upkeep::CheckDisk;
@@ -33,8 +33,9 @@ pub(crate) struct Shared {
     pub dir: PathBuf,
     pub me: MemberId,
     pub cluster: Cluster,
-    /// The socket that peers call, for saying what is wrong when nothing else is running.
-    listener: OwnedFd,
+    /// The socket that peers call, for saying what is wrong when nothing else is running. The
+    /// supervisor takes it, so that it closes when that ends.
+    listener: Mutex<Option<OwnedFd>>,
     /// Its watchers are woken when the state changes, and not for the figures.
     pub report: watch::Sender<DiskReport>,
     /// One file is scrubbed at a time.
@@ -53,7 +54,7 @@ impl Disk {
             dir: folder.path().into(),
             me,
             cluster: cluster.clone(),
-            listener: listener.as_fd().try_clone_to_owned()?,
+            listener: Some(listener.as_fd().try_clone_to_owned()?).into(),
             report: watch::Sender::default(),
             scrubbing: Mutex::default(),
         }));
@@ -64,14 +65,16 @@ impl Disk {
     /// Runs `process`, and returns `Ok` when it should start again because its disk failed and has
     /// recovered. Only an error that has nothing to do with the disk ends it for good.
     pub async fn supervise(&self, process: impl Future<Output = Result<()>>) -> Result<()> {
+        let listener = self.0.listener.lock().await.take().context("it is supervised already")?;
         let living = async {
             if let Err(error) = process.await {
                 self.absorb(error).await?;
             }
-            self.stand_by().await
+            self.stand_by(&listener).await
         };
         tokio::select! {
             ended = living => ended,
+            ended = self.stand_by_while_damaged(&listener) => ended,
             () = self.recovery() => Ok(()),
         }
     }
@@ -135,10 +138,20 @@ impl Disk {
     }
 
     /// Answers for the disk alone, for as long as the future lives.
-    pub(crate) async fn stand_by(&self) -> Result<()> {
-        let listener = TcpListener::from_std(self.0.listener.try_clone()?.into())?;
+    async fn stand_by(&self, listener: &OwnedFd) -> Result<()> {
+        let listener = TcpListener::from_std(listener.try_clone()?.into())?;
         self.routes(Router::of(self.0.me)).serve(listener, &self.0.cluster).await;
         Ok(())
+    }
+
+    async fn stand_by_while_damaged(&self, listener: &OwnedFd) -> Result<()> {
+        let mut report = self.subscribe();
+        report.wait_for(|now| now.state == DiskState::Damaged).await?;
+        tokio::select! {
+            ended = self.stand_by(listener) => ended?,
+            _ = report.wait_for(|now| now.state != DiskState::Damaged) => {}
+        }
+        std::future::pending().await
     }
 
     /// Gives the error back, unless the disk is to blame for it.
