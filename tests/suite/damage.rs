@@ -18,7 +18,7 @@ enum Harm {
 
 const HARMS: [Harm; 3] = [Harm::Flip, Harm::Cut, Harm::Delete];
 const NODE_FILES: [&str; 6] = [".segment", ".origin", ".manifest", "map", "identity.json", "log"];
-const STORE_FILES: [&str; 3] = ["checkpoint", "identity.json", "log"];
+const STORE_FILES: [&str; 4] = ["checkpoint", "known-map", "identity.json", "log"];
 
 impl Harm {
     fn strike(self, path: &Path) -> Result<()> {

@@ -1,4 +1,4 @@
-//! A node with more searches than it can queue refuses some at once, and answers the rest exactly.
+//! A process that is asked for more than it can hold refuses some at once, and does the rest exactly.
 
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -6,6 +6,8 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use snapdex_tests::{Cluster, ProcessGroup, expect_same_answer, sqlstate, wait_for};
+
+use crate::shop;
 
 /// Each has eight searches in the node at a time, and a node with one core queues 512.
 const CLIENTS: usize = 100;
@@ -54,4 +56,30 @@ fn restart_on_one_core(cluster: &Cluster, name: &str) -> Result<ProcessGroup> {
     group.spawn(Command::new("taskset").args(["-c", core]).args(command).env("RUST_LOG", "off"))?;
     cluster.wait_for_green()?;
     Ok(group)
+}
+
+#[test]
+fn a_store_refuses_bulk_changes_beyond_its_allowance_and_goes_on_with_small_ones() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    shop::create(&cluster, 0)?;
+    cluster.kill("store-1")?;
+    let command = &cluster.process("store-1")?.command;
+    let mut store = std::process::Command::new(&command[0]);
+    cluster.spawn("store-1", store.args(&command[1..]).arg("--max-changes=4"))?;
+    let insert = |first: u64, rows: u64| {
+        format!(
+            "INSERT INTO shop SELECT n, 'hat', n FROM generate_series({first}, {}) n",
+            first + rows
+        )
+    };
+
+    let (mut first, mut second) = (cluster.sql()?, cluster.sql()?);
+    shop::expect_state(first.run(&insert(1000, 1_000_000_000)), "53000")?;
+    first.run(&format!("BEGIN; SAVEPOINT empty; {}", insert(1000, 12_000)))?;
+    shop::expect_state(second.run(&insert(100_000, 12_000)), "53000")?;
+    second.run("UPDATE shop SET price = price + 1")?;
+    first.run("ROLLBACK TO empty")?;
+    second.run(&insert(100_000, 12_000))?;
+    first.run(&format!("{}; COMMIT", insert(1000, 12_000)))?;
+    cluster.verify("shop")
 }

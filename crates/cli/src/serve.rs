@@ -54,6 +54,9 @@ pub struct StoreArguments {
     /// Where to take SQL sessions
     #[arg(long, value_name = "HOST:PORT", required_unless_present = "config")]
     sql: Option<String>,
+    /// The memory that open transactions' changes may take [default: a quarter of the machine's]
+    #[arg(long, value_name = "MIB")]
+    max_changes: Option<u32>,
     #[command(flatten)]
     member: MemberArguments,
 }
@@ -123,7 +126,9 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
 pub async fn store(arguments: StoreArguments) -> Result<()> {
     let Settings { cluster, name, dir, clients: sql, listen, .. } =
         arguments.member.settle(Role::Store, arguments.sql)?;
-    serve(snapdex_store::run(snapdex_store::Config { cluster, name, dir, sql, listen })).await
+    let max_changes_bytes = arguments.max_changes.map(|mebibytes| u64::from(mebibytes) << 20);
+    let config = snapdex_store::Config { cluster, name, dir, sql, listen, max_changes_bytes };
+    serve(snapdex_store::run(config)).await
 }
 
 /// Runs a member, which ends without an error only in order to be started again.

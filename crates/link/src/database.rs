@@ -14,7 +14,7 @@ use snapdex_protocol::to_database::{
 use snapdex_protocol::to_node::LONG_POLL;
 use snapdex_protocol::upkeep::{CleanUp, Cleaned};
 
-use crate::Feed;
+use crate::{Feed, Trim};
 
 /// One process of a database, leader or not. One that does not lead answers
 /// [`Refusal::NotLeading`].
@@ -60,7 +60,7 @@ pub trait Database: Send + Sync + 'static {
     async fn clean_up(&self, through: Position) -> Cleaned;
 
     /// Lets every process of the database [`Feed::trim`] its feed. Failing does no harm.
-    async fn trim_feed(&self, through: Position);
+    async fn trim_feed(&self, trim: Trim);
 
     /// How this process is.
     async fn describe(&self) -> StoreReport;
@@ -88,11 +88,11 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
             db.clean_up(through.unwrap_or_default()).await
         })
         .request_with(&database, async |db, Describe| db.describe().await)
-        .request_with(&database, async |db, ReadFeed { after }| {
+        .request_with(&database, async |db, ReadFeed { after, shard }| {
             if !db.is_leading() {
                 return Err(Refusal::NotLeading);
             }
             let _ = tokio::time::timeout(LONG_POLL, db.feed().passes(after)).await;
-            Ok(db.feed().read(after))
+            Ok(db.feed().read(after, shard))
         })
 }

@@ -2,13 +2,16 @@
 //!
 //! It is part of the database's durable state: every process builds it from the committed log, and
 //! a checkpoint carries its [`FeedImage`].
+//!
+//! A shard whose majority is down takes no commits, so what it will need when it is back is a fixed
+//! few of the records, however many others follow. It is *spared*: those stay, and the rest go.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Event, FeedBatch, FeedRecord, Position};
+use snapdex_mvcc::{Event, FeedBatch, FeedRecord, Position, ShardId};
 use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::watch;
 
@@ -24,9 +27,43 @@ pub struct Feed {
 /// A [`Feed`] at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FeedImage {
-    trimmed: Position,
+    trimmed: Trim,
     head: Position,
     records: VecDeque<Arc<FeedRecord>>,
+}
+
+/// Which records are not needed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trim {
+    /// Those up to here.
+    pub through: Position,
+    /// Except what concerns these shards, after these earlier positions.
+    pub spared: BTreeMap<ShardId, Position>,
+}
+
+impl Trim {
+    /// The position after which a reader for `shard`, or for all shards, misses nothing.
+    fn floor(&self, shard: Option<ShardId>) -> Position {
+        shard.and_then(|shard| self.spared.get(&shard).copied()).unwrap_or(self.through)
+    }
+
+    /// What is gone once both have been done.
+    fn and(&self, other: &Trim) -> Trim {
+        let through = self.through.max(other.through);
+        let floor = |&shard| (shard, self.floor(Some(shard)).max(other.floor(Some(shard))));
+        let floors = self.spared.keys().chain(other.spared.keys()).map(floor);
+        Trim { through, spared: floors.filter(|(_, floor)| *floor < through).collect() }
+    }
+
+    fn spares(&self, record: &FeedRecord) -> bool {
+        let is_earlier = |floor: &Position| *floor < record.position;
+        match &record.event {
+            Event::Commit(commit) => {
+                commit.marks.iter().any(|mark| self.spared.get(&mark.shard).is_some_and(is_earlier))
+            }
+            Event::Incarnation(_) | Event::Horizon(_) => self.spared.values().any(is_earlier),
+        }
+    }
 }
 
 impl Feed {
@@ -50,12 +87,13 @@ impl Feed {
         self.head.send_replace(through);
     }
 
-    /// Forgets the records up to `through`.
-    pub fn trim(&self, through: Position) {
-        let mut image = self.image.lock();
-        image.trimmed = through.clamp(image.trimmed, image.head);
-        let forgotten = image.count_through(image.trimmed);
-        image.records.drain(..forgotten);
+    /// Forgets the records that are not needed.
+    pub fn trim(&self, trim: Trim) {
+        let image = &mut *self.image.lock();
+        image.trimmed = image.trimmed.and(&Trim { through: trim.through.min(image.head), ..trim });
+        let old = image.records.drain(..image.count_through(image.trimmed.through));
+        let spared: Vec<_> = old.filter(|record| image.trimmed.spares(record)).collect();
+        spared.into_iter().rev().for_each(|record| image.records.push_front(record));
     }
 
     /// The last position.
@@ -86,11 +124,12 @@ impl Feed {
         let _ = self.head.subscribe().wait_for(|head| *head > position).await;
     }
 
-    /// What follows `after`.
-    pub(crate) fn read(&self, after: Position) -> FeedReply {
+    /// What follows `after`. If that is for one `shard`, other shards' commits may be left out.
+    pub(crate) fn read(&self, after: Position, shard: Option<ShardId>) -> FeedReply {
         let image = self.image.lock();
-        if after < image.trimmed {
-            return FeedReply::Trimmed(image.trimmed);
+        let floor = image.trimmed.floor(shard);
+        if after < floor {
+            return FeedReply::Trimmed(floor);
         }
         let rest = image.records.range(image.count_through(after)..);
         let is_cut = rest.len() > MAX_BATCH_RECORDS;
@@ -115,7 +154,10 @@ fn is_horizon(record: &FeedRecord) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use snapdex_mvcc::{Horizon, Succession};
+    use proptest::prelude::*;
+    use snapdex_mvcc::{
+        Commit, Generation, Horizon, Incarnation, Marks, Serial, Succession, Writer,
+    };
 
     use super::*;
 
@@ -132,7 +174,9 @@ mod tests {
         feed.append((1..=20_000).map(|n| record(3 * n)), Position(60_007));
         let (mut after, mut read) = (Position(4), Vec::new());
         while after < feed.head() {
-            let FeedReply::Batch(batch) = feed.read(after) else { panic!("nothing was trimmed") };
+            let FeedReply::Batch(batch) = feed.read(after, None) else {
+                panic!("nothing was trimmed")
+            };
             assert!(batch.records.len() <= MAX_BATCH_RECORDS);
             read.extend(batch.records.iter().map(|record| record.position.0));
             after = batch.through;
@@ -145,7 +189,9 @@ mod tests {
         let horizon = |at| FeedRecord { event: Event::Horizon(Horizon::default()), ..record(at) };
         let feed = Feed::default();
         feed.append([record(1), horizon(2), record(3), horizon(4), record(5)], Position(5));
-        let FeedReply::Batch(batch) = feed.read(Position(0)) else { panic!("nothing was trimmed") };
+        let FeedReply::Batch(batch) = feed.read(Position(0), None) else {
+            panic!("nothing was trimmed")
+        };
         assert!(batch.records.iter().map(|record| record.position.0).eq([1, 3, 4, 5]));
     }
 
@@ -153,10 +199,60 @@ mod tests {
     fn a_reader_from_before_the_trim_is_told_so() {
         let feed = Feed::default();
         feed.append([record(1), record(2), record(3)], Position(3));
-        feed.trim(Position(2));
+        feed.trim(Trim { through: Position(2), ..Trim::default() });
         let restored = Feed::default();
         restored.restore(feed.image());
-        assert!(matches!(restored.read(Position(1)), FeedReply::Trimmed(Position(2))));
-        assert!(matches!(restored.read(Position(2)), FeedReply::Batch(b) if b.records.len() == 1));
+        assert!(matches!(restored.read(Position(1), None), FeedReply::Trimmed(Position(2))));
+        assert!(
+            matches!(restored.read(Position(2), None), FeedReply::Batch(b) if b.records.len() == 1)
+        );
+    }
+
+    fn shard(number: u16) -> ShardId {
+        ShardId { generation: Generation(1), number }
+    }
+
+    fn commit(position: u64, to: u16) -> FeedRecord {
+        let (mut marks, writer) = (Marks::default(), Writer { incarnation: Incarnation(1), id: 1 });
+        marks.advance(shard(to), Serial(position));
+        let commit = Commit { writer, rolled_back: Default::default(), marks };
+        FeedRecord { position: Position(position), event: Event::Commit(commit) }
+    }
+
+    proptest! {
+        /// Each record is a commit to one of three shards, or an incarnation.
+        #[test]
+        fn after_any_trims_each_shard_has_all_that_it_was_left_and_nothing_else_is_kept(
+            targets in prop::collection::vec(prop::option::weighted(0.9, 0..3_u16), 40),
+            trims in prop::collection::vec(
+                (0..=40_u64, prop::collection::btree_map(0..3_u16, 0..=40_u64, 0..3)),
+                1..6,
+            ),
+        ) {
+            let (feed, mut floors) = (Feed::default(), [0; 3]);
+            let numbered = || (1..).zip(targets.iter().copied());
+            feed.append(numbered().map(|(at, to)| to.map_or(record(at), |to| commit(at, to))), Position(40));
+            let mut furthest = 0;
+            for (through, mut spared) in trims {
+                spared.retain(|_, floor| *floor < through);
+                for (number, floor) in (0..).zip(&mut floors) {
+                    *floor = spared.get(&number).copied().unwrap_or(through).max(*floor);
+                }
+                furthest = through.max(furthest);
+                let spared = spared.into_iter().map(|(to, at)| (shard(to), Position(at))).collect();
+                feed.trim(Trim { through: Position(through), spared });
+            }
+            let mut kept: std::collections::BTreeSet<u64> = (furthest + 1..=40).collect();
+            for (number, floor) in (0..).zip(floors) {
+                let read = |after| feed.read(Position(after), Some(shard(number)));
+                prop_assert!(floor == 0 || matches!(read(floor - 1), FeedReply::Trimmed(_)));
+                let FeedReply::Batch(batch) = read(floor) else { panic!("it was trimmed too far") };
+                for (at, _) in numbered().filter(|(at, to)| *at > floor && to.is_none_or(|to| to == number)) {
+                    prop_assert!(batch.records.iter().any(|record| record.position.0 == at));
+                    kept.insert(at);
+                }
+            }
+            prop_assert_eq!(feed.records_after(Position(0)), kept.len());
+        }
     }
 }

@@ -34,7 +34,7 @@ mod stream;
 mod transaction;
 
 pub use database::{Database, routes};
-pub use feed::{Feed, FeedImage};
+pub use feed::{Feed, FeedImage, Trim};
 pub use gathering::{Gathering, Presence};
 pub use index::{Index, MAX_ROW_BYTES};
 pub use leases::Leases;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_mvcc::{Generation, Incarnation, Position, Snapshot, Writer};
+use snapdex_mvcc::{Generation, Incarnation, Snapshot, Writer};
 use snapdex_protocol::Network;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::to_node::{ChangeMap, Report, Search};
@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::convoy::Convoy;
 use crate::nodes::Nodes;
 use crate::retention::Retention;
-use crate::{Database, Index, Transaction};
+use crate::{Database, Index, Transaction, Trim};
 
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A generation is its incarnation followed by this many bits of counter.
@@ -164,7 +164,7 @@ impl Shared {
 
     /// Removes unwanted generations from the map, and needless records from the feed.
     async fn upkeep(&self) {
-        let (mut retention, mut trimmed) = (Retention::default(), Position(0));
+        let (mut retention, mut trimmed) = (Retention::default(), Trim::default());
         let (network, report) = (&self.nodes.network, Report::default());
         loop {
             let _ = timeout(UPKEEP_INTERVAL, self.dropped_one.notified()).await;
@@ -177,11 +177,11 @@ impl Shared {
             retention.update(&map, reports);
             // An old copy of the map may lack a generation that does need the feed.
             let is_current = self.indexes.lock().keys().all(|wanted| *wanted <= map.latest);
-            let needless = retention.needless_through(&map, self.database.feed());
+            let needless = retention.needless(&map, self.database.feed());
             drop(not_adding);
 
-            if is_current && needless > trimmed {
-                self.database.trim_feed(needless).await;
+            if is_current && needless != trimmed {
+                self.database.trim_feed(needless.clone()).await;
                 trimmed = needless;
             }
             if !unwanted.is_empty() {

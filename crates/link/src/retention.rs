@@ -4,17 +4,20 @@
 //! while that is cheap, and for a majority of each shard whatever it costs. So any minority can be
 //! lost and leave a replica that can go on; one that finds its part gone copies a peer's files.
 //!
+//! That cost is bounded too. A shard whose majority is down or stuck takes no more commits, so it
+//! is spared the few records that concern it, and the feed is trimmed as if it were not there.
+//!
 //! A replica that is being made needs the feed from the checkpoint that it is copying, and would never
 //! finish if that went meanwhile. So it too is waited for whatever it costs, while its node answers.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, Stage, Subject};
 use snapdex_protocol::status::NodeReport;
 
-use crate::Feed;
+use crate::{Feed, Trim};
 
 /// A minority that is further behind than this is not waited for.
 const MAX_RECORDS_FOR_STRAGGLERS: usize = 1 << 20;
@@ -23,6 +26,7 @@ const MAX_RECORDS_FOR_STRAGGLERS: usize = 1 << 20;
 #[derive(Default)]
 pub struct Retention {
     durable: HashMap<(ShardId, MemberId), Position>,
+    /// The nodes that answered last time.
     answered: HashSet<MemberId>,
 }
 
@@ -39,26 +43,35 @@ impl Retention {
         }
     }
 
-    /// The position up to which no generation in `map` needs the feed.
-    pub fn needless_through(&self, map: &ClusterMap, feed: &Feed) -> Position {
-        let (mut all, mut majorities) = (feed.head(), feed.head());
+    /// The records that no generation in `map` needs.
+    pub fn needless(&self, map: &ClusterMap, feed: &Feed) -> Trim {
+        let is_far_back = |position| feed.records_after(position) > MAX_RECORDS_FOR_STRAGGLERS;
+        let (mut all, mut majorities, mut spared) = (feed.head(), feed.head(), BTreeMap::new());
         for layout in map.layouts.values() {
             for (shard, nodes) in layout.iter() {
                 let durable = |node| self.durable.get(&(shard, node)).copied();
                 let mut positions: Vec<Position> =
                     nodes.iter().map(|&node| durable(node).unwrap_or(layout.start)).collect();
                 positions.sort();
-                all = all.min(positions[0]);
-                majorities = majorities.min(positions[(positions.len() - 1) / 2]);
-                if let Some(Stage::Copying { to, .. }) = map.stage(Subject::Shard(shard))
-                    && self.answered.contains(&to)
-                {
-                    let needed = durable(to).unwrap_or(layout.start);
-                    (all, majorities) = (all.min(needed), majorities.min(needed));
+                let (slowest, majority) = (positions[0], positions[(positions.len() - 1) / 2]);
+                let newcomer = match map.stage(Subject::Shard(shard)) {
+                    Some(Stage::Copying { to, .. }) if self.answered.contains(&to) => {
+                        durable(to).unwrap_or(layout.start)
+                    }
+                    _ => Position(u64::MAX),
+                };
+                let up = nodes.iter().filter(|node| self.answered.contains(node)).count();
+                if up <= nodes.len() / 2 || is_far_back(majority) {
+                    spared.insert(shard, slowest.min(newcomer));
+                } else {
+                    all = all.min(slowest).min(newcomer);
+                    majorities = majorities.min(majority).min(newcomer);
                 }
             }
         }
-        if feed.records_after(all) > MAX_RECORDS_FOR_STRAGGLERS { majorities } else { all }
+        let through = if is_far_back(all) { majorities } else { all };
+        spared.retain(|_, slowest| *slowest < through);
+        Trim { through, spared }
     }
 }
 
@@ -110,7 +123,7 @@ mod tests {
         feed
     }
 
-    /// What is needless once each of these nodes has said how far its replica, if any, is durable.
+    /// What the shard can do without, once each of these nodes has said how far its replica, if any, is durable.
     fn needless(retention: &mut Retention, feed: &Feed, heard: &[(u64, Option<u64>)]) -> Position {
         let replica = |durable| ReplicaReport {
             shard: ShardId { generation: GENERATION, number: 0 },
@@ -144,7 +157,11 @@ mod tests {
             )
         });
         retention.update(&map(), reports.collect());
-        retention.needless_through(&map(), feed)
+        floor(retention.needless(&map(), feed))
+    }
+
+    fn floor(Trim { through, spared }: Trim) -> Position {
+        spared.into_values().next().unwrap_or(through)
     }
 
     #[test]
@@ -156,7 +173,7 @@ mod tests {
         assert_eq!(after(&[(1, Some(90)), (2, Some(90))]), Position(40), "one is away");
         assert_eq!(after(&[(3, Some(30))]), Position(30), "it is back, with an older disk");
         assert_eq!(after(&[(3, None)]), START, "it is back, with an empty disk");
-        assert_eq!(retention.needless_through(&ClusterMap::default(), &feed), feed.head());
+        assert_eq!(retention.needless(&ClusterMap::default(), &feed).through, feed.head());
     }
 
     #[test]
@@ -168,7 +185,7 @@ mod tests {
         moving.moves.insert(shard, Move { stage, since: 1 });
         let mut after = |heard: &[_]| {
             needless(&mut retention, &feed, heard);
-            retention.needless_through(&moving, &feed)
+            floor(retention.needless(&moving, &feed))
         };
         assert_eq!(after(&[(1, Some(head)), (2, Some(head)), (3, Some(head)), (4, None)]), START);
         assert_eq!(after(&[(4, Some(20))]), Position(20));
@@ -181,7 +198,8 @@ mod tests {
         let (mut retention, feed) = (Retention::default(), feed(head));
         let mut after = |heard: &[_]| needless(&mut retention, &feed, heard);
         assert_eq!(after(&[(1, Some(head)), (2, Some(500)), (3, Some(100))]), Position(100));
-        assert_eq!(after(&[(3, Some(99))]), Position(500));
-        assert_eq!(after(&[(2, Some(20)), (3, Some(30))]), Position(30));
+        assert_eq!(after(&[(2, Some(500)), (3, Some(99))]), Position(500));
+        assert_eq!(after(&[(2, Some(20)), (3, Some(30))]), Position(20));
+        assert_eq!(retention.needless(&map(), &feed).through, feed.head(), "it holds up no other");
     }
 }

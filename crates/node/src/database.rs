@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use snapdex_mvcc::Position;
+use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
     FeedReply, Fresh, Grant, Lease, ListPins, Pin, ReadFeed, Refusal, ReleasePin, Resolve,
@@ -104,8 +104,8 @@ impl Database {
     }
 
     /// The feed after a position. If there is nothing yet, it waits a while for something.
-    pub async fn read_feed(&self, after: Position) -> FeedReply {
-        let request = ReadFeed { after };
+    pub async fn read_feed(&self, after: Position, shard: Option<ShardId>) -> FeedReply {
+        let request = ReadFeed { after, shard };
         loop {
             // A long wait looks just like a paused leader, so we rely on other calls to notice one.
             let mut guess = self.stores.guess.subscribe();

@@ -142,6 +142,8 @@ fn register_caches(registry: &mut Registry, caches: CacheReport) {
 fn register_cleanup(registry: &mut Registry, cleanup: &CleanupStatus) {
     let automatic = ConstGauge::new(i64::from(cleanup.automatic));
     registry.register("cleanup_automatic", "Whether cleanup runs by itself", automatic);
+    let kept = ConstGauge::new(cleanup.feed_records);
+    registry.register("feed_records_kept", "Records of the feed that the database keeps", kept);
     let (age, position) = (Family::<Labels, Gauge>::default(), Family::<Labels, Gauge>::default());
     if let Some(snapshot) = &cleanup.held_by {
         let labels = vec![("holder", label(&snapshot.holder))];

@@ -281,6 +281,8 @@ pub struct CleanupStatus {
     pub horizon: Position,
     /// The oldest snapshot that keeps it from removing something, if any does.
     pub held_by: Option<OpenSnapshot>,
+    /// How many records of the feed are kept for replicas that may need them.
+    pub feed_records: u64,
 }
 
 /// The versions in one store's tables.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{FeedBatch, Position};
+use snapdex_mvcc::{FeedBatch, Position, ShardId};
 use snapdex_schema::{Error, Result};
 
 pub use crate::grant::{CatalogueEntry, Grant};
@@ -64,6 +64,8 @@ pub struct Unpin {
 pub struct ReadFeed {
     /// The position that the caller has reached.
     pub after: Position,
+    /// The shard that it reads for, unless it wants every record.
+    pub shard: Option<ShardId>,
 }
 
 /// Asks any store, leader or not, how it is.

@@ -13,6 +13,9 @@ use snapdex_schema::Key;
 use crate::row::{Slot, Source};
 use crate::{Row, Version};
 
+/// An entry, and its share of the maps here and of the table of locks.
+const CHANGE_OVERHEAD_BYTES: usize = 192;
+
 /// A statement's number within its transaction. Numbers are not reused after a rollback.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Command(pub u32);
@@ -59,16 +62,23 @@ pub(crate) struct Overlay {
     entries: Vec<Entry>,
     latest: BTreeMap<Key, usize>,
     hidden: HashMap<Slot, Command>,
+    /// Of the rows that it has made. Those that it has ended are the table's.
+    made_bytes: usize,
 }
 
 impl Overlay {
     pub fn new(key_column: usize) -> Overlay {
         let (entries, latest, hidden) = Default::default();
-        Overlay { key_column, entries, latest, hidden }
+        Overlay { key_column, entries, latest, hidden, made_bytes: 0 }
     }
 
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    /// About how much memory it takes, with the locks on its rows.
+    pub fn size_bytes(&self) -> usize {
+        self.made_bytes + self.entries.len() * CHANGE_OVERHEAD_BYTES
     }
 
     pub fn last_command(&self) -> Option<Command> {
@@ -94,6 +104,7 @@ impl Overlay {
         });
         let previous = self.latest.insert(key, self.entries.len());
         let effect = Effect::Made { previous, origin, ended: None };
+        self.made_bytes += row.size_bytes();
         self.entries.push(Entry { command, row, effect });
     }
 
@@ -109,6 +120,7 @@ impl Overlay {
             match entry.effect {
                 Effect::Ended(source) => self.set_ended(source, None),
                 Effect::Made { previous, .. } => {
+                    self.made_bytes -= entry.row.size_bytes();
                     let key = entry.row.key(self.key_column);
                     match previous {
                         Some(previous) => self.latest.insert(key, previous),

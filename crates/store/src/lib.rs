@@ -11,6 +11,7 @@
 //! Every store is a replica. The one that leads is a leader too, and all that it knows beyond the
 //! log ends with its incarnation. `docs/store.md` follows a commit through.
 
+mod allowance;
 mod descriptor;
 mod escort;
 mod leader;
@@ -30,6 +31,7 @@ use snapdex_protocol::upkeep::Vouch;
 use snapdex_protocol::{Cluster, Folder, Member, Network, Router, bind};
 use tokio::net::TcpListener;
 
+use crate::allowance::Allowance;
 use crate::replica::Replica;
 use crate::store::Store;
 
@@ -46,12 +48,14 @@ pub struct Config {
     pub sql: String,
     /// The address to serve peers on, if not the one at which they reach it.
     pub listen: Option<String>,
+    /// What open transactions' changes may take, if not a quarter of the machine's memory.
+    pub max_changes_bytes: Option<u64>,
 }
 
 /// Runs a store, on a multi-threaded runtime, until something fails that it cannot work around. It
 /// returns `Ok` when the process should start again, because its disk failed and has recovered.
 pub async fn run(config: Config) -> Result<()> {
-    let Config { cluster, name, dir, sql, listen } = config;
+    let Config { cluster, name, dir, sql, listen, max_changes_bytes } = config;
     cluster.check().map_err(|problem| anyhow!(problem))?;
     let member = cluster.stores.iter().find(|store| store.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's stores"))?;
@@ -59,7 +63,9 @@ pub async fn run(config: Config) -> Result<()> {
     let sql_listener = bind(&sql).await?;
     let folder = Folder::claim(&dir, &cluster, &name)?;
     let disk = Disk::new(&folder, &cluster, member.id(), &peer_listener)?;
-    disk.supervise(serve(&cluster, member, &folder, &disk, peer_listener, sql_listener)).await
+    let allowance = Allowance::new(max_changes_bytes);
+    disk.supervise(serve(&cluster, member, &folder, &disk, allowance, peer_listener, sql_listener))
+        .await
 }
 
 async fn serve(
@@ -67,6 +73,7 @@ async fn serve(
     member: &Member,
     folder: &Folder,
     disk: &Disk,
+    allowance: Arc<Allowance>,
     peer_listener: TcpListener,
     sql_listener: TcpListener,
 ) -> Result<()> {
@@ -77,7 +84,7 @@ async fn serve(
     let consensus = disk.open_log(&network, options).await?;
     let (replica, applying) = Replica::join(folder.path(), disk, &consensus, cluster).await?;
     let rationing = room::ration(disk.clone(), replica.clone(), network.clone());
-    let store = Arc::new(Store::new(member.id(), replica, network));
+    let store = Arc::new(Store::new(member.id(), replica, network, allowance));
     let router = snapdex_link::routes(
         consensus.routes(directory.routes(Router::of(member.id()), None)),
         store.clone(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::RwLock;
 use snapdex_consensus::Status;
-use snapdex_link::Feed;
+use snapdex_link::{Feed, Trim};
 use snapdex_mvcc::Position;
 use snapdex_protocol::status::{GroupReport, OpenSnapshot, PinStatus, StoreReport, Versions};
 use snapdex_protocol::to_database::{Grant, Lease, Refusal, Terms};
@@ -16,6 +16,7 @@ use snapdex_protocol::upkeep::Cleaned;
 use snapdex_protocol::{MemberId, Network};
 use snapdex_rows::{self as rows, Census, SqlState};
 
+use crate::allowance::Allowance;
 use crate::escort::Escort;
 use crate::leader::{Deposed, Leader, describe};
 use crate::replica::{Cleaner, Operation, Replica};
@@ -31,19 +32,25 @@ pub struct Store {
     replica: Replica,
     cleaner: Cleaner,
     network: Network,
+    allowance: Arc<Allowance>,
     leader: RwLock<Option<Arc<Leader>>>,
 }
 
 /// A leader, as its sessions hold it.
-struct Tenure(Arc<Leader>);
+struct Tenure(Arc<Leader>, Arc<Allowance>);
 
 /// Ends the store's incarnation when it is dropped, however that comes about.
 struct InOffice<'a>(&'a Store);
 
 impl Store {
-    pub fn new(me: MemberId, replica: Replica, network: Network) -> Store {
+    pub fn new(
+        me: MemberId,
+        replica: Replica,
+        network: Network,
+        allowance: Arc<Allowance>,
+    ) -> Store {
         let cleaner = Cleaner::new(replica.state.clone());
-        Store { me, replica, cleaner, network, leader: RwLock::default() }
+        Store { me, replica, cleaner, network, allowance, leader: RwLock::default() }
     }
 
     /// Cleans this store's rows, for ever.
@@ -113,7 +120,9 @@ impl snapdex_sql::Host for Store {
     async fn admit(&self) -> rows::Result<Arc<dyn snapdex_sql::Tenure>> {
         // A leader that has been cut off must not take the sessions that its successor could serve.
         match self.leader() {
-            Ok(leader) if leader.confirm().await.is_ok() => Ok(Arc::new(Tenure(leader))),
+            Ok(leader) if leader.confirm().await.is_ok() => {
+                Ok(Arc::new(Tenure(leader, self.allowance.clone())))
+            }
             _ => Err(self.refusal()),
         }
     }
@@ -131,7 +140,7 @@ impl snapdex_sql::Tenure for Tenure {
     }
 
     fn escort(&self) -> Box<dyn snapdex_sql::Escort> {
-        Box::new(Escort::new(self.0.clone()))
+        Box::new(Escort::new(self.0.clone(), self.1.share()))
     }
 }
 
@@ -191,9 +200,9 @@ impl snapdex_link::Database for Store {
         self.cleaner.clean_now(through, self.replica.shrink()).await
     }
 
-    async fn trim_feed(&self, through: Position) {
+    async fn trim_feed(&self, trim: Trim) {
         if let Ok(leader) = self.leader() {
-            let _ = leader.queue.push(Operation::TrimFeed(through)).await;
+            let _ = leader.queue.push(Operation::TrimFeed(trim)).await;
         }
     }
 

@@ -190,7 +190,7 @@ impl Database for Idle {
         unreachable!("these nodes ask nothing")
     }
 
-    async fn trim_feed(&self, _: Position) {}
+    async fn trim_feed(&self, _: snapdex_link::Trim) {}
 
     async fn describe(&self) -> StoreReport {
         unreachable!("these nodes ask nothing")

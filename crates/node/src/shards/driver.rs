@@ -283,12 +283,13 @@ impl Driver {
 
     /// Reads the feed for this replica alone, after a pause.
     fn read_feed(&self, pause: Duration) -> BoxFuture<'static, FeedReply> {
-        let (database, received) = (self.database.clone(), self.replica.received());
+        let (database, received, shard) =
+            (self.database.clone(), self.replica.received(), self.shard);
         Box::pin(async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            database.read_feed(received).await
+            database.read_feed(received, Some(shard)).await
         })
     }
 

@@ -81,7 +81,7 @@ impl Feed {
                 FeedReply::Trimmed(at) => FeedBatch { after: at, through: at, records: Vec::new() },
             };
             metrics.count_feed(&batch, self.deal(&batch));
-            reply = database.read_feed(batch.through).await;
+            reply = database.read_feed(batch.through, None).await;
         }
     }
 

@@ -181,6 +181,11 @@ impl Transaction {
         !self.definitions.is_empty() || !self.writes.is_empty()
     }
 
+    /// About how much memory its changes take.
+    pub fn size_bytes(&self) -> usize {
+        self.writes.values().map(|(_, own)| own.read().size_bytes()).sum()
+    }
+
     /// Whether committing it would write any row, as opposed to deleting some.
     pub fn makes_rows(&self) -> bool {
         self.writes.values().any(|(_, own)| own.read().survivors().next().is_some())

@@ -18,6 +18,7 @@ use snapdex_sql::{Call, Notices, Purpose};
 use self::build::Build;
 use self::exports::Exports;
 use self::relay::Relay;
+use crate::allowance::Share;
 use crate::leader::{Deposed, Leader};
 
 /// One transaction's state. The order of the fields is that of an abort: tokens are closed before
@@ -26,15 +27,16 @@ pub struct Escort {
     exports: Exports,
     relay: Relay,
     builds: Vec<Build>,
+    memory: Share,
     leader: Arc<Leader>,
     /// Whether it read at a snapshot that nothing has yet shown to be current.
     is_unconfirmed: bool,
 }
 
 impl Escort {
-    pub fn new(leader: Arc<Leader>) -> Escort {
+    pub fn new(leader: Arc<Leader>, memory: Share) -> Escort {
         let (exports, relay) = (Exports::new(leader.clone()), Relay::new(&leader));
-        Escort { exports, relay, builds: Vec::new(), leader, is_unconfirmed: false }
+        Escort { exports, relay, builds: Vec::new(), memory, leader, is_unconfirmed: false }
     }
 }
 
@@ -50,12 +52,14 @@ impl snapdex_sql::Escort for Escort {
     }
 
     async fn advance(&mut self, transaction: &Transaction) -> Result<()> {
+        self.memory.grow_to(transaction.size_bytes())?;
         self.relay.catch_up(&self.leader, transaction).await
     }
 
     fn rolled_back(&mut self, transaction: &Transaction, savepoint: Savepoint) {
         self.exports.close_from(Some(savepoint.first_command()));
         self.relay.rolled_back(transaction, savepoint);
+        self.memory.shrink_to(transaction.size_bytes());
         self.builds.retain(|build| build.command < savepoint.first_command());
     }
 
@@ -89,7 +93,7 @@ impl snapdex_sql::Escort for Escort {
     }
 
     async fn commit(self: Box<Self>, transaction: Transaction) -> Result<()> {
-        let Escort { exports, relay, builds, leader, is_unconfirmed } = *self;
+        let Escort { exports, relay, builds, memory, leader, is_unconfirmed } = *self;
         drop(exports);
         let outcome = if transaction.has_changes() {
             commit::commit(&leader, relay, transaction).await
@@ -98,7 +102,7 @@ impl snapdex_sql::Escort for Escort {
         } else {
             Ok(())
         };
-        drop(builds);
+        drop((builds, memory));
         outcome
     }
 }

@@ -82,7 +82,8 @@ impl Horizons<'_> {
     pub fn status(&self) -> CleanupStatus {
         let CleanupState { horizon, is_off, .. } = self.state.cleanup();
         let held_by = self.holders.oldest.lock().clone();
-        CleanupStatus { automatic: !is_off, horizon: horizon.position(), held_by }
+        let feed_records = self.state.feed.records_after(Position(0)) as u64;
+        CleanupStatus { automatic: !is_off, horizon: horizon.position(), held_by, feed_records }
     }
 
     async fn advance(&self) -> Result<(), Deposed> {

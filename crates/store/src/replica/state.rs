@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use snapdex_link::{Feed, FeedImage};
+use snapdex_link::{Feed, FeedImage, Trim};
 use snapdex_mvcc::{
     Commit, Event, FeedRecord, Horizon, Incarnation, Position, Signature, Succession,
 };
@@ -56,7 +56,7 @@ pub enum Operation {
         keep_alive: Duration,
     },
     Unpin(Vec<Token>),
-    TrimFeed(Position),
+    TrimFeed(Trim),
     /// Tells the index, through the feed, which snapshots it may still be asked about.
     Horizon(Arc<Horizon>),
     SetCleanup {
@@ -260,7 +260,7 @@ impl State {
                 let mut pins = self.pins.lock();
                 tokens.iter().for_each(|token| _ = pins.remove(token));
             }
-            Operation::TrimFeed(through) => self.feed.trim(through),
+            Operation::TrimFeed(trim) => self.feed.trim(trim),
             Operation::Horizon(_) => _ = database.apply(&Record::default())?,
             Operation::SetCleanup { automatic } => self.cleanup.lock().is_off = !automatic,
         }

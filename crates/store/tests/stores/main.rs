@@ -116,6 +116,7 @@ impl Rig {
             name: self.cluster.stores[at].name.clone(),
             dir: self.store_dir(at),
             sql: self.sql[at].clone(),
+            max_changes_bytes: None,
             listen: None,
         })));
     }
