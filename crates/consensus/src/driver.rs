@@ -139,6 +139,11 @@ impl Hosted {
             Call::RestartAfter { index, epoch } => {
                 self.member.restart_after(index);
                 self.outlet.epoch = epoch;
+                // If the new state still needs an import, the member will ask again.
+                if let Some(import) = self.fetching.take_if(|_| !self.installing) {
+                    import.abort();
+                    self.member.imported(Some(index));
+                }
             }
             Call::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
             Call::MadeRoom => {}

@@ -1,9 +1,16 @@
 //! The receiving side: it pulls a peer's files into a folder of its own, and syncs them.
+//!
+//! A new member lacks both the log and whatever else its caller feeds it, so the group and the caller
+//! each ask for a checkpoint. Their copies go one after the other, and the first makes the second
+//! needless, so it is called off.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use snapdex_protocol::{MemberId, Network, Peer, Request};
 use tokio::fs::File;
 use tokio::io::AsyncWriteExt;
@@ -38,6 +45,8 @@ pub struct Fetcher {
     network: Network,
     patience: Patience,
     slots: Semaphore,
+    /// One permit for each group that is being copied.
+    turns: Mutex<HashMap<GroupId, Weak<Semaphore>>>,
     pub throttle: Throttle,
 }
 
@@ -54,6 +63,7 @@ impl Fetcher {
             network,
             patience,
             slots: Semaphore::new(TRANSFERS_AT_ONCE),
+            turns: Mutex::default(),
             throttle: Throttle::default(),
         }
     }
@@ -72,6 +82,7 @@ impl Fetcher {
 
     async fn pull(&self, from: MemberId, open: Open) -> Result<Fetched, Problem> {
         let peer = self.network.peer(from).ok_or("it is not a member")?;
+        let _turn = self.turn(open.group).acquire_owned().await?;
         let _slot = self.slots.acquire().await?;
         let offer = call(&peer, &open, self.patience.provide + self.patience.chunk).await?;
         let transfer = Transfer { peer, offer };
@@ -86,6 +97,15 @@ impl Fetcher {
         }
         File::open(scratch.path()).await?.sync_all().await?;
         Ok(Fetched { dir: scratch.path().into(), index: *index, _scratch: scratch })
+    }
+
+    fn turn(&self, group: GroupId) -> Arc<Semaphore> {
+        let mut turns = self.turns.lock();
+        turns.retain(|_, turn| turn.strong_count() > 0);
+        let turn = turns.get(&group).and_then(Weak::upgrade);
+        let turn = turn.unwrap_or_else(|| Arc::new(Semaphore::new(1)));
+        turns.insert(group, Arc::downgrade(&turn));
+        turn
     }
 
     async fn copy(&self, transfer: &Transfer, file: usize, dir: &Path) -> Result<(), Problem> {
