@@ -50,7 +50,6 @@ impl Applier {
                 Saved::default()
             }
         };
-        copy.offer(Arc::new(saved.map.clone()));
         Ok(Applier {
             path,
             disk: disk.clone(),
@@ -58,6 +57,11 @@ impl Applier {
             saved,
             copy,
         })
+    }
+
+    /// The map in the replica in `dir`, if there is a sound one.
+    pub fn peek(dir: &Path) -> Option<ClusterMap> {
+        Some(record::read::<Saved>(&dir.join(FILE)).ok()??.map)
     }
 
     pub fn delete(dir: &Path) -> io::Result<()> {

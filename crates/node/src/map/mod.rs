@@ -64,6 +64,8 @@ impl Keeper {
         consensus: Consensus,
         directory: Directory,
     ) -> Self {
+        // If the node's other copy of the map is damaged, it must not think that it never had one.
+        directory.map.offer(Arc::new(Applier::peek(dir).unwrap_or_default()));
         Keeper { me, dir: dir.into(), disk, consensus, directory, member: RwLock::default() }
     }
 
