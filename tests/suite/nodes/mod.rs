@@ -1,6 +1,7 @@
 //! Nodes are added, drained, lost and replaced, while clients commit and search.
 
 mod bank;
+mod shuffle;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -128,6 +129,27 @@ fn a_move_survives_the_death_of_anybody_in_it() -> Result<()> {
     under_traffic(&cluster, || cluster.verify("bank"))
 }
 
+/// A new replica lacks both the log and the feed, and either lack makes it ask for a copy.
+#[test]
+fn a_new_replica_is_copied_only_once() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    let spare = cluster.spare_node(None)?;
+    bank::open(&cluster)?;
+    for _ in 0..4 {
+        cluster.sql()?.run("UPDATE bank SET paid = 0 WHERE id < 50")?;
+        operate(&cluster, &["cleanup"])?;
+    }
+    operate(&cluster, &["settings", "--copy-rate", "1MiB"])?;
+    cluster.restart(&spare)?;
+    let status = settled(&cluster, 4)?;
+    let held = replicas(&status).filter(|replica| replica["node"] == spare);
+    let held: u64 = held.filter_map(|replica| replica["report"]["disk_bytes"].as_u64()).sum();
+    let io = fs::read_to_string(format!("/proc/{}/io", cluster.process(&spare)?.pid()?))?;
+    let written = io.lines().find_map(|line| line.strip_prefix("wchar: ")).context("no wchar")?;
+    ensure!(written.parse::<u64>()? < held * 3 / 2, "it wrote {written} bytes to hold {held}");
+    Ok(())
+}
+
 #[test]
 fn dev_grows_a_cluster_and_an_index_gets_the_rest_of_its_copies() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
@@ -201,7 +223,13 @@ fn expect_refusal(cluster: &Cluster, arguments: &[&str], words: &str) -> Result<
 }
 
 fn status(cluster: &Cluster) -> Result<Value> {
-    let node = cluster.nodes().into_iter().find(|node| node.is_alive()).context("none is up")?;
+    status_without(cluster, "")
+}
+
+/// The status from some node that is up, other than one that is `paused`.
+fn status_without(cluster: &Cluster, paused: &str) -> Result<Value> {
+    let up = cluster.nodes().into_iter().find(|node| node.is_alive() && node.name != paused);
+    let node = up.context("no node is up")?;
     Http::new(&node.address).get("/_status")?.ok()
 }
 
