@@ -3,18 +3,24 @@
 //! URL parameters are folded into the body, so that its text is the whole request and can be
 //! passed from node to node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Serialize, Serializer};
+use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 use snapdex_schema::Result;
 
 use crate::json::read_object;
+use crate::memo::Known;
 use crate::options::{Options, text};
 
 /// JSON within the limits on size and depth, not yet bound to a mapping.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Body {
     pub(crate) members: Map<String, Value>,
+    /// If a [`Memo`](crate::Memo) has the aggregations, they are here, and `null` among the members.
+    pub(crate) known: Option<Arc<Known>>,
 }
 
 /// The snapshot that a request names.
@@ -47,7 +53,7 @@ const IDLE_PARAMETERS: &[&str] = &[
 impl Body {
     /// Reads a JSON object. Blank text is `{}`.
     pub fn parse(text: &str) -> Result<Body> {
-        read_object(text).map(|members| Body { members })
+        read_object(text).map(|members| Body { members, known: None })
     }
 
     /// The snapshot that the request names, if it does.
@@ -99,7 +105,19 @@ impl Body {
 
     /// Text that parses back to the same body.
     pub fn to_text(&self) -> String {
-        serde_json::to_string(&self.members).expect("a JSON object can be printed")
+        #[derive(Serialize)]
+        #[serde(untagged)]
+        enum Member<'a> {
+            Read(&'a Value),
+            Known(&'a RawValue),
+        }
+        let members = self.members.iter().map(|(name, value)| match (&self.known, name.as_str()) {
+            (Some(known), "aggs" | "aggregations") => (name, Member::Known(&known.text)),
+            _ => (name, Member::Read(value)),
+        });
+        let mut text = Vec::with_capacity(1024);
+        let printed = serde_json::Serializer::new(&mut text).collect_map(members);
+        printed.ok().and_then(|()| String::from_utf8(text).ok()).expect("JSON can be printed")
     }
 
     fn get(&self, name: &str) -> Option<&Value> {

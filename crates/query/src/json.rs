@@ -7,6 +7,7 @@
 use std::fmt;
 
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use snapdex_schema::Result;
 
@@ -14,6 +15,9 @@ use crate::limits::{MAX_BODY_BYTES, MAX_DEPTH};
 
 /// `serde_json` hands over a number with all its digits as an object with this one key.
 const NUMBER_KEY: &str = "$serde_json::private::Number";
+
+const MEMBER: Tree = Tree { depth: 2 };
+const USUAL_MEMBERS: usize = 7;
 
 /// The object that `text` holds. Blank text is an empty one.
 pub fn read_object(text: &str) -> Result<Map<String, Value>> {
@@ -30,6 +34,55 @@ pub fn read_object(text: &str) -> Result<Map<String, Value>> {
         Ok(_) => refuse!("the body must be a JSON object"),
         Err(error) => refuse!("the body is not acceptable JSON: {error}"),
     }
+}
+
+/// As [`read_object`], but a member with one of `names` is left unread, and is `null` in the object.
+/// It gives up on anything unusual.
+pub fn read_object_around<'a>(text: &'a str, names: &[&str]) -> Option<Around<'a>> {
+    let mut input = serde_json::Deserializer::from_str(text);
+    let read = (text.len() <= MAX_BODY_BYTES).then(|| input.deserialize_map(Skipping(names)))?;
+    read.ok().filter(|_| input.end().is_ok())
+}
+
+/// The member that was left unread.
+pub fn read_member(text: &str) -> Option<Value> {
+    MEMBER.deserialize(&mut serde_json::Deserializer::from_str(text)).ok()
+}
+
+type Around<'a> = (Map<String, Value>, Option<&'a RawValue>);
+
+struct Skipping<'a>(&'a [&'a str]);
+
+impl<'de> Visitor<'de> for Skipping<'_> {
+    type Value = Around<'de>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut input: A) -> Result<Around<'de>, A::Error> {
+        let (mut members, mut unread) = (Map::with_capacity(USUAL_MEMBERS), None);
+        while let Some(name) = input.next_key::<String>()? {
+            check_key(&name, &members)?;
+            let value = if self.0.contains(&name.as_str()) {
+                if unread.replace(input.next_value()?).is_some() {
+                    return Err(Error::custom("two members are to be left unread"));
+                }
+                Value::Null
+            } else {
+                input.next_value_seed(MEMBER)?
+            };
+            members.insert(name, value);
+        }
+        Ok((members, unread))
+    }
+}
+
+fn check_key<E: Error>(name: &str, members: &Map<String, Value>) -> Result<(), E> {
+    if name.starts_with("$serde_json") || members.contains_key(name) {
+        return Err(E::custom(format!("the key [{name}] is repeated or reserved")));
+    }
+    Ok(())
 }
 
 #[derive(Clone, Copy)]
@@ -101,9 +154,7 @@ impl<'de> Visitor<'de> for Tree {
                 let digits = input.next_value::<String>()?;
                 return digits.parse().map(Value::Number).map_err(Error::custom);
             }
-            if name.starts_with("$serde_json") || members.contains_key(&name) {
-                return Err(Error::custom(format!("the key [{name}] is repeated or reserved")));
-            }
+            check_key(&name, &members)?;
             members.insert(name, input.next_value_seed(self.inside()?)?);
         }
         self.inside().map(|_| members.into())

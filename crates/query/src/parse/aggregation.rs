@@ -1,21 +1,41 @@
 //! The aggregation tree, and its simpler kinds.
 
+use std::sync::Arc;
+
 use serde_json::{Map, Value};
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::{FieldType, Mapping, Result};
 
 use super::field::Context;
 use super::{composite, order, query, ranges, steps};
+use crate::memo::Bound;
 use crate::options::{Options, count, flag, object, repeated, text};
 use crate::{
-    Aggregation, AggregationKind, Bool, Filters, Metric, MetricKind, Order, OrderBy, Query, Terms,
+    Aggregation, AggregationKind, Body, Bool, Filters, Metric, MetricKind, Order, OrderBy, Query,
+    Terms,
 };
 
 const TERMS: &str = "field missing format time_zone size order min_doc_count shard_size \
     shard_min_doc_count execution_hint collect_mode show_term_doc_count_error";
 
-/// The aggregations of a request with these members.
-pub fn top_level(context: &Context, request: &Map<String, Value>) -> Result<Vec<Aggregation>> {
-    let aggregations = below(context, request)?;
+/// The aggregations of a body.
+pub fn of_body(context: &Context, body: &Body) -> Result<Arc<[Aggregation]>> {
+    let Some(known) = &body.known else { return top_level(below(context, &body.members)?) };
+    let Context { mapping, typed_keys, clauses, .. } = context;
+    if let Some(bound) = known.bound_to(mapping, *typed_keys) {
+        return clauses.spend(bound.clauses).map(|()| bound.aggregations.clone());
+    }
+    let before = clauses.used();
+    let aggregations = top_level(each_named(context, &known.tree)?)?;
+    known.keep(Bound {
+        mapping: Mapping::clone(mapping),
+        typed_keys: *typed_keys,
+        clauses: clauses.used() - before,
+        aggregations: aggregations.clone(),
+    });
+    Ok(aggregations)
+}
+
+fn top_level(aggregations: Vec<Aggregation>) -> Result<Arc<[Aggregation]>> {
     let mut unchecked: Vec<&Aggregation> = aggregations.iter().flat_map(|top| &top.subs).collect();
     while let Some(sub) = unchecked.pop() {
         if let AggregationKind::Composite(_) = sub.kind {
@@ -26,15 +46,19 @@ pub fn top_level(context: &Context, request: &Map<String, Value>) -> Result<Vec<
         }
         unchecked.extend(&sub.subs);
     }
-    Ok(aggregations)
+    Ok(aggregations.into())
 }
 
 fn below(context: &Context, parent: &Map<String, Value>) -> Result<Vec<Aggregation>> {
-    let named = match (parent.get("aggs"), parent.get("aggregations")) {
+    match (parent.get("aggs"), parent.get("aggregations")) {
         (Some(_), Some(_)) => refuse!("give [aggs] or [aggregations], not both"),
-        (Some(named), None) | (None, Some(named)) if !named.is_null() => object("aggs", named)?,
-        _ => return Ok(Vec::new()),
-    };
+        (Some(named), None) | (None, Some(named)) if !named.is_null() => each_named(context, named),
+        _ => Ok(Vec::new()),
+    }
+}
+
+fn each_named(context: &Context, named: &Value) -> Result<Vec<Aggregation>> {
+    let named = object("aggs", named)?;
     named.iter().map(|(name, value)| aggregation(context, name, value)).collect()
 }
 

@@ -47,6 +47,10 @@ enum Point {
 }
 
 impl Allowance {
+    pub fn used(&self) -> usize {
+        self.used.get()
+    }
+
     pub fn spend(&self, amount: usize) -> Result<()> {
         self.used.set(self.used.get() + amount);
         if self.used.get() > self.limit {

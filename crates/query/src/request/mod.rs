@@ -7,6 +7,8 @@ mod scalar;
 pub use aggregation::*;
 pub use query::{Bool, Query};
 pub use scalar::{Range, Scalar};
+use std::sync::Arc;
+
 use snapdex_schema::{FieldId, FieldType};
 
 use crate::Format;
@@ -36,7 +38,7 @@ pub struct Request {
     /// The fields of each hit's `_source`, in the mapping's order. `None` leaves `_source` out.
     pub source: Option<Vec<FieldId>>,
     /// The top-level aggregations, in the order asked.
-    pub aggregations: Vec<Aggregation>,
+    pub aggregations: Arc<[Aggregation]>,
     /// Whether counts may be taken from a cache, and kept there. It changes no answer.
     pub uses_cache: bool,
 }

@@ -3,9 +3,10 @@
 mod bodies;
 mod dates;
 mod definitions;
+mod memo;
 mod queries;
 
-use snapdex_query::{Body, Column, ColumnType, Request, parse_definition};
+use snapdex_query::{Body, Column, ColumnType, Memo, Request, parse_definition};
 use snapdex_schema::{ErrorKind, IndexDefinition, Result};
 
 /// 2027-01-04T10:30:00Z, a Monday.
@@ -31,6 +32,7 @@ fn define(body: &str) -> Result<IndexDefinition> {
     )
 }
 
+/// Every body is read through a memo too, which must make no difference.
 fn request(body: &str) -> Result<Request> {
     let definition = define(
         r#"{"mappings": {"properties": {
@@ -38,7 +40,16 @@ fn request(body: &str) -> Result<Request> {
             "price": {"type": "scaled_float", "scaling_factor": 100}, "weight": {"type": "double"},
             "listed": {"type": "date"}, "sold": {"type": "boolean"}, "tags": {"type": "keyword"}}}}"#,
     );
-    Request::parse(&Body::parse(body)?, &definition.unwrap().mapping, NOW_MICROS)
+    let mapping = definition.unwrap().mapping;
+    let read = |body: Result<Body>| Request::parse(&body?, &mapping, NOW_MICROS);
+    let (plain, memo) = (read(Body::parse(body)), Memo::default());
+    // It first meets the body at another time.
+    let _ = memo.parse(body).and_then(|body| Request::parse(&body, &mapping, 0));
+    let passed_on = memo.parse(body).and_then(|body| memo.parse(&body.to_text()));
+    for other in [read(memo.parse(body)), read(passed_on)] {
+        assert_eq!(format!("{other:?}"), format!("{plain:?}"));
+    }
+    plain
 }
 
 #[track_caller]

@@ -136,7 +136,7 @@ impl Runner<'_> {
         let start = Instant::now();
         let mut request = Request::parse(&Body::parse(body).unwrap(), self.mapping, 0).unwrap();
         if self.options.no_facets {
-            request.aggregations.clear();
+            request.aggregations = Default::default();
         }
         if self.options.no_hits {
             (request.size, request.max_score) = (0, false);
