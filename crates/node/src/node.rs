@@ -12,7 +12,6 @@ use snapdex_protocol::to_node::{
     Append, Appended, ChangeMap, Committed, LONG_POLL, NotLeader, Ping, Report, Search, WatchMap,
 };
 use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
-use snapdex_query::Body;
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -123,7 +122,7 @@ impl Node {
     async fn answer_for_sql(&self, search: Search) -> Result<String> {
         let Search { generation, body, snapshot } = search;
         let _room = self.coordinator.make_room(body.len())?;
-        let body = Body::parse(&body)?;
+        let body = self.coordinator.parse(&body)?;
         if body.pit()?.is_some() {
             return Err(ErrorKind::Invalid.because(
                 "[pit] cannot be used in SQL, which searches at the statement's snapshot; \
@@ -132,6 +131,6 @@ impl Node {
         }
         let deadline = Deadline::after(body.timeout()?);
         let answered = self.coordinator.search_at(generation, &body, snapshot, deadline).await?;
-        Ok(answered.to_json(None))
+        Ok(answered.json)
     }
 }

@@ -19,7 +19,7 @@ const SEARCHES_AT_ONCE: usize = 8;
 pub async fn search(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let timeout = call.take_duration("timeout")?;
     let _room = node.make_room(&call.body)?;
-    let body = parse(&call.body, &call.parameters)?;
+    let body = parse(&node, &call.body, &call.parameters)?;
     let response = respond(&node, call.index.as_deref(), &body, timeout).await?;
     call.reply(response)
 }
@@ -31,7 +31,7 @@ pub async fn count(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     set_parameters(&mut body, &call.parameters)?;
     let search = node.coordinator.search(call.index.as_deref(), &body, deadline);
     let answered = node.metrics.count_search(search).await?;
-    let (count, shards) = (answered.total(), all_shards(answered.shards()));
+    let (count, shards) = (answered.total, all_shards(answered.shards));
     call.reply(json!({"count": count, "_shards": shards}).to_string())
 }
 
@@ -47,7 +47,7 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: Call) -> Repl
         let (node, call) = (&node, &call);
         async move {
             let searching = async {
-                let mut body = parse(&body, &call.parameters)?;
+                let mut body = parse(node, &body, &call.parameters)?;
                 set_parameters(&mut body, &header.parameters)?;
                 respond(node, header.index.or(call.index.clone()).as_deref(), &body, timeout).await
             };
@@ -72,11 +72,11 @@ async fn respond(
     let deadline = Deadline::after(timeout.or(body.timeout()?));
     let answered =
         node.metrics.count_search(node.coordinator.search(index, body, deadline)).await?;
-    Ok(answered.to_json(body.pit()?.as_ref().map(|pit| pit.id.as_str())))
+    Ok(answered.json)
 }
 
-fn parse(text: &str, parameters: &[(String, String)]) -> Result<Body> {
-    let mut body = Body::parse(text)?;
+fn parse(node: &Node, text: &str, parameters: &[(String, String)]) -> Result<Body> {
+    let mut body = node.coordinator.parse(text)?;
     set_parameters(&mut body, parameters)?;
     Ok(body)
 }

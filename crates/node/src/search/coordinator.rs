@@ -1,5 +1,6 @@
 //! The node that a search arrives at: it finds the snapshot, and gathers the shares.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -8,14 +9,14 @@ use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::to_database::Grant;
 use snapdex_protocol::{MemberId, Network, Router};
-use snapdex_query::{Body, Request};
+use snapdex_query::Body;
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{Answer, Envelope};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::Deadline;
 use super::crew::{Busy, Crew};
+use super::question::{Answered, Question};
 use super::rounds::Search;
 use super::share::{CallOff, Executor, IsUnderWay, SearchShare};
 use crate::database::Database;
@@ -46,32 +47,6 @@ pub struct Coordinator {
     crew: Crew,
     room_kib: Semaphore,
     restarts: Counter,
-}
-
-/// A search that has its answer.
-pub struct Answered {
-    answer: Answer,
-    request: Arc<Request>,
-    layout: Arc<Layout>,
-    deadline: Deadline,
-}
-
-impl Answered {
-    pub fn total(&self) -> u64 {
-        self.answer.total()
-    }
-
-    pub fn shards(&self) -> u16 {
-        self.layout.definition.shards
-    }
-
-    /// The body of the response.
-    pub fn to_json(&self, pit_id: Option<&str>) -> String {
-        let definition = &self.layout.definition;
-        let (index, shards, took) = (&definition.name, definition.shards, self.deadline.age());
-        let envelope = Envelope { index, shards, took, pit_id };
-        self.answer.to_json(&self.request, &definition.mapping, &envelope)
-    }
 }
 
 impl Coordinator {
@@ -120,6 +95,11 @@ impl Coordinator {
     /// Tells the other nodes whenever this one has a queue. It never ends.
     pub async fn tell_when_busy(&self) {
         self.crew.tell_when_busy().await;
+    }
+
+    /// Reads a search's body.
+    pub fn parse(&self, text: &str) -> Result<Body> {
+        self.crew.executor.memo.parse(text)
     }
 
     /// Sets memory aside for a search with a body of this size, or refuses it.
@@ -187,17 +167,18 @@ impl Coordinator {
         call: impl Future<Output = Result<Grant>>,
         deadline: Deadline,
     ) -> Result<Grant> {
-        let cut_off = async {
-            sleep(CUT_OFF_INTERVAL).await;
-            while !self.crew.is_cut_off() {
-                sleep(CUT_OFF_INTERVAL).await;
+        let mut call = pin!(call);
+        loop {
+            let until = deadline.instant().min(Instant::now() + CUT_OFF_INTERVAL);
+            if let Ok(grant) = timeout_at(until, &mut call).await {
+                return grant;
+            } else if deadline.has_passed() {
+                return deadline.database(call).await;
+            } else if self.crew.is_cut_off() {
+                return Err(ErrorKind::Unavailable.because(
+                    "this node reaches neither the database nor any other node; try another",
+                ));
             }
-        };
-        tokio::select! {
-            biased;
-            grant = deadline.database(call) => grant,
-            () = cut_off => Err(ErrorKind::Unavailable
-                .because("this node reaches neither the database nor any other node; try another")),
         }
     }
 
@@ -224,17 +205,16 @@ impl Coordinator {
     ) -> Result<Answered> {
         let mut layout = self.layout(generation, deadline).await?;
         let now_micros = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as i64);
-        let request = Arc::new(Request::parse(body, &layout.definition.mapping, now_micros)?);
+        let caches = self.crew.executor.caches.clone();
+        let question = Arc::new(Question::new(body, layout.clone(), now_micros, deadline, caches)?);
         let snapshot = Arc::new(snapshot);
         loop {
             let search = Search {
                 crew: &self.crew,
                 layout: &layout,
                 body,
-                request: &request,
-                now_micros,
+                question: &question,
                 snapshot: snapshot.clone(),
-                deadline,
                 notes: Default::default(),
             };
             let running = search.run(|| {
@@ -242,7 +222,7 @@ impl Coordinator {
                 map.layouts.get(&generation).is_none_or(|now| now.shards != layout.shards)
             });
             match timeout_at(deadline.instant(), running).await.map_err(|_| search.lateness())?? {
-                Some(answer) => return Ok(Answered { answer, request, layout, deadline }),
+                Some(answered) => return Ok(answered),
                 None => layout = self.layout(generation, deadline).await?,
             }
         }

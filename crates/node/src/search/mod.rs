@@ -16,6 +16,7 @@ mod cover;
 mod crew;
 mod deadline;
 mod outlook;
+mod question;
 mod queue;
 mod rounds;
 mod share;

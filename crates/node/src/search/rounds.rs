@@ -16,16 +16,16 @@ use parking_lot::Mutex;
 use snapdex_mvcc::{ShardId, Snapshot};
 use snapdex_protocol::map::Layout;
 use snapdex_protocol::{MemberId, Network};
-use snapdex_query::{Body, Request};
+use snapdex_query::Body;
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{Answer, Gather, Partial, Round, Step};
+use snapdex_search::{Gather, Partial, Round, Step};
 use snapdex_segment::View;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Deadline;
 use super::cover::{self, Share};
 use super::crew::Crew;
-use super::share::{CallOff, ErrandId, IsUnderWay, Order, SearchShare, Setback, cache_of};
+use super::question::{Answered, Question};
+use super::share::{CallOff, ErrandId, IsUnderWay, Order, SearchShare, Setback};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const MAX_ENQUIRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -37,12 +37,10 @@ const DISAPPOINTING: Duration = Duration::from_secs(3600);
 /// One search in progress.
 pub struct Search<'a> {
     pub crew: &'a Crew,
-    pub layout: &'a Arc<Layout>,
+    pub layout: &'a Layout,
     pub body: &'a Body,
-    pub request: &'a Arc<Request>,
-    pub now_micros: i64,
+    pub question: &'a Arc<Question>,
     pub snapshot: Arc<Snapshot>,
-    pub deadline: Deadline,
     pub notes: Notes,
 }
 
@@ -71,7 +69,7 @@ struct Outstanding<'a>(Option<(&'a Network, &'a Errand)>);
 impl Search<'_> {
     /// Goes on until there is an answer or an error. After a setback it stops with neither if its
     /// layout `is_outdated`. It does not watch the time.
-    pub async fn run(&self, is_outdated: impl Fn() -> bool) -> Result<Option<Answer>> {
+    pub async fn run(&self, is_outdated: impl Fn() -> bool) -> Result<Option<Answered>> {
         for attempts in 1.. {
             let cover = cover::choose(&self.layout.shards, self.crew.me, self.expected_waits());
             match self.attempt(cover).await {
@@ -89,10 +87,12 @@ impl Search<'_> {
     pub fn lateness(&self) -> Error {
         let name = &self.layout.definition.name;
         match self.notes.failed.lock().last() {
-            Some((_, shard)) => self.deadline.missed(&format!(
+            Some((_, shard)) => self.question.deadline.missed(&format!(
                 "no replica of shard {shard} of [{name}] proved that it is caught up"
             )),
-            None => self.deadline.missed(&format!("the search of [{name}] did not finish")),
+            None => {
+                self.question.deadline.missed(&format!("the search of [{name}] did not finish"))
+            }
         }
     }
 
@@ -112,14 +112,13 @@ impl Search<'_> {
         }
     }
 
-    async fn attempt(&self, mut cover: Vec<Share>) -> Result<Answer, Setback> {
-        let mapping = &self.layout.definition.mapping;
+    async fn attempt(&self, mut cover: Vec<Share>) -> Result<Answered, Setback> {
         if let [Share { node, shards }] = &mut cover[..] {
             let shards = &*shards;
             let answer = |errand: Arc<Errand>| async move { self.answer(&errand, shards).await };
             return self.hedged(node, shards, answer).await;
         }
-        let (mut gather, mut round) = Gather::new(self.request, mapping, cover.len());
+        let (mut gather, mut round) = self.gather(cover.len());
         let mut is_first = true;
         loop {
             let asks = cover.iter_mut().map(|Share { node, shards }| {
@@ -130,7 +129,7 @@ impl Search<'_> {
             });
             match gather.absorb(try_join_all(asks).await?)? {
                 Step::Again(next) => (round, is_first) = (next, false),
-                Step::Done(answer) => return Ok(answer),
+                Step::Done(answer) => return Ok(self.question.print(&answer)),
             }
         }
     }
@@ -181,6 +180,9 @@ impl Search<'_> {
     /// Ends when an errand is late, and its node does not say that it is under way.
     async fn stalls(&self, errand: &Errand) {
         let Crew { me, network, outlook, .. } = self.crew;
+        if errand.node == *me && errand.is_under_way.load(Relaxed) {
+            return std::future::pending().await;
+        }
         let mut interval = outlook.lateness();
         loop {
             sleep(interval).await;
@@ -249,24 +251,20 @@ impl Search<'_> {
     }
 
     /// The whole answer, from a node that holds every shard.
-    async fn answer(&self, errand: &Errand, shards: &[u16]) -> Result<Answer, Setback> {
+    async fn answer(&self, errand: &Errand, shards: &[u16]) -> Result<Answered, Setback> {
         if errand.node == self.crew.me {
-            let (request, layout) = (self.request.clone(), self.layout.clone());
-            let caches = self.crew.executor.caches.clone();
-            let work = move |views: &[View], turn| {
-                let cache = cache_of(&layout, &caches);
-                snapdex_search::answer(&request, &layout.definition.mapping, views, cache, turn)
-            };
+            let question = self.question.clone();
+            let work = move |views: &[View], turn| question.answer(views, turn);
             let order = self.order(shards, true);
             return self.crew.executor.run(&order, &errand.is_under_way, work).await;
         }
-        let (mut gather, mut round) = Gather::new(self.request, &self.layout.definition.mapping, 1);
+        let (mut gather, mut round) = self.gather(1);
         let mut is_first = true;
         loop {
             let partial = self.ask(errand, self.order(shards, is_first), round).await?;
             match gather.absorb(vec![partial])? {
                 Step::Again(next) => (round, is_first) = (next, false),
-                Step::Done(answer) => return Ok(answer),
+                Step::Done(answer) => return Ok(self.question.print(&answer)),
             }
         }
     }
@@ -274,22 +272,18 @@ impl Search<'_> {
     async fn ask(&self, errand: &Errand, order: Order, round: Round) -> Result<Partial, Setback> {
         let Crew { me, network, executor, .. } = self.crew;
         if errand.node == *me {
-            let (request, layout) = (self.request.clone(), self.layout.clone());
-            let caches = self.crew.executor.caches.clone();
-            let work = move |views: &[View], turn| {
-                let (mapping, cache) = (&layout.definition.mapping, cache_of(&layout, &caches));
-                snapdex_search::execute(&request, mapping, &round, views, cache, turn)
-            };
+            let question = self.question.clone();
+            let work = move |views: &[View], turn| question.execute(&round, views, turn);
             return executor.run(&order, &errand.is_under_way, work).await;
         }
         let share = SearchShare {
             errand: errand.id,
             order,
             body: self.notes.text.get_or_init(|| self.body.to_text().into()).clone(),
-            now_micros: self.now_micros,
+            now_micros: self.question.now_micros,
             round,
             // The coordinator is the one to notice that the time is up.
-            timeout: self.deadline.instant().duration_since(Instant::now()) + RETRY_PAUSE,
+            timeout: self.question.deadline.instant().duration_since(Instant::now()) + RETRY_PAUSE,
         };
         let mut outstanding = Outstanding(Some((network, errand)));
         let reply = network.call(errand.node, &share).await;
@@ -297,9 +291,13 @@ impl Search<'_> {
         reply.unwrap_or(Err(Setback::Behind(share.order.shards)))
     }
 
+    fn gather(&self, shares: usize) -> (Gather<'_>, Round) {
+        Gather::new(&self.question.request, self.question.mapping(), shares)
+    }
+
     fn order(&self, shards: &[u16], is_first_round: bool) -> Order {
         let (generation, snapshot) = (self.layout.generation, self.snapshot.clone());
-        let age = self.deadline.age();
+        let age = self.question.deadline.age();
         Order { generation, shards: shards.into(), snapshot, age, is_first_round }
     }
 }

@@ -11,15 +11,16 @@ use snapdex_index::{State, Unproven};
 use snapdex_mvcc::{Generation, ShardId, Snapshot};
 use snapdex_protocol::map::Layout;
 use snapdex_protocol::{Message, requests};
-use snapdex_query::{Body, Request};
+use snapdex_query::Memo;
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{Cache, CacheLimits, Caches, Partial, Round};
+use snapdex_search::{CacheLimits, Caches, Partial, Round};
 use snapdex_segment::{View, are_sound};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::Deadline;
 use super::cores::{Cores, Turn};
+use super::question::Question;
 use crate::shards::Shards;
 
 /// How long a replica may take to catch up before the coordinator is told to look elsewhere.
@@ -92,6 +93,7 @@ pub struct Executor {
     shards: Arc<Shards>,
     pub(super) cores: Cores,
     pub(super) caches: Arc<Caches>,
+    pub(super) memo: Arc<Memo>,
     /// The shares that other nodes wait for.
     errands: Mutex<HashMap<ErrandId, Arc<Errand>>>,
 }
@@ -105,7 +107,8 @@ struct Errand {
 impl Executor {
     pub fn new(shards: Arc<Shards>, cores: usize) -> std::io::Result<Self> {
         let caches = Arc::new(Caches::new(CacheLimits::default()));
-        Ok(Executor { shards, caches, cores: Cores::new(cores)?, errands: Mutex::default() })
+        let (memo, errands) = Default::default();
+        Ok(Executor { shards, cores: Cores::new(cores)?, caches, memo, errands })
     }
 
     /// Whether this node's replica of `shard` is likely to answer promptly.
@@ -120,29 +123,22 @@ impl Executor {
         layout: impl Future<Output = Option<Arc<Layout>>>,
     ) -> Result<Partial, Setback> {
         let SearchShare { errand: id, order, body, now_micros, round, timeout } = share;
-        let errand = Arc::new(Errand::default());
+        let (errand, deadline) = (Arc::new(Errand::default()), Deadline::after(Some(timeout)));
         self.errands.lock().insert(id, errand.clone());
         let behind = || Setback::Behind(order.shards.clone());
         let running = async {
             let layout = layout.await.ok_or_else(behind)?;
-            let caches = self.caches.clone();
+            let (caches, memo) = (self.caches.clone(), self.memo.clone());
             let work = move |views: &[View], turn| {
-                let mapping = &layout.definition.mapping;
-                let request = Request::parse(&Body::parse(&body)?, mapping, now_micros)?;
-                snapdex_search::execute(
-                    &request,
-                    mapping,
-                    &round,
-                    views,
-                    cache_of(&layout, &caches),
-                    turn,
-                )
+                let body = memo.parse(&body)?;
+                Question::new(&body, layout, now_micros, deadline, caches)?
+                    .execute(&round, views, turn)
             };
             self.run(&order, &errand.is_under_way, work).await
         };
         let result = tokio::select! {
             biased;
-            result = timeout_at(Deadline::after(Some(timeout)).instant(), running) => result.ok(),
+            result = timeout_at(deadline.instant(), running) => result.ok(),
             () = errand.called_off.notified() => None,
         };
         self.errands.lock().remove(&id);
@@ -214,11 +210,6 @@ fn expect_sound(shards: &[u16], states: &[State]) -> Result<(), Setback> {
     }
     let damaged = shards.iter().zip(states).filter(|(_, state)| !state.is_sound());
     Err(Setback::Behind(damaged.map(|(&number, _)| number).collect()))
-}
-
-/// The caches, as a search of this index may use them.
-pub(super) fn cache_of<'a>(layout: &Layout, caches: &'a Caches) -> Cache<'a> {
-    caches.of_index(layout.generation.0, layout.definition.caches_counts)
 }
 
 fn refusal(unproven: Unproven) -> Error {
