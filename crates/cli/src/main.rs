@@ -67,8 +67,11 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> Result<ExitCode> {
-    let runtime =
-        snapdex_memory::runtime(tokio::runtime::Builder::new_multi_thread().enable_all())?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let (Command::Node(_), Ok(workers)) = (&command, std::env::var("SNAPDEX_TRIAL_WORKERS")) {
+        builder.worker_threads(workers.parse()?);
+    }
+    let runtime = snapdex_memory::runtime(builder.enable_all())?;
     let done = |()| ExitCode::SUCCESS;
     let outcome = runtime.block_on(async {
         match command {
