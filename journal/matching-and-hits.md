@@ -51,11 +51,30 @@ cache, browsing then cost 299 µs, about what it had cost without any facet.
   When ties filled the list of contenders I labelled *all* of them, the good ones too, so the list never again held
   twenty better than the tie, and the bar never rose. The answers were right all along; only the profile showed it.
 - I planned MaxScore for words joined by OR, and did not build it. Exact document frequencies read every posting anyway,
-  so skipping could save only a constant factor. Adding up ceilings in a window of docs is one pass, in order.
+  so skipping could save only a constant factor. Adding up scores in a window of docs is one pass, in order.
 - I hoped to do without a hash table for the dictionary, by taking the steps of all parts' binary searches together
   (`eec2187`). With 60 shards, lookups were still 40% of a search. A table on the heap, at about seven bytes a term, won
   each of three runs in turn: 2,407, 2,125 and 2,339 µs against 3,621, 2,658 and 3,004 with 540 parts; and 164, 153 and
   163 against 221, 175 and 169 with nine.
+
+## Real text
+
+All that was shaped on titles of eight rare words, and on the passages of `bench/run text` it lost to OpenSearch. The
+same rows and searches, in four segments with one doc in 53 hidden, 100 searches of each kind, on the same busy machine:
+
+| mean ms a search | matches | before | after |
+|---|---|---|---|
+| any of 10 to 50 words | 554,000 | 35.3 | 3.6 |
+| any word of a sentence | 1,182,000 | 14.0 | 2.9 |
+| any of 3 words, sorted by a keyword of 1.3 M values | 138,000 | 7.4 | 1.3 |
+
+- A block of postings whose docs are close together is now a bitmap, so "the" is counted and united by whole words.
+- With several words, real scores are added up, and not ceilings. A block's shortest passage is far shorter than most.
+- A sort by keyword compares ordinals within a segment, and reads the text only of those that lead.
+- Most of the first row was one bad rule: prospects were used only if there were under four postings a match, and a
+  query that repeats a common word has more. The scorer's cost is matches *times words*, and the rule now says so.
+- Words go unread while together they could give half of a hit's score. Shares of 0.25, 0.4 and 0.55 gave 5.0, 3.5 and
+  2.9 ms for sentences, and made no difference to the first row.
 
 ## Can the tests fail?
 

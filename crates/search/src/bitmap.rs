@@ -71,20 +71,32 @@ impl Bitmap {
 
     /// Adds docs, in any order.
     pub fn extend(&mut self, docs: &[Doc]) {
-        for doc in docs {
-            let at = doc.index() / 64;
-            if !self.span().contains(&at) {
-                self.widen_to(at);
-            }
-            self.words[at - self.first] |= 1 << (doc.0 % 64);
+        let (least, most) =
+            docs.iter().fold((u32::MAX, 0), |(a, b), doc| (a.min(doc.0), b.max(doc.0)));
+        if least <= most {
+            let first = least as usize / 64;
+            let words = self.words_mut(first..most as usize / 64 + 1);
+            docs.iter().for_each(|doc| words[doc.index() / 64 - first] |= 1 << (doc.0 % 64));
         }
     }
 
-    fn widen_to(&mut self, at: usize) {
-        if at < self.first {
+    /// Adds the docs of some words, whose first bit is `first`.
+    #[inline]
+    pub fn add_words(&mut self, first: Doc, more: &[u64]) {
+        let first = first.index() / 64;
+        let words = self.words_mut(first..first + more.len());
+        words.iter_mut().zip(more).for_each(|(word, more)| *word |= more);
+    }
+
+    #[inline]
+    fn words_mut(&mut self, places: Range<usize>) -> &mut [u64] {
+        if places.start < self.first {
             self.words.splice(0..0, std::iter::repeat_n(0, std::mem::take(&mut self.first)));
         }
-        self.words.resize(self.words.len().max(at + 1 - self.first), 0);
+        if self.span().end < places.end {
+            self.words.resize(places.end - self.first, 0);
+        }
+        &mut self.words[places.start - self.first..places.end - self.first]
     }
 
     /// The places of the words from the first that has a doc to the last.

@@ -138,6 +138,11 @@ impl<'a> KeywordColumn<'a> {
         }
     }
 
+    /// The column itself, if each doc has at most one ordinal, and those order as their texts do.
+    pub fn sorted_ordinals(&self) -> Option<Keywords<'a>> {
+        (self.terms.is_sorted() && !self.keywords.is_array()).then_some(self.keywords)
+    }
+
     /// How many ordinals there are, not counting [`Ordinal::NULL`].
     pub fn ordinals(&self) -> usize {
         self.terms.len() as usize

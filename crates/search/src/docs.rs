@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Postings, View, push_bits};
+use snapdex_segment::{Doc, Piece, Postings, View, push_bits};
 
 use crate::bitmap::Bitmap;
 use crate::deadline::Deadline;
@@ -71,11 +71,19 @@ impl DocSet {
         }
     }
 
-    pub fn add_postings(&mut self, mut postings: Postings, deadline: &Deadline) -> Result<()> {
-        while postings.next_block() {
-            self.extend(postings.docs());
-        }
-        deadline.spend(postings.len() as usize)
+    pub fn add_postings(&mut self, postings: Postings, deadline: &Deadline) -> Result<()> {
+        deadline.spend(postings.len() as usize)?;
+        let mut spelt = Vec::new();
+        postings.each_piece(|piece| match (piece, &mut *self) {
+            (Piece::Docs(docs), _) => self.extend(docs),
+            (Piece::Bits { first, words }, DocSet::Bits(bits)) => bits.add_words(first, words),
+            (Piece::Bits { first, words }, DocSet::Listed { .. }) => {
+                spelt.clear();
+                push_bits(&mut spelt, first, words);
+                self.extend(&spelt);
+            }
+        });
+        Ok(())
     }
 
     pub fn sort(&mut self) {

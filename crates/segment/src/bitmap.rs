@@ -1,4 +1,4 @@
-//! The two loops between bitmaps and lists of docs, which every match goes through.
+//! The loops between bitmaps and lists of docs, which every match goes through.
 //!
 //! Each is written twice: plainly, and for processors that have AVX-512, whose *compress* turns a
 //! mask into a list in one step. The choice is made as the program runs.
@@ -23,6 +23,16 @@ pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
     plain::push_bits(docs, first, words);
 }
 
+/// As [`push_bits`], into room for at most 128 docs. It says whether they filled it exactly.
+pub(crate) fn spell(docs: &mut [Doc], first: Doc, words: &[u64]) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    if wide::is_available() {
+        // SAFETY: the processor has what the function needs.
+        return unsafe { wide::spell(docs, first, words) };
+    }
+    plain::spell(docs, first, words)
+}
+
 /// Moves the docs whose bits are set to the front, and says how many they are. They must ascend.
 pub(crate) fn sift(pages: &[Arc<Page>], docs: &mut [Doc]) -> usize {
     #[cfg(target_arch = "x86_64")]
@@ -39,18 +49,30 @@ mod plain {
     use super::{Arc, Doc, PAGE_DOCS, Page};
 
     pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
-        for (&word, first) in words.iter().zip((first.0..).step_by(64)) {
-            push_word(docs, first, word);
+        for (&word, first) in words.iter().zip(firsts(first)) {
+            docs.extend(docs_of(first, word));
         }
     }
 
+    pub fn spell(docs: &mut [Doc], first: Doc, words: &[u64]) -> bool {
+        let mut all = words.iter().zip(firsts(first)).flat_map(|(&word, at)| docs_of(at, word));
+        docs.iter_mut().all(|doc| all.next().map(|next| *doc = next).is_some())
+            && all.next().is_none()
+    }
+
     #[inline(always)]
-    pub fn push_word(docs: &mut Vec<Doc>, first: u32, mut word: u64) {
-        docs.extend((0..word.count_ones()).map(|_| {
+    pub fn docs_of(first: u32, mut word: u64) -> impl Iterator<Item = Doc> {
+        (0..word.count_ones()).map(move |_| {
             let bit = word.trailing_zeros();
             word &= word - 1;
-            Doc(first + bit)
-        }));
+            Doc(first.wrapping_add(bit))
+        })
+    }
+
+    /// The first doc of each word.
+    #[inline(always)]
+    pub fn firsts(first: Doc) -> impl Iterator<Item = u32> {
+        (0..).map(move |at: u32| first.0.wrapping_add(64 * at))
     }
 
     /// Sifts the docs at some places, and puts them behind the `kept` that are at the front.
@@ -70,6 +92,9 @@ mod plain {
 #[cfg(target_arch = "x86_64")]
 mod wide {
     use std::arch::x86_64::*;
+    use std::mem::MaybeUninit;
+
+    use bytemuck::cast;
 
     use super::{Arc, Doc, PAGE_DOCS, Page, plain};
 
@@ -82,27 +107,50 @@ mod wide {
         is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("bmi2")
     }
 
+    /// Writes a word's docs at the start of `room`, and anything after them.
+    #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
+    #[inline]
+    fn write_word(room: &mut [MaybeUninit<Doc>; 64], first: u32, word: u64) {
+        let steps = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+        for shift in [0, 16, 32, 48] {
+            let all = _mm512_add_epi32(steps, _mm512_set1_epi32(first.wrapping_add(shift) as i32));
+            let chosen: [Doc; LANES] =
+                cast(_mm512_maskz_compress_epi32((word >> shift) as u16, all));
+            let before = (word & !(u64::MAX << shift)).count_ones() as usize;
+            room[before..][..LANES].write_copy_of_slice(&chosen);
+        }
+    }
+
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
     pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
-        let steps = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
-        for (&word, first) in words.iter().zip((first.0..).step_by(64)) {
+        for (&word, first) in words.iter().zip(plain::firsts(first)) {
             if word.count_ones() <= FEW_BITS {
-                plain::push_word(docs, first, word);
+                docs.extend(plain::docs_of(first, word));
                 continue;
             }
             docs.reserve(64);
-            for shift in (0..64).step_by(LANES) {
-                let all = _mm512_add_epi32(steps, _mm512_set1_epi32((first + shift) as i32));
-                let mask = (word >> shift) as u16;
-                let chosen = _mm512_maskz_compress_epi32(mask, all);
-                // SAFETY: there was room for 64 docs, and at most 48 have been added since. The new
-                // length takes in only lanes that were just stored.
-                unsafe {
-                    _mm512_storeu_si512(docs.as_mut_ptr().add(docs.len()).cast(), chosen);
-                    docs.set_len(docs.len() + mask.count_ones() as usize);
-                }
-            }
+            let room = docs.spare_capacity_mut().first_chunk_mut().expect("room was reserved");
+            write_word(room, first, word);
+            // SAFETY: so many docs have just been written.
+            unsafe { docs.set_len(docs.len() + word.count_ones() as usize) };
         }
+    }
+
+    #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
+    pub fn spell(docs: &mut [Doc], first: Doc, words: &[u64]) -> bool {
+        let (mut buffer, mut len) = ([MaybeUninit::uninit(); 3 * 64], 0);
+        for (&word, first) in words.iter().zip(plain::firsts(first)) {
+            let Some(room) = buffer.get_mut(len..).and_then(<[_]>::first_chunk_mut) else {
+                return false;
+            };
+            write_word(room, first, word);
+            len += word.count_ones() as usize;
+        }
+        if len == docs.len() {
+            // SAFETY: so many docs have just been written.
+            docs.copy_from_slice(unsafe { buffer[..len].assume_init_ref() });
+        }
+        len == docs.len()
     }
 
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
@@ -122,7 +170,7 @@ mod wide {
                 _mm512_i32gather_epi32::<4>(_mm512_srli_epi32::<5>(in_page), page.as_ptr().cast())
             };
             let mask = _mm512_test_epi32_mask(_mm512_rorv_epi32(halves, all), _mm512_set1_epi32(1));
-            let chosen: [Doc; LANES] = bytemuck::cast(_mm512_maskz_compress_epi32(mask, all));
+            let chosen: [Doc; LANES] = cast(_mm512_maskz_compress_epi32(mask, all));
             docs[kept..][..LANES].copy_from_slice(&chosen);
             kept += mask.count_ones() as usize;
         }
@@ -151,6 +199,14 @@ mod tests {
                 let mut docs = vec![Doc(7)];
                 push(&mut docs, Doc(first), &words);
                 prop_assert_eq!(&docs, &expected);
+            }
+            let words = &words[..words.len().min(2)];
+            let expected = Vec::from_iter(expected[1..].iter().copied().filter(|doc| doc.0 < first + 128));
+            for spell in [spell, plain::spell] {
+                let mut docs = vec![Doc(0); expected.len() + 1];
+                prop_assert!(!spell(&mut docs, Doc(first), words));
+                prop_assert!(spell(&mut docs[1..], Doc(first), words));
+                prop_assert_eq!(&docs[1..], &expected);
             }
         }
 

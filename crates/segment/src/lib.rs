@@ -37,6 +37,6 @@ pub use part::{Part, PartId};
 pub use reader::Reader;
 pub use segment::{Segment, are_sound};
 pub use tail::Tail;
-pub use terms::{Bands, Impact, Postings, Terms};
+pub use terms::{Bands, Impact, Piece, Postings, Terms};
 pub use view::{FieldTotals, View};
 pub use write::{DocMap, write};

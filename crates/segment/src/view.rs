@@ -14,6 +14,7 @@ use snapdex_schema::FieldId;
 use crate::bitmap::{self, PAGE_DOCS, PAGE_WORDS, Page};
 use crate::ids::Doc;
 use crate::part::Part;
+use crate::terms::{Piece, Postings};
 
 /// A part, and which of its docs are visible. Pushing to a tail changes no view of it.
 #[derive(Clone, Debug)]
@@ -106,14 +107,21 @@ impl View {
         docs.truncate(kept);
     }
 
-    /// How many of some ascending docs are visible.
-    pub fn count_among(&self, docs: &[Doc]) -> u64 {
-        let mut buffer = [Doc(0); 128];
-        let visible = docs.chunks(buffer.len()).map(|docs| {
-            buffer[..docs.len()].copy_from_slice(docs);
-            bitmap::sift(&self.visible.pages, &mut buffer[..docs.len()]) as u64
+    /// How many of a term's docs are visible.
+    pub fn count_among(&self, postings: Postings) -> u64 {
+        let (mut count, mut buffer) = (0, [Doc(0); Postings::BLOCK_DOCS]);
+        postings.each_piece(|piece| match piece {
+            Piece::Docs(docs) => {
+                buffer[..docs.len()].copy_from_slice(docs);
+                count += bitmap::sift(&self.visible.pages, &mut buffer[..docs.len()]) as u64;
+            }
+            Piece::Bits { first, words } => {
+                let visible =
+                    words.iter().zip(first.index() / 64..).map(|(it, at)| it & self.word(at));
+                count += visible.map(|word| u64::from(word.count_ones())).sum::<u64>();
+            }
         });
-        visible.sum()
+        count
     }
 
     /// One word of the bitmap, which goes on for ever with zeros.

@@ -1,8 +1,10 @@
 //! Offering one part's matches as hits, without looking at those that cannot be.
 
+use std::collections::BinaryHeap;
+
 use snapdex_query::{Query, Request};
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Numbers, View};
+use snapdex_segment::{Doc, Keywords, Numbers, Ordinal, View};
 
 use super::collector::Collector;
 use super::rank::Ranking;
@@ -16,8 +18,6 @@ use crate::scoring::{Prospects, Scorer, Weights, needs_scores};
 
 /// Bounds are worth reading only if there are this many matches for each that must be read.
 const MATCHES_A_ZONE: u64 = 4;
-/// Prospects come from postings, and are worth it unless there are this many times fewer matches.
-const POSTINGS_A_MATCH: u64 = 4;
 /// Fewer matches than this are simply all offered.
 const FEW_MATCHES: u64 = 256;
 
@@ -36,10 +36,8 @@ pub(crate) fn offer_part<'a>(
     let (deadline, scores) = (part.deadline, Vec::new());
     let mut offers = Offers { view, values: &values, matches, scorer, scores, hits, deadline };
     let count = matches.len();
-    let prospects = || {
-        Some(Prospects::new(scored, weights, part))
-            .filter(|it| it.postings() <= count * POSTINGS_A_MATCH)
-    };
+    let prospects =
+        || Some(Prospects::new(scored, weights, part)).filter(|it| it.is_cheaper_than(count));
     if count >= FEW_MATCHES
         && !needs_scores(request)
         && let Some(Column::Numbers(column)) = ranking.column(&values)
@@ -51,6 +49,13 @@ pub(crate) fn offer_part<'a>(
         && let Some(prospects) = prospects()
     {
         offers.only_prospects(prospects)?;
+    } else if count >= FEW_MATCHES
+        && request.search_after.is_none()
+        && !request.max_score
+        && let Some(Column::Keywords(column)) = ranking.column(&values)
+        && let Some(ordinals) = column.sorted_ordinals()
+    {
+        offers.best_ordinals(ordinals, wanted(request))?;
     } else {
         matches.each_block(deadline, |docs| offers.offer(docs))?;
     }
@@ -103,6 +108,30 @@ impl Offers<'_, '_, '_> {
 
     fn least_score(&mut self) -> Option<f32> {
         Some(Ranking::score_of(self.hits.worst_rank()?))
+    }
+
+    /// Offers only the matches with the best ordinals so far, and NULLs, so that few texts are read.
+    fn best_ordinals(&mut self, column: Keywords, wanted: usize) -> Result<()> {
+        let (ranking, mut best) = (self.hits.ranking, BinaryHeap::with_capacity(wanted));
+        let (mut ordinals, mut docs, mut worst) = (Vec::new(), Vec::new(), i64::MAX);
+        self.matches.each_block(self.deadline, |block| {
+            column.gather(block, &mut ordinals);
+            docs.clear();
+            for (&doc, &ordinal) in block.iter().zip(&ordinals) {
+                let rank = ranking.of_number(Some(ordinal.0.into()));
+                if ordinal == Ordinal::NULL {
+                    docs.push(doc);
+                } else if rank <= worst {
+                    docs.push(doc);
+                    best.push(rank);
+                    if best.len() > wanted {
+                        best.pop();
+                        worst = best.peek().copied().unwrap_or(worst);
+                    }
+                }
+            }
+            self.offer(&docs)
+        })
     }
 
     /// The zones from the first match to the last.

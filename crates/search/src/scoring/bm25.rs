@@ -1,5 +1,7 @@
 //! Lucene's BM25. The order and the width of every operation are part of the specification.
 
+use snapdex_segment::{Doc, Lengths};
+
 use crate::round::WordStatistics;
 
 const K1: f32 = 1.2;
@@ -31,19 +33,41 @@ impl Bm25 {
 
     #[inline]
     pub fn score(self, frequency: u32, length: u32) -> f32 {
-        let inverse = 1.0 / (K1 * (1.0 - B + B * stored(length) as f32 / self.mean_length));
+        let inverse = 1.0 / (K1 * (1.0 - B + B * stored(length) / self.mean_length));
         let score = self.weight - self.weight / (1.0 + frequency as f32 * inverse);
         if frequency == 0 { 0.0 } else { score }
     }
 }
 
+/// The same over one part, for a block of docs at a time.
+pub(crate) struct Formula<'a> {
+    pub(super) bm25: Bm25,
+    column: Lengths<'a>,
+    lengths: Vec<u32>,
+}
+
+impl<'a> Formula<'a> {
+    pub fn new(bm25: Bm25, column: Lengths<'a>) -> Self {
+        Formula { bm25, column, lengths: Vec::new() }
+    }
+
+    /// Appends the scores of docs with these frequencies.
+    pub fn apply(&mut self, docs: &[Doc], frequencies: &[u32], scores: &mut Vec<f32>) {
+        self.column.gather(docs, &mut self.lengths);
+        let (bm25, inputs) = (self.bm25, frequencies.iter().zip(&self.lengths));
+        scores.extend(inputs.map(|(&frequency, &length)| bm25.score(frequency, length)));
+    }
+}
+
 /// What is left of a length after Lucene has kept it in a byte.
 #[inline]
-fn stored(length: u32) -> u32 {
+fn stored(length: u32) -> f32 {
     const EXACT: u32 = 24;
-    let rest = length.saturating_sub(EXACT);
-    let cleared = 28u32.saturating_sub(rest.leading_zeros());
-    length.min(EXACT) + (rest >> cleared << cleared)
+    // A float's exponent and first three digits are the four bits that are kept. Unlike counting
+    // leading zeros, that can be vectorised on any processor. No text has 2²⁴ words, as a float must
+    // hold the length exactly.
+    let rest = length.saturating_sub(EXACT) as i32 as f32;
+    length.min(EXACT) as i32 as f32 + f32::from_bits(rest.to_bits() & u32::MAX << 20)
 }
 
 #[cfg(test)]
@@ -53,7 +77,10 @@ mod tests {
     #[test]
     fn long_lengths_keep_four_bits() {
         let lengths = [0, 23, 24, 39, 40, 41, 55, 56, 59, 1000];
-        assert_eq!(lengths.map(stored), [0, 23, 24, 39, 40, 40, 54, 56, 56, 984]);
+        assert_eq!(
+            lengths.map(|length| stored(length) as u32),
+            [0, 23, 24, 39, 40, 40, 54, 56, 56, 984]
+        );
     }
 
     #[test]

@@ -5,16 +5,16 @@
 
 use snapdex_query::Query;
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Lengths};
+use snapdex_segment::Doc;
 
-use super::bm25::Bm25;
+use super::bm25::Formula;
 use super::statistics::Weights;
 use crate::matching::{Compiler, Cursor, Filter, Phrase};
 
 /// Scores docs, which must ascend from call to call.
 pub(crate) enum Scorer<'a> {
     Constant(f32),
-    Word(Box<Cursor<'a>>, Formula<'a>),
+    Word(Box<Cursor<'a>>, Formula<'a>, Vec<u32>),
     Phrase(Phrase<'a>, Formula<'a>),
     Sum(Vec<Scorer<'a>>),
     /// The best, and this share of the others.
@@ -23,29 +23,20 @@ pub(crate) enum Scorer<'a> {
     If(Filter<'a>, Box<Scorer<'a>>),
 }
 
-/// BM25 for one word or phrase, with room for a block's inputs.
-pub(crate) struct Formula<'a> {
-    bm25: Bm25,
-    column: Lengths<'a>,
-    frequencies: Vec<u32>,
-    lengths: Vec<u32>,
-}
-
 impl<'a> Scorer<'a> {
     /// A scorer for docs that are known to match `query`.
     pub fn new(query: &Query, weights: &Weights, part: Compiler<'a>) -> Result<Self> {
-        let formula = |field, words, boost| Formula {
-            bm25: weights.bm25(field, words, boost),
-            column: part.reader.lengths(field),
-            frequencies: Vec::new(),
-            lengths: Vec::new(),
+        let formula = |field, words, boost| {
+            Formula::new(weights.bm25(field, words, boost), part.reader.lengths(field))
         };
         let optional = |query| Scorer::optional(query, weights, part);
         Ok(match query {
             Query::Word { field, word, boost } => match part.word(*field, word) {
-                Some(cursor) => {
-                    Scorer::Word(cursor, formula(*field, std::slice::from_ref(word), *boost))
-                }
+                Some(cursor) => Scorer::Word(
+                    cursor,
+                    formula(*field, std::slice::from_ref(word), *boost),
+                    Vec::new(),
+                ),
                 None => Scorer::Constant(0.0),
             },
             Query::Phrase { field, words, boost } => match part.phrase(*field, words) {
@@ -83,14 +74,13 @@ impl<'a> Scorer<'a> {
         scores.clear();
         match self {
             Scorer::Constant(score) => scores.resize(docs.len(), *score),
-            Scorer::Word(cursor, formula) => {
-                cursor.frequencies(docs, &mut formula.frequencies);
-                formula.apply(docs, scores);
+            Scorer::Word(cursor, formula, frequencies) => {
+                cursor.frequencies(docs, frequencies);
+                formula.apply(docs, frequencies, scores);
             }
             Scorer::Phrase(phrase, formula) => {
-                formula.frequencies.clear();
-                formula.frequencies.extend(docs.iter().map(|&doc| phrase.frequency(doc)));
-                formula.apply(docs, scores);
+                let frequencies: Vec<_> = docs.iter().map(|&doc| phrase.frequency(doc)).collect();
+                formula.apply(docs, &frequencies, scores);
             }
             Scorer::Sum(clauses) => sum(clauses, docs, scores),
             Scorer::Best(clauses, tie_breaker) => best(clauses, *tie_breaker, docs, scores),
@@ -101,14 +91,6 @@ impl<'a> Scorer<'a> {
                 places.into_iter().zip(theirs).for_each(|(place, score)| scores[place] = score);
             }
         }
-    }
-}
-
-impl Formula<'_> {
-    fn apply(&mut self, docs: &[Doc], scores: &mut Vec<f32>) {
-        self.column.gather(docs, &mut self.lengths);
-        let inputs = self.frequencies.iter().zip(&self.lengths);
-        scores.extend(inputs.map(|(&frequency, &length)| self.bm25.score(frequency, length)));
     }
 }
 

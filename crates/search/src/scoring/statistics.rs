@@ -119,14 +119,10 @@ impl Weights<'_> {
 
 /// How many of the docs that have a word are visible.
 fn visible(part: Compiler, field: FieldId, word: &str, view: &View) -> Result<u64> {
-    let Some(mut postings) = part.postings(field, word) else { return Ok(0) };
+    let Some(postings) = part.postings(field, word) else { return Ok(0) };
     if view.count() == u64::from(part.reader.len()) {
         return Ok(postings.len().into());
     }
-    let mut count = 0;
-    while postings.next_block() {
-        count += view.count_among(postings.docs());
-    }
     part.deadline.spend(postings.len() as usize / 4)?;
-    Ok(count)
+    Ok(view.count_among(postings))
 }

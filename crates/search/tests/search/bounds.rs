@@ -73,7 +73,8 @@ fn body(random: &mut Random) -> Json {
             "order": pick(random, &["asc", "desc"]),
             "missing": pick(random, &[json!("_first"), json!("_last"), json!(2)]),
         });
-        body["sort"] = json!([{pick(random, &["count", "count", "small", "ratio"]): order}, "_id"]);
+        body["sort"] =
+            json!([{pick(random, &["count", "count", "small", "ratio", "code"]): order}, "_id"]);
     }
     if random.percent(20) {
         body["post_filter"] = json!({"term": {"sold": false}});

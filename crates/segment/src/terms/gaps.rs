@@ -7,35 +7,56 @@
 //!   │ low bits of every gap │ width of the rest │ a bit a gap: has it more? │ the rest of those │
 //! ```
 //!
-//! That is several times slower to read, so it is done only where it saves an eighth.
+//! That is several times slower to read, so it is done only where it saves two bits a doc.
+//!
+//! A block whose docs are close together is a piece of a bitmap instead, even if that is a little
+//! larger. The commonest words are then counted against a view, or united, 64 docs at a time.
+
+use std::ops::Range;
 
 use bitpacking::{BitPacker, BitPacker4x};
+use bytemuck::cast_slice_mut;
 
+use crate::bitmap::spell;
 use crate::column::{BitWriter, Lane, width_of};
+use crate::ids::Doc;
 
 pub(super) const BLOCK_DOCS: usize = BitPacker4x::BLOCK_LEN;
+/// The most words that a block takes as a bitmap.
+pub(super) const MOST_WORDS: usize = 24;
 
 /// How one block's gaps are coded.
 #[derive(Clone, Copy)]
 pub(super) enum Gaps {
-    Even { bits: u8 },
-    Patched { low_bits: u8 },
+    Even {
+        bits: u8,
+    },
+    Patched {
+        low_bits: u8,
+    },
+    /// How many words, and then those words, from the one of the first doc that could come next.
+    Bitmap,
 }
 
 impl Gaps {
     const FIRST_PATCHED: u8 = 33;
+    const BITMAP: u8 = 63;
 
     /// The best coding for some ascending docs, of which the one before was `after`.
     pub fn choose(docs: &[u32], after: Option<u32>) -> Gaps {
         let mut counts = [0; 33];
         gaps(docs, after).for_each(|gap| counts[usize::from(width_of(gap.into()))] += 1);
         let widest = counts.iter().rposition(|&count| count > 0).unwrap_or(0);
-        let (mut best, mut wider) = ((docs.len() * widest * 7 / 8, None), 0);
+        let words = words_of(docs, after).len();
+        if docs.len() == BLOCK_DOCS && widest > 0 && words <= MOST_WORDS.min(2 * (widest + 3)) {
+            return Gaps::Bitmap;
+        }
+        let (mut best, mut wider) = ((docs.len() * widest.saturating_sub(2), None), 0);
         for low in (0..widest).rev() {
             wider += counts[low + 1];
             // The width's byte, and another for the ends of three runs.
             let bits = 16 + docs.len() * (low + 1) + wider * (widest - low);
-            if bits < best.0 && low < 31 {
+            if bits < best.0 && low < 30 {
                 best = (bits, Some(low as u8));
             }
         }
@@ -47,12 +68,14 @@ impl Gaps {
         match self {
             Gaps::Even { bits } => bits,
             Gaps::Patched { low_bits } => Self::FIRST_PATCHED + low_bits,
+            Gaps::Bitmap => Self::BITMAP,
         }
     }
 
     #[inline]
     pub fn from_code(code: u8) -> Gaps {
         match code.checked_sub(Self::FIRST_PATCHED) {
+            _ if code == Self::BITMAP => Gaps::Bitmap,
             None => Gaps::Even { bits: code },
             Some(low_bits) => Gaps::Patched { low_bits },
         }
@@ -65,6 +88,14 @@ impl Gaps {
                 let len =
                     BitPacker4x::new().compress_strictly_sorted(after, docs, &mut bytes, bits);
                 out.push_bytes(&bytes[..len]);
+            }
+            Gaps::Bitmap => {
+                let places = words_of(docs, after);
+                let mut words = vec![0u64; places.len()];
+                docs.iter()
+                    .for_each(|doc| words[*doc as usize / 64 - places.start] |= 1 << (doc % 64));
+                out.push_bytes(&[words.len() as u8]);
+                words.iter().for_each(|word| out.push_bytes(&word.to_le_bytes()));
             }
             Gaps::Even { bits } => push_run(out, gaps(docs, after), bits),
             Gaps::Patched { low_bits } => {
@@ -93,6 +124,11 @@ impl Gaps {
                 BitPacker4x::new().decompress_strictly_sorted(after, bytes, docs, bits);
                 return Some(rest);
             }
+            Gaps::Bitmap => {
+                let mut buffer = [0; MOST_WORDS];
+                let (first, words, rest) = read_bitmap(bytes, after, &mut buffer)?;
+                return spell(cast_slice_mut(docs), first, words).then_some(rest);
+            }
             Gaps::Even { bits } => read_block(bytes, bits, docs)?,
             Gaps::Patched { low_bits } => {
                 patch(read_block(bytes, low_bits, docs)?, low_bits, docs)?
@@ -105,6 +141,33 @@ impl Gaps {
         }
         Some(rest)
     }
+}
+
+/// The places of the words that some docs would take as a bitmap.
+fn words_of(docs: &[u32], after: Option<u32>) -> Range<usize> {
+    first_word(after).index() / 64..docs.last().map_or(0, |&last| last as usize / 64 + 1)
+}
+
+#[inline]
+fn first_word(after: Option<u32>) -> Doc {
+    Doc(after.map_or(0, |doc| doc.wrapping_add(1)) / 64 * 64)
+}
+
+/// The doc of a bitmap's first bit, its words, and what follows it.
+#[inline]
+pub(super) fn read_bitmap<'a, 'b>(
+    bytes: &'a [u8],
+    after: Option<u32>,
+    buffer: &'b mut [u64; MOST_WORDS],
+) -> Option<(Doc, &'b [u64], &'a [u8])> {
+    let (&len, bytes) = bytes.split_first()?;
+    let (bytes, rest) = bytes.split_at_checked(8 * usize::from(len))?;
+    let words = buffer.get_mut(..len.into())?;
+    words
+        .iter_mut()
+        .zip(bytes.as_chunks().0)
+        .for_each(|(word, &it)| *word = u64::from_le_bytes(it));
+    Some((first_word(after), words, rest))
 }
 
 /// Adds the high bits to the gaps that have any.

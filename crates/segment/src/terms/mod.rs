@@ -14,5 +14,5 @@ pub use dictionary::Terms;
 pub(crate) use growing::{GrowingTerms, Occurrence};
 pub use impact::Impact;
 pub(crate) use packed::ListWriter;
-pub use postings::Postings;
+pub use postings::{Piece, Postings};
 pub(crate) use table::TermTable;

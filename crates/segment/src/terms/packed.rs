@@ -10,7 +10,9 @@
 //! gaps, so a phrase reads those of one doc without decoding the rest. A list of one block has no
 //! table, since most terms are that rare. Only text has [impacts](Impact).
 
-use super::gaps::{BLOCK_DOCS, Gaps, push_block, push_run, read_block, run_bytes, widest};
+use super::gaps::{
+    BLOCK_DOCS, Gaps, MOST_WORDS, push_block, push_run, read_bitmap, read_block, run_bytes, widest,
+};
 use super::growing::Occurrence;
 use super::impact::Impact;
 use crate::column::{BitWriter, Lane, partition_point};
@@ -228,17 +230,33 @@ impl<'a> ListReader<'a> {
         }
     }
 
+    /// The next block's widths, the rest of its bytes, and the doc before it.
+    #[inline]
+    fn next_block(&self) -> Option<(Widths, &'a [u8], Option<u32>)> {
+        (self.next * BLOCK_DOCS < self.len as usize).then_some(())?;
+        let before = self.next.checked_sub(1);
+        let start = before.map_or(0, |block| self.end(block));
+        let (header, bytes) = skip(self.blocks, start).split_first_chunk()?;
+        let widths = Widths::from_header(u16::from_le_bytes(*header));
+        Some((widths, bytes, before.map(|block| self.last_doc(block))))
+    }
+
+    /// Passes over the next blocks for as long as they are bitmaps, and visits those.
+    #[inline]
+    pub fn each_bitmap(&mut self, mut each: impl FnMut(Doc, &[u64])) {
+        let mut buffer = [0; MOST_WORDS];
+        while let Some((Widths { gaps: Gaps::Bitmap, .. }, bytes, after)) = self.next_block()
+            && let Some((first, words, _)) = read_bitmap(bytes, after, &mut buffer)
+        {
+            each(first, words);
+            self.next += 1;
+        }
+    }
+
     /// Decodes the next block's docs, and returns how many it has: 0 at the end.
     pub fn read_block(&mut self, docs: &mut [u32; BLOCK_DOCS]) -> usize {
-        let len = (self.len as usize).saturating_sub(self.next * BLOCK_DOCS).min(BLOCK_DOCS);
-        if len == 0 {
-            return 0;
-        }
-        let before = self.next.checked_sub(1);
-        let after = before.map(|block| self.last_doc(block));
-        let start = before.map_or(0, |block| self.end(block));
-        let Some((header, bytes)) = skip(self.blocks, start).split_first_chunk() else { return 0 };
-        let widths = Widths::from_header(u16::from_le_bytes(*header));
+        let Some((widths, bytes, after)) = self.next_block() else { return 0 };
+        let len = BLOCK_DOCS.min(self.len as usize - self.next * BLOCK_DOCS);
         let Some(repeats) = widths.gaps.read(bytes, after, &mut docs[..len]) else { return 0 };
         self.repeats = (repeats, widths.repeat);
         self.positions =

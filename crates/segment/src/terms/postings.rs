@@ -23,6 +23,19 @@ pub struct Postings<'a> {
     counted: (usize, usize),
 }
 
+/// Some docs of a list.
+pub enum Piece<'a> {
+    /// In ascending order.
+    Docs(&'a [Doc]),
+    /// As a bitmap.
+    Bits {
+        /// The doc of the first bit, which is a multiple of 64.
+        first: Doc,
+        /// The bits. The first and the last word may be shared with other pieces.
+        words: &'a [u64],
+    },
+}
+
 #[derive(Clone)]
 enum Source<'a> {
     Growing { all: &'a [Occurrence], block: &'a [Occurrence], rest: &'a [Occurrence] },
@@ -174,6 +187,20 @@ impl<'a> Postings<'a> {
             Source::Growing { block, .. } => {
                 positions.extend(block[span].iter().map(|occurrence| occurrence.position));
             }
+        }
+    }
+
+    /// Visits the docs of all the blocks that are to come, in whichever form is at hand.
+    #[inline]
+    pub fn each_piece(mut self, mut each: impl FnMut(Piece)) {
+        loop {
+            if let Source::Sealed(list) = &mut self.source {
+                list.each_bitmap(|first, words| each(Piece::Bits { first, words }));
+            }
+            if !self.next_block() {
+                return;
+            }
+            each(Piece::Docs(self.docs()));
         }
     }
 
