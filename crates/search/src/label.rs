@@ -15,7 +15,7 @@
 
 use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use snapdex_query::{Nulls, Scalar};
 use snapdex_segment::double_to_number;
@@ -29,7 +29,7 @@ const TEXT_DESCENDING: u8 = 0x81;
 const NULL_LAST: u8 = 0xff;
 
 /// A list of values, in a form that orders as they should.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Label(SmallVec<[u8; 24]>);
 
 /// One value of a label. A number is what a column holds, so it may stand for a double.
@@ -118,10 +118,31 @@ impl Label {
     }
 }
 
+// What would be derived takes the bytes one at a time.
+
+impl Clone for Label {
+    #[inline]
+    fn clone(&self) -> Self {
+        Label(SmallVec::from_slice(&self.0))
+    }
+}
+
+impl Serialize for Label {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Label {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(|bytes| Label(SmallVec::from_slice(bytes)))
+    }
+}
+
 impl From<&Label> for Label {
     #[inline]
     fn from(label: &Label) -> Self {
-        Label(SmallVec::from_slice(&label.0))
+        label.clone()
     }
 }
 

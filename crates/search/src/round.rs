@@ -7,7 +7,8 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use snapdex_schema::{Error, ErrorKind};
+use snapdex_query::Values;
+use snapdex_schema::{Error, ErrorKind, FieldType, Mapping};
 
 use crate::figures::Figures;
 use crate::label::Label;
@@ -80,6 +81,8 @@ pub(crate) enum Ask {
     Figures,
     /// The [`Reply::Count`] of distinct values.
     Distinct,
+    /// The first distinct numbers after one: a [`Reply::Numbers`].
+    Numbers { after: Option<i64> },
     /// The `size` largest groups, and up to `spare` more that come close: a [`Reply::Top`].
     Top { size: usize, spare: usize },
     /// The first groups after a label: a [`Reply::Page`].
@@ -98,6 +101,7 @@ pub(crate) enum Reply {
     Figures(Box<Figures>),
     Top(Box<Top>),
     Page(Page),
+    Numbers(NumberPage),
 }
 
 /// The rows that have one key. It becomes a bucket if it is chosen.
@@ -124,6 +128,20 @@ pub(crate) struct Page {
     pub has_more: bool,
     /// For a `terms`, the sum of the counts of all its groups, on any page.
     pub total: u64,
+}
+
+/// A run of a share's distinct numbers, ascending.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NumberPage {
+    pub numbers: Vec<i64>,
+    pub has_more: bool,
+}
+
+/// Whether a `cardinality` of these values can be told in [`NumberPage`]s.
+pub(crate) fn are_plain_numbers(values: &Values, mapping: &Mapping) -> bool {
+    let kind = mapping.field(values.field).kind;
+    values.missing.is_none()
+        && !matches!(kind, FieldType::Keyword { .. } | FieldType::ScaledFloat { .. })
 }
 
 impl Group {

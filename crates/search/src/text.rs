@@ -105,7 +105,10 @@ pub(crate) fn number_text(number: i128, field: FieldType) -> String {
 pub(crate) fn figure_text(figure: &Figure, field: FieldType) -> String {
     match figure {
         Figure::Count(count) => count.to_string(),
-        Figure::Exact(units) => exact_text(units, field),
+        Figure::Exact(units) => match i64::try_from(units) {
+            Ok(units) => exact_text(itoa::Buffer::new().format(units), field),
+            Err(_) => exact_text(units, field),
+        },
         Figure::Double(number) => number_text(*number, FieldType::Double),
     }
 }

@@ -16,7 +16,7 @@ pub(crate) type Page = [u64; PAGE_WORDS];
 /// Appends the docs that some words of a bitmap stand for. The first bit is `first`.
 pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
     #[cfg(target_arch = "x86_64")]
-    if wide::is_available() {
+    if crate::simd::has_avx512() {
         // SAFETY: the processor has what the function needs.
         return unsafe { wide::push_bits(docs, first, words) };
     }
@@ -26,7 +26,7 @@ pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
 /// As [`push_bits`], into room for at most 128 docs. It says whether they filled it exactly.
 pub(crate) fn spell(docs: &mut [Doc], first: Doc, words: &[u64]) -> bool {
     #[cfg(target_arch = "x86_64")]
-    if wide::is_available() {
+    if crate::simd::has_avx512() {
         // SAFETY: the processor has what the function needs.
         return unsafe { wide::spell(docs, first, words) };
     }
@@ -36,7 +36,7 @@ pub(crate) fn spell(docs: &mut [Doc], first: Doc, words: &[u64]) -> bool {
 /// Moves the docs whose bits are set to the front, and says how many they are. They must ascend.
 pub(crate) fn sift(pages: &[Arc<Page>], docs: &mut [Doc]) -> usize {
     #[cfg(target_arch = "x86_64")]
-    if wide::is_available() {
+    if crate::simd::has_avx512() {
         // SAFETY: the processor has what the function needs.
         return unsafe { wide::sift(pages, docs) };
     }
@@ -101,11 +101,6 @@ mod wide {
     const LANES: usize = 16;
     /// A word with no more bits than this is quicker taken a bit at a time.
     const FEW_BITS: u32 = 3;
-
-    #[inline]
-    pub fn is_available() -> bool {
-        is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("bmi2")
-    }
 
     /// Writes a word's docs at the start of `room`, and anything after them.
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]

@@ -72,6 +72,9 @@ struct Options {
     /// Runs each request that visits every row so many times, after the searches.
     #[arg(long, default_value_t = 0)]
     heavy: usize,
+    /// Only the one of those that has this name.
+    #[arg(long)]
+    only_heavy: Option<String>,
 }
 
 /// What one search took.
@@ -122,7 +125,9 @@ fn main() {
     costs.iter().for_each(|(kind, cost)| kinds.entry(kind).or_default().push(cost));
     kinds.into_iter().for_each(|(kind, costs)| report(kind, costs));
     report("all", costs.iter().map(|(_, cost)| cost).collect());
-    for (name, body) in HEAVY {
+    let is_chosen =
+        |(name, _): &(&str, _)| options.only_heavy.as_ref().is_none_or(|only| only == name);
+    for (name, body) in HEAVY.into_iter().filter(is_chosen) {
         let costs: Vec<_> = (0..options.heavy).map(|_| run(body)).collect();
         report(name, costs.iter().collect());
     }

@@ -21,7 +21,7 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard};
-use snapdex_segment::{Ordinal, Part, PartId, Terms};
+use snapdex_segment::{Ordinal, Part, PartId, Terms, vectorised};
 
 /// What a part's table has for an ordinal that has not turned up yet.
 const UNKNOWN: u32 = u32::MAX;
@@ -39,7 +39,7 @@ struct Contents {
     texts: Texts,
     hasher: RandomState,
     slots: HashTable<u32>,
-    /// For each part, the slot of NULL and then of each ordinal.
+    /// For each part, the slot of NULL and then of each ordinal, and last an [`UNKNOWN`].
     tables: HashMap<PartId, Vec<u32>>,
     table_bytes: usize,
 }
@@ -64,16 +64,23 @@ impl Default for Glossary {
 
 impl Glossary {
     /// Replaces `slots` with those of some ordinals of a part, which has these terms.
-    pub fn slots(&self, part: &Part, terms: &Terms, ordinals: &[Ordinal], slots: &mut Vec<u32>) {
+    pub fn slots<'a>(
+        &self,
+        part: &Part,
+        terms: impl FnOnce() -> Terms<'a>,
+        ordinals: &[Ordinal],
+        slots: &mut Vec<u32>,
+    ) {
         slots.resize(ordinals.len(), UNKNOWN);
         let contents = self.contents.read();
-        let table = contents.tables.get(&part.address()).map_or(&[][..], Vec::as_slice);
-        for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
-            *slot = table.get(place(ordinal)).copied().unwrap_or(UNKNOWN);
-        }
+        let table = contents.tables.get(&part.address()).map_or(&[UNKNOWN][..], Vec::as_slice);
+        let highest = vectorised(
+            #[inline(always)]
+            || look_up(table, ordinals, slots),
+        );
         drop(contents);
-        if slots.contains(&UNKNOWN) {
-            self.learn(part, terms, ordinals, slots);
+        if highest == UNKNOWN {
+            self.learn(part, &terms(), ordinals, slots);
         }
     }
 
@@ -86,9 +93,9 @@ impl Glossary {
         std::hint::black_box(new.iter().fold(0, |all, new| all | new.1.first().unwrap_or(&0)));
 
         let mut contents = self.contents.write();
-        let mut table = contents.take_table(part, terms.len() as usize + 1);
+        let mut table = contents.take_table(part, terms.len() as usize + 2);
         for (place, text, slot) in new {
-            let Some(known) = table.get_mut(place) else {
+            let Some(known) = table[..=terms.len() as usize].get_mut(place) else {
                 *slot = 0;
                 continue;
             };
@@ -177,6 +184,18 @@ impl Texts {
         self.entries.push((u64::from_be_bytes(head), self.bytes.len()));
         self.entries.len() as u32 - 1
     }
+}
+
+/// Fills `slots` from a table whose last place stands for all later ones, and gives the highest.
+#[inline(always)]
+fn look_up(table: &[u32], ordinals: &[Ordinal], slots: &mut [u32]) -> u32 {
+    let Some(last) = table.len().checked_sub(1) else { return UNKNOWN };
+    let mut highest = 0;
+    for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
+        *slot = table[place(ordinal).min(last)];
+        highest = highest.max(*slot);
+    }
+    highest
 }
 
 /// Where an ordinal is in a table. [`Ordinal::NULL`] comes first.

@@ -8,6 +8,7 @@
 
 mod combinations;
 mod counts;
+mod distinct;
 mod fixed;
 mod grouping;
 mod metrics;

@@ -3,10 +3,11 @@
 use std::slice;
 
 use foldhash::HashMap;
-use snapdex_query::{Aggregation, AggregationKind, Request};
+use snapdex_query::{Aggregation, AggregationKind, Metric, Request};
 use snapdex_schema::{Mapping, Result};
 
 use super::counts::Counts;
+use super::distinct::{count_numbers, number_page};
 use super::fixed::{count_ranges, in_range, matching};
 use super::grouping::Grouping;
 use super::metrics::figures;
@@ -16,7 +17,7 @@ use crate::cache::{Cache, Memo};
 use crate::deadline::Deadline;
 use crate::docs::Rows;
 use crate::label::Label;
-use crate::round::{Ask, Asks, Group, Page, Reply, malformed};
+use crate::round::{Ask, Asks, Group, Page, Reply, are_plain_numbers, malformed};
 
 /// The most facets in one pass. Each has an array of counts meanwhile.
 const FACETS_A_PASS: usize = 12;
@@ -144,7 +145,16 @@ impl Walk<'_> {
             (Ask::Figures, AggregationKind::Metric(metric)) => {
                 Reply::Figures(figures(&metric.values, self.mapping, rows, self.deadline)?.into())
             }
-            (Ask::Figures, _) => return Err(malformed()),
+            (&Ask::Numbers { after }, AggregationKind::Metric(Metric { values, .. })) => {
+                let page = (after, self.allowance);
+                Reply::Numbers(number_page(values, self.mapping, rows, page, self.deadline)?)
+            }
+            (Ask::Figures | Ask::Numbers { .. }, _) => return Err(malformed()),
+            (Ask::Distinct, AggregationKind::Metric(Metric { values, .. }))
+                if are_plain_numbers(values, self.mapping) =>
+            {
+                Reply::Count(count_numbers(values, self.mapping, rows, self.deadline)?)
+            }
             (Ask::Distinct, _) => {
                 Reply::Count(self.count(aggregation, rows, Counts::of_all())?.len() as u64)
             }

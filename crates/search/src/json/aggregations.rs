@@ -1,5 +1,8 @@
 //! Each kind of aggregation's members, in the order of the specification.
 
+use std::cell::RefCell;
+
+use foldhash::HashMap;
 use snapdex_query::{
     Aggregation, AggregationKind, Composite, Format, Histogram, Metric, MetricKind, Ranges, Terms,
 };
@@ -11,6 +14,10 @@ use crate::merging::{Bucket, Tally};
 use crate::steps::{key_of, key_type};
 use crate::text::{Json, figure_text, number_text};
 
+/// The keys of histograms' steps, as a number and in its format. A histogram inside a thousand
+/// buckets has the same ones in all of them.
+type Keys = RefCell<HashMap<(*const Histogram, i128), (String, Option<String>)>>;
+
 /// Writes a member for each aggregation.
 pub(super) fn write_all(
     json: &mut Json,
@@ -18,16 +25,26 @@ pub(super) fn write_all(
     aggregations: &[Aggregation],
     mapping: &Mapping,
 ) {
-    for (tally, aggregation) in tallies.iter().zip(aggregations) {
+    write_level(json, tallies, aggregations, mapping, &Keys::default());
+}
+
+fn write_level(
+    json: &mut Json,
+    tallies: &[Tally],
+    of: &[Aggregation],
+    mapping: &Mapping,
+    keys: &Keys,
+) {
+    for (tally, aggregation) in tallies.iter().zip(of) {
         json.name(&aggregation.name)
-            .object(|json| Writer { tally, aggregation, mapping }.write(json));
+            .object(|json| Writer { tally, aggregation, mapping, keys }.write(json));
     }
 }
 
 /// Writes a value of a field, as a string if it is a number with a format.
 fn write_datum(json: &mut Json, datum: &Datum, field: FieldType, format: Option<&Format>) {
     match (datum, format) {
-        (Datum::Null, _) => json.raw("null"),
+        (Datum::Null, _) => json.text("null"),
         (Datum::Text(text), _) => json.string(text),
         (&Datum::Number(it), Some(format)) => json.string(&format.print(&number_text(it, field))),
         (&Datum::Number(it), None) => json.number(&number_text(it, field)),
@@ -40,6 +57,7 @@ struct Writer<'a> {
     tally: &'a Tally,
     aggregation: &'a Aggregation,
     mapping: &'a Mapping,
+    keys: &'a Keys,
 }
 
 impl Writer<'_> {
@@ -77,7 +95,7 @@ impl Writer<'_> {
         for &(name, kind) in members {
             match figure(kind) {
                 Some(figure) => json.name(name).number(&figure_text(&figure, field)),
-                None => json.name(name).raw("null"),
+                None => json.name(name).text("null"),
             }
         }
         let is_empty = metric.kind == Stats && figure(ValueCount) == Some(Figure::Count(0));
@@ -93,8 +111,8 @@ impl Writer<'_> {
     fn terms(self, json: &mut Json, terms: &Terms) {
         let field = self.mapping.field(terms.values.field).kind;
         let others = if let Tally::Chosen { others, .. } = self.tally { *others } else { 0 };
-        json.name("doc_count_error_upper_bound").raw(0);
-        json.name("sum_other_doc_count").raw(others);
+        json.name("doc_count_error_upper_bound").text("0");
+        json.name("sum_other_doc_count").integer(others);
         self.buckets(json, UNNAMED, |json, _, bucket| {
             let key = bucket.label.values().next().unwrap_or(Datum::Null);
             write_datum(json.name("key"), &key, field, None);
@@ -102,7 +120,7 @@ impl Writer<'_> {
                 write_datum(json.name("key_as_string"), &key, field, Some(format));
             }
             if terms.shows_errors {
-                json.name("doc_count_error_upper_bound").raw(0);
+                json.name("doc_count_error_upper_bound").text("0");
             }
         });
     }
@@ -118,17 +136,17 @@ impl Writer<'_> {
     }
 
     fn histogram(self, json: &mut Json, histogram: &Histogram) {
-        let key = |bucket: &Bucket| {
-            let step = bucket.label.first_number().unwrap_or_default();
-            number_text(key_of(&histogram.steps, step), key_type(&histogram.steps))
-        };
-        let string = |bucket: &Bucket| Some(histogram.format.as_ref()?.print(&key(bucket)));
-        let name = |_: usize, bucket: &Bucket| histogram.bucket_name(&key(bucket));
+        let step = |bucket: &Bucket| bucket.label.first_number().unwrap_or_default();
+        let key = |step| number_text(key_of(&histogram.steps, step), key_type(&histogram.steps));
+        let both = |key: String| (key.clone(), histogram.format.as_ref().map(|it| it.print(&key)));
+        let name = |_: usize, bucket: &Bucket| histogram.bucket_name(&key(step(bucket)));
         self.buckets(json, histogram.keyed.then_some(name), |json, _, bucket| {
-            if let Some(string) = string(bucket) {
-                json.name("key_as_string").string(&string);
+            let (mut keys, step) = (self.keys.borrow_mut(), step(bucket));
+            let (number, string) = keys.entry((histogram, step)).or_insert_with(|| both(key(step)));
+            if let Some(string) = string {
+                json.name("key_as_string").string(string);
             }
-            json.name("key").number(&key(bucket));
+            json.name("key").number(number);
         });
     }
 
@@ -182,8 +200,8 @@ impl Writer<'_> {
     }
 
     fn contents(self, json: &mut Json, bucket: &Bucket) {
-        json.name("doc_count").raw(bucket.count);
-        write_all(json, &bucket.subs, &self.aggregation.subs, self.mapping);
+        json.name("doc_count").integer(bucket.count);
+        write_level(json, &bucket.subs, &self.aggregation.subs, self.mapping, self.keys);
     }
 }
 

@@ -9,13 +9,14 @@ use snapdex_query::{Aggregation, AggregationKind, MetricKind};
 use snapdex_schema::{Mapping, Result};
 
 use super::choice::Wanted;
+use super::gaps::Gaps;
+use super::order;
 use super::pages::Pager;
 use super::replies::Replies;
 use super::tally::{Bucket, Budget, Choice, Stage, Tally};
 use super::top::{Verdict, judge};
-use super::{gaps, order};
 use crate::label::Label;
-use crate::round::{Ask, Asks, Group, Reply, malformed};
+use crate::round::{Ask, Asks, Group, Reply, are_plain_numbers, malformed};
 
 /// About how many groups all shares together may send in one round.
 const ROUND_GROUPS: usize = 1 << 20;
@@ -37,6 +38,7 @@ struct Context<'a> {
     mapping: &'a Mapping,
     shares: usize,
     budget: Budget,
+    gaps: Gaps,
 }
 
 /// One round's asks, while they are being listed.
@@ -53,7 +55,8 @@ impl<'a> Merger<'a> {
         mapping: &'a Mapping,
         shares: usize,
     ) -> Result<Self> {
-        let mut context = Context { mapping, shares, budget: Budget::default() };
+        let mut context =
+            Context { mapping, shares, budget: Budget::default(), gaps: Gaps::default() };
         Ok(Merger { aggregations, tallies: context.open_all(aggregations)?, context })
     }
 
@@ -111,6 +114,10 @@ impl Context<'_> {
             _ if tally.is_settled() => asking.list.push(Ask::Skip),
             Tally::Skipped | Tally::Figures(_) => asking.list.push(Ask::Figures),
             Tally::Distinct(..) if self.shares == 1 => asking.list.push(Ask::Distinct),
+            Tally::Distinct(pager, _) if self.is_of_numbers(aggregation) => {
+                asking.portions += 1;
+                asking.list.push(Ask::Numbers { after: pager.last_number() });
+            }
             Tally::Distinct(pager, _) => asking.page(pager, usize::MAX, 1),
             Tally::Fixed { buckets, .. } => {
                 asking.list.push(Ask::Each);
@@ -119,6 +126,10 @@ impl Context<'_> {
             Tally::Choosing(choice) => self.ask_to_choose(&choice.stage, aggregation, asking),
             Tally::Chosen { buckets, .. } => self.ask_within(buckets, aggregation, asking),
         }
+    }
+
+    fn is_of_numbers(&self, of: &Aggregation) -> bool {
+        matches!(&of.kind, AggregationKind::Metric(it) if are_plain_numbers(&it.values, self.mapping))
     }
 
     fn ask_to_choose(&self, stage: &Stage, aggregation: &Aggregation, asking: &mut Asking) {
@@ -161,6 +172,9 @@ impl Context<'_> {
             Tally::Figures(figures) => *figures = Some(replies.figures()?),
             Tally::Distinct(..) if self.shares == 1 => {
                 *tally = Tally::Distinct(Pager::Finished, replies.count()?);
+            }
+            Tally::Distinct(pager, count) if self.is_of_numbers(of) => {
+                *count += pager.absorb_numbers(replies.number_pages()?)?;
             }
             Tally::Distinct(pager, count) => *count += pager.absorb(replies.pages()?)?.len() as u64,
             Tally::Fixed { buckets, counted } => {
@@ -266,7 +280,7 @@ impl Context<'_> {
         if let AggregationKind::Histogram(histogram) = &of.kind
             && histogram.min_doc_count == 0
         {
-            gaps::fill(&mut buckets, histogram, &mut self.budget)?;
+            self.gaps.fill(&mut buckets, histogram, &mut self.budget)?;
         }
         for bucket in &mut buckets {
             bucket.subs = self.open_all(&of.subs)?;

@@ -30,6 +30,13 @@ pub(super) fn paths(aggregation: &Aggregation) -> Vec<&[usize]> {
 /// Sorts buckets, in which the sub-aggregations on the order's [`paths`] are settled.
 pub(super) fn sort(buckets: &mut Vec<Bucket>, aggregation: &Aggregation, mapping: &Mapping) {
     let keys = keys(aggregation);
+    match keys {
+        [] => return buckets.sort_by(|a, b| a.label.cmp(&b.label)),
+        [Order { by: OrderBy::Count, descending: true }] => {
+            return buckets.sort_unstable_by(|a, b| (b.count, &a.label).cmp(&(a.count, &b.label)));
+        }
+        _ => {}
+    }
     let figures = |bucket: &Bucket| -> Vec<_> {
         keys.iter().map(|key| figure(bucket, &key.by, aggregation, mapping)).collect()
     };

@@ -7,7 +7,7 @@
 use snapdex_schema::Result;
 
 use crate::label::Label;
-use crate::round::{Group, Page, malformed};
+use crate::round::{Group, NumberPage, Page, malformed};
 
 /// How far the groups have been read.
 #[derive(Debug)]
@@ -36,6 +36,34 @@ impl Pager {
         });
         *self = if end.is_some() { Pager::After(end) } else { Pager::Finished };
         Ok(groups)
+    }
+
+    /// The same for pages of bare numbers. It gives how many distinct ones came next.
+    pub(super) fn absorb_numbers(&mut self, pages: Vec<NumberPage>) -> Result<u64> {
+        let after = self.last_number();
+        let moves_on = |page: &NumberPage| {
+            after.iter().chain(&page.numbers).is_sorted_by(|a, b| a < b)
+                && !(page.has_more && page.numbers.is_empty())
+        };
+        if !pages.iter().all(moves_on) {
+            return Err(malformed());
+        }
+        let ends = pages.iter().filter(|page| page.has_more).filter_map(|page| page.numbers.last());
+        let end = ends.min().copied();
+        let mut numbers: Vec<_> = pages.into_iter().flat_map(|page| page.numbers).collect();
+        numbers.retain(|&number| end.is_none_or(|end| number <= end));
+        // The stable sort merges the runs that are already in order.
+        numbers.sort();
+        numbers.dedup();
+        let label = end.map(|end| Label::of_number(end.into(), false));
+        *self = if label.is_some() { Pager::After(label) } else { Pager::Finished };
+        Ok(numbers.len() as u64)
+    }
+
+    /// How far pages of numbers have been read.
+    pub(super) fn last_number(&self) -> Option<i64> {
+        let Pager::After(after) = self else { return None };
+        after.as_ref()?.first_number()?.try_into().ok()
     }
 }
 

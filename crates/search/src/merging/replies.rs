@@ -5,7 +5,7 @@ use std::vec;
 use snapdex_schema::Result;
 
 use crate::figures::Figures;
-use crate::round::{Page, Reply, Top, malformed};
+use crate::round::{NumberPage, Page, Reply, Top, malformed};
 
 /// What is left of each share's replies to one round.
 pub(super) struct Replies(Vec<vec::IntoIter<Reply>>);
@@ -25,12 +25,15 @@ impl Replies {
 
     /// The sum of the next figures.
     pub fn figures(&mut self) -> Result<Figures> {
-        let mut sum = Figures::default();
+        let mut sum = None::<Figures>;
         for share in &mut self.0 {
             let Some(Reply::Figures(figures)) = share.next() else { return Err(malformed()) };
-            sum.add(*figures);
+            match &mut sum {
+                Some(sum) => sum.add(*figures),
+                None => sum = Some(*figures),
+            }
         }
-        Ok(sum)
+        Ok(sum.unwrap_or_default())
     }
 
     pub fn tops(&mut self) -> Result<Vec<Top>> {
@@ -42,6 +45,12 @@ impl Replies {
     pub fn pages(&mut self) -> Result<Vec<Page>> {
         let page =
             |reply| if let Some(Reply::Page(it)) = reply { Ok(it) } else { Err(malformed()) };
+        self.0.iter_mut().map(|share| page(share.next())).collect()
+    }
+
+    pub fn number_pages(&mut self) -> Result<Vec<NumberPage>> {
+        let page =
+            |reply| if let Some(Reply::Numbers(it)) = reply { Ok(it) } else { Err(malformed()) };
         self.0.iter_mut().map(|share| page(share.next())).collect()
     }
 

@@ -39,7 +39,12 @@ struct Seen {
 }
 
 /// Looks for the `size` largest groups that have at least `min_count` rows.
-pub(super) fn judge(tops: Vec<Top>, size: usize, min_count: u64) -> Verdict {
+pub(super) fn judge(mut tops: Vec<Top>, size: usize, min_count: u64) -> Verdict {
+    if let [only] = &mut tops[..]
+        && (only.groups.len() >= size || only.best_of_rest.is_none())
+    {
+        return Verdict::Among { sure: std::mem::take(&mut only.groups), unsure: Vec::new() };
+    }
     let mut seen = HashMap::<Label, Seen>::default();
     seen.reserve(tops.iter().map(|top| top.groups.len()).sum());
     let mut rests = Vec::new();

@@ -1,19 +1,22 @@
 //! Reading a lane at many places at once.
 //!
-//! No load depends on another, so their cache misses overlap. Where the processor has AVX2, one
-//! instruction makes four or eight of them, and the shifts and masks are shared too. That needs all
-//! the loads to be inside the lane's bytes, which is checked once for the batch. A batch that fails
-//! the check is read the plain way.
+//! No load depends on another, so their cache misses overlap. Where the processor has AVX-512, one
+//! instruction makes eight or sixteen of them, and the shifts and masks are shared too. That needs
+//! all the loads to be inside the lane's bytes, which is checked once for the batch. A batch that
+//! fails the check is read the plain way.
+
+use std::ops::RangeInclusive;
 
 use super::lane::Lane;
+use crate::ids::Doc;
 
 impl Lane<'_> {
     /// Fills `values` with those at `places`, of which there are as many.
     #[inline]
     pub fn gather(&self, places: &[u32], values: &mut [i64]) {
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: the processor has AVX2.
-        if avx2::pays(places) && unsafe { avx2::gather(self, places, values) } {
+        // SAFETY: the processor has what the function needs.
+        if wide::pays(places.len()) && unsafe { wide::gather(self, places, values) } {
             return;
         }
         values.iter_mut().zip(places).for_each(|(value, &at)| *value = self.get(at as usize));
@@ -23,8 +26,8 @@ impl Lane<'_> {
     #[inline]
     pub fn gather_low(&self, places: &[u32], values: &mut [u32]) {
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: the processor has AVX2.
-        if avx2::pays(places) && unsafe { avx2::gather_low(self, places, values) } {
+        // SAFETY: the processor has what the function needs.
+        if wide::pays(places.len()) && unsafe { wide::gather_low(self, places, values) } {
             return;
         }
         for (value, &at) in values.iter_mut().zip(places) {
@@ -32,111 +35,178 @@ impl Lane<'_> {
         }
     }
 
-    /// Starts to fetch the values at `places` from memory, and does not wait for them.
-    #[inline]
-    pub fn prefetch(&self, places: &[u32]) {
+    /// Keeps the docs whose values are in a range that is not empty.
+    pub fn retain(&self, docs: &mut Vec<Doc>, range: RangeInclusive<i64>) {
+        let (least, span) = (*range.start(), range.end().abs_diff(*range.start()));
         #[cfg(target_arch = "x86_64")]
-        for &at in places {
-            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-            let byte = (at as usize * self.stride_bits + self.offset_bits) / 8;
-            // SAFETY: a prefetch reads nothing, so any address will do.
-            unsafe { _mm_prefetch::<_MM_HINT_T1>(self.bytes.as_ptr().wrapping_add(byte).cast()) };
+        // SAFETY: the processor has what the function needs.
+        if wide::pays(docs.len()) && unsafe { wide::retain(self, docs, least, span) } {
+            return;
         }
-        #[cfg(not(target_arch = "x86_64"))]
-        let _ = places;
+        Doc::retain(docs, |doc| self.get(doc.index()).wrapping_sub(least) as u64 <= span);
     }
 }
 
 #[cfg(target_arch = "x86_64")]
-mod avx2 {
+mod wide {
     use std::arch::x86_64::*;
 
-    use bytemuck::cast;
+    use bytemuck::{cast, cast_slice};
 
-    use super::Lane;
+    use super::{Doc, Lane};
 
+    const LANES: usize = 16;
     /// A code may start seven bits into a load of 32.
-    const WIDEST_LOW_MASK: u64 = (1 << 25) - 1;
+    const NARROW_MASK: u64 = (1 << 25) - 1;
 
     #[inline]
-    pub fn pays(places: &[u32]) -> bool {
-        places.len() >= 16 && is_x86_feature_detected!("avx2")
+    pub fn pays(places: usize) -> bool {
+        places >= LANES && crate::simd::has_avx512()
     }
 
-    /// Whether 32 bits can number the first bit of each place, and eight bytes can be loaded there.
-    #[target_feature(enable = "avx2")]
-    fn is_in_reach(lane: &Lane, places: &[u32]) -> bool {
-        let last = places.iter().fold(0, |last, &at| last.max(at));
-        let bit = last as usize * lane.stride_bits + lane.offset_bits;
-        bit <= u32::MAX as usize && bit / 8 + 8 <= lane.bytes.len()
+    /// A lane, and the promise that it can be loaded from at each of some places.
+    struct Reach<'a> {
+        lane: Lane<'a>,
+        /// Whether a load of 32 bits has all of a code.
+        is_narrow: bool,
     }
 
-    /// Calls `read` for each `N` places. The last `N` may overlap those before.
-    #[inline(always)]
-    fn in_chunks<const N: usize, T>(
-        places: &[u32],
-        values: &mut [T],
-        read: impl Fn([u32; N]) -> [T; N],
-    ) {
-        for (values, &places) in values.as_chunks_mut().0.iter_mut().zip(places.as_chunks().0) {
-            *values = read(places);
+    impl<'a> Reach<'a> {
+        /// It must be that 32 bits can number the first bit of each place, and that eight bytes can
+        /// be loaded there.
+        #[target_feature(enable = "avx512f")]
+        #[inline]
+        fn new(&lane: &Lane<'a>, places: &[u32]) -> Option<Self> {
+            let last = places.iter().fold(0, |last, &at| last.max(at));
+            let bit = last as usize * lane.stride_bits + lane.offset_bits;
+            (bit <= u32::MAX as usize && bit / 8 + 8 <= lane.bytes.len())
+                .then_some(Reach { lane, is_narrow: lane.mask <= NARROW_MASK })
         }
+
+        /// The byte in which each place starts, and the bit in that byte.
+        #[target_feature(enable = "avx512f")]
+        #[inline]
+        fn starts(&self, places: [u32; LANES]) -> (__m512i, __m512i) {
+            let strides = _mm512_mullo_epi32(cast(places), splat(self.lane.stride_bits as u64));
+            let bits = _mm512_add_epi32(strides, splat(self.lane.offset_bits as u64));
+            (_mm512_srli_epi32::<3>(bits), _mm512_and_si512(bits, splat(7)))
+        }
+
+        /// The codes of a narrow lane.
+        ///
+        /// # Safety
+        ///
+        /// The places are among those that were given to [`new`](Self::new).
+        #[target_feature(enable = "avx512f")]
+        #[inline]
+        unsafe fn codes(&self, places: [u32; LANES]) -> __m512i {
+            let (bytes, shifts) = self.starts(places);
+            // SAFETY: the caller's promise.
+            let words =
+                unsafe { _mm512_i32gather_epi32::<1>(bytes, self.lane.bytes.as_ptr().cast()) };
+            _mm512_and_si512(_mm512_srlv_epi32(words, shifts), splat(self.lane.mask))
+        }
+
+        /// The values of any lane.
+        ///
+        /// # Safety
+        ///
+        /// As for [`codes`](Self::codes).
+        #[target_feature(enable = "avx512f,avx512dq")]
+        #[inline]
+        unsafe fn values(&self, places: [u32; LANES]) -> [__m512i; 2] {
+            let Lane { bytes: lane, mask, base, step, .. } = self.lane;
+            let halves = |all: __m512i| cast::<_, [__m256i; 2]>(all);
+            let value = |codes| {
+                let steps = match step {
+                    1 => codes,
+                    _ => _mm512_mullo_epi64(codes, _mm512_set1_epi64(step)),
+                };
+                _mm512_add_epi64(steps, _mm512_set1_epi64(base))
+            };
+            if self.is_narrow {
+                // SAFETY: the caller's promise.
+                let [low, high] = halves(unsafe { self.codes(places) });
+                return [value(_mm512_cvtepu32_epi64(low)), value(_mm512_cvtepu32_epi64(high))];
+            }
+            let (bytes, shifts) = self.starts(places);
+            let half = |half: usize| {
+                // SAFETY: the caller's promise.
+                let words = unsafe {
+                    _mm512_i32gather_epi64::<1>(halves(bytes)[half], lane.as_ptr().cast())
+                };
+                let words = _mm512_srlv_epi64(words, _mm512_cvtepu32_epi64(halves(shifts)[half]));
+                value(_mm512_and_si512(words, _mm512_set1_epi64(mask as i64)))
+            };
+            [half(0), half(1)]
+        }
+    }
+
+    #[target_feature(enable = "avx512f")]
+    #[inline]
+    fn splat(number: u64) -> __m512i {
+        _mm512_set1_epi32(number as i32)
+    }
+
+    /// Calls `read` for each sixteen places. The last sixteen may overlap those before.
+    #[inline(always)]
+    fn in_chunks<T>(places: &[u32], values: &mut [T], read: impl Fn([u32; LANES]) -> [T; LANES]) {
+        let whole = values.as_chunks_mut().0.iter_mut().zip(places.as_chunks().0);
+        whole.for_each(|(values, &places)| *values = read(places));
         if let (Some(values), Some(&places)) = (values.last_chunk_mut(), places.last_chunk()) {
             *values = read(places);
         }
     }
 
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx512f,avx512dq")]
     pub fn gather(lane: &Lane, places: &[u32], values: &mut [i64]) -> bool {
-        if !is_in_reach(lane, places) {
-            return false;
-        }
-        let stride = _mm_set1_epi32(lane.stride_bits as i32);
-        let offset = _mm_set1_epi32(lane.offset_bits as i32);
-        let (mask, base) = (_mm256_set1_epi64x(lane.mask as i64), _mm256_set1_epi64x(lane.base));
-        let bytes = lane.bytes.as_ptr();
-        let codes = |places: [u32; 4]| {
-            let bits = _mm_add_epi32(_mm_mullo_epi32(cast(places), stride), offset);
-            // SAFETY: each load is in reach.
-            let words =
-                unsafe { _mm256_i32gather_epi64::<1>(bytes.cast(), _mm_srli_epi32::<3>(bits)) };
-            let shifts = _mm256_cvtepu32_epi64(_mm_and_si128(bits, _mm_set1_epi32(7)));
-            _mm256_and_si256(_mm256_srlv_epi64(words, shifts), mask)
-        };
-        match (lane.step, u32::try_from(lane.step).and(u32::try_from(lane.mask))) {
-            (1, _) => in_chunks(places, values, |at| cast(_mm256_add_epi64(codes(at), base))),
-            (step, Ok(_)) => in_chunks(places, values, |at| {
-                cast(_mm256_add_epi64(_mm256_mul_epu32(codes(at), _mm256_set1_epi64x(step)), base))
-            }),
-            (_, Err(_)) => return false,
-        }
+        let Some(reach) = Reach::new(lane, places) else { return false };
+        // SAFETY: the places are those of `reach`.
+        in_chunks(places, values, |places| cast(unsafe { reach.values(places) }));
         true
     }
 
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx512f,avx512dq")]
     pub fn gather_low(lane: &Lane, places: &[u32], values: &mut [u32]) -> bool {
-        let is_aligned = (lane.stride_bits | lane.offset_bits).is_multiple_of(8);
-        if !((is_aligned || lane.mask <= WIDEST_LOW_MASK) && is_in_reach(lane, places)) {
-            return false;
+        let Some(reach) = Reach::new(lane, places) else { return false };
+        let base = splat(lane.base as u64);
+        if reach.is_narrow && lane.step == 1 {
+            in_chunks(places, values, |at| {
+                // SAFETY: the places are those of `reach`.
+                cast(_mm512_add_epi32(unsafe { reach.codes(at) }, base))
+            });
+            return true;
         }
-        let [stride, offset, mask, base, step] = [
-            lane.stride_bits as i32,
-            lane.offset_bits as i32,
-            lane.mask as i32,
-            lane.base as i32,
-            lane.step as i32,
-        ]
-        .map(|number| _mm256_set1_epi32(number));
-        let bytes = lane.bytes.as_ptr();
-        in_chunks(places, values, |places: [u32; 8]| {
-            let bits = _mm256_add_epi32(_mm256_mullo_epi32(cast(places), stride), offset);
-            // SAFETY: each load is in reach.
-            let words =
-                unsafe { _mm256_i32gather_epi32::<1>(bytes.cast(), _mm256_srli_epi32::<3>(bits)) };
-            let shifts = _mm256_and_si256(bits, _mm256_set1_epi32(7));
-            let codes = _mm256_and_si256(_mm256_srlv_epi32(words, shifts), mask);
-            cast(_mm256_add_epi32(_mm256_mullo_epi32(codes, step), base))
+        in_chunks(places, values, |places| {
+            // SAFETY: the same.
+            let [low, high] = unsafe { reach.values(places) };
+            cast([_mm512_cvtepi64_epi32(low), _mm512_cvtepi64_epi32(high)])
         });
+        true
+    }
+
+    #[target_feature(enable = "avx512f,avx512dq,popcnt")]
+    pub fn retain(lane: &Lane, docs: &mut Vec<Doc>, least: i64, span: u64) -> bool {
+        let Some(reach) = Reach::new(lane, cast_slice(docs)) else { return false };
+        let is_inside = |values| {
+            let distances = _mm512_sub_epi64(values, _mm512_set1_epi64(least));
+            u16::from(_mm512_cmple_epu64_mask(distances, _mm512_set1_epi64(span as i64)))
+        };
+        let (mut kept, whole, all) = (0, docs.len() / LANES * LANES, &mut docs[..]);
+        for at in (0..whole).step_by(LANES) {
+            let places: [u32; LANES] = std::array::from_fn(|lane| all[at..][..LANES][lane].0);
+            // SAFETY: nothing has been stored this far on, so the places are those of `reach`.
+            let [low, high] = unsafe { reach.values(places) };
+            let mask = is_inside(low) | is_inside(high) << 8;
+            let chosen: [Doc; LANES] = cast(_mm512_maskz_compress_epi32(mask, cast(places)));
+            all[kept..][..LANES].copy_from_slice(&chosen);
+            kept += mask.count_ones() as usize;
+        }
+        for at in whole..all.len() {
+            all[kept] = all[at];
+            kept += usize::from(lane.get(all[at].index()).wrapping_sub(least) as u64 <= span);
+        }
+        docs.truncate(kept);
         true
     }
 }
@@ -166,11 +236,18 @@ mod tests {
             places.splice(0..0, stray);
             let plain: Vec<_> = places.iter().map(|&at| lane.get(at as usize)).collect();
             let (mut values, mut lows) = (vec![0; places.len()], vec![0; places.len()]);
-            lane.prefetch(&places);
             lane.gather(&places, &mut values);
             lane.gather_low(&places, &mut lows);
             prop_assert_eq!(lows, plain.iter().map(|&value| value as u32).collect::<Vec<_>>());
-            prop_assert_eq!(values, plain);
+            prop_assert_eq!(&values, &plain);
+
+            let ends = [plain.first(), plain.last()].map(|end| end.copied().unwrap_or(0));
+            let range = ends[0].min(ends[1])..=ends[0].max(ends[1]);
+            let mut docs: Vec<_> = places.into_iter().map(Doc).collect();
+            let inside = docs.iter().zip(plain).filter(|(_, value)| range.contains(value));
+            let inside: Vec<_> = inside.map(|(&doc, _)| doc).collect();
+            lane.retain(&mut docs, range);
+            prop_assert_eq!(docs, inside);
         }
     }
 }

@@ -75,12 +75,6 @@ impl Keywords<'_> {
         }
     }
 
-    /// Starts to fetch what a gather of these docs will read first.
-    #[inline]
-    pub fn prefetch(&self, docs: &[Doc]) {
-        self.spans.as_ref().map_or(&self.codes, |spans| &spans.ends).prefetch(cast_slice(docs));
-    }
-
     /// An array as it was written.
     #[inline]
     pub(crate) fn elements(&self, doc: Doc) -> impl Iterator<Item = Element> {

@@ -75,16 +75,11 @@ impl<'a> Numbers<'a> {
         self.low.gather(cast_slice(docs), numbers);
     }
 
-    /// The same for the lowest 32 bits of each, which is quicker.
-    pub fn gather_low(&self, docs: &[Doc], numbers: &mut Vec<u32>) {
-        numbers.resize(docs.len(), 0);
-        self.low.gather_low(cast_slice(docs), numbers);
-    }
-
-    /// Starts to fetch what a gather of these docs will read.
-    #[inline]
-    pub fn prefetch(&self, docs: &[Doc]) {
-        self.low.prefetch(cast_slice(docs));
+    /// The same for the lowest 32 bits of how far each is above `from`, which is quicker.
+    pub fn gather_distances(&self, docs: &[Doc], from: i64, distances: &mut Vec<u32>) {
+        distances.resize(docs.len(), 0);
+        let lane = Lane { base: self.low.base.wrapping_sub(from), ..self.low };
+        lane.gather_low(cast_slice(docs), distances);
     }
 
     /// Keeps the docs whose number is in `range`.
@@ -96,17 +91,7 @@ impl<'a> Numbers<'a> {
         if !range.contains(&least.into()) {
             return docs.clear();
         }
-        let (mut numbers, mut kept) = ([0; 128], 0);
-        for first in (0..docs.len()).step_by(numbers.len()) {
-            let numbers = &mut numbers[..(docs.len() - first).min(128)];
-            self.low.gather(cast_slice(&docs[first..][..numbers.len()]), numbers);
-            let docs = &mut docs[..];
-            for (number, at) in numbers.iter().zip(first..) {
-                docs[kept] = docs[at];
-                kept += usize::from(number.wrapping_sub(least) as u64 <= most.abs_diff(least));
-            }
-        }
-        docs.truncate(kept);
+        self.low.retain(docs, least..=most);
     }
 
     /// As [`retain`](Self::retain), for words of a bitmap whose first bit is `first`, a multiple of

@@ -6,6 +6,8 @@
 //! | integers that lie close together | the distance from the least |
 //! | numbers in ranges or steps | which of the [`Slices`] |
 
+use std::iter::repeat_n;
+
 use snapdex_query::Values;
 use snapdex_schema::{FieldId, FieldType};
 use snapdex_segment::{Doc, Keywords, Numbers, Ordinal, Part, Reader, Terms};
@@ -17,6 +19,8 @@ use crate::label::Label;
 
 /// Integers further apart than this would take too large an array.
 const WIDEST_SPAN: u64 = 1 << 22;
+/// Searching for the end of a run costs as much as reading so many docs.
+const DOCS_A_RUN: usize = 48;
 
 /// How one field's values become slots.
 pub(super) struct Axis {
@@ -39,10 +43,6 @@ pub(super) enum AxisKey {
 }
 
 /// An axis over one part.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "it lives on the stack, and opening one must be cheap"
-)]
 pub(super) enum Reading<'a> {
     Words(Words<'a>),
     Offsets(Numbers<'a>, i64),
@@ -51,7 +51,8 @@ pub(super) enum Reading<'a> {
 
 pub(super) struct Words<'a> {
     pub keywords: Keywords<'a>,
-    pub terms: Terms<'a>,
+    field: FieldId,
+    reader: &'a Reader<'a>,
     glossary: &'a Glossary,
     part: &'a Part,
     /// Whether the docs of each term lie together.
@@ -64,6 +65,7 @@ pub(super) struct Block {
     pub ordinals: Vec<Ordinal>,
     pub numbers: Vec<i64>,
     pub slots: Vec<u32>,
+    pub lengths: Vec<u32>,
 }
 
 impl Axis {
@@ -115,10 +117,10 @@ impl Axis {
     pub fn open<'a>(&'a self, part: &'a Part, reader: &'a Reader) -> Reading<'a> {
         match &self.scale {
             Scale::Words(glossary) => {
-                let (keywords, terms) = (reader.keywords(self.field), reader.terms(self.field));
+                let (field, keywords) = (self.field, reader.keywords(self.field));
                 let leads = part.mapping().sort.first().is_some_and(|by| by.field == self.field);
                 let has_runs = leads && reader.is_sorted() && !keywords.is_array();
-                Reading::Words(Words { keywords, terms, glossary, part, has_runs })
+                Reading::Words(Words { keywords, field, reader, glossary, part, has_runs })
             }
             &Scale::Offsets { least, .. } => Reading::Offsets(reader.numbers(self.field), least),
             Scale::Slices(slices) => Reading::Slices(reader.numbers(self.field), slices),
@@ -160,23 +162,17 @@ impl Reading<'_> {
     /// Fills the block's `slots`: one for each doc, unless the field is an array.
     pub fn read(&self, docs: &[Doc], block: &mut Block) {
         let numbers = match self {
+            Reading::Words(words) if words.read_runs(docs, block) => {
+                let runs: Vec<_> = block.slots.drain(..).zip(&block.lengths).collect();
+                let slots = runs.into_iter().map(|(slot, &len)| repeat_n(slot, len as usize));
+                return slots.for_each(|slots| block.slots.extend(slots));
+            }
             Reading::Words(words) => {
-                match words.run(docs, block) {
-                    Some(slot) => {
-                        block.slots.clear();
-                        block.slots.resize(docs.len(), slot);
-                    }
-                    None => {
-                        words.keywords.gather_all(docs, &mut block.ordinals);
-                        words.translate(block);
-                    }
-                }
-                return;
+                words.keywords.gather_all(docs, &mut block.ordinals);
+                return words.translate(block);
             }
             Reading::Offsets(numbers, least) => {
-                numbers.gather_low(docs, &mut block.slots);
-                let before = least.wrapping_sub(1) as u32;
-                block.slots.iter_mut().for_each(|slot| *slot = slot.wrapping_sub(before));
+                numbers.gather_distances(docs, least.wrapping_sub(1), &mut block.slots);
                 numbers
             }
             Reading::Slices(numbers, slices) => {
@@ -195,19 +191,43 @@ impl Reading<'_> {
 impl Words<'_> {
     /// Turns the block's `ordinals` into its `slots`.
     pub fn translate(&self, block: &mut Block) {
-        self.glossary.slots(self.part, &self.terms, &block.ordinals, &mut block.slots);
+        self.glossary.slots(self.part, || self.terms(), &block.ordinals, &mut block.slots);
     }
 
-    /// The slot of all these ascending docs, if the part's order shows that they have but one.
-    pub fn run(&self, docs: &[Doc], block: &mut Block) -> Option<u32> {
-        let (&first, &last) = docs.first().zip(docs.last()).filter(|_| self.has_runs)?;
-        let ordinal = self.keywords.first(first);
-        (ordinal == self.keywords.first(last)).then(|| {
-            block.ordinals.clear();
-            block.ordinals.push(ordinal.unwrap_or(Ordinal::NULL));
-            self.translate(block);
-            block.slots[0]
-        })
+    /// Fills the block's `slots` and `lengths` with those of the runs that some ascending docs fall
+    /// into, if the part's order shows that they are few.
+    pub fn read_runs(&self, mut docs: &[Doc], block: &mut Block) -> bool {
+        let ordinal = |&doc: &Doc| self.keywords.first(doc).unwrap_or(Ordinal::NULL);
+        let is_few = |(first, last)| {
+            ordinal(first).0.abs_diff(ordinal(last).0) as usize <= docs.len() / DOCS_A_RUN
+        };
+        let may_pay = self.has_runs && docs.len() >= DOCS_A_RUN;
+        if !(may_pay && docs.first().zip(docs.last()).is_some_and(is_few)) {
+            return false;
+        }
+        block.ordinals.clear();
+        block.lengths.clear();
+        while let Some((ours, last)) = docs.first().map(ordinal).zip(docs.last().map(ordinal)) {
+            let len = if ours == last { docs.len() } else { self.run_length(ours, docs).max(1) };
+            block.ordinals.push(ours);
+            block.lengths.push(len as u32);
+            docs = &docs[len..];
+        }
+        self.translate(block);
+        true
+    }
+
+    /// How many of `docs` are in the run of the first. Probing the column would miss the cache.
+    fn run_length(&self, ordinal: Ordinal, docs: &[Doc]) -> usize {
+        match self.terms().postings(ordinal).last() {
+            Some(last) => docs.partition_point(|&doc| doc <= last),
+            None => docs.partition_point(|&doc| self.keywords.first(doc) == Some(ordinal)),
+        }
+    }
+
+    /// A few matches need no terms, unless one is new to the glossary.
+    pub fn terms(&self) -> Terms<'_> {
+        self.reader.terms(self.field)
     }
 }
 

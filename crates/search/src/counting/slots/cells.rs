@@ -1,10 +1,10 @@
 //! A count, and some sums, for every combination of the slots of some axes.
 
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Doc, Numbers};
+use snapdex_segment::{Doc, Numbers, vectorised};
 
+use super::Ground;
 use super::axis::{Axis, Block};
-use super::{Ground, vectorised};
 use crate::deadline::Deadline;
 use crate::docs::Rows;
 use crate::figures::Figures;

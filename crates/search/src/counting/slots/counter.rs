@@ -5,11 +5,10 @@
 
 use std::cell::RefCell;
 
-use snapdex_segment::{Doc, Ordinal};
+use snapdex_segment::{Doc, Ordinal, vectorised};
 
 use super::axis::{Block, Reading, Words};
 use super::tally::{Count, Tally};
-use super::vectorised;
 use crate::cache::place;
 
 /// How many counts a thread keeps between searches.
@@ -20,6 +19,8 @@ const FEW_PASSES: usize = 12;
 const FEW_TERMS: usize = 255;
 /// That takes at least so many docs for each term to pay.
 const DOCS_A_TERM: usize = 4;
+/// With fewer docs than this, it is not worth finding out how many terms there are.
+const FEW_DOCS: usize = 64;
 /// Neighbours are counted apart, or each would wait for the one before, whose term is often its own.
 const WAYS: usize = 4;
 
@@ -45,18 +46,27 @@ impl Counter {
     pub fn count(&mut self, reading: &Reading, docs: &[Doc], block: &mut Block) {
         match reading {
             Reading::Words(words) => {
-                if let Some(slot) = words.run(docs, block) {
-                    return self.add(slot, docs.len() as u32);
+                if words.read_runs(docs, block) {
+                    let runs = block.slots.iter().zip(&block.lengths);
+                    return runs.for_each(|(&slot, &len)| self.add(slot, len));
                 }
-                if words.terms.len() as usize <= FEW_TERMS.min(docs.len() / DOCS_A_TERM) {
-                    return self.count_few(words, docs, block);
+                let terms = (docs.len() >= FEW_DOCS).then(|| words.terms().len());
+                let most = FEW_TERMS.min(docs.len() / DOCS_A_TERM);
+                if let Some(terms) = terms.filter(|&terms| terms as usize <= most) {
+                    return self.count_few(words, terms, docs, block);
                 }
             }
             Reading::Slices(numbers, slices)
                 if slices.edges.len() <= FEW_PASSES && numbers.is_full() =>
             {
+                let (add, bounds) = (|slot, count| self.add(slot, count), numbers.bounds());
+                if bounds.end() - bounds.start() < u32::MAX.into() {
+                    let least = *bounds.start() as i64;
+                    numbers.gather_distances(docs, least, &mut block.slots);
+                    return slices.count_near(&block.slots, least, add);
+                }
                 numbers.gather(docs, &mut block.numbers);
-                return slices.count(&block.numbers, |slot, count| self.add(slot, count));
+                return slices.count(&block.numbers, add);
             }
             _ => {}
         }
@@ -64,10 +74,10 @@ impl Counter {
         self.add_each(&mut block.slots);
     }
 
-    fn count_few(&mut self, words: &Words, docs: &[Doc], block: &mut Block) {
+    fn count_few(&mut self, words: &Words, terms: u32, docs: &[Doc], block: &mut Block) {
         words.keywords.gather_all(docs, &mut block.ordinals);
-        let (ordinals, all) = (&block.ordinals[..], (0..words.terms.len()).map(Ordinal));
-        let counts: Vec<u32> = if words.terms.len() as usize <= FEW_PASSES {
+        let (ordinals, all) = (&block.ordinals[..], (0..terms).map(Ordinal));
+        let counts: Vec<u32> = if terms as usize <= FEW_PASSES {
             let count = |term| {
                 vectorised(
                     #[inline(always)]
@@ -107,14 +117,19 @@ impl Counter {
             #[inline(always)]
             || slots.iter().fold(0, |last, &slot| last.max(slot)),
         ));
-        // Whether a slot is new is not predictable, so it is noted without a branch.
-        let (counts, mut new) = (&mut self.counts[..], 0);
+        // Whether a slot is new is not predictable, so it is noted without a branch. That has a loop
+        // of its own, or each count would wait to learn where the one before it had been noted.
+        let counts = &mut self.counts[..];
+        for slot in slots.iter_mut() {
+            let count = &mut counts[*slot as usize];
+            *slot = if *count == 0 { *slot } else { 0 };
+            *count += 1;
+        }
+        let mut new = 0;
         for at in 0..slots.len() {
             let slot = slots[at];
-            let count = &mut counts[slot as usize];
             slots[new] = slot;
-            new += usize::from(*count == 0);
-            *count += 1;
+            new += usize::from(slot != 0);
         }
         self.used.extend_from_slice(&slots[..new]);
     }

@@ -147,7 +147,9 @@ impl<'a> Visit<'a, '_> {
                 let page = self.page(cube, outer, after.as_ref(), *limit)?;
                 self.replies.push(Reply::Page(page));
             }
-            Ask::Figures | Ask::Distinct | Ask::Each => return Err(malformed()),
+            Ask::Figures | Ask::Distinct | Ask::Numbers { .. } | Ask::Each => {
+                return Err(malformed());
+            }
         }
         self.axes.pop();
         Ok(())
@@ -237,7 +239,7 @@ fn of_terms(terms: &Terms, most: usize, ground: Ground) -> Option<Labelled> {
     let mut block = Block::default();
     for view in ground.views {
         if let Reading::Words(words) = axis.open(view.part(), &view.part().reader()) {
-            let terms = Some(words.terms.len()).filter(|&terms| terms as usize <= most)?;
+            let terms = Some(words.terms().len()).filter(|&terms| terms as usize <= most)?;
             block.ordinals.splice(.., (0..terms).map(Ordinal));
             words.translate(&mut block);
         }

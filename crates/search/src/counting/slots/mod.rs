@@ -34,9 +34,3 @@ pub(crate) struct Ground<'a> {
     pub cache: Cache<'a>,
     pub deadline: &'a Deadline,
 }
-
-/// Runs loops that the compiler can vectorise, with the widest instructions that the processor has.
-#[inline]
-fn vectorised<T>(work: impl FnOnce() -> T) -> T {
-    fearless_simd::dispatch!(fearless_simd::Level::new(), _ => work())
-}
