@@ -51,7 +51,14 @@ fn every_node_is_replaced_and_no_client_notices() -> Result<()> {
     // themselves for a new cluster, though they are up before any other node.
     cluster.kill_all()?;
     FOUNDERS.into_iter().chain([&*spares[0]]).try_for_each(|name| cluster.wipe(name))?;
-    cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
+    let mut first = cluster.processes().iter().filter(|process| !spares.contains(&process.name));
+    first.try_for_each(|process| cluster.restart(&process.name))?;
+    wait_for("the founders to hear of the others", || {
+        let status = status(&cluster)?;
+        ensure!(status["health"] == "red" && node(&status, "node-6")["up"] == false, "{status}");
+        Ok(())
+    })?;
+    spares.iter().try_for_each(|spare| cluster.restart(spare))?;
     assert_eq!(held(&settled(&cluster, 6)?, "bank"), [3; 6]);
     cluster.verify("bank")
 }

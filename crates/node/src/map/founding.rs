@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep};
 use crate::placement;
 
 const PATIENCE: Duration = Duration::from_secs(1);
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// Every node asks every other, so in a large cluster they ask less often.
+const PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Returns once this node has a map, whoever made it.
@@ -33,7 +34,7 @@ pub async fn found_if_new(directory: &Directory, me: MemberId) {
                 tracing::warn!("this node has no map, and waits for {}", awaited.join(", "));
                 next_complaint += COMPLAINT_INTERVAL;
             }
-            _ => sleep(RETRY_PAUSE).await,
+            _ => sleep(PAUSE_PER_NODE * directory.network.nodes().len() as u32).await,
         }
     }
 }

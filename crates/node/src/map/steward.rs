@@ -19,6 +19,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Rounds are this far apart while something is moving.
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 const IDLE_PAUSE: Duration = Duration::from_millis(900);
+/// A move to a node that is silent for this long is called off. Its replica may be a voter by now, and
+/// a group should not have a dead one for longer than it must.
+const LAPSE: Duration = Duration::from_secs(10);
 /// A round that took longer than this was held up here, which says nothing of the others.
 const LONGEST_ROUND: Duration = Duration::from_millis(2500);
 
@@ -47,6 +50,9 @@ async fn lead(member: &MapMember) {
         };
         let silent = nodes.iter().map(|node| node.id()).filter(|&node| !survey.is_up(node));
         silences = silent.map(|node| (node, silence(node))).collect();
+        survey
+            .lapsed
+            .extend(silences.iter().filter(|(_, long)| **long >= LAPSE).map(|(&id, _)| id));
 
         // A node that has joined since the survey would be taken for one that is down.
         let steered = member.edit(|map| {

@@ -1,6 +1,6 @@
 //! What the nodes have just reported, as far as placement needs it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use snapdex_mvcc::Position;
 use snapdex_protocol::map::Subject;
@@ -14,6 +14,8 @@ pub struct Survey {
     pub(super) versions: HashMap<MemberId, u64>,
     /// Those of them whose disks are not sound.
     pub(super) ailing: HashMap<MemberId, DiskState>,
+    /// Nodes that have not answered for some rounds, though they are not yet given up.
+    pub lapsed: HashSet<MemberId>,
     pub(super) groups: HashMap<Subject, Group>,
 }
 
@@ -57,9 +59,9 @@ impl Survey {
         self.versions.contains_key(&node) && self.ailing.get(&node) != Some(&DiskState::Failed)
     }
 
-    /// Whether it answered that its disk can take no more.
+    /// Whether it is plain that the node can take no more just now.
     pub(super) fn is_ailing(&self, node: MemberId) -> bool {
-        self.ailing.contains_key(&node)
+        self.ailing.contains_key(&node) || self.lapsed.contains(&node)
     }
 
     /// Whether every node that answered has this version of the map, or a later one.

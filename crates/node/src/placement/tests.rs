@@ -95,6 +95,7 @@ impl World {
         Survey {
             versions: up.map(|&node| (node, self.map.version)).collect(),
             ailing: self.ailing.clone(),
+            lapsed: self.down.iter().copied().collect(),
             groups: self.groups.iter().map(|(&subject, each)| (subject, group(each))).collect(),
         }
     }
@@ -329,6 +330,19 @@ fn a_node_that_runs_short_of_room_keeps_what_it_has_and_is_given_no_more() {
     world.ailing.clear();
     world.settle();
     world.expect_balance();
+}
+
+#[test]
+fn a_repair_does_not_wait_for_a_newcomer_that_has_fallen_silent() {
+    let mut world = World::new(5, 0);
+    world.add_index(1, 2);
+    let shard = world.map.subjects().last().expect("there is a shard");
+    world.lose(world.nodes.iter().position(|node| *node == world.map.holders(shard)[0]).unwrap());
+    let survey = world.survey();
+    steer(&mut world.map, &survey);
+    world.down.insert(world.map.stage(shard).expect("a repair has begun").guest());
+    world.settle();
+    assert_eq!(world.live_copies(shard), 3);
 }
 
 #[test]
