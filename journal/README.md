@@ -22,6 +22,8 @@ in the history, at the commit that its page names.
 
 - [The Raft library, and one log for all groups](raft-library.md)
 - [The rejoin rule](rejoin-rule.md)
+- [Which replica to move, and where](placement.md)
+- [A roster that changes, and commands that do not](roster.md)
 - [A database that comes back from a backup](restored-database.md)
 
 **Storage and search**
