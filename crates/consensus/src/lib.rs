@@ -37,3 +37,8 @@ pub use types::{
     Confirmed, Entry, Error, GroupId, MemberProgress, NotLeader, Options, Origin, Progress,
     ProposeError, Status,
 };
+
+/// The rejoin rule by itself, so that a model checker can run the real thing.
+pub mod rule {
+    pub use crate::member::{Outlook, Point, Rejoin, Report, Role, outlook};
+}

@@ -36,11 +36,12 @@ use self::election::Election;
 pub use self::leader::{Confirmation, Proposal};
 use self::leader::{Leadership, Refusals};
 pub use self::log::{Archive, Hard, Log, Outline, Stored, Write};
-use self::rejoin::Rejoin;
+pub use self::membership::outlook;
+pub use self::rejoin::Rejoin;
 use self::session::{Session, Sessions};
 use self::steering::Aim;
 use self::wire::{Body, RaftMessage};
-pub use self::wire::{Envelope, Point};
+pub use self::wire::{Envelope, Outlook, Point, Report, Role};
 use crate::types::{Options, Origin, Progress, Status};
 
 /// How often [`Member::tick`] is to be called.
@@ -114,7 +115,7 @@ impl Member {
         let is_new = origin == Origin::New && stored.hard == Hard::default() && applied == 0;
         let meets_log = (stored.outline.base.index..=stored.last).contains(&applied);
         let log = Log::new(stored, archive);
-        let outlook = membership::outlook(log.memberships(), log.hard.commit, &given);
+        let outlook = outlook(log.memberships(), log.hard.commit, &given);
         if !meets_log && outlook.pending.is_none() && outlook.settled.members().eq([me]) {
             return Err("its log and its checkpoint do not meet, and it has no other copy".into());
         }

@@ -104,7 +104,7 @@ struct Witness {
 
 impl Rejoin {
     /// For a member that never promised anything.
-    pub fn whole() -> Self {
+    pub const fn whole() -> Self {
         Rejoin { floor: Some(0), inquiry: None }
     }
 

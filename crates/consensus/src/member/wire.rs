@@ -17,7 +17,9 @@ pub const MAX_NUMBER: u64 = 1 << 62;
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Point {
+    /// The term of the leader that logged it.
     pub term: u64,
+    /// Its place in the log.
     pub index: u64,
 }
 

@@ -1,0 +1,64 @@
+//! Every history of two small models, where the simulations try only many.
+//!
+//! `visibility` has commit, the feed and cleanup, and `rejoin` has Raft with disks that are rolled
+//! back and members that change. Each calls the real rule, and models what is around it.
+//!
+//! A model that finds nothing may just be unable to. So each names its *guards*, the conditions
+//! that the design says are needed, and for each guard a test takes it out and requires a history
+//! that breaks a promise. The ignored tests are the same at larger sizes:
+//!
+//! ```text
+//! cargo test --release -p snapdex-model -- --include-ignored --nocapture
+//! ```
+
+mod rejoin;
+mod visibility;
+
+use std::fmt::Debug;
+use std::hash::Hash;
+use std::time::Instant;
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+#[global_allocator]
+static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}
+
+/// Visits every state. What must always hold does, and what must be possible happens.
+fn holds<M>(model: M)
+where
+    M: Model<
+            State: Clone + Debug + Hash + PartialEq + Send + Sync,
+            Action: Clone + Debug + PartialEq,
+        >,
+    M: Debug + Send + Sync + 'static,
+{
+    let start = Instant::now();
+    let builder = model.checker().threads(threads()).finish_when(HasDiscoveries::AnyFailures);
+    let checker = builder.spawn_dfs().join();
+    checker.assert_properties();
+    let (model, states) = (checker.model(), checker.unique_state_count());
+    println!("{model:?}: {states} states in {:.0?}", start.elapsed());
+}
+
+/// Requires a history that breaks the property `name`, and prints a short one.
+fn breaks<M>(model: M, name: &'static str)
+where
+    M: Model<
+            State: Clone + Debug + Hash + PartialEq + Send + Sync,
+            Action: Clone + Debug + PartialEq,
+        >,
+    M: Debug + Send + Sync + 'static,
+{
+    let builder = model.checker().threads(threads());
+    let checker = builder.finish_when(HasDiscoveries::AnyOf([name].into())).spawn_bfs().join();
+    let history = checker.assert_any_discovery(name).into_actions();
+    let (model, states) = (checker.model(), checker.unique_state_count());
+    println!(
+        "{model:?}: not {name:?} in {} steps, after {states} states: {history:?}",
+        history.len()
+    );
+}

@@ -1,0 +1,415 @@
+//! The steps that a group can take, and what an observer knows that no member does.
+
+use super::member::{Entry, Log, MAX_MEMBERS, Member, Part, Set, changes};
+use super::rule::Rule;
+use super::{Guard, Scope};
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct Group {
+    members: Vec<Member>,
+    used: Used,
+    /// Those that have lost something since all who did were last whole.
+    damaged: Set,
+    /// The longest log that was ever committed, and the term in which it was.
+    committed: (Log, u8),
+    has_forked: bool,
+    /// The terms that have had a leader.
+    led: Set,
+    has_led_twice: bool,
+    /// The founding voters from this one on have had no part in any step. They are all alike, so the
+    /// next to have one may as well be the first of them.
+    untouched: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Used {
+    proposals: u8,
+    changes: u8,
+    restarts: u8,
+    losses: u8,
+    deletions: u8,
+}
+
+/// The first number is the member that acts, and the second its peer, or the entries that it keeps.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Stand(usize),
+    AskVote(usize, usize),
+    Recount(usize, usize),
+    Win(usize),
+    Propose(usize),
+    AddLearner(usize, usize),
+    Promote(usize, usize),
+    Remove(usize, usize),
+    Replicate(usize, usize),
+    Commit(usize),
+    Restart(usize, usize),
+    RollBack(usize, usize),
+    Delete(usize),
+    HearOfRestart(usize, usize),
+    AskReport(usize, usize),
+}
+
+impl Action {
+    fn members(self) -> [usize; 2] {
+        use Action::*;
+        match self {
+            Stand(at) | Win(at) | Propose(at) | Commit(at) | Delete(at) => [at; 2],
+            Restart(at, _) | RollBack(at, _) => [at; 2],
+            AskVote(at, peer) | Recount(at, peer) | Replicate(at, peer) => [at, peer],
+            AddLearner(at, peer) | Promote(at, peer) | Remove(at, peer) => [at, peer],
+            HearOfRestart(at, peer) | AskReport(at, peer) => [at, peer],
+        }
+    }
+}
+
+impl Group {
+    pub fn new(scope: &Scope) -> Group {
+        let [voters, learners, spares] =
+            [scope.voters, scope.learners, scope.spares].map(usize::from);
+        let founders = Entry { term: 1, voters: Set::of(0..voters), learners: Set::default() };
+        let entry = |added| Entry { learners: Set::of(voters..voters + added), ..founders };
+        let log: Log = (0..=learners).map(entry).collect();
+        let member = |me| {
+            let log = if me < voters + learners { log } else { Log::new() };
+            Member {
+                me,
+                term: u8::from(!log.is_empty()),
+                has_voted: true,
+                commit: log.len(),
+                log,
+                given: founding(scope),
+                part: if me == 0 {
+                    Part::Leader { matched: [0; MAX_MEMBERS] }
+                } else {
+                    Part::Follower
+                },
+                unheard: Set::default(),
+                rejoin: Rule::WHOLE,
+            }
+        };
+        Group {
+            members: (0..voters + learners + spares).map(member).collect(),
+            used: Used::default(),
+            damaged: Set::default(),
+            committed: (log, 1),
+            has_forked: false,
+            led: Set::of([1]),
+            has_led_twice: false,
+            untouched: 1,
+        }
+    }
+
+    pub fn keeps_what_is_committed(&self) -> bool {
+        let (log, term) = &self.committed;
+        let mut later = self
+            .members
+            .iter()
+            .filter(|m| matches!(m.part, Part::Leader { .. }) && m.term >= *term);
+        !self.has_forked && later.all(|leader| leader.log.starts_with(log))
+    }
+
+    pub fn has_one_leader_a_term(&self) -> bool {
+        !self.has_led_twice
+    }
+
+    /// Whether everything that may happen has, and the last term has committed on whole voters.
+    pub fn has_recovered(&self, scope: &Scope) -> bool {
+        let (Used { changes, restarts, losses, deletions, .. }, (log, term)) =
+            (self.used, &self.committed);
+        [changes, restarts, losses, deletions, *term]
+            == [scope.changes, scope.restarts, scope.losses, scope.deletions, scope.terms]
+            && log[log.len() - 1].voters.iter().all(|at| self.members[at].rejoin.is_whole())
+    }
+
+    pub fn actions(&self, scope: &Scope, actions: &mut Vec<Action>) {
+        for member in &self.members {
+            let at = member.me;
+            self.faults(scope, member, actions);
+            actions.extend(member.unheard.iter().map(|peer| Action::HearOfRestart(at, peer)));
+            match member.part {
+                Part::Leader { .. } => self.leading(scope, member, actions),
+                Part::Candidate { granted, counted } => {
+                    self.standing(scope, member, granted, counted, actions)
+                }
+                Part::Follower if member.rejoin.is_whole() => {}
+                Part::Follower => {
+                    actions.extend(self.peers(member).map(|peer| Action::AskReport(at, peer.me)))
+                }
+            }
+            let may_stand = member.rejoin.is_whole() && member.newest().voters.has(at);
+            if may_stand && member.term < scope.terms && !matches!(member.part, Part::Leader { .. })
+            {
+                actions.push(Action::Stand(at));
+            }
+        }
+        let skipped = self.untouched + 1..scope.voters.into();
+        actions.retain(|action| !action.members().iter().any(|at| skipped.contains(at)));
+    }
+
+    /// Those with whom `member` has a session.
+    fn peers(&self, member: &Member) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|peer| {
+            peer.me != member.me && !peer.unheard.has(member.me) && !member.unheard.has(peer.me)
+        })
+    }
+
+    fn standing(
+        &self,
+        scope: &Scope,
+        member: &Member,
+        granted: Set,
+        counted: Set,
+        actions: &mut Vec<Action>,
+    ) {
+        let (at, voters) = (member.me, member.newest().voters);
+        if counted.is_majority_of(voters) {
+            return actions.push(Action::Win(at));
+        }
+        for peer in self.peers(member).filter(|peer| voters.has(peer.me)) {
+            if !granted.has(peer.me) && peer.may_vote(scope, member) {
+                actions.push(Action::AskVote(at, peer.me));
+            }
+            let answers = peer.term == member.term && peer.rejoin.floor().is_some();
+            if granted.has(peer.me) && granted.is_majority_of(voters) && answers {
+                actions.push(Action::Recount(at, peer.me));
+            }
+        }
+    }
+
+    fn leading(&self, scope: &Scope, leader: &Member, actions: &mut Vec<Action>) {
+        let (at, newest) = (leader.me, leader.newest());
+        actions.push(Action::Commit(at));
+        let follows = |peer: &&Member| {
+            newest.includes(peer.me) && peer.rejoin.floor().is_some() && peer.term <= leader.term
+        };
+        actions
+            .extend(self.peers(leader).filter(follows).map(|peer| Action::Replicate(at, peer.me)));
+        if self.used.proposals < scope.proposals {
+            actions.push(Action::Propose(at));
+        }
+        let has_own =
+            leader.log[..leader.commit].last().is_some_and(|entry| entry.term == leader.term);
+        let is_settled = changes(&leader.log).all(|index| index <= leader.commit);
+        if self.used.changes < scope.changes
+            && is_settled
+            && (has_own || !scope.has(Guard::OwnEntryFirst))
+        {
+            for peer in (0..self.members.len()).filter(|&peer| peer != at) {
+                if !newest.includes(peer) {
+                    actions.push(Action::AddLearner(at, peer));
+                } else if newest.learners.has(peer) {
+                    actions.extend([Action::Promote(at, peer), Action::Remove(at, peer)]);
+                } else if newest.voters.len() > fewest_voters(scope) {
+                    actions.push(Action::Remove(at, peer));
+                }
+            }
+        }
+    }
+
+    fn faults(&self, scope: &Scope, member: &Member, actions: &mut Vec<Action>) {
+        let (at, length) = (member.me, member.log.len());
+        if self.used.restarts < scope.restarts {
+            let inherited = member.log.iter().filter(|entry| entry.term < member.term).count();
+            let is_leader = matches!(member.part, Part::Leader { .. });
+            let synced = if is_leader { inherited.max(member.commit) } else { length };
+            actions.extend((synced..=length).map(|kept| Action::Restart(at, kept)));
+        }
+        if self.used.losses < scope.losses && 2 * self.damaged.with(at).len() < fewest_voters(scope)
+        {
+            actions.extend((0..=length).map(|kept| Action::RollBack(at, kept)));
+        }
+        let log = &self.committed.0;
+        let is_wanted = |m: &Member| {
+            m.log.starts_with(log) && m.log[log.len() - 1..].iter().any(|e| e.includes(at))
+        };
+        if self.used.deletions < scope.deletions
+            && length > 0
+            && !log[log.len() - 1].includes(at)
+            && !self.members.iter().any(is_wanted)
+        {
+            actions.push(Action::Delete(at));
+        }
+    }
+
+    pub fn take(&mut self, scope: &Scope, action: Action) {
+        match action {
+            Action::Stand(at) => {
+                let (member, me) = (&mut self.members[at], Set::of([at]));
+                member.reach_term(member.term + 1);
+                (member.has_voted, member.part) =
+                    (true, Part::Candidate { granted: me, counted: me });
+            }
+            Action::AskVote(at, peer) => self.ask_vote(scope, at, peer),
+            Action::Recount(at, peer) => {
+                if let Part::Candidate { counted, .. } = &mut self.members[at].part {
+                    *counted = counted.with(peer);
+                }
+            }
+            Action::Win(at) => {
+                let leader = &mut self.members[at];
+                leader.part = Part::Leader { matched: [0; MAX_MEMBERS] };
+                leader.append(leader.newest());
+                self.has_led_twice |= self.led.has(leader.term.into());
+                self.led = self.led.with(leader.term.into());
+            }
+            Action::Propose(at) => {
+                let newest = self.members[at].newest();
+                self.members[at].append(newest);
+                self.used.proposals += 1;
+            }
+            Action::AddLearner(at, peer) => self.change(at, peer, Set::without, Set::with),
+            Action::Promote(at, peer) => self.change(at, peer, Set::with, Set::without),
+            Action::Remove(at, peer) => self.change(at, peer, Set::without, Set::without),
+            Action::Replicate(at, peer) => self.replicate(scope, at, peer),
+            Action::Commit(at) => self.commit(at),
+            Action::Restart(at, kept) => {
+                self.used.restarts += 1;
+                self.restart(scope, at, kept);
+            }
+            Action::RollBack(at, kept) => {
+                (self.used.losses, self.damaged) = (self.used.losses + 1, self.damaged.with(at));
+                self.lose(scope, at, kept, founding(scope));
+            }
+            Action::Delete(at) => {
+                let log = self.committed.0;
+                let why = changes(&log).next_back().filter(|_| scope.has(Guard::KnowingWhy));
+                self.used.deletions += 1;
+                self.lose(
+                    scope,
+                    at,
+                    0,
+                    why.map_or(founding(scope), |index| (log[index - 1], index)),
+                );
+            }
+            Action::HearOfRestart(at, peer) => {
+                if scope.has(Guard::Forgetting) {
+                    self.members[at].forget(peer);
+                }
+                self.meet(scope, at, peer);
+            }
+            Action::AskReport(at, peer) => {
+                let witness = self.members[peer].clone();
+                self.members[at].ask(scope, &witness);
+            }
+        }
+        if self.untouched < scope.voters.into() && action.members().contains(&self.untouched) {
+            self.untouched += 1;
+        }
+        self.settle(scope);
+    }
+
+    /// Whoever relies on nothing from a restarted peer hears of it at once. That leaves out no
+    /// history, since the peer need not ask it anything, and spares all the orders of hearing.
+    fn settle(&mut self, scope: &Scope) {
+        for at in 0..self.members.len() {
+            for peer in self.members[at].unheard.iter() {
+                if !self.members[at].relies_on(peer) {
+                    self.meet(scope, at, peer);
+                }
+            }
+        }
+        if self.damaged.iter().all(|at| self.members[at].rejoin.is_whole()) {
+            self.damaged = Set::default();
+        }
+    }
+
+    fn meet(&mut self, scope: &Scope, at: usize, restarted: usize) {
+        self.members[at].unheard = self.members[at].unheard.without(restarted);
+        self.members[restarted].hear_from(at);
+    }
+
+    fn ask_vote(&mut self, scope: &Scope, at: usize, peer: usize) {
+        let Ok([candidate, voter]) = self.members.get_disjoint_mut([at, peer]) else { return };
+        voter.reach_term(candidate.term);
+        let recounts = candidate.newest().voters.len() > 3 && scope.has(Guard::Recounting);
+        if !voter.has_voted
+            && candidate.last() >= voter.last()
+            && let Part::Candidate { granted, counted } = &mut candidate.part
+        {
+            (voter.has_voted, *granted) = (true, granted.with(peer));
+            *counted = if recounts { *counted } else { *granted };
+        }
+    }
+
+    fn change(&mut self, at: usize, peer: usize, voters: Edit, learners: Edit) {
+        let leader = &mut self.members[at];
+        let now = leader.newest();
+        leader.append(Entry {
+            voters: voters(now.voters, peer),
+            learners: learners(now.learners, peer),
+            ..now
+        });
+        if !leader.newest().includes(peer) {
+            leader.forget(peer);
+        }
+        self.used.changes += 1;
+    }
+
+    fn replicate(&mut self, scope: &Scope, at: usize, peer: usize) {
+        let Ok([leader, follower]) = self.members.get_disjoint_mut([at, peer]) else { return };
+        follower.reach_term(leader.term);
+        follower.log = leader.log;
+        follower.commit = follower.commit.max(leader.commit);
+        follower.follow();
+        follower.obey(scope);
+        if let Part::Leader { matched } = &mut leader.part
+            && leader.log.len() > leader.commit
+        {
+            matched[peer] = leader.log.len() as u8;
+        }
+    }
+
+    fn commit(&mut self, at: usize) {
+        let leader = &mut self.members[at];
+        let voters = leader.newest().voters;
+        let Part::Leader { matched } = &mut leader.part else { return };
+        let holders = |index| {
+            Set::of(voters.iter().filter(|&peer| peer == at || usize::from(matched[peer]) >= index))
+        };
+        let commits = |&index: &usize| {
+            leader.log[index - 1].term == leader.term && holders(index).is_majority_of(voters)
+        };
+        let Some(index) = (leader.commit + 1..=leader.log.len()).rfind(commits) else { return };
+        // Acknowledgements of what is committed can do no more.
+        matched.iter_mut().filter(|held| usize::from(**held) <= index).for_each(|held| *held = 0);
+        leader.commit = index;
+        let (log, known) = (&leader.log[..index], &self.committed.0);
+        self.has_forked |= !log.starts_with(known) && !known.starts_with(log);
+        if log.len() > known.len() {
+            self.committed = (log.iter().copied().collect(), leader.term);
+        }
+    }
+
+    /// Leaves a member with the first entries of its log, and nothing that it learnt after them.
+    fn lose(&mut self, scope: &Scope, at: usize, kept: usize, given: (Entry, usize)) {
+        let member = &mut self.members[at];
+        member.term = member.log[..kept].last().map_or(0, |entry| entry.term);
+        (member.has_voted, member.commit, member.given) = (false, kept.min(1), given);
+        self.restart(scope, at, kept);
+    }
+
+    fn restart(&mut self, scope: &Scope, at: usize, kept: usize) {
+        let member = &mut self.members[at];
+        member.log.truncate(kept);
+        member.boot(scope);
+        member.obey(scope);
+        for peer in (0..self.members.len()).filter(|&peer| peer != at) {
+            self.members[peer].unheard = self.members[peer].unheard.with(at);
+            if !scope.has(Guard::SecondRound) {
+                self.members[at].hear_from(peer);
+            }
+        }
+    }
+}
+
+type Edit = fn(Set, usize) -> Set;
+
+fn founding(scope: &Scope) -> (Entry, usize) {
+    (Entry { voters: Set::of(0..scope.voters.into()), ..Entry::default() }, 0)
+}
+
+/// A group that may lose disks keeps its size, so that a minority of it stays one.
+fn fewest_voters(scope: &Scope) -> usize {
+    if scope.losses > 0 { scope.voters.into() } else { 1 }
+}

@@ -1,0 +1,210 @@
+//! One member of the model: its disk, its part in Raft, and the real rule.
+
+use snapdex_consensus::rule::{self, Outlook, Point, Rejoin, Report, Role};
+use snapdex_protocol::{MemberId, Membership};
+
+use tinyvec::ArrayVec;
+
+use super::rule::Rule;
+use super::{Guard, Scope};
+
+pub const MAX_MEMBERS: usize = 5;
+
+/// Some of the members, a bit each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Set(u8);
+
+/// An entry has no data, since its term and its index name it. It has the membership in force.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Entry {
+    pub term: u8,
+    pub voters: Set,
+    pub learners: Set,
+}
+
+pub type Log = ArrayVec<[Entry; 10]>;
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct Member {
+    pub me: usize,
+    pub term: u8,
+    /// In this term. A second request from the same candidate would change nothing.
+    pub has_voted: bool,
+    pub log: Log,
+    pub commit: usize,
+    /// The membership that its caller gives it when it starts, and the index of its entry.
+    pub given: (Entry, usize),
+    pub part: Part,
+    /// The peers that have restarted without its having heard.
+    pub unheard: Set,
+    pub rejoin: Rule,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Part {
+    Follower,
+    Candidate { granted: Set, counted: Set },
+    Leader { matched: [u8; MAX_MEMBERS] },
+}
+
+impl Set {
+    pub fn of(members: impl IntoIterator<Item = usize>) -> Set {
+        members.into_iter().fold(Set(0), Set::with)
+    }
+
+    pub fn with(self, at: usize) -> Set {
+        Set(self.0 | 1 << at)
+    }
+
+    pub fn without(self, at: usize) -> Set {
+        Set(self.0 & !(1 << at))
+    }
+
+    pub fn has(self, at: usize) -> bool {
+        self.0 >> at & 1 == 1
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        (0..MAX_MEMBERS).filter(move |&at| self.has(at))
+    }
+
+    pub fn is_majority_of(self, voters: Set) -> bool {
+        2 * Set(self.0 & voters.0).len() > voters.len()
+    }
+}
+
+impl Entry {
+    pub fn includes(self, at: usize) -> bool {
+        self.voters.has(at) || self.learners.has(at)
+    }
+}
+
+pub fn id(at: usize) -> MemberId {
+    MemberId(at as u64 + 1)
+}
+
+/// The indexes of the entries in `log` that make a membership.
+pub fn changes(log: &[Entry]) -> impl DoubleEndedIterator<Item = usize> {
+    let members = |at: usize| (log[at].voters, log[at].learners);
+    (0..log.len()).filter(move |&at| at == 0 || members(at) != members(at - 1)).map(|at| at + 1)
+}
+
+fn membership((Entry { term, voters, learners }, index): (Entry, usize)) -> Membership {
+    let [voters, learners] = [voters, learners].map(|set| set.iter().map(id).collect());
+    Membership { index: index as u64, term: term.into(), voters, learners }
+}
+
+impl Member {
+    /// Its last entry, which has the membership in force.
+    pub fn newest(&self) -> Entry {
+        self.log.last().copied().unwrap_or_default()
+    }
+
+    pub fn last(&self) -> Point {
+        Point { term: self.newest().term.into(), index: self.log.len() as u64 }
+    }
+
+    pub fn append(&mut self, entry: Entry) {
+        self.log.push(Entry { term: self.term, ..entry });
+    }
+
+    pub fn reach_term(&mut self, term: u8) {
+        if term > self.term {
+            (self.term, self.has_voted) = (term, false);
+            self.follow();
+        }
+    }
+
+    /// A follower's commit index matters only for the membership, so no more of it is kept.
+    pub fn follow(&mut self) {
+        self.part = Part::Follower;
+        self.commit = changes(&self.log).rfind(|&index| index <= self.commit).unwrap_or(0);
+    }
+
+    /// Whether it is counting on something that `peer` said.
+    pub fn relies_on(&self, peer: usize) -> bool {
+        match self.part {
+            Part::Follower => false,
+            Part::Candidate { granted, .. } => granted.has(peer),
+            Part::Leader { matched } => matched[peer] > 0,
+        }
+    }
+
+    pub fn forget(&mut self, peer: usize) {
+        match &mut self.part {
+            Part::Leader { matched } => matched[peer] = 0,
+            Part::Candidate { .. } | Part::Follower => self.follow(),
+        }
+    }
+
+    pub fn may_vote(&self, scope: &Scope, candidate: &Member) -> bool {
+        let term = if scope.has(Guard::Floor) { candidate.term.into() } else { u64::MAX };
+        let last =
+            if scope.has(Guard::Bar) { candidate.last() } else { Point { term, index: u64::MAX } };
+        candidate.term >= self.term && self.rejoin.may_vote(term, last)
+    }
+
+    pub fn outlook(&self, scope: &Scope) -> Outlook {
+        let logged = changes(&self.log).map(|index| membership((self.log[index - 1], index)));
+        let mut outlook =
+            rule::outlook(&Vec::from_iter(logged), self.commit as u64, &membership(self.given));
+        if !scope.has(Guard::AskingLearners) {
+            outlook
+                .pending
+                .iter_mut()
+                .chain([&mut outlook.settled])
+                .for_each(|m| m.learners.clear());
+        }
+        if !scope.has(Guard::FollowingPending) && !matches!(self.part, Part::Leader { .. }) {
+            outlook.pending = None;
+        }
+        outlook
+    }
+
+    fn role(&self) -> Role {
+        match (self.part, self.rejoin.floor()) {
+            (Part::Leader { .. }, _) => Role::Leader,
+            (_, Some(_)) => Role::Follower,
+            (_, None) => Role::Suspect,
+        }
+    }
+
+    pub fn boot(&mut self, scope: &Scope) {
+        self.follow();
+        self.rejoin = Rule::of(match scope.has(Guard::Suspicion) {
+            true => Rejoin::suspect(id(self.me), self.outlook(scope)),
+            false => Rejoin::whole(),
+        });
+    }
+
+    pub fn hear_from(&mut self, peer: usize) {
+        self.rejoin = self.rejoin.after(peer, |rejoin| rejoin.heard(id(peer)));
+    }
+
+    pub fn ask(&mut self, scope: &Scope, witness: &Member) {
+        let source = if scope.has(Guard::FollowingReports) { witness } else { &*self };
+        let (term, last, role) = (witness.term.into(), witness.last(), witness.role());
+        let is_voter = witness.newest().voters.has(witness.me);
+        let news =
+            (witness.me, term, last, role, is_voter, source.log, source.commit, source.given);
+        self.rejoin = self.rejoin.after(news, |rejoin| {
+            let (round, outlook) = (rejoin.round().unwrap_or(0), source.outlook(scope));
+            rejoin.reported(id(witness.me), Report { round, term, last, role, is_voter, outlook });
+        });
+        self.obey(scope);
+    }
+
+    /// Does what follows from the rule.
+    pub fn obey(&mut self, scope: &Scope) {
+        let Some(floor) = self.rejoin.floor().filter(|_| !self.rejoin.is_whole()) else { return };
+        if scope.has(Guard::Floor) {
+            self.reach_term(floor as u8);
+            self.has_voted |= u64::from(self.term) == floor;
+        }
+        self.rejoin = self.rejoin.after(self.last(), |rejoin| rejoin.synced(self.last()));
+    }
+}

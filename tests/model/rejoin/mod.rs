@@ -1,0 +1,115 @@
+//! Raft with changes of membership, where disks are rolled back or emptied.
+//!
+//! Each member holds the real [`Rejoin`](snapdex_consensus::rule::Rejoin), and works out its
+//! membership with the real functions. Raft around them is modelled, with each exchange of messages
+//! as one step. What a delay can do is kept: a candidate or a leader acts on its votes and
+//! acknowledgements in a later step, and goes on counting them until it hears of the restart.
+//!
+//! The leader may make any single change, fit or not, and a member may stand at any time. Left out:
+//! log cuts, confirmations, vouching, and whether the group always recovers. The seeded simulation
+//! in `crates/consensus` has those.
+
+mod group;
+mod member;
+mod rule;
+mod tests;
+
+use stateright::{Model, Property};
+
+use self::group::{Action, Group};
+
+const KEPT: &str = "a committed entry is in every later leader's log";
+const ONE_LEADER: &str = "a term has one leader";
+
+/// What bounds the histories.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Scope {
+    voters: u8,
+    learners: u8,
+    /// Machines that are not members at first.
+    spares: u8,
+    /// The first is under way, with member 0 as its leader.
+    terms: u8,
+    proposals: u8,
+    changes: u8,
+    /// With the disk intact, but for a leader's unsynced entries.
+    restarts: u8,
+    /// Restarts with an older or an empty disk.
+    losses: u8,
+    deletions: u8,
+    /// The steps with which every history begins.
+    opening: &'static [Action],
+    without: Option<Guard>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Guard {
+    /// A member that starts is a suspect.
+    Suspicion,
+    /// It moves up to the floor, and votes only above it.
+    Floor,
+    /// It votes for no log below the bar.
+    Bar,
+    /// Whoever hears of a restart stops counting what the earlier boot promised.
+    Forgetting,
+    /// Reports count only once everyone has heard of the restart.
+    SecondRound,
+    /// A vote counts only if the same boot answers again once there is a majority.
+    Recounting,
+    /// A suspect asks the members that reports name, and not only those on its own disk.
+    FollowingReports,
+    /// It asks those of a pending membership too.
+    FollowingPending,
+    /// It asks learners too.
+    AskingLearners,
+    /// A member that was deleted comes back knowing the membership that removed it.
+    KnowingWhy,
+    /// A leader commits an entry of its own before it changes the membership.
+    OwnEntryFirst,
+}
+
+impl Scope {
+    fn has(&self, guard: Guard) -> bool {
+        self.without != Some(guard)
+    }
+
+    fn without(self, guard: Guard) -> Scope {
+        Scope { without: Some(guard), ..self }
+    }
+}
+
+impl Model for Scope {
+    type State = Group;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<Group> {
+        let mut group = Group::new(self);
+        for &action in self.opening {
+            let mut possible = Vec::new();
+            group.actions(self, &mut possible);
+            assert!(possible.contains(&action), "the opening cannot go on with {action:?}");
+            group.take(self, action);
+        }
+        vec![group]
+    }
+
+    fn actions(&self, group: &Group, actions: &mut Vec<Action>) {
+        group.actions(self, actions);
+    }
+
+    fn next_state(&self, group: &Group, action: Action) -> Option<Group> {
+        let mut next = group.clone();
+        next.take(self, action);
+        (next != *group).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(KEPT, |_, group: &Group| group.keeps_what_is_committed()),
+            Property::always(ONE_LEADER, |_, group: &Group| group.has_one_leader_a_term()),
+            Property::sometimes("it recovers from every fault", |scope, group: &Group| {
+                group.has_recovered(scope)
+            }),
+        ]
+    }
+}

@@ -1,0 +1,79 @@
+//! The real rule, made cheap enough to be in millions of states.
+//!
+//! Far fewer values of it occur than states do. So they are shared, known by their hashes as the
+//! checker's states are, and each thread remembers what became of one when it was told something.
+
+use std::cell::RefCell;
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use snapdex_consensus::rule::Rejoin;
+
+const REMEMBERED: usize = 1 << 16;
+
+thread_local! {
+    static OUTCOMES: RefCell<HashMap<(u64, u64), Rule>> = RefCell::default();
+}
+
+#[derive(Clone, Debug)]
+pub struct Rule {
+    hash: u64,
+    /// None for a member that is whole.
+    rejoin: Option<Arc<Rejoin>>,
+}
+
+impl Rule {
+    /// A member whose term has reached its floor has no more use for that, so all are alike.
+    pub const WHOLE: Rule = Rule { hash: 0, rejoin: None };
+
+    pub fn of(rejoin: Rejoin) -> Rule {
+        if rejoin.is_whole() {
+            Rule::WHOLE
+        } else {
+            Rule { hash: hash(&rejoin), rejoin: Some(rejoin.into()) }
+        }
+    }
+
+    /// The rule after `update`, which must depend on nothing but `news`.
+    pub fn after(&self, news: impl Hash, update: impl FnOnce(&mut Rejoin)) -> Rule {
+        let Some(rejoin) = &self.rejoin else { return Rule::WHOLE };
+        OUTCOMES.with_borrow_mut(|outcomes| {
+            if outcomes.len() == REMEMBERED {
+                outcomes.clear();
+            }
+            let work_out = || {
+                let mut rejoin = Rejoin::clone(rejoin);
+                update(&mut rejoin);
+                Rule::of(rejoin)
+            };
+            outcomes.entry((self.hash, hash(news))).or_insert_with(work_out).clone()
+        })
+    }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(value)
+}
+
+impl Deref for Rule {
+    type Target = Rejoin;
+
+    fn deref(&self) -> &Rejoin {
+        static WHOLE: Rejoin = Rejoin::whole();
+        self.rejoin.as_deref().unwrap_or(&WHOLE)
+    }
+}
+
+impl PartialEq for Rule {
+    fn eq(&self, other: &Rule) -> bool {
+        self.hash == other.hash
+    }
+}
+
+impl Hash for Rule {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.hash.hash(hasher);
+    }
+}

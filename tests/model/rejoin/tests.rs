@@ -1,0 +1,163 @@
+//! The scopes that are checked. Member 0 leads at first, and of four machines 3 is the newcomer.
+//!
+//! Some guards matter only twenty steps in, which is too far for a quick search. Their scopes begin
+//! with an opening, and the checker finds the rest. The same scopes must hold with the guard in.
+
+use super::Guard::*;
+use super::group::Action::{self, *};
+use super::{KEPT, ONE_LEADER, Scope};
+use crate::{breaks, holds};
+
+fn three() -> Scope {
+    Scope { voters: 3, terms: 2, proposals: 1, losses: 1, ..Scope::default() }
+}
+
+fn five(losses: u8, opening: &'static [Action]) -> Scope {
+    Scope { voters: 5, losses, opening, ..three() }
+}
+
+fn three_and_a_spare(terms: u8, changes: u8, opening: &'static [Action]) -> Scope {
+    Scope { spares: 1, terms, proposals: 0, changes, opening, ..three() }
+}
+
+/// 1 acknowledges an entry and loses it. 2 reports, and then gets the entry. The leader's disk goes.
+fn two_losses(hears: bool) -> Scope {
+    const HEARS: &[Action] = &[
+        Propose(0),
+        Replicate(0, 1),
+        RollBack(1, 1),
+        HearOfRestart(0, 1),
+        AskReport(1, 2),
+        Replicate(0, 2),
+        Commit(0),
+        RollBack(0, 1),
+        AskReport(1, 3),
+        AskReport(1, 4),
+    ];
+    const DOES_NOT: &[Action] = &[
+        Propose(0),
+        Replicate(0, 1),
+        RollBack(1, 1),
+        AskReport(1, 2),
+        Replicate(0, 2),
+        Commit(0),
+        RollBack(0, 1),
+        AskReport(1, 3),
+        AskReport(1, 4),
+    ];
+    five(2, if hears { HEARS } else { DOES_NOT })
+}
+
+/// 2 votes for 1, forgets, and asks the old leader and others.
+fn a_forgotten_vote() -> Scope {
+    five(1, &[Stand(1), AskVote(1, 2), RollBack(2, 1), AskReport(2, 0), AskReport(2, 3)])
+}
+
+/// 3 becomes a voter, and 2 hears nothing of it.
+fn a_move_that_one_misses() -> Scope {
+    three_and_a_spare(
+        2,
+        3,
+        &[
+            AddLearner(0, 3),
+            Replicate(0, 1),
+            Commit(0),
+            Promote(0, 3),
+            Replicate(0, 1),
+            Replicate(0, 3),
+            Commit(0),
+            Remove(0, 1),
+            Replicate(0, 3),
+            Commit(0),
+        ],
+    )
+}
+
+/// 3 leads under a promotion that only it and 0 have.
+fn a_learner_leads() -> Scope {
+    three_and_a_spare(
+        3,
+        2,
+        &[
+            AddLearner(0, 3),
+            Replicate(0, 1),
+            Commit(0),
+            Promote(0, 3),
+            Replicate(0, 3),
+            Stand(3),
+            AskVote(3, 0),
+            AskVote(3, 1),
+            Recount(3, 0),
+            Recount(3, 1),
+            Win(3),
+            Replicate(3, 0),
+        ],
+    )
+}
+
+fn four_that_shrink() -> Scope {
+    Scope { voters: 4, terms: 3, changes: 2, ..Scope::default() }
+}
+
+#[test]
+fn three_members_lose_nothing() {
+    holds(Scope { terms: 3, ..three() });
+    holds(Scope { restarts: 1, ..three() });
+}
+
+#[test]
+fn nor_does_a_group_that_changes() {
+    holds(four_that_shrink());
+    holds(Scope { learners: 1, proposals: 0, changes: 1, ..three() });
+}
+
+#[test]
+fn every_guard_is_needed() {
+    for (scope, guard, promise) in [
+        (three(), Suspicion, KEPT),
+        (three(), Floor, ONE_LEADER),
+        (three(), Bar, KEPT),
+        (two_losses(true), Forgetting, KEPT),
+        (two_losses(false), SecondRound, KEPT),
+        (a_forgotten_vote(), Recounting, KEPT),
+        (a_move_that_one_misses(), FollowingReports, KEPT),
+        (Scope { deletions: 1, ..a_move_that_one_misses() }, KnowingWhy, KEPT),
+        (a_learner_leads(), FollowingPending, KEPT),
+        (a_learner_leads(), AskingLearners, KEPT),
+        (four_that_shrink(), OwnEntryFirst, KEPT),
+    ] {
+        breaks(scope.without(guard), promise);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn the_openings_are_harmless_with_every_guard_in() {
+    [a_learner_leads(), a_forgotten_vote(), two_losses(true), two_losses(false)]
+        .into_iter()
+        .for_each(holds);
+}
+
+#[test]
+#[ignore = "scratch"]
+fn scratch() {
+    let n: Vec<u8> = std::env::var("SCOPE").unwrap().bytes().map(|b| b - b'0').collect();
+    if n.len() == 1 {
+        return holds(
+            [a_learner_leads(), a_forgotten_vote(), two_losses(true), two_losses(false)]
+                [n[0] as usize],
+        );
+    }
+    holds(Scope {
+        voters: n[0],
+        learners: n[1],
+        spares: n[2],
+        terms: n[3],
+        proposals: n[4],
+        changes: n[5],
+        restarts: n[6],
+        losses: n[7],
+        deletions: n[8],
+        ..Scope::default()
+    });
+}
