@@ -25,7 +25,7 @@ pub struct Options {
     /// How much of each group's log is kept behind its checkpoint, while some member lacks it.
     pub slack_bytes: u64,
     /// How fast checkpoints may be copied to this process, and how fast from it. 0 is no limit,
-    /// and less than 256 KiB counts as that.
+    /// and less than 64 KiB counts as that.
     pub copy_bytes_a_second: u64,
 }
 

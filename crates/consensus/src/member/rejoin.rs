@@ -354,6 +354,18 @@ mod tests {
     }
 
     #[test]
+    fn a_membership_that_is_only_pending_is_asked_too() {
+        let (old, new) = (settled(1, &[1, 2, 3]), settled(7, &[1, 2, 3, 4]));
+        let mut rejoin = suspect(&old, &[2, 3]);
+        rejoin.reported(
+            MemberId(2),
+            report(2, &Outlook { pending: Some(new.settled), ..old.clone() }),
+        );
+        rejoin.reported(MemberId(3), report(2, &old));
+        assert!(rejoin.floor().is_none() && rejoin.asked().contains(&MemberId(4)));
+    }
+
+    #[test]
     fn a_learners_log_sets_no_bar_but_the_settled_membership_does() {
         let mut outlook = settled(7, &[1]);
         outlook.settled.learners.push(MemberId(2));

@@ -13,6 +13,7 @@
 use snapdex_protocol::{MemberId, Membership};
 
 use super::Member;
+use super::session::Session;
 
 /// A learner that has not been heard from for this long is dropped.
 const LEARNER_SILENT_TICKS: u32 = 200;
@@ -69,12 +70,13 @@ impl Member {
 
     fn next_membership(&self) -> Option<Membership> {
         let now = self.membership();
-        let answers = |id, ticks| self.sessions.get(id).is_some_and(|s| s.was_heard_within(ticks));
         let mut learners = now.learners.iter().copied();
-        let is_useless = |&id: &MemberId| {
-            !self.aim.members.contains(&id)
-                || self.sessions.get(id).is_none_or(|s| s.silent_ticks >= LEARNER_SILENT_TICKS)
+        // Followers do not talk to one another, so a new leader must first give it time to answer.
+        let is_gone = |id| {
+            self.sessions.get(id).is_none_or(|s| s.silent_ticks >= LEARNER_SILENT_TICKS)
+                && self.progress_of(id).is_none_or(|p| !p.live)
         };
+        let is_useless = |&id: &MemberId| !self.aim.members.contains(&id) || is_gone(id);
         if let Some(id) = learners.clone().find(is_useless).or_else(|| self.leaver()) {
             return Some(without(now, id));
         }
@@ -84,7 +86,9 @@ impl Member {
             return Some(next);
         }
         let mut next = now.clone();
-        next.learners.push(self.newcomers().find(|&id| answers(id, NEWCOMER_SILENT_TICKS))?);
+        let answers = |session: &Session| session.was_heard_within(NEWCOMER_SILENT_TICKS);
+        next.learners
+            .push(self.newcomers().find(|&id| self.sessions.get(id).is_some_and(answers))?);
         next.is_well_formed().then_some(next)
     }
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 /// Timers fire late. So much of that is made up for, or a high limit could never be reached.
 const CREDIT: Duration = Duration::from_millis(10);
 /// A copy that was any slower would look to its exporter as if it had been given up.
-const LEAST_BYTES_A_SECOND: u64 = 256 << 10;
+const LEAST_BYTES_A_SECOND: u64 = 64 << 10;
 
 #[derive(Default)]
 pub struct Throttle {

@@ -206,3 +206,65 @@ fn a_learner_that_leads_under_an_entry_which_nobody_else_has_is_asked() {
     assert!(nobody_leads(&world));
     world.recover();
 }
+
+#[test]
+fn a_learner_confirms_nothing() {
+    let mut world = three_and_spares();
+    world.disk_speeds[D] = 0.0;
+    world.aim_for(&[A, B, C, D]);
+    world.run(1);
+    split(&mut world, &[&[A, D]]);
+    world.confirm(A);
+    world.run_until(|world| !world.judge.is_waiting());
+    assert_eq!((world.judge.membership().learners, world.judge.confirmed), (vec![id(D)], 0));
+}
+
+/// Or its change and one that an earlier leader left behind could each find a majority.
+#[test]
+fn a_new_leader_changes_nothing_until_it_has_committed() {
+    let mut world = three_and_spares();
+    world.machines[A].crash(0);
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(RaftMessage::Append { .. }) => Fate::Lost,
+        _ => Fate::Arrives,
+    });
+    world.aim_for(&[B, C, D]);
+    world.run(5);
+    assert!(world.leads(B) && !world.member(B).unwrap().membership().includes(id(D)));
+    world.recover();
+}
+
+/// In one turn A reads the entry that adds D from its log, and has it overwritten.
+#[test]
+fn an_entry_is_never_sent_without_its_membership() {
+    let mut world = three_and_spares();
+    world.network = Box::new(|packet| match (packet.from, packet.to, raft_message(packet)) {
+        (A, _, Some(_)) => Fate::Lost,
+        (B | C, A, _) => Fate::Waits,
+        _ => Fate::Arrives,
+    });
+    world.aim_for(&[A, B, C, D]);
+    world.run_until(|world| world.leads(B));
+    assert!(world.leads(A) && world.member(A).unwrap().membership().includes(id(D)));
+    world.member(A).unwrap().probe(id(D));
+    split(&mut world, &[&[A, B, C, D]]);
+    world.step();
+    assert!(!world.member(A).unwrap().membership().includes(id(D)));
+    let mut sent = world.packets.iter().filter(|packet| packet.from == A);
+    assert!(!sent.any(|packet| matches!(raft_message(packet), Some(RaftMessage::Append { .. }))));
+    world.recover();
+}
+
+#[test]
+fn a_new_leader_gives_a_slow_learner_time_to_answer() {
+    let mut world = three_and_spares();
+    world.disk_speeds[D] = 0.0;
+    world.aim_for(&[A, B, C, D]);
+    world.run(15);
+    let membership = world.judge.membership();
+    world.machines[A].crash(0);
+    split(&mut world, &[&[B, C]]);
+    world.commit();
+    world.run(1);
+    assert_eq!(world.judge.membership(), membership);
+}
