@@ -24,6 +24,7 @@ in the history, at the commit that its page names.
 - [The rejoin rule](rejoin-rule.md)
 - [Which replica to move, and where](placement.md)
 - [A roster that changes, and commands that do not](roster.md)
+- [Changing a group's members](changing-members.md)
 - [A database that comes back from a backup](restored-database.md)
 
 **Storage and search**
@@ -39,6 +40,7 @@ in the history, at the commit that its page names.
 - [One answer, from two implementations](one-answer.md)
 - [Checking the stand-in's SQL against PostgreSQL](sql-against-postgres.md)
 - [Can the scenarios fail?](scenarios.md)
+- [The model check](model-check.md)
 - [Separate hosts, and cutting their power](power-loss.md)
 - [The first time under load](first-benchmark.md)
 - [The baseline](baseline.md)

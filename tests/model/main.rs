@@ -8,7 +8,7 @@
 //! that breaks a promise. The ignored tests are the same at larger sizes:
 //!
 //! ```text
-//! cargo test --release -p snapdex-model -- --include-ignored --nocapture
+//! cargo test -p snapdex-model -- --include-ignored --nocapture
 //! ```
 
 mod rejoin;

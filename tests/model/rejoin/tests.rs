@@ -16,6 +16,10 @@ fn five(losses: u8, opening: &'static [Action]) -> Scope {
     Scope { voters: 5, losses, opening, ..three() }
 }
 
+fn three_and_a_learner() -> Scope {
+    Scope { learners: 1, proposals: 0, changes: 1, ..three() }
+}
+
 fn three_and_a_spare(terms: u8, changes: u8, opening: &'static [Action]) -> Scope {
     Scope { spares: 1, terms, proposals: 0, changes, opening, ..three() }
 }
@@ -108,7 +112,7 @@ fn three_members_lose_nothing() {
 #[test]
 fn nor_does_a_group_that_changes() {
     holds(four_that_shrink());
-    holds(Scope { learners: 1, proposals: 0, changes: 1, ..three() });
+    holds(three_and_a_learner());
 }
 
 #[test]
@@ -131,33 +135,23 @@ fn every_guard_is_needed() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes a minute"]
 fn the_openings_are_harmless_with_every_guard_in() {
-    [a_learner_leads(), a_forgotten_vote(), two_losses(true), two_losses(false)]
-        .into_iter()
-        .for_each(holds);
+    let deleting = Scope { deletions: 1, ..a_move_that_one_misses() };
+    for scope in
+        [two_losses(true), two_losses(false), a_forgotten_vote(), deleting, a_learner_leads()]
+    {
+        holds(scope);
+    }
 }
 
 #[test]
-#[ignore = "scratch"]
-fn scratch() {
-    let n: Vec<u8> = std::env::var("SCOPE").unwrap().bytes().map(|b| b - b'0').collect();
-    if n.len() == 1 {
-        return holds(
-            [a_learner_leads(), a_forgotten_vote(), two_losses(true), two_losses(false)]
-                [n[0] as usize],
-        );
-    }
-    holds(Scope {
-        voters: n[0],
-        learners: n[1],
-        spares: n[2],
-        terms: n[3],
-        proposals: n[4],
-        changes: n[5],
-        restarts: n[6],
-        losses: n[7],
-        deletions: n[8],
-        ..Scope::default()
-    });
+#[ignore = "takes minutes, and gigabytes"]
+fn larger_groups_and_longer_histories_lose_nothing() {
+    let unchanging = Scope { terms: 3, ..three() };
+    holds(Scope { losses: 2, ..unchanging });
+    holds(Scope { restarts: 1, ..unchanging });
+    holds(Scope { voters: 5, proposals: 0, ..three() });
+    holds(Scope { changes: 2, ..three_and_a_learner() });
+    holds(Scope { terms: 3, ..three_and_a_learner() });
 }

@@ -169,16 +169,9 @@ fn every_guard_is_needed() {
 }
 
 #[test]
-#[ignore = "scratch"]
-fn scratch() {
-    let n: Vec<u8> = std::env::var("SCOPE").unwrap().bytes().map(|b| b - b'0').collect();
-    holds(Scope {
-        keys: n[0],
-        writers: n[1],
-        commands: n[2],
-        snapshots: n[3],
-        horizons: n[4],
-        crashes: n[5],
-        without: None,
-    });
+#[ignore = "takes minutes"]
+fn so_it_is_in_longer_histories() {
+    holds(Scope { commands: 3, crashes: 0, ..small() });
+    holds(Scope { keys: 1, writers: 3, commands: 3, ..small() });
+    holds(Scope { snapshots: 2, horizons: 2, ..small() });
 }
