@@ -286,7 +286,7 @@ impl Group {
                 if scope.has(Guard::Forgetting) {
                     self.members[at].forget(peer);
                 }
-                self.meet(scope, at, peer);
+                self.meet(at, peer);
             }
             Action::AskReport(at, peer) => {
                 let witness = self.members[peer].clone();
@@ -296,16 +296,16 @@ impl Group {
         if self.untouched < scope.voters.into() && action.members().contains(&self.untouched) {
             self.untouched += 1;
         }
-        self.settle(scope);
+        self.settle();
     }
 
     /// Whoever relies on nothing from a restarted peer hears of it at once. That leaves out no
     /// history, since the peer need not ask it anything, and spares all the orders of hearing.
-    fn settle(&mut self, scope: &Scope) {
+    fn settle(&mut self) {
         for at in 0..self.members.len() {
             for peer in self.members[at].unheard.iter() {
                 if !self.members[at].relies_on(peer) {
-                    self.meet(scope, at, peer);
+                    self.meet(at, peer);
                 }
             }
         }
@@ -314,7 +314,7 @@ impl Group {
         }
     }
 
-    fn meet(&mut self, scope: &Scope, at: usize, restarted: usize) {
+    fn meet(&mut self, at: usize, restarted: usize) {
         self.members[at].unheard = self.members[at].unheard.without(restarted);
         self.members[restarted].hear_from(at);
     }
