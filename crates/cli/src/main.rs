@@ -66,7 +66,20 @@ fn main() -> ExitCode {
     })
 }
 
+/// Switches on the bug that the environment names, so that a check can be tried against it.
+#[cfg(feature = "planted-bugs")]
+fn plant_bug() -> Result<()> {
+    const { assert!(snapdex_planted::ARE_BUILT_IN, "build with --profile checked, not --release") };
+    if let Ok(name) = std::env::var("SNAPDEX_PLANTED_BUG") {
+        name.parse::<snapdex_planted::Bug>().map_err(anyhow::Error::msg)?.plant();
+        tracing::error!("the bug {name} is planted, so answers may be wrong and commits lost");
+    }
+    Ok(())
+}
+
 fn run(command: Command) -> Result<ExitCode> {
+    #[cfg(feature = "planted-bugs")]
+    plant_bug()?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if let (Command::Node(_), Ok(workers)) = (&command, std::env::var("SNAPDEX_TRIAL_WORKERS")) {
         builder.worker_threads(workers.parse()?);

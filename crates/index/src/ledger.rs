@@ -18,11 +18,11 @@ use std::sync::Arc;
 
 use imbl::Vector;
 use snapdex_mvcc::{Horizon, Position, Snapshot};
+use snapdex_planted::Bug;
 use snapdex_segment::{Part, View};
 
 use crate::folder::FileId;
 use crate::history::{Effect, History};
-use crate::planted::Bug;
 use crate::policy::Census;
 use crate::rewind::PastViews;
 use crate::unresolved::Unresolved;

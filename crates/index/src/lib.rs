@@ -38,7 +38,6 @@ mod job;
 mod ledger;
 mod lineage;
 mod outcomes;
-mod planted;
 mod policy;
 mod replay;
 mod replica;
@@ -52,8 +51,6 @@ mod unresolved;
 pub use checkpoint::Checkpoint;
 pub use error::{Gap, IndexError, Unproven};
 pub use job::{Done, Job};
-#[cfg(feature = "planted-bugs")]
-pub use planted::Bug;
 pub use policy::{Cleanup, Limits};
 pub use replica::Replica;
 pub use state::{State, Stats};

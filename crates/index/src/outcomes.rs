@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
     Event, FeedBatch, Horizon, Position, RolledBack, Serial, ShardId, Succession, Writer,
 };
+use snapdex_planted::Bug;
 
 use crate::error::Gap;
-use crate::planted::Bug;
 use crate::streams::Streams;
 
 /// The records that concern a shard, received and not yet applied.

@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Horizon, Position, Writer};
+use snapdex_planted::Bug;
 use snapdex_schema::Mapping;
 use snapdex_segment::{Part, Segment};
 
@@ -29,7 +30,6 @@ use crate::error::{IndexError, Result};
 use crate::folder::{FileId, Folder, Name};
 use crate::history::Effect;
 use crate::ledger::Ledger;
-use crate::planted::Bug;
 use crate::unresolved::Unresolved;
 
 /// A file with this many effects is swallowed by no other, so that each is cheap to hold in memory.

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
     Horizon, Incarnation, Own, Position, Serial, ShardId, Signature, Snapshot, Writer,
 };
+use snapdex_planted::Bug;
 use snapdex_segment::{Part, Segment, View, are_sound};
 
 use crate::error::Unproven;
@@ -117,7 +118,7 @@ impl State {
         if let Some((own, mark)) = self.own(snapshot) {
             self.proves_own(own.writer, mark)?;
         }
-        if self.position < snapshot.position {
+        if self.position < snapshot.position && !Bug::ProofSkipped.is_planted() {
             return Err(Unproven::Behind);
         }
         Ok(())

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use snapdex_mvcc::{
     Change, Command, Commit, Marks, Own, RolledBack, Serial, ShardId, Stamp, Writer,
 };
+use snapdex_planted::Bug;
 use snapdex_schema::{Key, Result, Row, Value};
 
 use crate::Index;
@@ -83,6 +84,9 @@ impl Transaction {
     pub async fn prepare(&self) -> Result<Option<Commit>> {
         let Some(commit) = self.commit() else { return Ok(None) };
         let _present = self.convoy.join(self.touched.values().cloned().collect());
+        if Bug::AcknowledgedEarly.is_planted() {
+            return Ok(Some(commit));
+        }
         for (stream, serial) in self.touched.values() {
             stream.durable(*serial).await?;
         }

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Engine, LogBatch, MessageExt};
 use serde::de::DeserializeOwned;
+use snapdex_planted::Bug;
 use tokio::sync::watch;
 
 pub use self::failure::Failure;
@@ -121,7 +122,7 @@ impl Disk {
             if batch.approximate_size() >= BATCH_BYTES || changes.peek().is_none() {
                 let number = self.batches.load(SeqCst) + 1;
                 open::number_batch(&mut batch, number)?;
-                self.engine.write(&mut batch, true)?;
+                self.engine.write(&mut batch, !Bug::FsyncSkipped.is_planted())?;
                 self.batches.store(number, SeqCst);
                 synced(std::mem::take(&mut tags));
             }

@@ -28,6 +28,7 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{Raft, StateRole};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use snapdex_planted::Bug;
 use snapdex_protocol::{MemberId, Membership};
 
 use self::applied::Applied;
@@ -119,7 +120,8 @@ impl Member {
         if !meets_log && outlook.pending.is_none() && outlook.settled.members().eq([me]) {
             return Err("its log and its checkpoint do not meet, and it has no other copy".into());
         }
-        let rejoin = if is_new { Rejoin::whole() } else { Rejoin::suspect(me, outlook) };
+        let is_trusted = is_new || Bug::OlderDiskVotes.is_planted();
+        let rejoin = if is_trusted { Rejoin::whole() } else { Rejoin::suspect(me, outlook) };
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
         let raft = Raft::new(&raft_config(me), log, &quiet);
         let raft = raft.map_err(|error| error.to_string())?;

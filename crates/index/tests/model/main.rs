@@ -25,8 +25,9 @@ use std::thread;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use snapdex_index::{Bug, State, Unproven};
+use snapdex_index::{State, Unproven};
 use snapdex_mvcc::Snapshot;
+use snapdex_planted::Bug;
 
 use crate::common::{SHARD, read};
 use crate::database::{Build, Database};
@@ -120,6 +121,9 @@ fn a_lost_batch_that_is_taken_as_applied_is_caught() {
 
 /// The bug must show in an answer, within the seeds of an ordinary run. No lesser failure counts.
 fn assert_gives_a_wrong_answer(bug: Bug) {
+    if !snapdex_planted::ARE_BUILT_IN {
+        return;
+    }
     let caught = (0..SEEDS).find(|&seed| {
         let panic = spawn_run(seed, Some(bug)).join().err();
         panic.is_some_and(|panic| {
@@ -132,7 +136,7 @@ fn assert_gives_a_wrong_answer(bug: Bug) {
 /// The thread is named after the seed, so that any panic says how to replay it.
 fn spawn_run(seed: u64, bug: Option<Bug>) -> thread::JoinHandle<Tally> {
     let work = move || {
-        bug.into_iter().for_each(Bug::plant);
+        bug.into_iter().for_each(Bug::plant_in_thread);
         let mut tally = Tally::default();
         run(seed, &mut tally);
         tally

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdex_index::{State, Unproven};
 use snapdex_mvcc::{Generation, ShardId, Snapshot};
+use snapdex_planted::Bug;
 use snapdex_protocol::map::Layout;
 use snapdex_protocol::{Message, requests};
 use snapdex_query::Memo;
@@ -194,6 +195,7 @@ impl Executor {
             };
             match proven {
                 Ok(state) => states.push(state),
+                Err(Unproven::Behind) if Bug::FailedShardLeftOut.is_planted() => {}
                 Err(Unproven::Behind) => behind.push(number),
                 Err(Unproven::Closed) => return Err(refusal(Unproven::Closed).into()),
                 Err(failed) => return Err(Setback::Broken(number, refusal(failed))),

@@ -21,6 +21,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdex_link::Link;
 use snapdex_mvcc::{self as mvcc, Generation, Own, Position, Signature, Succession};
+use snapdex_planted::Bug;
 use snapdex_protocol::Network;
 use snapdex_protocol::to_database::{CatalogueEntry, Grant, Refusal};
 use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
@@ -174,7 +175,9 @@ impl Leader {
 
     /// Leave to search at the present.
     pub async fn fresh(&self) -> Result<Grant, Deposed> {
-        self.confirm().await?;
+        if !Bug::DeposedLeaderGrants.is_planted() {
+            self.confirm().await?;
+        }
         Ok(self.present())
     }
 
