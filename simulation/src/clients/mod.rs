@@ -1,0 +1,131 @@
+//! The clients. They use SQL and HTTP as anyone would, and show the model every answer.
+//!
+//! A client does one errand after another, each with a patience of its own. When that runs out it
+//! is dropped wherever it stands, with its connection: that is how clients die.
+
+mod operator;
+mod readers;
+mod wire;
+mod writer;
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddrV4;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::random_range;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use self::readers::Pin;
+use self::wire::{Outcome, Refusal, Session};
+use crate::cluster::{Role, Server};
+use crate::model::{ACCOUNTS, Model, Rows};
+use crate::story::{count, tell};
+
+const WRITERS: usize = 2;
+const SHOPPERS: usize = 2;
+const HASTE: Duration = Duration::from_millis(120);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// What all the clients share.
+pub struct Shop {
+    /// The last store to have taken a session.
+    pub leading_store: Cell<usize>,
+    stores: Vec<SocketAddrV4>,
+    nodes: RefCell<Vec<SocketAddrV4>>,
+    shards: u16,
+    rest: Duration,
+    http: reqwest::Client,
+    model: RefCell<Model>,
+    first_rows: Rows,
+    pins: RefCell<Vec<Pin>>,
+}
+
+impl Shop {
+    pub fn new(servers: &[Server], shards: u16, rest: Duration) -> Rc<Shop> {
+        let of = |role| servers.iter().filter(|it| it.role == role).map(Server::address).collect();
+        let (model, first_rows) = Model::new();
+        Rc::new(Shop {
+            leading_store: Cell::new(0),
+            stores: of(Role::Store),
+            nodes: RefCell::new(of(Role::Node)),
+            shards,
+            rest,
+            http: reqwest::Client::builder().no_proxy().build().expect("it needs no TLS"),
+            model: model.into(),
+            first_rows,
+            pins: RefCell::default(),
+        })
+    }
+
+    /// Starts the clients.
+    pub fn open(self: Rc<Self>, clients: &mut JoinSet<()>) {
+        for _ in 0..WRITERS {
+            self.employ(clients, "a writer", async |shop, session| {
+                shop.write(session, random_range(0..ACCOUNTS)).await
+            });
+        }
+        self.employ(clients, "a hasty seller", async |shop, session| {
+            let write = async |session: &mut _| shop.write(session, random_range(0..ACCOUNTS)).await;
+            while !matches!(timeout(HASTE, write(session)).await, Ok(Ok(()))) {
+                *session = Session::default();
+                sleep(RETRY_PAUSE).await;
+            }
+            shop.search_fresh(shop.any_node()).await
+        });
+        for _ in 0..SHOPPERS {
+            self.employ(clients, "a shopper", async |shop, _| {
+                shop.search_fresh(shop.any_node()).await
+            });
+        }
+        self.employ(clients, "a reader", async |shop, session| shop.read(session).await);
+        self.employ(clients, "a report", async |shop, session| shop.report(session).await);
+        self.employ(clients, "a pin", async |shop, _| shop.use_a_pin().await);
+        self.employ(clients, "the operator", async |shop, session| shop.tend(session).await);
+    }
+
+    pub fn add_node(&self, node: SocketAddrV4) {
+        self.nodes.borrow_mut().push(node);
+    }
+
+    fn employ(
+        self: &Rc<Self>,
+        clients: &mut JoinSet<()>,
+        who: &'static str,
+        errand: impl AsyncFn(&Shop, &mut Session) -> Outcome<()> + 'static,
+    ) {
+        let (shop, mut session) = (self.clone(), Session::default());
+        clients.spawn_local(async move {
+            loop {
+                sleep(shop.rest.mul_f64(random_range(0.0..1.0))).await;
+                let most_ms = [20, 2000, 12_000, 12_000, 12_000, 12_000][random_range(0..6)];
+                let patience = Duration::from_micros(random_range(0..most_ms * 1000));
+                match timeout(patience, errand(&shop, &mut session)).await {
+                    Ok(Ok(())) => continue,
+                    Ok(Err(refusal)) => tell!("{who} is refused: {refusal}"),
+                    Err(_) => count("clients died"),
+                }
+                session = Session::default();
+            }
+        });
+    }
+
+    /// Does an errand again and again until it succeeds.
+    async fn insist(&self, errand: impl AsyncFn(&mut Session) -> Outcome<()>) {
+        let patience = Duration::from_secs(15);
+        loop {
+            let outcome = timeout(patience, errand(&mut Session::default())).await;
+            match outcome.unwrap_or_else(|_| Err(Refusal::Silence("it took too long".into()))) {
+                Ok(()) => return,
+                Err(refusal) => tell!("not yet: {refusal}"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    fn any_node(&self) -> SocketAddrV4 {
+        let nodes = self.nodes.borrow();
+        nodes[random_range(0..nodes.len())]
+    }
+}

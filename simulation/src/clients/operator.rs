@@ -1,0 +1,97 @@
+//! What an operator does: make the table and its index, ask for cleanups, and watch the health.
+
+use std::time::Duration;
+
+use rand::random_range;
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use super::Shop;
+use super::wire::{Outcome, Refusal, Session};
+use crate::model::Item;
+use crate::story::{count, tell};
+
+const HEALTH_PATIENCE: Duration = Duration::from_secs(3);
+
+impl Shop {
+    pub async fn make_table(&self) {
+        let table = "CREATE TABLE items (id bigint PRIMARY KEY, shelf bigint, turn bigint, title text)";
+        let row = |(key, Item { shelf, turn }): (&i64, &Item)| {
+            format!("({key}, {shelf}, {}, 'item')", turn.0)
+        };
+        let rows: Vec<_> = self.first_rows.iter().map(row).collect();
+        self.create(&format!("{table}; INSERT INTO items VALUES {}", rows.join(", "))).await;
+    }
+
+    pub async fn ensure_index(&self) {
+        self.create(&self.create_index()).await;
+    }
+
+    /// Now and then asks for a cleanup, which also makes checkpoints, or builds the index again.
+    pub(super) async fn tend(&self, session: &mut Session) -> Outcome<()> {
+        let mapping = self.http(Method::GET, self.any_node(), "/items/_mapping", Value::Null).await;
+        if let Err(Refusal::NoIndex) = mapping {
+            tell!("the operator builds the index");
+            return self.sql(session, &self.create_index()).await.map(|_| count("builds"));
+        }
+        match random_range(0..60) {
+            0 => {
+                tell!("the operator drops the index");
+                self.sql(session, "SELECT snapdex.drop_index('items')").await.map(drop)
+            }
+            1..10 => {
+                tell!("the operator asks for a cleanup");
+                let cleaned = self.http(Method::POST, self.any_node(), "/_cleanup", Value::Null);
+                cleaned.await.map(|_| count("cleanups"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Asks once. It may well be refused, as when too few nodes would be left.
+    pub async fn change_roster(&self, method: Method, path: &str, body: Value) {
+        let request = format!("{method} {path}");
+        match self.http(method, self.any_node(), path, body).await {
+            Ok(_) => {
+                tell!("the operator has done {request}");
+                count("changes to the roster");
+            }
+            Err(refusal) => tell!("the operator is refused {request}: {refusal}"),
+        }
+    }
+
+    pub async fn is_green(&self) -> bool {
+        let health = self.http(Method::GET, self.any_node(), "/_cluster/health", Value::Null);
+        matches!(timeout(HEALTH_PATIENCE, health).await, Ok(Ok(it)) if it["status"] == "green")
+    }
+
+    pub async fn turn_green(&self) {
+        self.insist(async |_| {
+            let status = self.http(Method::GET, self.any_node(), "/_status", Value::Null).await?;
+            if status["health"] == "green" && status["settled"] == true {
+                return Ok(());
+            }
+            sleep(Duration::from_secs(1)).await;
+            Err(Refusal::Later(format!("the cluster is not green and settled: {status}")))
+        })
+        .await;
+    }
+
+    async fn create(&self, statement: &str) {
+        self.insist(async |session| match self.sql(session, statement).await {
+            Ok(_) | Err(Refusal::Exists) => Ok(()),
+            Err(refusal) => Err(refusal),
+        })
+        .await;
+    }
+
+    fn create_index(&self) -> String {
+        let long = json!({"type": "long"});
+        let body = json!({
+            "settings": {"number_of_shards": self.shards, "routing_column": "shelf"},
+            "mappings": {"properties": {"shelf": long, "turn": long, "title": {"type": "text"}}},
+        });
+        format!("SELECT snapdex.create_index('items', '{body}')")
+    }
+}

@@ -1,0 +1,145 @@
+//! One turn: a transaction that changes an account, looks at its own work, and commits or does not.
+
+use rand::{random_bool, random_range};
+
+use super::Shop;
+use super::wire::{Outcome, Refusal, Session};
+use crate::model::{ACCOUNTS, Item, KEYS_AN_ACCOUNT, Moment, Rows, TurnId, head};
+use crate::story::{count, tell};
+
+const SHELVES: i64 = 8;
+
+struct Transaction<'a> {
+    shop: &'a Shop,
+    session: &'a mut Session,
+    account: usize,
+    since: Moment,
+    parent: TurnId,
+    turn: TurnId,
+    /// The account, as the transaction should see it.
+    rows: Rows,
+}
+
+impl Shop {
+    /// Takes a turn, which mostly ends in a commit.
+    pub(super) async fn write(&self, session: &mut Session, account: usize) -> Outcome<()> {
+        let mut transaction = Transaction::begin(self, session, account).await?;
+        for _ in 0..random_range(0..4) {
+            match random_range(0..10) {
+                0 => transaction.change_and_roll_back().await?,
+                1 => transaction.look().await?,
+                _ => transaction.change_any().await?,
+            }
+        }
+        match random_range(0..12) {
+            0 => self.sql(session, "ROLLBACK").await.map(|_| count("rollbacks")),
+            1 => transaction.commit_under_a_search().await,
+            _ => transaction.commit().await,
+        }
+    }
+
+    /// Commits a change to every row, so that every shard must take it.
+    pub async fn write_everywhere(&self) {
+        for account in 0..ACCOUNTS {
+            self.insist(async |session| {
+                let mut transaction = Transaction::begin(self, session, account).await?;
+                for key in head(account) + 1..head(account + 1) {
+                    transaction.change(key).await?;
+                }
+                transaction.commit().await
+            })
+            .await;
+        }
+    }
+}
+
+impl<'a> Transaction<'a> {
+    /// Locks the head, which also waits out any earlier turn whose fate is unknown.
+    async fn begin(shop: &'a Shop, session: &'a mut Session, account: usize) -> Outcome<Self> {
+        let level = if random_bool(0.3) { "REPEATABLE READ" } else { "READ COMMITTED" };
+        let (since, head) = (shop.model.borrow().known(), head(account));
+        shop.sql(session, &format!("BEGIN ISOLATION LEVEL {level}")).await?;
+        let lock = format!("UPDATE items SET turn = turn WHERE id = {head} RETURNING turn");
+        let parent = TurnId(shop.value(session, &lock).await?.parse().expect("it is a number"));
+        let (turn, rows) = shop.model.borrow_mut().begin(parent, since);
+        let mut transaction = Transaction { shop, session, account, since, parent, turn, rows };
+        transaction.change(head).await?;
+        Ok(transaction)
+    }
+
+    async fn change_any(&mut self) -> Outcome<()> {
+        self.change(head(self.account) + random_range(1..KEYS_AN_ACCOUNT)).await
+    }
+
+    /// Inserts, deletes or updates a row. An update may move it to another shard.
+    async fn change(&mut self, key: i64) -> Outcome<()> {
+        let (shelf, TurnId(turn)) = (random_range(0..SHELVES), self.turn);
+        let statement = match self.rows.insert(key, Item { shelf, turn: self.turn }) {
+            None => format!("INSERT INTO items VALUES ({key}, {shelf}, {turn}, 'item {turn}')"),
+            Some(_) if key != head(self.account) && random_bool(0.3) => {
+                self.rows.remove(&key);
+                format!("DELETE FROM items WHERE id = {key}")
+            }
+            Some(_) => format!("UPDATE items SET shelf = {shelf}, turn = {turn} WHERE id = {key}"),
+        };
+        self.run(&statement).await
+    }
+
+    async fn change_and_roll_back(&mut self) -> Outcome<()> {
+        let before = self.rows.clone();
+        self.run("SAVEPOINT s").await?;
+        self.change_any().await?;
+        if random_bool(0.5) {
+            self.look().await?;
+        }
+        self.rows = before;
+        self.run("ROLLBACK TO s").await
+    }
+
+    async fn look(&mut self) -> Outcome<()> {
+        let found = self.shop.search_by_sql(self.session).await?;
+        self.shop.model.borrow_mut().judge_own(&found, self.since, self.parent, &self.rows);
+        count("searches of own writes");
+        Ok(())
+    }
+
+    /// A search with the transaction's token races its end, and must be exact or be refused.
+    async fn commit_under_a_search(mut self) -> Outcome<()> {
+        let Transaction { shop, since, parent, .. } = self;
+        let token = shop.value(self.session, "SELECT snapdex.snapshot()").await?;
+        let own = self.rows.clone();
+        let search = async {
+            if let Ok(found) = shop.search(shop.any_node(), Some(&token)).await {
+                shop.model.borrow_mut().judge_own(&found, since, parent, &own);
+                count("searches of own writes");
+            }
+        };
+        let commit = async {
+            self.change_any().await?;
+            tokio::time::sleep(std::time::Duration::from_millis(random_range(0..8))).await;
+            self.commit().await
+        };
+        tokio::join!(search, commit).1
+    }
+
+    async fn commit(mut self) -> Outcome<()> {
+        let Transaction { shop: Shop { model, .. }, turn, parent, .. } = self;
+        tell!("turn {} of account {} follows {}, and commits", turn.0, self.account, parent.0);
+        model.borrow_mut().may_commit(turn, self.rows.clone());
+        let outcome = self.run("COMMIT").await;
+        match outcome {
+            Ok(()) => {
+                tell!("turn {} is acknowledged", turn.0);
+                count("commits");
+                model.borrow_mut().acknowledged(turn);
+            }
+            Err(Refusal::Silence(_)) => count("commits in doubt"),
+            Err(_) => model.borrow_mut().refused(turn),
+        }
+        outcome
+    }
+
+    async fn run(&mut self, statement: &str) -> Outcome<()> {
+        self.shop.sql(self.session, statement).await.map(drop)
+    }
+}

@@ -1,0 +1,151 @@
+//! The stores and nodes: a machine and a folder each, and the product's own `run`.
+
+use std::net::SocketAddrV4;
+use std::path::Path;
+use std::time::Duration;
+
+use snapdex_protocol::{Cluster, Member};
+
+use crate::host::{self, Host, Image, MachineId, ProcessId};
+use crate::story::{fail, tell};
+
+const PEER_PORT: u16 = 9400;
+const CLIENT_PORT: u16 = 9200;
+const STORES: u8 = 3;
+/// A process that cannot even claim its folder ends, and is left to whatever supervises it.
+const FOLDER_REFUSED: &str = "cannot use the folder";
+const FAILED_SYNC: &str = "(os error 5)";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Store,
+    Node,
+}
+
+/// One member's machine.
+pub struct Server {
+    pub name: String,
+    pub role: Role,
+    pub machine: MachineId,
+    pub process: Option<ProcessId>,
+    /// What its disk has held at earlier times.
+    pub backups: Vec<Image>,
+    program: Program,
+}
+
+#[derive(Clone)]
+enum Program {
+    Store(snapdex_store::Config),
+    Node(snapdex_node::Config),
+}
+
+/// The stores, the nodes that found the cluster, and those that may join it. None is running.
+pub fn servers(founders: u8, joiners: u8) -> Vec<Server> {
+    let member = |number: u8| Member {
+        name: match number {
+            ..=STORES => format!("store-{number}"),
+            _ => format!("node-{}", number - STORES),
+        },
+        address: MachineId(number).address(PEER_PORT).to_string(),
+    };
+    let stores: Vec<_> = (1..=STORES).map(member).collect();
+    let nodes = (STORES + 1..=STORES + founders).map(member).collect();
+    let cluster = Cluster { name: "simulated".into(), nodes, stores };
+    let server = |number| {
+        let role = if number <= STORES { Role::Store } else { Role::Node };
+        Server::new(role, MachineId(number), member(number), cluster.clone())
+    };
+    (1..=STORES + founders + joiners).map(server).collect()
+}
+
+impl Program {
+    /// As the binary does, it starts again when its disk has failed and recovered.
+    fn run(self) -> ! {
+        loop {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            let runtime = snapdex_memory::runtime(builder.enable_all()).expect("it has threads");
+            let outcome = match self.clone() {
+                Program::Store(config) => runtime.block_on(snapdex_store::run(config)),
+                Program::Node(config) => runtime.block_on(snapdex_node::run(config)),
+            };
+            match outcome.map_err(|error| format!("{error:#}")) {
+                Ok(()) => {}
+                Err(error) if error.contains(FOLDER_REFUSED) && error.contains(FAILED_SYNC) => {
+                    tell!("{error}");
+                    std::thread::sleep(Duration::from_secs(1));
+                }
+                Err(error) => fail(format!("a process gave up: {error}")),
+            }
+            host::with(Host::start_afresh);
+            std::mem::forget(runtime);
+        }
+    }
+}
+
+impl Server {
+    fn new(role: Role, machine: MachineId, me: Member, mut cluster: Cluster) -> Server {
+        let (name, dir, listen) = (me.name.clone(), me.name.clone().into(), None);
+        let (clients, mut join) = (machine.address(CLIENT_PORT).to_string(), Vec::new());
+        if !cluster.members().any(|member| *member == me) {
+            join.extend(cluster.stores.drain(..).map(|store| store.address));
+            cluster.nodes = vec![me.clone()];
+        }
+        let program = match role {
+            Role::Store => {
+                let (sql, max_changes_bytes) = (clients, Default::default());
+Program::Store(snapdex_store::Config { cluster, name, dir, sql, listen, max_changes_bytes })
+            }
+            Role::Node => {
+                let (http, zone) = (clients, None);
+                Program::Node(snapdex_node::Config { cluster, join, name, zone, dir, http, listen })
+            }
+        };
+        let backups = vec![Image::empty()];
+        let server = Server { name: me.name, role, machine, process: None, backups, program };
+        server.replace_disk(&Image::empty());
+        server
+    }
+
+    /// Where it serves SQL or HTTP.
+    pub fn address(&self) -> SocketAddrV4 {
+        self.machine.address(CLIENT_PORT)
+    }
+
+    /// Starts it, or wakes it if it is paused.
+    pub fn start(&mut self) {
+        if let Some(process) = self.process {
+            return host::with(|host| host.resume(process));
+        }
+        tell!("{} starts", self.name);
+        let program = self.program.clone();
+        self.process = Some(host::launch(self.machine, &self.name, || program.run()));
+    }
+
+    pub fn pause(&self) {
+        self.process.inspect(|&process| host::with(|host| host.pause(process)));
+    }
+
+    pub fn kill(&mut self) {
+        self.process.take().inspect(|&process| host::with(|host| host.kill(process)));
+    }
+
+    /// What was never synced is lost, even if its process was killed some time ago.
+    pub fn cut_power(&mut self) {
+        self.kill();
+        host::with(|host| host.cut_power(self.machine));
+        self.replace_disk(&self.image());
+    }
+
+    /// What a snapshot of its disk would hold.
+    pub fn image(&self) -> Image {
+        host::with(|host| host.image(self.folder()))
+    }
+
+    pub fn replace_disk(&self, image: &Image) {
+        host::with(|host| host.restore(self.folder(), image));
+    }
+
+    fn folder(&self) -> &Path {
+        Path::new(&self.name)
+    }
+}

@@ -1,0 +1,53 @@
+//! Networks that are cut, slow or lossy.
+
+use std::collections::BTreeSet;
+
+use rand::{random_bool, random_range};
+
+use super::{Storm, a_while};
+use crate::host::{self, MachineId, Weather};
+use crate::story::tell;
+
+impl Storm {
+    /// Every link between two servers, in each direction.
+    pub(super) fn links(&self) -> impl Iterator<Item = (MachineId, MachineId)> + use<> {
+        let machines: Vec<_> = self.servers.borrow().iter().map(|it| it.machine).collect();
+        let from = |&from: &_| machines.iter().map(move |&to| (from, to));
+        let links: Vec<_> = machines.iter().flat_map(from).collect();
+        links.into_iter().filter(|(from, to)| from != to)
+    }
+
+    /// Cuts a server off from all others, or only from those of its own kind.
+    pub(super) async fn isolate(&self, victim: usize) {
+        let (machine, role) = self.with(victim, |server| (server.machine, server.role));
+        let kin = self.of_role(role).into_iter().map(|at| self.with(at, |server| server.machine));
+        let (kin, is_total) = (kin.collect::<Vec<_>>(), random_bool(0.5));
+        let is_cut = |(from, to): &_| {
+            [*from, *to].contains(&machine) && (is_total || kin.contains(from) && kin.contains(to))
+        };
+        self.cut(self.links().filter(is_cut).collect()).await;
+    }
+
+    pub(super) async fn cut(&self, links: Vec<(MachineId, MachineId)>) {
+        let names: Vec<_> = links.iter().map(|(from, to)| format!("{}>{}", from.0, to.0)).collect();
+        tell!("links are cut: {}", names.join(" "));
+        host::with(|host| host.weather().cuts.extend(&links));
+        a_while().await;
+        tell!("links are mended: {}", names.join(" "));
+        host::with(|host| host.weather().cuts.retain(|link| !links.contains(link)));
+    }
+}
+
+pub(super) async fn spoil_network() {
+    let (most_ms, loss) = (1 << random_range(0..8), [0.0, 0.01, 0.1][random_range(0..3)]);
+    let breakage = [0.0, 0.002, 0.02][random_range(0..3)];
+    tell!("the network delays up to {most_ms} ms, loses {loss} and breaks {breakage}");
+    let set = |weather: Weather| {
+        host::with(|host| *host.weather() = Weather { cuts: host.weather().cuts.clone(), ..weather })
+    };
+    set(Weather { delay_micros: 50..most_ms * 1000, loss, breakage, cuts: BTreeSet::new() });
+    a_while().await;
+    tell!("the network is good again");
+    set(Weather::default());
+}
+

@@ -1,0 +1,178 @@
+//! What would survive a power cut.
+//!
+//! Files are real, in a scratch folder that stands for the page cache. Beside them we note what each
+//! fsync has promised: a file's length, or a folder's names. A promise covers what was there when
+//! the call began, and holds from when it returns. Nothing more is assumed, so a synced file is lost
+//! if its folder was never synced.
+//!
+//! A length says all because the product only appends. Overwriting synced bytes would go unnoticed.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::{DirEntryExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use rand::RngExt;
+
+use super::Host;
+
+/// A file or a folder, with all that is in it.
+#[derive(Clone)]
+pub enum Image {
+    File(Vec<u8>),
+    Folder(BTreeMap<OsString, Image>),
+}
+
+#[derive(Default)]
+pub struct Disks {
+    /// Every file and folder that has been synced, or named in a synced folder.
+    inodes: BTreeMap<u64, Inode>,
+    aliases: BTreeMap<u64, u64>,
+}
+
+struct Inode {
+    /// Keeps its contents when it is deleted, as a disk may.
+    held: File,
+    synced: Contents,
+    /// How many fsyncs of it have begun, and which of them `synced` is from.
+    syncs: u64,
+    synced_by: u64,
+}
+
+#[derive(Clone)]
+enum Contents {
+    Bytes(u64),
+    Names(BTreeMap<OsString, u64>),
+}
+
+/// What an fsync that is under way will have made durable.
+pub struct Promise {
+    inode: u64,
+    number: u64,
+    contents: Contents,
+}
+
+impl Image {
+    pub fn empty() -> Image {
+        Image::Folder(BTreeMap::new())
+    }
+
+    /// Every file in it that is not empty, with its path.
+    pub fn files(&mut self) -> Vec<(PathBuf, &mut Vec<u8>)> {
+        let Image::Folder(names) = self else { return Vec::new() };
+        let mut files = Vec::new();
+        for (name, image) in names {
+            let name = Path::new(name);
+            match image {
+                Image::File(bytes) if bytes.is_empty() => {}
+                Image::File(bytes) => files.push((name.into(), bytes)),
+                folder => files.extend(folder.files().into_iter().map(|(p, b)| (name.join(p), b))),
+            }
+        }
+        files
+    }
+}
+
+impl Disks {
+    /// A number for an inode that is the same in every run, which the real one is not.
+    pub fn alias(&mut self, inode: u64) -> u64 {
+        let next = self.aliases.len() as u64 + 1;
+        *self.aliases.entry(inode).or_insert(next)
+    }
+
+    pub fn begin_sync(&mut self, file: RawFd) -> io::Result<Promise> {
+        self.promise(&path_of(file))
+    }
+
+    /// An fsync that began earlier may end later, and takes nothing back.
+    pub fn end_sync(&mut self, Promise { inode, number, contents }: Promise) {
+        if let Some(inode) = self.inodes.get_mut(&inode).filter(|inode| inode.synced_by < number) {
+            (inode.synced, inode.synced_by) = (contents, number);
+        }
+    }
+
+    fn promise(&mut self, path: &Path) -> io::Result<Promise> {
+        let inode = self.hold(path)?;
+        self.inodes.entry(inode).and_modify(|inode| inode.syncs += 1);
+        Ok(Promise { inode, number: self.inodes[&inode].syncs, contents: self.present(inode)? })
+    }
+
+    fn hold(&mut self, path: &Path) -> io::Result<u64> {
+        let about = fs::metadata(path)?;
+        if let Entry::Vacant(place) = self.inodes.entry(about.ino()) {
+            let synced =
+                if about.is_dir() { Contents::Names(BTreeMap::new()) } else { Contents::Bytes(0) };
+            place.insert( Inode { held: File::open(path)?, synced, syncs: 0, synced_by: 0 });
+        }
+        Ok(about.ino())
+    }
+
+    fn present(&mut self, inode: u64) -> io::Result<Contents> {
+        let Inode { held, synced, .. } = &self.inodes[&inode];
+        if let Contents::Bytes(_) = synced {
+            return Ok(Contents::Bytes(held.metadata()?.len()));
+        }
+        let mut names = BTreeMap::new();
+        for entry in fs::read_dir(path_of(held.as_raw_fd()))? {
+            let entry = entry?;
+            let is_held = self.inodes.contains_key(&entry.ino());
+            let inode = if is_held { entry.ino() } else { self.hold(&entry.path())? };
+            names.insert(entry.file_name(), inode);
+        }
+        Ok(Contents::Names(names))
+    }
+
+    fn write(&mut self, path: &Path, image: &Image) -> io::Result<()> {
+        match image {
+            Image::File(bytes) => fs::write(path, bytes)?,
+            Image::Folder(names) => {
+                fs::create_dir(path)?;
+                names.iter().try_for_each(|(name, image)| self.write(&path.join(name), image))?;
+            }
+        }
+        self.promise(path).map(|promise| self.end_sync(promise))
+    }
+}
+
+impl Host {
+    /// What a power cut now might leave of `folder`: all that is synced, and perhaps some more.
+    pub fn image(&mut self, folder: &Path) -> Image {
+        let luck = [0.0, 0.0, 0.5, 0.9][self.random.random_range(0..4)];
+        let image = self.disks.hold(folder).and_then(|inode| self.survivor(inode, luck));
+        image.expect("the scratch folder can be read")
+    }
+
+    /// Makes `folder` hold `image` and nothing else, durably.
+    pub fn restore(&mut self, folder: &Path, image: &Image) {
+        let _ = fs::remove_dir_all(folder);
+        self.disks.write(folder, image).expect("the scratch folder can be written");
+    }
+
+    fn survivor(&mut self, inode: u64, luck: f64) -> io::Result<Image> {
+        let is_lucky = self.random.random_bool(luck);
+        let (synced, present) = (self.disks.inodes[&inode].synced.clone(), self.disks.present(inode)?);
+        match (synced, present) {
+            (Contents::Bytes(synced), Contents::Bytes(written)) => {
+                let least = synced.min(written);
+                let most = if is_lucky { written } else { least };
+                let mut bytes = vec![0; self.random.random_range(least..=most) as usize];
+                self.disks.inodes[&inode].held.read_exact_at(&mut bytes, 0)?;
+                Ok(Image::File(bytes))
+            }
+            (Contents::Names(synced), Contents::Names(present)) => {
+                let names = if is_lucky { present } else { synced }.into_iter();
+                let images = names.map(|(name, inode)| Ok((name, self.survivor(inode, luck)?)));
+                images.collect::<io::Result<_>>().map(Image::Folder)
+            }
+            _ => unreachable!("an inode that is held stays what it is"),
+        }
+    }
+}
+
+fn path_of(file: RawFd) -> PathBuf {
+    format!("/proc/self/fd/{file}").into()
+}

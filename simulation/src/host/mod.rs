@@ -1,0 +1,227 @@
+//! A simulated operating system, on which the product runs unchanged.
+//!
+//! A program's course depends only on what it is told by the system: which thread runs, the time,
+//! random bytes, what arrives on a socket, what survived on a disk. It asks for all of those through
+//! the C library, and a function that an executable defines takes the place of the library's. So
+//! `calls` defines them, and answers from one seed.
+//!
+//! ```text
+//!   store, node, Tokio, raft-engine, std ──► calls ──► threads    who runs, and the clock
+//!                                                      network    TCP between machines
+//!                                                      pollers    epoll and eventfd
+//!                                                      disks      what has been synced
+//! ```
+//!
+//! Only one thread ever runs, so the host needs no locks. When none can, the clock jumps to the next
+//! alarm. A simulated process is a set of threads and sockets: to kill it is never to run them again.
+//! Nothing is tidied up, since each seed has a real process to itself.
+
+mod baton;
+mod calls;
+mod disks;
+mod memory;
+mod network;
+mod pollers;
+mod threads;
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use self::disks::Disks;
+pub use self::disks::Image;
+pub use self::memory::Allocator;
+use self::network::Network;
+pub use self::network::Weather;
+use self::pollers::Pollers;
+use self::threads::{ThreadId, Threads};
+
+/// A computer, with one address and one disk. The clients and the faults run on number 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MachineId(pub u8);
+
+/// One run of a program on a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProcessId(usize);
+
+/// The whole simulated world.
+pub struct Host {
+    pub random: SmallRng,
+    /// How long it has run.
+    pub now: Duration,
+    /// A hash of every turn that a thread has had, and of every byte sent.
+    pub fingerprint: u64,
+    machines: Vec<Machine>,
+    processes: Vec<Process>,
+    threads: Threads,
+    network: Network,
+    pollers: Pollers,
+    disks: Disks,
+}
+
+/// How a machine is behaving.
+#[derive(Clone)]
+pub struct Machine {
+    pub is_on: bool,
+    pub disk: DiskHealth,
+    pub sync_micros: Range<u64>,
+    /// What its calendar is wrong by.
+    pub skew_seconds: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskHealth {
+    Sound,
+    NearlyFull,
+    /// Every fsync fails.
+    Failing,
+}
+
+struct Process {
+    machine: MachineId,
+    name: String,
+    life: Life,
+}
+
+enum Life {
+    Running,
+    /// With the threads that would run otherwise.
+    Paused(Vec<ThreadId>),
+    Dead,
+}
+
+struct Shared(RefCell<Option<Host>>);
+
+// SAFETY: only `start` and `with` reach it, from the one thread that holds the baton.
+unsafe impl Sync for Shared {}
+
+static HOST: Shared = Shared(RefCell::new(None));
+
+thread_local! {
+    /// Which simulated thread this is, if it is one.
+    static CURRENT: Cell<Option<ThreadId>> = const { Cell::new(None) };
+    /// The host's own calls to the C library go to the real one.
+    static IS_IN_HOST: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `main` on machine 0. The process ends when something calls [`exit`].
+pub fn start(seed: u64, main: impl FnOnce() + Send + 'static) -> ! {
+    baton::keep_to_one_core();
+    memory::take_over();
+    let host = Host {
+        random: SmallRng::seed_from_u64(seed),
+        now: Duration::ZERO,
+        fingerprint: 0,
+        machines: vec![Machine::default(); 1 << u8::BITS],
+        processes: vec![Process { machine: MachineId(0), name: "".into(), life: Life::Running }],
+        threads: Threads::with_first(ProcessId(0)),
+        network: Network::default(),
+        pollers: Pollers::default(),
+        disks: Disks::default(),
+    };
+    *HOST.0.borrow_mut() = Some(host);
+    CURRENT.set(Some(ThreadId::FIRST));
+    // The first thread's stack is wherever the system put it, so nothing else runs there.
+    let _ = std::thread::Builder::new().stack_size(8 << 20).spawn(main).map(|main| main.join());
+    exit(1)
+}
+
+/// Ends the real process, and with it the simulation.
+pub fn exit(code: i32) -> ! {
+    // SAFETY: it takes no pointers.
+    unsafe { libc::_exit(code) }
+}
+
+/// Looks at the world or changes it. `action` must not block.
+pub fn with<T>(action: impl FnOnce(&mut Host) -> T) -> T {
+    assert!(is_simulated(), "only simulated threads may reach the host");
+    IS_IN_HOST.set(true);
+    let result = action(HOST.0.borrow_mut().as_mut().expect("the host has started"));
+    IS_IN_HOST.set(false);
+    result
+}
+
+/// Whether the caller is a simulated thread, outside [`with`].
+pub fn is_simulated() -> bool {
+    CURRENT.get().is_some() && !IS_IN_HOST.get()
+}
+
+/// Starts a process, and turns its machine on.
+pub fn launch(machine: MachineId, name: &str, main: impl FnOnce() + Send + 'static) -> ProcessId {
+    std::thread::spawn(main);
+    with(|host| {
+        host.machine(machine).is_on = true;
+        host.processes.push(Process { machine, name: name.into(), life: Life::Running });
+        let process = ProcessId(host.processes.len() - 1);
+        host.threads.give_newest_to(process);
+        process
+    })
+}
+
+impl Default for Machine {
+    fn default() -> Self {
+        Machine { is_on: true, disk: DiskHealth::Sound, sync_micros: 100..2000, skew_seconds: 0 }
+    }
+}
+
+impl Host {
+    pub fn machine(&mut self, machine: MachineId) -> &mut Machine {
+        &mut self.machines[usize::from(machine.0)]
+    }
+
+    /// The name of the process that is running.
+    pub fn process_name(&self) -> &str {
+        &self.processes[self.current_process().0].name
+    }
+
+    /// As SIGKILL does: its sockets close, and what it wrote is still in the page cache.
+    pub fn kill(&mut self, process: ProcessId) {
+        self.processes[process.0].life = Life::Dead;
+        self.close_sockets_of(process);
+    }
+
+    /// As `exec` does: of the running process, only the caller's thread is left.
+    pub fn start_afresh(&mut self) {
+        let (process, machine) = (self.current_process(), self.current_machine());
+        self.processes.push(Process { machine, name: String::new(), life: Life::Dead });
+        self.threads.give_others_to(process, ProcessId(self.processes.len() - 1));
+        self.close_sockets_of(process);
+    }
+
+    /// Silences a machine whose process is dead. What it had yet to send never arrives.
+    pub fn cut_power(&mut self, machine: MachineId) {
+        self.machine(machine).is_on = false;
+        self.drop_segments_from(machine);
+    }
+
+    /// As SIGSTOP does.
+    pub fn pause(&mut self, process: ProcessId) {
+        if let life @ Life::Running = &mut self.processes[process.0].life {
+            *life = Life::Paused(Vec::new());
+        }
+    }
+
+    /// As SIGCONT does.
+    pub fn resume(&mut self, process: ProcessId) {
+        let life = &mut self.processes[process.0].life;
+        if let Life::Paused(held) = life {
+            std::mem::take(held).into_iter().for_each(|thread| self.threads.make_ready(thread));
+            *life = Life::Running;
+        }
+    }
+
+    fn current_machine(&self) -> MachineId {
+        self.processes[self.current_process().0].machine
+    }
+
+    fn draw_micros(&mut self, range: Range<u64>) -> Duration {
+        Duration::from_micros(self.random.random_range(range))
+    }
+
+    fn imprint(&mut self, value: u64) {
+        self.fingerprint = (self.fingerprint.rotate_left(5) ^ value).wrapping_mul(0x100_0000_01b3);
+    }
+}

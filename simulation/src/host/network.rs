@@ -1,0 +1,283 @@
+//! TCP between the machines.
+//!
+//! Each socket has a queue of segments on their way to its peer, which arrive in order or not at
+//! all. That is how a program sees a bad network: a lost packet holds up all behind it until it is
+//! sent again, a cut holds them until it is mended, and a connection can break with any part of its
+//! data delivered. Duplicates are the product's own, made when it tries again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Range;
+use std::time::Duration;
+
+use libc::{EAGAIN, ECONNREFUSED, ECONNRESET, EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP};
+use rand::RngExt;
+
+use super::pollers::Source;
+use super::threads::Alarm;
+use super::{Host, MachineId, ProcessId};
+
+const RESEND_MICROS: Range<u64> = 200_000..400_000;
+const FIRST_FREE_PORT: usize = 32_768;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SocketId(pub usize);
+
+/// How the network is behaving.
+#[derive(Clone)]
+pub struct Weather {
+    pub delay_micros: Range<u64>,
+    /// The chance that a segment has to be sent again.
+    pub loss: f64,
+    /// The chance that a segment breaks its connection.
+    pub breakage: f64,
+    /// Nothing passes from the first of each pair to the second.
+    pub cuts: BTreeSet<(MachineId, MachineId)>,
+}
+
+#[derive(Default)]
+pub struct Network {
+    weather: Weather,
+    sockets: Vec<Socket>,
+    listeners: BTreeMap<SocketAddrV4, SocketId>,
+}
+
+pub struct Socket {
+    pub local: SocketAddrV4,
+    pub remote: SocketAddrV4,
+    
+    /// How many copies of its descriptor are open, beside the first.
+    pub copies: u32,
+    process: ProcessId,
+    state: State,
+    peer: Option<SocketId>,
+    received: VecDeque<u8>,
+    /// With the time at which each is due.
+    sent: VecDeque<(Duration, Segment)>,
+}
+
+enum State {
+    New,
+    Listening(VecDeque<SocketId>),
+    Open,
+    /// The peer has sent all that it will.
+    Finished,
+    Failed(i32),
+    Closed,
+}
+
+enum Segment {
+    Connect,
+    Accept,
+    Data(Vec<u8>),
+    Finish,
+    Reset,
+}
+
+impl Default for Weather {
+    fn default() -> Self {
+        Weather { delay_micros: 50..500, loss: 0.0, breakage: 0.0, cuts: BTreeSet::new() }
+    }
+}
+
+impl MachineId {
+    pub fn address(self, port: u16) -> SocketAddrV4 {
+        SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, self.0), port)
+    }
+
+    fn at(address: SocketAddrV4) -> MachineId {
+        MachineId(address.ip().octets()[3])
+    }
+}
+
+impl Network {
+    pub fn socket(&mut self, id: SocketId) -> &mut Socket {
+        &mut self.sockets[id.0]
+    }
+
+    /// As epoll's flags.
+    pub fn readiness(&self, id: SocketId) -> i32 {
+        let socket = &self.sockets[id.0];
+        match &socket.state {
+            State::Listening(backlog) if !backlog.is_empty() => EPOLLIN,
+            State::New | State::Listening(_) | State::Closed => 0,
+            State::Open if socket.received.is_empty() => EPOLLOUT,
+            State::Open => EPOLLIN | EPOLLOUT,
+            State::Finished => EPOLLIN | EPOLLOUT | EPOLLRDHUP,
+            State::Failed(_) => EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP | EPOLLERR,
+        }
+    }
+
+    pub fn listen(&mut self, id: SocketId) {
+        self.sockets[id.0].state = State::Listening(VecDeque::new());
+        self.listeners.insert(self.sockets[id.0].local, id);
+    }
+
+    fn add(&mut self, process: ProcessId, local: SocketAddrV4) -> SocketId {
+        let (copies, peer, received, sent) = Default::default();
+        let (remote, state) = (local, State::New);
+        self.sockets.push(Socket { local, remote, copies, process, state, peer, received, sent });
+        SocketId(self.sockets.len() - 1)
+    }
+}
+
+impl Socket {
+    pub fn error(&self) -> Option<i32> {
+        if let State::Failed(error) = self.state { Some(error) } else { None }
+    }
+
+    pub fn accept(&mut self) -> Result<SocketId, i32> {
+        let State::Listening(backlog) = &mut self.state else { return Err(libc::EINVAL) };
+        backlog.pop_front().ok_or(EAGAIN)
+    }
+
+    pub fn receive(&mut self, buffer: &mut [u8]) -> Result<usize, i32> {
+        let (received, count) = (self.received.make_contiguous(), buffer.len());
+        let count = count.min(received.len());
+        buffer[..count].copy_from_slice(&received[..count]);
+        self.received.drain(..count);
+        match (count, &self.state) {
+            (1.., _) | (0, State::Finished) => Ok(count),
+            (0, _) => Err(self.error().unwrap_or(EAGAIN)),
+        }
+    }
+}
+
+impl Host {
+    pub fn weather(&mut self) -> &mut Weather {
+        &mut self.network.weather
+    }
+
+    pub(super) fn open_socket(&mut self) -> SocketId {
+        let port = FIRST_FREE_PORT + self.network.sockets.len() % FIRST_FREE_PORT;
+        self.network.add(self.current_process(), self.current_machine().address(port as u16))
+    }
+
+    pub(super) fn connect(&mut self, id: SocketId, to: SocketAddrV4) {
+        self.network.socket(id).remote = to;
+        self.post(id, Segment::Connect);
+    }
+
+    pub(super) fn send(&mut self, id: SocketId, bytes: Vec<u8>) -> Result<usize, i32> {
+        self.network.socket(id).error().map_or(Ok(()), Err)?;
+        bytes.iter().for_each(|&byte| self.imprint(byte.into()));
+        let count = bytes.len();
+        self.post(id, Segment::Data(bytes));
+        Ok(count)
+    }
+
+    /// Says that nothing more will be sent.
+    pub(super) fn finish(&mut self, id: SocketId) {
+        if matches!(self.network.socket(id).state, State::Open | State::Finished) {
+            self.post(id, Segment::Finish);
+        }
+    }
+
+    pub(super) fn close_socket(&mut self, id: SocketId) {
+        
+        self.finish(id);
+        let socket = self.network.socket(id);
+        socket.received = VecDeque::new();
+        match std::mem::replace(&mut socket.state, State::Closed) {
+            State::New => socket.sent.clear(),
+            State::Listening(backlog) => {
+                self.network.listeners.retain(|_, listener| *listener != id);
+                backlog.into_iter().for_each(|unaccepted| self.close_socket(unaccepted));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn close_sockets_of(&mut self, process: ProcessId) {
+        for id in (0..self.network.sockets.len()).map(SocketId) {
+            if self.network.socket(id).process == process {
+                self.close_socket(id);
+            }
+        }
+    }
+
+    pub(super) fn drop_segments_from(&mut self, machine: MachineId) {
+        let sockets = self.network.sockets.iter_mut();
+        sockets.filter(|it| MachineId::at(it.local) == machine).for_each(|it| it.sent.clear());
+    }
+
+    fn post(&mut self, from: SocketId, segment: Segment) {
+        let due = self.now + self.draw_micros(self.network.weather.delay_micros.clone());
+        let sent = &mut self.network.socket(from).sent;
+        sent.push_back((due, segment));
+        if sent.len() == 1 {
+            self.threads.set_alarm(due, Alarm::Arrival(from));
+        }
+    }
+
+    /// Delivers the segments of `from` that are due, and sets an alarm for the rest.
+    pub(super) fn carry(&mut self, from: SocketId) {
+        while let Some(&(due, _)) = self.network.socket(from).sent.front() {
+            if due > self.now {
+                return self.threads.set_alarm(due, Alarm::Arrival(from));
+            }
+            if self.is_lost(from) {
+                let again = self.now + self.draw_micros(RESEND_MICROS);
+                return self.threads.set_alarm(again, Alarm::Arrival(from));
+            }
+            let socket = self.network.socket(from);
+            let ((_, segment), peer) = (socket.sent.pop_front().expect("it is there"), socket.peer);
+            match peer {
+                None => self.knock(from),
+                Some(peer) if self.random.random_bool(self.network.weather.breakage) => {
+                    self.fail(from, ECONNRESET);
+                    self.post(from, Segment::Reset);
+                    self.post(peer, Segment::Reset);
+                }
+                Some(peer) => self.deliver(peer, segment),
+            }
+        }
+    }
+
+    fn is_lost(&mut self, from: SocketId) -> bool {
+        let Socket { local, remote, .. } = *self.network.socket(from);
+        let (from, to) = (MachineId::at(local), MachineId::at(remote));
+        !self.machine(to).is_on
+            || self.network.weather.cuts.contains(&(from, to))
+            || self.random.random_bool(self.network.weather.loss)
+    }
+
+    /// A request to connect arrives.
+    fn knock(&mut self, caller: SocketId) {
+        let Socket { local: from, remote: to, .. } = *self.network.socket(caller);
+        let Some(&listener) = self.network.listeners.get(&to) else {
+            return self.fail(caller, ECONNREFUSED);
+        };
+        let process = self.network.socket(listener).process;
+        let callee = self.network.add(process, to);
+        let socket = self.network.socket(callee);
+        (socket.remote, socket.peer, socket.state) = (from, Some(caller), State::Open);
+        self.network.socket(caller).peer = Some(callee);
+        self.post(callee, Segment::Accept);
+        if let State::Listening(backlog) = &mut self.network.socket(listener).state {
+            backlog.push_back(callee);
+        }
+        self.stir(Source::Socket(listener));
+    }
+
+    fn deliver(&mut self, to: SocketId, segment: Segment) {
+        let socket = self.network.socket(to);
+        match (segment, &socket.state) {
+            (Segment::Reset, _) => return self.fail(to, ECONNRESET),
+            (_, State::Closed | State::Failed(_)) => return self.post(to, Segment::Reset),
+            (Segment::Connect | Segment::Accept, _) => socket.state = State::Open,
+            (Segment::Data(bytes), _) => socket.received.extend(bytes),
+            (Segment::Finish, _) => socket.state = State::Finished,
+        }
+        self.stir(Source::Socket(to));
+    }
+
+    fn fail(&mut self, id: SocketId, error: i32) {
+        let socket = self.network.socket(id);
+        socket.sent.retain(|(_, segment)| matches!(segment, Segment::Reset));
+        if !matches!(socket.state, State::Closed) {
+            socket.state = State::Failed(error);
+            self.stir(Source::Socket(id));
+        }
+    }
+}

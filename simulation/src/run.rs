@@ -1,0 +1,102 @@
+//! One seed, from an empty cluster to its verdict.
+//!
+//! ```text
+//!   start ─► fill the table ─► clients and faults ─► calm ─► everything works again, in time
+//! ```
+//!
+//! Each seed has only some kinds of fault, so that no kind is always there to hide another's effect.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::seq::IndexedRandom;
+use rand::{random_bool, random_range};
+use reqwest::Method;
+use serde_json::json;
+use tokio::task::{JoinSet, LocalSet};
+use tokio::time::timeout;
+
+use crate::clients::Shop;
+use crate::faults::{Fault, Storm};
+use crate::story::{self, fail, tell};
+use crate::{cluster, host};
+
+const MAX_FAULT_KINDS: usize = 6;
+const JOINERS: u8 = 2;
+const STORM: Duration = Duration::from_secs(14);
+/// How long a cluster may take to work, once nothing is wrong with it.
+const RECOVERY: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+struct Plan {
+    nodes: u8,
+    /// How long a node may be silent before its replicas are made again elsewhere.
+    replace_after_seconds: u64,
+    shards: u16,
+    faults: Vec<Fault>,
+    fault_gap: Duration,
+    /// The most that a client rests between two things.
+    rest: Duration,
+}
+
+/// Runs a seed in the present folder, with `only` some faults if any are named, and ends the process.
+pub fn run(seed: u64, only: Vec<Fault>) -> ! {
+    // Every file that was ever synced is held open.
+    let _ = rlimit::increase_nofile_limit(u64::MAX);
+    story::begin();
+    host::start(seed, move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let plan = Plan::draw(&only);
+        tell!("seed {seed}: {plan:?}");
+        LocalSet::new().block_on(&runtime.expect("it needs nothing real"), plan.carry_out());
+        story::pass()
+    })
+}
+
+impl Plan {
+    fn draw(only: &[Fault]) -> Plan {
+        let allowed = if only.is_empty() { Fault::value_variants() } else { only };
+        let kinds = random_range(1..=MAX_FAULT_KINDS);
+        Plan {
+            nodes: random_range(3..=4),
+            replace_after_seconds: if random_bool(0.3) { 1 } else { 300 },
+            shards: random_range(1..=4),
+            faults: allowed.sample(&mut rand::rng(), kinds).copied().collect(),
+            fault_gap: Duration::from_millis(random_range(600..3000)),
+            rest: Duration::from_millis(random_range(200..800)),
+        }
+    }
+
+    async fn carry_out(&self) {
+        let mut servers = cluster::servers(self.nodes, JOINERS);
+        let joiners = servers.split_off(servers.len() - usize::from(JOINERS));
+        let shop = Shop::new(&servers, self.shards, self.rest);
+        let storm = Storm::new(shop.clone(), servers, joiners);
+        storm.calm();
+        in_time("the table could not be made", shop.make_table()).await;
+        let settings = json!({"replace_after_seconds": self.replace_after_seconds});
+        shop.change_roster(Method::PUT, "/_placement", settings).await;
+        if random_bool(0.7) {
+            in_time("the index could not be built", shop.ensure_index()).await;
+        }
+
+        let mut clients = JoinSet::new();
+        Rc::clone(&shop).open(&mut clients);
+        let _ = timeout(STORM, storm.clone().rage(&self.faults, self.fault_gap)).await;
+        clients.shutdown().await;
+
+        tell!("the faults end");
+        storm.calm();
+        in_time("the index did not come back", shop.ensure_index()).await;
+        in_time("writes did not come back", shop.write_everywhere()).await;
+        in_time("searches did not come back", shop.search_everywhere()).await;
+        in_time("the cluster did not turn green", shop.turn_green()).await;
+    }
+}
+
+async fn in_time(otherwise: &str, work: impl Future<Output = ()>) {
+    if timeout(RECOVERY, work).await.is_err() {
+        fail(format!("recovery: with no fault for {RECOVERY:?}, {otherwise}"));
+    }
+}

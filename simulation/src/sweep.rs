@@ -1,0 +1,156 @@
+//! The command: it runs each seed in a process of its own, and reports on them all.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::ops::Range;
+use std::path::Path;
+use std::process::{Command, ExitCode};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use clap::Parser;
+use parking_lot::Mutex;
+use snapdex_planted::Bug;
+
+use crate::faults::Fault;
+use crate::story::{FAILED, PASSED};
+
+/// A seed takes about a second. One that takes this long has blocked behind the host's back.
+const HUNG_AFTER: Duration = Duration::from_secs(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Files in memory, so that nothing waits for a real disk.
+const SCRATCH: &str = "/dev/shm";
+
+/// Run whole clusters under faults, on a simulated operating system
+///
+/// One seed prints its story. A range prints the story of the first that fails.
+#[derive(Parser)]
+struct Arguments {
+    /// A seed, or a range such as 0..10000
+    #[arg(value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// Switch on a planted bug
+    #[arg(long, value_name = "NAME")]
+    plant: Option<Bug>,
+    /// Draw from these kinds of fault alone
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// Go on after a seed has failed
+    #[arg(long)]
+    keep_going: bool,
+    /// Run each seed twice, and fail it if its stories differ
+    #[arg(long)]
+    twice: bool,
+    /// Run this seed, in this process and folder
+    #[arg(long, hide = true)]
+    here: Option<u64>,
+}
+
+#[derive(Default)]
+struct Findings {
+    passed: u64,
+    counts: BTreeMap<String, u64>,
+    /// The story of each seed that failed.
+    failures: BTreeMap<u64, String>,
+}
+
+pub fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(seed) = arguments.here {
+        arguments.plant.inspect(|bug| bug.plant());
+        crate::run::run(seed, arguments.faults);
+    }
+    let (began, findings) = (Instant::now(), sweep(&arguments));
+    let mut report = String::new();
+    if let Some((_, story)) = findings.failures.first_key_value() {
+        report += story;
+    }
+    for (seed, story) in &findings.failures {
+        let verdict = story.lines().find_map(|line| line.split_once(FAILED)).unwrap_or_default().1;
+        report += &format!("seed {seed} failed: {verdict}\n");
+    }
+    print!("{report}");
+    findings.counts.iter().for_each(|(what, count)| eprintln!("{count:>10} {what}"));
+    let (passed, failed) = (findings.passed, findings.failures.len());
+    eprintln!("{passed} seeds passed and {failed} failed, in {:.0?}", began.elapsed());
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn sweep(arguments: &Arguments) -> Findings {
+    let (seeds, findings) = (Mutex::new(arguments.seeds.clone()), Mutex::<Findings>::default());
+    let next_seed = || {
+        let goes_on = arguments.keep_going || findings.lock().failures.is_empty();
+        seeds.lock().next().filter(|_| goes_on)
+    };
+    let work = || {
+        while let Some(seed) = next_seed() {
+            let run = || story_of(seed);
+            let story = if arguments.twice { replayed(run) } else { run() };
+            let story = story.unwrap_or_else(|error| format!("{FAILED}{error:#}\n"));
+            let Some(counts) = counts_in(&story) else {
+                findings.lock().failures.insert(seed, story);
+                continue;
+            };
+            if arguments.seeds.end - arguments.seeds.start == 1 {
+                print!("{story}");
+            }
+            let mut findings = findings.lock();
+            findings.passed += 1;
+            for (what, count) in counts {
+                *findings.counts.entry(what).or_default() += count;
+            }
+        }
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| (0..cores).for_each(|_| _ = scope.spawn(work)));
+    findings.into_inner()
+}
+
+fn replayed(run: impl Fn() -> Result<String>) -> Result<String> {
+    let (first, second) = (run()?, run()?);
+    match first.lines().zip(second.lines()).find(|(first, second)| first != second) {
+        Some((first, second)) => bail!("it does not replay: `{first}` became `{second}`"),
+        None => Ok(first),
+    }
+}
+
+fn story_of(seed: u64) -> Result<String> {
+    let scratch = tempfile::tempdir_in(SCRATCH).context("cannot make a scratch folder")?;
+    let path = scratch.path().join("story");
+    let output = File::create(&path)?;
+    let mut child = Command::new(std::env::current_exe()?)
+        .args(["--here", &seed.to_string()])
+        .args(std::env::args_os().skip(1))
+        .env_clear()
+        .current_dir(scratch.path())
+        .stdout(output.try_clone()?)
+        .stderr(output)
+        .spawn()?;
+    let began = Instant::now();
+    while child.try_wait()?.is_none() && began.elapsed() < HUNG_AFTER {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    let ending = match child.try_wait()? {
+        Some(status) => format!("it ended with {status}"),
+        None => child.kill().and(child.wait()).map(|_| "it hung".into())?,
+    };
+    with_verdict(&path, &ending)
+}
+
+fn with_verdict(story: &Path, ending: &str) -> Result<String> {
+    let story = String::from_utf8_lossy(&std::fs::read(story)?).into_owned();
+    let has_verdict = story.contains(FAILED) || story.contains(PASSED);
+    Ok(if has_verdict { story } else { format!("{story}{FAILED}{ending}\n") })
+}
+
+/// What a seed did, if it passed.
+fn counts_in(story: &str) -> Option<BTreeMap<String, u64>> {
+    serde_json::from_str(story.lines().last()?.split_once(PASSED)?.1).ok()
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>> {
+    match text.split_once("..") {
+        Some((from, to)) => Ok(from.parse()?..to.parse()?),
+        None => Ok(text.parse().map(|seed: u64| seed..seed.saturating_add(1))?),
+    }
+}

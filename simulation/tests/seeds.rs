@@ -1,0 +1,96 @@
+//! The part of the simulation that runs with every other test.
+
+#![cfg(all(target_os = "linux", target_env = "gnu", target_pointer_width = "64"))]
+
+use std::process::Command;
+
+use snapdex_planted::Bug;
+
+/// A planted bug must show within this many.
+const SEEDS_FOR_A_BUG: u64 = 200;
+/// How a verdict begins if an answer was wrong, and if the cluster never worked again.
+const WRONG: &str = "failed: promise";
+const STUCK: &str = "failed: recovery";
+
+struct Report {
+    has_passed: bool,
+    story: String,
+    summary: String,
+}
+
+fn simulate(arguments: &[&str]) -> Report {
+    let output = Command::new(env!("CARGO_BIN_EXE_simulate")).args(arguments).output().unwrap();
+    let [story, summary] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    Report { has_passed: output.status.success(), story, summary }
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    let Report { has_passed, story, summary } = simulate(&["0..40"]);
+    assert!(has_passed, "{story}{summary}");
+    for done in ["commits", "searches of own writes", "searches at old snapshots", "faults"] {
+        assert!(summary.contains(done), "there were no {done}:\n{summary}");
+    }
+}
+
+/// A story ends with a hash of every turn that a thread had and every byte that was sent.
+#[test]
+fn a_seed_replays_exactly() {
+    let [first, again, other] = ["1", "1", "2"].map(|seed| simulate(&[seed]).story);
+    assert!(first.contains("fingerprint") && first == again && first != other, "{first}\n{again}");
+    let Report { has_passed, story, .. } = simulate(&["40..50", "--twice"]);
+    assert!(has_passed, "{story}");
+}
+
+/// Some seed must fail as the bug would make it, fail so again, and pass without the bug. Naming the
+/// faults that bring it out only makes the test shorter.
+fn assert_caught(bug: Bug, faults: &str, symptoms: &[&str]) {
+    if !snapdex_planted::ARE_BUILT_IN {
+        return;
+    }
+    let planted = |seeds: &str| simulate(&[seeds, "--faults", faults, "--plant", &bug.to_string()]);
+    let telling = |seed: String| {
+        let story = planted(&seed).story;
+        let why = story.lines().last()?.strip_prefix(&format!("seed {seed} "))?;
+        symptoms.iter().any(|symptom| why.starts_with(symptom)).then(|| (seed, why.to_string()))
+    };
+    let caught = (0..SEEDS_FOR_A_BUG).map(|seed| seed.to_string()).find_map(telling);
+    let (seed, why) = &caught.expect("no seed caught it");
+    println!("{bug}: seed {seed} {why}");
+    assert!(planted(seed).story.contains(why));
+    assert!(
+        simulate(&[seed, "--faults", faults]).has_passed,
+        "seed {seed} fails without the bug too"
+    );
+}
+
+/// The changes die with the store's leader, so the shards wait for them for ever.
+#[test]
+fn acknowledging_before_a_majority_has_synced_is_caught() {
+    assert_caught(Bug::AcknowledgedEarly, "bad-network,kill", &[STUCK]);
+}
+
+#[test]
+fn skipping_fsync_is_caught() {
+    assert_caught(Bug::FsyncSkipped, "blackout", &[WRONG, STUCK]);
+}
+
+#[test]
+fn answering_without_the_proof_is_caught() {
+    assert_caught(Bug::ProofSkipped, "isolation", &[WRONG]);
+}
+
+#[test]
+fn voting_with_an_older_disk_is_caught() {
+    assert_caught(Bug::OlderDiskVotes, "lost-disk-and-more", &[WRONG, STUCK]);
+}
+
+#[test]
+fn a_stale_snapshot_from_a_deposed_leader_is_caught() {
+    assert_caught(Bug::DeposedLeaderGrants, "isolation", &[WRONG]);
+}
+
+#[test]
+fn leaving_out_a_failed_shard_is_caught() {
+    assert_caught(Bug::FailedShardLeftOut, "isolation", &[WRONG]);
+}
