@@ -17,7 +17,7 @@
 
 enum { SOUND, LOW, FULL, SYNC_FAILS };
 
-static struct machine { int64_t disk, clock_seconds; } untouched;
+static struct machine { int64_t disk, clock_seconds, free_mebibytes; } untouched;
 static volatile struct machine *machine = &untouched;
 
 __attribute__((constructor)) static void attach(int count, char **arguments) {
@@ -68,6 +68,7 @@ int statvfs(const char *path, struct statvfs *figures) {
     figures->f_frsize = 1 << 20;
     figures->f_blocks = 1000;
     figures->f_bavail = machine->disk == FULL ? 0 : machine->disk == LOW ? 40 : 900;
+    if (machine->free_mebibytes) figures->f_bavail = machine->free_mebibytes;
     return outcome;
 }
 

@@ -49,6 +49,11 @@ impl Machines {
         self.set(name, 0, disk as i64)
     }
 
+    /// Has its disk say that this much is free, of 1,000 MiB.
+    pub fn set_free(&self, name: &str, mebibytes: i64) -> Result<()> {
+        self.set(name, 16, mebibytes)
+    }
+
     /// Puts its wall clock this far ahead of the true time.
     pub fn set_clock(&self, name: &str, ahead_seconds: i64) -> Result<()> {
         self.set(name, 8, ahead_seconds)

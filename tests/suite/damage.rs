@@ -5,6 +5,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use snapdex_tests::{Cluster, wait_for};
 
 use crate::shop::{self, disk_of, expect_error, expect_prices, reprice, wait_for_disk};
@@ -139,6 +141,50 @@ fn a_running_process_writes_its_checkpoint_or_map_again_from_memory() -> Result<
     expect_prices(&cluster.http(0), 0)
 }
 
+#[test]
+fn a_leader_that_cannot_read_its_log_starts_again_without_it() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).start()?;
+    shop::create(&cluster, 0)?;
+    let leader = cluster.store_leader()?;
+    let stores = cluster.stores();
+    let laggard = &stores.iter().find(|store| store.name != leader).context("no follower")?.name;
+    cluster.kill(laggard)?;
+    // This is more than a leader keeps in memory, so the laggard's entries come from the files.
+    let (mut sql, note) = (cluster.sql()?, "x".repeat(100_000));
+    sql.run("CREATE TABLE notes (id bigint PRIMARY KEY, note text)")?;
+    sql.run(&format!("INSERT INTO notes SELECT n, '{note}' FROM generate_series(1, 200) n"))?;
+    reprice(&cluster, 1)?;
+    for path in files(&cluster.process(&leader)?.dir, "") {
+        if path.extension().is_some_and(|kind| kind == "raftlog" || kind == "rewrite") {
+            let flipped: Vec<_> = fs::read(&path)?.iter().skip(100).map(|byte| !byte).collect();
+            File::options().write(true).open(path)?.write_all_at(&flipped, 100)?;
+        }
+    }
+    cluster.restart(laggard)?;
+    let set_aside = cluster.process(&leader)?.dir.join("damaged");
+    wait_for("the log to be set aside", || Ok(set_aside.metadata()?))?;
+    cluster.wait_for_green()?;
+    expect_prices(&cluster.http(0), 1)
+}
+
+/// This is what a search gets for touching a page that has been cut from its segment.
+#[test]
+fn a_bus_error_starts_the_process_again_in_place() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    shop::create(&cluster, 0)?;
+    let pid = cluster.process("node-1")?.pid()?;
+    for lives in 2..=3 {
+        kill(Pid::from_raw(pid), Signal::SIGBUS)?;
+        wait_for("another start", || {
+            let log = fs::read_to_string(cluster.dir().join("logs/node-1.log"))?;
+            ensure!(log.matches("serves HTTP").count() == lives);
+            expect_prices(&cluster.http(0), 0)
+        })?;
+    }
+    assert_eq!(cluster.process("node-1")?.pid()?, pid);
+    Ok(())
+}
+
 /// The last commit is in the two damaged logs alone.
 #[test]
 fn a_majority_of_the_stores_never_give_up_their_logs() -> Result<()> {
@@ -146,11 +192,11 @@ fn a_majority_of_the_stores_never_give_up_their_logs() -> Result<()> {
     shop::create(&cluster, 0)?;
     cluster.kill("store-3")?;
     reprice(&cluster, 1)?;
-    let mut sound = Vec::new();
     for name in ["store-1", "store-2"] {
         let dir = &cluster.process(name)?.dir;
         wait_for("the log's reach to be noted", || Ok(fs::metadata(dir.join("log/log/reach"))?))?;
     }
+    let mut sound = Vec::new();
     for name in ["store-1", "store-2"] {
         cluster.kill(name)?;
         for path in files(&cluster.process(name)?.dir, ".raftlog") {

@@ -100,3 +100,35 @@ fn the_reserve_is_kept_for_searching_and_for_making_room() -> Result<()> {
     wait_for("a commit", || cluster.sql()?.run(upsert))?;
     cluster.wait_for_green()
 }
+
+/// The reserve is 50 MiB, of which a checkpoint may not touch the last 25.
+#[test]
+fn a_store_keeps_room_for_the_checkpoint_that_frees_its_space() -> Result<()> {
+    let machines = Machines::new()?;
+    let cluster = machines.host(Cluster::options().nodes(1).stores(1)).start()?;
+    let checkpoint = cluster.process("store-1")?.dir.join("checkpoint");
+    let wait_for_size = |mebibytes: std::ops::Range<u64>| {
+        wait_for("a checkpoint", || {
+            ensure!(cluster.command(&["cleanup"])?.status.success());
+            ensure!(mebibytes.contains(&(checkpoint.metadata()?.len() >> 20)));
+            Ok(())
+        })
+    };
+    let (mut sql, note) = (cluster.sql()?, "x".repeat(100_000));
+    sql.run("CREATE TABLE notes (id bigint PRIMARY KEY, note text)")?;
+    sql.run(&format!("INSERT INTO notes SELECT n, '{note}' FROM generate_series(1, 100) n"))?;
+    wait_for_size(9..11)?;
+    machines.set_free("store-1", 55)?;
+    wait_for_disk(&cluster, "store-1", "low")?;
+
+    machines.set_free("store-1", 25)?;
+    sql.run("DELETE FROM notes WHERE id > 50")?;
+    wait_for("an attempt that is given up", || {
+        ensure!(cluster.command(&["cleanup"])?.status.success());
+        ensure!(cluster.logs().contains("no room for a checkpoint"));
+        Ok(())
+    })?;
+    wait_for_disk(&cluster, "store-1", "low")?;
+    machines.set_free("store-1", 40)?;
+    wait_for_size(4..6)
+}

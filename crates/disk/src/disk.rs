@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
@@ -38,6 +39,8 @@ pub(crate) struct Shared {
     listener: Mutex<Option<OwnedFd>>,
     /// Its watchers are woken when the state changes, and not for the figures.
     pub report: watch::Sender<DiskReport>,
+    /// What the process wants kept free, beyond the usual reserve.
+    kept_bytes: AtomicU64,
     /// One file is scrubbed at a time.
     pub scrubbing: Mutex<()>,
 }
@@ -56,6 +59,7 @@ impl Disk {
             cluster: cluster.clone(),
             listener: Some(listener.as_fd().try_clone_to_owned()?).into(),
             report: watch::Sender::default(),
+            kept_bytes: AtomicU64::new(0),
             scrubbing: Mutex::default(),
         }));
         disk.measure();
@@ -115,9 +119,13 @@ impl Disk {
 
     /// How much a merge or a checkpoint may write.
     pub fn room_bytes(&self) -> u64 {
-        let DiskReport { state, free_bytes, reserve_bytes, .. } = *self.0.report.borrow();
-        let room_bytes = Space { free_bytes, reserve_bytes }.room_bytes();
-        if state == DiskState::Failed { 0 } else { room_bytes }
+        let space = Space::of(&self.0.dir).ok().filter(|_| self.state() != DiskState::Failed);
+        space.map_or(0, Space::room_bytes)
+    }
+
+    /// Adds to the reserve what the process must write before it can free anything.
+    pub fn keep_free(&self, bytes: u64) {
+        self.0.kept_bytes.store(bytes, Relaxed);
     }
 
     /// Adds the answer to those who ask how it is.
@@ -195,15 +203,17 @@ impl Disk {
                 return self.fail(format!("cannot use {}: {error}", self.0.dir.display()));
             }
         };
+        let kept_bytes = self.0.kept_bytes.load(Relaxed);
         self.0.report.send_if_modified(|report| {
-            (report.free_bytes, report.reserve_bytes) = (space.free_bytes, space.reserve_bytes);
+            report.free_bytes = space.free_bytes;
+            report.reserve_bytes = space.reserve_bytes + kept_bytes;
             (report.state, report.reason) = match report.state {
-                DiskState::Sound if space.is_low(false) => {
-                    let reason = format!("less than {} MiB is free", space.reserve_bytes >> 20);
+                DiskState::Sound if space.is_low(kept_bytes, false) => {
+                    let reason = format!("less than {} MiB is free", report.reserve_bytes >> 20);
                     tracing::error!("taking no more data until the disk has room: {reason}");
                     (DiskState::Low, Some(reason))
                 }
-                DiskState::Low if !space.is_low(true) => {
+                DiskState::Low if !space.is_low(kept_bytes, true) => {
                     tracing::info!("the disk has room again");
                     (DiskState::Sound, None)
                 }

@@ -28,8 +28,9 @@ impl Space {
     }
 
     /// A disk that `was_low` must gain a little more than it lost, lest it flicker.
-    pub fn is_low(self, was_low: bool) -> bool {
-        self.free_bytes < self.reserve_bytes + if was_low { self.reserve_bytes / 4 } else { 0 }
+    pub fn is_low(self, kept_bytes: u64, was_low: bool) -> bool {
+        let margin_bytes = if was_low { self.reserve_bytes / 4 } else { 0 };
+        self.free_bytes < self.reserve_bytes + kept_bytes + margin_bytes
     }
 
     /// What a merge or a checkpoint may take for a while. The rest of the reserve is the log's.

@@ -83,7 +83,7 @@ async fn serve(
     let options = Options { return_to_preferred: false, ..Options::default() };
     let consensus = disk.open_log(&network, options).await?;
     let (replica, applying) = Replica::join(folder.path(), disk, &consensus, cluster).await?;
-    let rationing = room::ration(disk.clone(), replica.clone(), network.clone());
+    let rationing = room::ration(member.id(), disk.clone(), replica.clone(), network.clone());
     let store = Arc::new(Store::new(member.id(), replica, network, allowance));
     let router = snapdex_link::routes(
         consensus.routes(directory.routes(Router::of(member.id()), None)),

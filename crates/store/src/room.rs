@@ -12,9 +12,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use snapdex_disk::Disk;
-use snapdex_protocol::Network;
 use snapdex_protocol::status::DiskState;
 use snapdex_protocol::upkeep::CheckDisk;
+use snapdex_protocol::{MemberId, Network};
 use tokio::time::sleep;
 
 use crate::replica::Replica;
@@ -23,14 +23,17 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Keeps the replica's part in step with the stores' disks, for ever.
-pub async fn ration(disk: Disk, replica: Replica, network: Network) {
-    let stores = network.cluster().stores.clone();
+pub async fn ration(me: MemberId, disk: Disk, replica: Replica, network: Network) {
+    let mut others = network.cluster().stores.clone();
+    let majority = others.len() / 2 + 1;
+    others.retain(|store| store.id() != me);
     loop {
-        let reports = network.survey(&stores, &CheckDisk, PATIENCE).await;
+        let mut reports = network.survey(&others, &CheckDisk, PATIENCE).await;
+        let own_state = reports.entry(me).or_insert(disk.report()).state;
         let count = |state| reports.values().filter(|report| report.state == state).count();
-        let majority_has_room = count(DiskState::Sound) > stores.len() / 2;
+        let majority_has_room = count(DiskState::Sound) >= majority;
         replica.is_cramped.store(!majority_has_room && count(DiskState::Low) > 0, Relaxed);
-        replica.group.abstain(match disk.state() {
+        replica.group.abstain(match own_state {
             DiskState::Sound => false,
             DiskState::Low => majority_has_room,
             DiskState::Failed | DiskState::Damaged => true,

@@ -43,6 +43,7 @@ impl Disk {
         }
         match catch_unwind(AssertUnwindSafe(work)) {
             Ok(Ok(())) => {}
+            Ok(Err(raft_engine::Error::Io(error))) => self.fail(verb, &error.to_string()),
             Ok(Err(error)) => self.fail(verb, &error.to_string()),
             Err(panic) => self.fail(verb, panic.downcast_ref::<String>().map_or("?", |why| why)),
         }

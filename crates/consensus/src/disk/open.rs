@@ -92,17 +92,19 @@ impl Disk {
     /// Notes the reach if it is not the one last `noted`. It fails if the newest file has been
     /// deleted, since writes to that would go on succeeding.
     pub(super) fn note_reach(&self, noted: &mut u64) -> io::Result<()> {
+        let _purging = self.purging.lock();
         let (dir, reach) = (Path::new(self.engine.path()), self.batches.load(SeqCst));
         if std::mem::replace(noted, reach) != reach {
             write_summed(&dir.join(REACH), &reach.to_le_bytes())?;
         }
-        let _purging = self.purging.lock();
         let (_, newest) = self.engine.file_span(LogQueue::Append);
         dir.join(format!("{newest:016}.raftlog")).metadata().map(drop)
     }
 
-    /// Has the next start read every entry. If this fails, the damage is met once more.
+    /// Has the next start read every entry, and take no flaw for the work of a crash. If this
+    /// fails, the damage is met once more.
     pub(super) fn doubt_entries(&self) {
+        let _ = self.note_reach(&mut 0);
         let _ = File::create(Path::new(self.engine.path()).join(DOUBTED));
     }
 

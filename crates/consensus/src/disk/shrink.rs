@@ -41,7 +41,7 @@ impl Disk {
         let (mut purges, mut noted) = (PURGES_TO_INSIST, 0);
         while stop.recv_timeout(PURGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
             (0..std::mem::replace(&mut purges, 1)).for_each(|_| self.purge());
-            self.attempt("find", || Ok(self.note_reach(&mut noted)?));
+            self.attempt("keep track of", || Ok(self.note_reach(&mut noted)?));
             snapdex_memory::release();
             let earlier = std::mem::replace(&mut writes, *self.writes.lock());
             quiet_periods = if writes == earlier { quiet_periods + 1 } else { 0 };

@@ -5,14 +5,19 @@
 //!
 //! At rest there is time to do better. Then one is written if it would free a fair share of the
 //! folder: by letting the log be cut, or by leaving out what has been removed since the last.
+//!
+//! Nothing can be freed without writing one first, so the disk keeps room for another of the same
+//! size. One that turns out not to fit is given up before the disk is full, and tried again later.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use snapdex_disk::Disk;
 
+use super::paced::PacedFile;
 use super::state::{Frozen, Thawed};
 
 const FILE: &str = "checkpoint";
@@ -25,17 +30,20 @@ const MIN_LOG_BYTES: u64 = 16 << 20;
 const WASTE_SHARE: u64 = 16;
 const MIN_WASTE_BYTES: u64 = 64 << 10;
 
-/// Flushing this often keeps the log's own fsyncs from queueing behind a gigabyte of ours.
-const SYNC_EVERY_BYTES: usize = 8 << 20;
+/// An attempt that ran out of room is followed by a pause this many times as long.
+const PAUSE_PER_ATTEMPT: u32 = 10;
+const MIN_PAUSE: Duration = Duration::from_secs(2);
 
 /// The durable checkpoint in a store's folder.
 pub struct Checkpoints {
     dir: PathBuf,
+    disk: Disk,
     log_index: u64,
     size_bytes: u64,
     logged_since_bytes: u64,
     /// About how many versions and records of the feed it holds.
     items: u64,
+    put_off_until: Option<Instant>,
 }
 
 /// A whole checkpoint file that is not yet the folder's.
@@ -44,11 +52,15 @@ pub struct Draft {
     log_index: u64,
 }
 
-struct PacedFile {
-    file: File,
-    unsynced_bytes: usize,
-    /// The file ends with this, for the scrubber.
-    sum: crc32fast::Hasher,
+/// How an attempt to write one ended.
+pub enum Written {
+    Whole(Draft),
+    /// The counts are those that the attempt replaced.
+    NoRoom {
+        logged_bytes: u64,
+        items: u64,
+        took: Duration,
+    },
 }
 
 impl Checkpoints {
@@ -62,10 +74,12 @@ impl Checkpoints {
     ) -> Result<(Checkpoints, Thawed)> {
         let mut checkpoints = Checkpoints {
             dir: dir.into(),
+            disk: disk.clone(),
             log_index: 0,
             size_bytes: 0,
             logged_since_bytes: 0,
             items: 0,
+            put_off_until: None,
         };
         let _ = fs::remove_file(dir.join(DRAFT));
         let found = checkpoints.path().try_exists()?.then(|| Draft::read(dir));
@@ -79,7 +93,9 @@ impl Checkpoints {
         let (current, thawed) = match found {
             Some(Ok(found)) => found,
             _ => {
-                let draft = checkpoints.writer(empty)()?;
+                let Written::Whole(draft) = checkpoints.writer(empty, 0)()? else {
+                    return Err(io::Error::from(nix::Error::ENOSPC).into());
+                };
                 checkpoints.adopt(draft)?;
                 Draft::read(dir)?
             }
@@ -105,7 +121,7 @@ impl Checkpoints {
         self.logged_since_bytes >= self.size_bytes.max(MIN_LOG_BYTES)
     }
 
-    /// Notes how many items the newest checkpoint holds, or will hold once it is written.
+    /// Notes how many items the newest checkpoint holds.
     pub fn count_items(&mut self, items: u64) {
         self.items = items;
     }
@@ -118,28 +134,51 @@ impl Checkpoints {
             >= MIN_WASTE_BYTES.max(self.size_bytes / WASTE_SHARE)
     }
 
-    /// About the most that a checkpoint of so many `items` would take.
-    pub fn next_bytes(&self, items: u64) -> u64 {
-        let most_bytes = self.size_bytes + self.logged_since_bytes;
-        (most_bytes / self.items.max(1) + 1).saturating_mul(items).min(most_bytes)
+    /// Whether the last attempt ran out of room too lately for another.
+    pub fn is_put_off(&self) -> bool {
+        self.put_off_until.is_some_and(|until| Instant::now() < until)
     }
 
-    /// The work of writing `frozen`, for another thread. Only one may run at a time.
-    pub fn writer(&mut self, frozen: Frozen) -> impl FnOnce() -> Result<Draft> + use<> {
-        self.logged_since_bytes = 0;
+    /// The work of writing `frozen`, of so many `items`, for another thread. One runs at a time.
+    pub fn writer(
+        &mut self,
+        frozen: Frozen,
+        items: u64,
+    ) -> impl FnOnce() -> Result<Written> + use<> {
+        let logged_bytes = std::mem::take(&mut self.logged_since_bytes);
+        let items = std::mem::replace(&mut self.items, items);
         let draft = Draft { path: self.dir.join(DRAFT), log_index: frozen.log_index() };
+        let (disk, expected_bytes) = (self.disk.clone(), self.size_bytes);
         move || {
+            let began = Instant::now();
             let write = || {
-                let (file, sum) = (File::create(&draft.path)?, Default::default());
-                let mut out = PacedFile { file, unsynced_bytes: 0, sum };
+                let mut out = PacedFile::new(File::create(&draft.path)?, disk, expected_bytes);
                 frozen.write(&mut out)?;
-                out.file.write_all(&out.sum.finalize().to_le_bytes())?;
-                out.file.sync_all()
+                out.finish()
             };
-            let written = write().inspect_err(|_| drop(fs::remove_file(&draft.path)));
-            written.with_context(|| format!("cannot write {}", draft.path.display()))?;
-            Ok(draft)
+            match write().inspect_err(|_| drop(fs::remove_file(&draft.path))) {
+                Ok(()) => Ok(Written::Whole(draft)),
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    Ok(Written::NoRoom { logged_bytes, items, took: began.elapsed() })
+                }
+                Err(error) => Err(error).context(format!("cannot write {}", draft.path.display())),
+            }
         }
+    }
+
+    /// Takes in what a writer did.
+    pub fn finish(&mut self, written: Written) -> Result<()> {
+        match written {
+            Written::Whole(draft) => return self.adopt(draft),
+            Written::NoRoom { logged_bytes, items, took } => {
+                tracing::warn!("there is no room for a checkpoint, so the log cannot be cut");
+                self.logged_since_bytes += logged_bytes;
+                self.items = items;
+                self.put_off_until = Some(Instant::now() + MIN_PAUSE + took * PAUSE_PER_ATTEMPT);
+                self.disk.keep_free(self.size_bytes);
+            }
+        }
+        Ok(())
     }
 
     /// Makes `draft` the checkpoint, unless a later one has come from a peer meanwhile.
@@ -156,6 +195,7 @@ impl Checkpoints {
         File::open(&self.dir)?.sync_all()?;
         std::thread::spawn(move || drop(old));
         (self.log_index, self.size_bytes) = (draft.log_index, file.metadata()?.len());
+        self.disk.keep_free(self.size_bytes);
         Ok(())
     }
 }
@@ -167,22 +207,5 @@ impl Draft {
         let read = || Thawed::read(&mut BufReader::new(File::open(&path)?));
         let thawed = read().with_context(|| format!("cannot read {}", path.display()))?;
         Ok((Draft { path, log_index: thawed.log_index() }, thawed))
-    }
-}
-
-impl Write for PacedFile {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.unsynced_bytes >= SYNC_EVERY_BYTES {
-            self.flush()?;
-        }
-        let written = self.file.write(bytes)?;
-        self.unsynced_bytes += written;
-        self.sum.update(&bytes[..written]);
-        Ok(written)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.unsynced_bytes = 0;
-        self.file.sync_data()
     }
 }

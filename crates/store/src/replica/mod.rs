@@ -5,6 +5,7 @@
 
 mod checkpoints;
 mod cleaner;
+mod paced;
 mod state;
 
 use std::path::Path;
@@ -21,7 +22,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
 
-use self::checkpoints::{Checkpoints, Draft};
+use self::checkpoints::{Checkpoints, Draft, Written};
 pub use self::cleaner::Cleaner;
 pub use self::state::{CleanupState, Operation, Pin, State};
 
@@ -50,7 +51,7 @@ struct Applier {
     replica: Replica,
     disk: Disk,
     checkpoints: Checkpoints,
-    writing: JoinSet<Result<Draft>>,
+    writing: JoinSet<Result<Written>>,
     /// Whoever asked for the checkpoint that is being written.
     asker: Option<oneshot::Sender<()>>,
     logged_lately_bytes: usize,
@@ -125,14 +126,15 @@ impl Applier {
                     found.iter().for_each(|damage| self.mend(damage));
                     scrubbing.set(disk.scrub(vec![path.clone()]));
                 }
-                Some(draft) = self.writing.join_next() => {
-                    self.adopt(draft??)?;
+                Some(written) = self.writing.join_next() => {
+                    self.checkpoints.finish(written??).context("cannot replace the checkpoint")?;
+                    self.replica.group.checkpointed(self.checkpoints.log_index());
                     self.asker = None;
                 }
                 Some(asker) = askers.recv(), if self.writing.is_empty() => {
                     if self.checkpoints.is_wasteful(self.replica.state.items()) {
-                        self.asker = Some(asker);
                         self.start_checkpoint();
+                        self.asker = (!self.writing.is_empty()).then_some(asker);
                     }
                 }
                 () = &mut period_end => {
@@ -173,11 +175,9 @@ impl Applier {
     }
 
     fn start_checkpoint(&mut self) {
-        let fits =
-            || self.checkpoints.next_bytes(self.replica.state.items()) < self.disk.room_bytes();
-        if self.writing.is_empty() && fits() {
-            self.checkpoints.count_items(self.replica.state.items());
-            self.writing.spawn_blocking(self.checkpoints.writer(self.replica.state.freeze()));
+        if self.writing.is_empty() && !self.checkpoints.is_put_off() {
+            let state = &self.replica.state;
+            self.writing.spawn_blocking(self.checkpoints.writer(state.freeze(), state.items()));
         }
     }
 
@@ -196,18 +196,13 @@ impl Applier {
             let read = Draft::read(&import.dir);
             let read = read.inspect_err(|error| tracing::warn!("a peer's checkpoint: {error:#}"));
             let Ok((draft, thawed)) = read else { return Ok(()) };
-            self.adopt(draft)?;
+            self.checkpoints.adopt(draft).context("cannot replace the checkpoint")?;
+            self.replica.group.checkpointed(self.checkpoints.log_index());
             self.replica.state.restore(thawed);
             self.checkpoints.count_items(self.replica.state.items());
             tracing::info!("installed a peer's checkpoint, up to entry {}", import.index);
         }
         import.done();
-        Ok(())
-    }
-
-    fn adopt(&mut self, draft: Draft) -> Result<()> {
-        self.checkpoints.adopt(draft).context("cannot replace the checkpoint")?;
-        self.replica.group.checkpointed(self.checkpoints.log_index());
         Ok(())
     }
 }
