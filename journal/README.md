@@ -26,6 +26,7 @@ in the history, at the commit that its page names.
 - [A roster that changes, and commands that do not](roster.md)
 - [Changing a group's members](changing-members.md)
 - [A database that comes back from a backup](restored-database.md)
+- [Disks that fill, fail and change files](disks.md)
 
 **Storage and search**
 
