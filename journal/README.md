@@ -45,3 +45,4 @@ in the history, at the commit that its page names.
 - [Separate hosts, and cutting their power](power-loss.md)
 - [The first time under load](first-benchmark.md)
 - [The baseline](baseline.md)
+- [Bugs that fault checks found](bugs-found.md)
