@@ -26,7 +26,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use snapdex_consensus::Options;
 use snapdex_disk::Disk;
 use snapdex_protocol::directory::Directory;
@@ -133,7 +133,7 @@ async fn serve(
     let (following_map, following_feed) = (directory.saved.subscribe(), node.clone());
     let keeping = node.clone();
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
-    parts.spawn(http::serve(node, http_listener).err_into());
+    parts.spawn(http::serve(node, http_listener).map(Ok));
     parts.spawn(async move { shards.follow(following_map, replicas.handle()).await });
     parts.spawn(async move {
         let Node { shards, coordinator, metrics, .. } = &*following_feed;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::RequestExt;
 use axum::body::Body;
 use axum::extract::{FromRequest, Query, RawPathParams, Request};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use serde_json::json;
@@ -35,9 +35,15 @@ impl<S: Send + Sync> FromRequest<S> for Call {
     type Rejection = Failure;
 
     async fn from_request(mut request: Request, _: &S) -> Result<Self, Failure> {
-        let invalid = |reason: String| ErrorKind::Invalid.because(reason);
         let path = request.extract_parts::<RawPathParams>().await;
         let index = path.map_err(|e| invalid(e.body_text()))?.iter().next().map(|(_, v)| v.into());
+        Call::read(index, request).await
+    }
+}
+
+impl Call {
+    /// Reads a request whose path names `index`.
+    pub async fn read(index: Option<String>, request: Request) -> Result<Self, Failure> {
         let Query(parameters) =
             Query::try_from_uri(request.uri()).map_err(|e| invalid(e.body_text()))?;
         let body = read(request.into_body()).await?;
@@ -47,30 +53,7 @@ impl<S: Send + Sync> FromRequest<S> for Call {
         call.pretty = call.take("pretty").is_some_and(|value| value != "false");
         Ok(call)
     }
-}
 
-/// A body that is too large is still read to its end, within reason. Most clients send all of it
-/// before they listen, and would otherwise see a broken connection in place of the refusal.
-async fn read(body: Body) -> Result<Vec<u8>> {
-    let (mut chunks, mut kept, mut size_bytes) = (body.into_data_stream(), Vec::new(), 0);
-    while size_bytes <= MAX_DISCARDED_BYTES
-        && let Some(chunk) = chunks.next().await
-    {
-        let chunk = chunk
-            .map_err(|error| ErrorKind::Invalid.because(format!("the body is broken: {error}")))?;
-        size_bytes += chunk.len();
-        if size_bytes <= MAX_BODY_BYTES {
-            kept.extend_from_slice(&chunk);
-        }
-    }
-    if size_bytes > MAX_BODY_BYTES {
-        let reason = format!("the body is over the limit of {MAX_BODY_BYTES} bytes");
-        return Err(ErrorKind::Invalid.because(reason));
-    }
-    Ok(kept)
-}
-
-impl Call {
     /// Takes a parameter of the URL.
     pub fn take(&mut self, name: &str) -> Option<String> {
         self.parameters.extract_if(.., |(key, _)| key == name).last().map(|(_, value)| value)
@@ -103,6 +86,31 @@ impl Call {
     }
 }
 
+/// A body that is too large is still read to its end, within reason. Most clients send all of it
+/// before they listen, and would otherwise see a broken connection in place of the refusal.
+async fn read(body: Body) -> Result<Vec<u8>> {
+    let (mut chunks, mut kept, mut size_bytes) = (body.into_data_stream(), Vec::new(), 0);
+    while size_bytes <= MAX_DISCARDED_BYTES
+        && let Some(chunk) = chunks.next().await
+    {
+        let chunk = chunk
+            .map_err(|error| ErrorKind::Invalid.because(format!("the body is broken: {error}")))?;
+        size_bytes += chunk.len();
+        if size_bytes <= MAX_BODY_BYTES {
+            kept.extend_from_slice(&chunk);
+        }
+    }
+    if size_bytes > MAX_BODY_BYTES {
+        let reason = format!("the body is over the limit of {MAX_BODY_BYTES} bytes");
+        return Err(ErrorKind::Invalid.because(reason));
+    }
+    Ok(kept)
+}
+
+fn invalid(reason: String) -> Error {
+    ErrorKind::Invalid.because(reason)
+}
+
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         Failure(error)
@@ -130,7 +138,11 @@ pub fn error_json(kind: &str, reason: &str, status: u16) -> String {
 }
 
 pub fn json(status: StatusCode, body: String) -> Response {
-    (status, [(header::CONTENT_TYPE, "application/json; charset=UTF-8")], body).into_response()
+    let mut response = Response::new(Body::from(body));
+    *response.status_mut() = status;
+    let json = const { HeaderValue::from_static("application/json; charset=UTF-8") };
+    response.headers_mut().insert(header::CONTENT_TYPE, json);
+    response
 }
 
 /// The `_shards` of a response. An answer comes from all of them, or there is none.

@@ -2,6 +2,7 @@
 
 mod call;
 mod cluster;
+mod connections;
 mod nodes;
 mod pins;
 mod search;
@@ -14,14 +15,13 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::{Html, Response};
 use axum::routing::{delete, get, head, post, put};
-use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
 use tower_http::decompression::RequestDecompressionLayer;
 
 use crate::node::Node;
 
-/// Serves HTTP until the listener fails.
-pub async fn serve(node: Arc<Node>, listener: TcpListener) -> std::io::Result<()> {
+/// Serves HTTP for ever.
+pub async fn serve(node: Arc<Node>, listener: TcpListener) {
     let router = Router::new()
         .route("/_search", get(search::search).post(search::search))
         .route("/{index}/_search", get(search::search).post(search::search))
@@ -49,8 +49,8 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> std::io::Result<()
             no_handler(StatusCode::METHOD_NOT_ALLOWED, request)
         })
         .layer(RequestDecompressionLayer::new())
-        .with_state(node);
-    axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), router).await
+        .with_state(node.clone());
+    connections::accept(node, router, listener).await;
 }
 
 fn no_handler(status: StatusCode, request: Request) -> Response {

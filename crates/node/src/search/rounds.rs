@@ -5,13 +5,14 @@
 //! to a node that holds all the same shards, so the other shares' work stands, and whichever of the
 //! two loses is called off. If no node holds them all, the search starts again with a new cover.
 
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use snapdex_mvcc::{ShardId, Snapshot};
 use snapdex_protocol::map::Layout;
@@ -143,14 +144,14 @@ impl Search<'_> {
     ) -> Result<T, Setback> {
         let give = |errand: &Arc<Errand>| {
             let (errand, outcome) = (errand.clone(), carry_out(errand.clone()));
-            async move { (errand, outcome.await) }
+            Box::pin(async move { (errand, outcome.await) })
         };
         let mut latest = Errand::new(*node);
-        let (mut asked, mut errands) = (vec![*node], FuturesUnordered::from_iter([give(&latest)]));
+        let (mut asked, mut errands) = (vec![*node], vec![give(&latest)]);
         loop {
             let stand_in = tokio::select! {
                 biased;
-                Some((errand, outcome)) = errands.next() => match outcome {
+                (errand, outcome) = first_to_end(&mut errands) => match outcome {
                     Ok(result) => {
                         self.crew.outlook.note_finished(errand.given.elapsed());
                         *node = errand.node;
@@ -300,6 +301,20 @@ impl Search<'_> {
         let age = self.question.deadline.age();
         Order { generation, shards: shards.into(), snapshot, age, is_first_round }
     }
+}
+
+/// Takes a future that has ended out of a few.
+async fn first_to_end<F: Future>(futures: &mut Vec<Pin<Box<F>>>) -> F::Output {
+    poll_fn(|context| {
+        for at in 0..futures.len() {
+            if let Poll::Ready(output) = futures[at].as_mut().poll(context) {
+                futures.swap_remove(at);
+                return Poll::Ready(output);
+            }
+        }
+        Poll::Pending
+    })
+    .await
 }
 
 impl Setback {
