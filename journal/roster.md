@@ -47,5 +47,6 @@ needs to be deterministic nowhere. The price is the size of an entry, three or f
 ## What the checks found
 
 `tests/suite/nodes/shuffle.rs` drains and restores six nodes at random, and in the middle of the moves kills,
-pauses, empties, rolls back or removes one. Every commit must succeed, and every search be answered exactly. Four
-seeds of 35 rounds each found nothing.
+pauses, empties, rolls back or removes one. Every commit must succeed, and every search be answered exactly. Its
+second test kills every process at once in mid-move, and empties or rolls back one. 165 rounds of the first and
+100 of the second found nothing. Neither cuts the network.

@@ -7,23 +7,27 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use anyhow::{Result, ensure};
-use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
+use serde_json::Value;
+use snapdex_tests::random::Random;
 use snapdex_tests::{Cluster, wait_for};
 
+use self::Fault::{EmptyDisk, OlderDisk, Pause, Remove, Restart, StayAway};
 use super::bank::{self, SHARDS, under_traffic};
 use super::{each, held, map_leader, node, operate, settled, status_without};
 
 const NODES: usize = 6;
+/// So that a node can be replaced while the most are drained.
+const FEWEST_SERVING: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Restart,
     EmptyDisk,
+    /// It gets back the folder that it had when it was last struck.
     OlderDisk,
+    /// It is paused until it has been replaced.
     Pause,
-    /// It is killed, and started again once it has been given up.
+    /// It is killed, and started again once it has been replaced.
     StayAway,
     /// It is killed and removed, and then joins again with the folder that it had.
     Remove,
@@ -31,46 +35,72 @@ enum Fault {
 
 #[test]
 fn changes_and_faults_in_any_order_cost_no_commit_and_no_search() -> Result<()> {
+    let (cluster, mut random, rounds) = start()?;
+    under_traffic(&cluster, || {
+        (0..rounds).try_for_each(|_| {
+            let victim = change_something(&cluster, &mut random)?;
+            let fault = random.pick(&[Restart, EmptyDisk, OlderDisk, Pause, StayAway, Remove]);
+            if let Pause = fault {
+                cluster.pause(&victim)?;
+                return wait_until_replaced(&cluster, &victim).and(cluster.resume(&victim));
+            }
+            cluster.kill(&victim)?;
+            while_dead(&cluster, &victim, fault)?;
+            cluster.restart(&victim)
+        })
+    })?;
+    finish(&cluster)
+}
+
+#[test]
+fn all_may_restart_at_once_in_the_middle_of_a_move_and_one_lose_its_disk() -> Result<()> {
+    let (cluster, mut random, rounds) = start()?;
+    for _ in 0..rounds {
+        let mut victim = String::new();
+        under_traffic(&cluster, || change_something(&cluster, &mut random).map(|v| victim = v))?;
+        cluster.kill_all()?;
+        while_dead(&cluster, &victim, random.pick(&[Restart, EmptyDisk, OlderDisk, OlderDisk]))?;
+        cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
+        at_rest(&cluster)?;
+    }
+    finish(&cluster)
+}
+
+fn start() -> Result<(Cluster, Random, u64)> {
     let number = |name, usual| env::var(name).map_or(Ok(usual), |text| text.parse::<u64>());
-    let mut random = StdRng::seed_from_u64(number("SNAPDEX_SEED", 1)?);
     let mut cluster = Cluster::options().stores(1).start()?;
     for _ in 3..NODES {
         cluster.spare_node(None).and_then(|spare| cluster.restart(&spare))?;
     }
     bank::open(&cluster)?;
     operate(&cluster, &["settings", "--replace-after", "2s", "--copy-rate", "2MiB"])?;
-    let names: Vec<_> = cluster.nodes().iter().map(|node| node.name.as_str()).collect();
-    let rounds = number("SNAPDEX_ROUNDS", 5)?;
-    under_traffic(&cluster, || {
-        for round in 0..rounds {
-            let status = at_rest(&cluster)?;
-            let name = *names.choose(&mut random).expect("there are nodes");
-            let serving = each(&status["nodes"]).filter(|node| node["state"] == "serving");
-            let (first, drains) = match each(&status["nodes"]).find(|n| n["state"] != "serving") {
-                Some(drained) if serving.count() == 4 => (drained["name"].as_str(), false),
-                _ => (None, node(&status, name)["state"] == "serving"),
-            };
-            let changed = first.unwrap_or(name);
-            operate(&cluster, &["drain", changed, if drains { "--no-wait" } else { "--undo" }])?;
+    Ok((cluster, Random::new(number("SNAPDEX_SEED", 1)?), number("SNAPDEX_ROUNDS", 4)?))
+}
 
-            let (leader, other) = (map_leader(&status)?, names.choose(&mut random).copied());
-            let victim = [changed, &leader, other.unwrap_or(name)][random.random_range(0..3)];
-            use Fault::*;
-            let fault = [Restart, EmptyDisk, OlderDisk, Pause, StayAway, Remove];
-            let fault = fault[random.random_range(0..fault.len())];
-            println!("round {round}: {changed} drains: {drains}; {victim}: {fault:?}");
-            // This is not a wait for anything: it picks the moment at which the fault falls.
-            thread::sleep(Duration::from_millis(random.random_range(0..1500)));
-            inflict(&cluster, victim, fault)?;
-        }
-        let held = held(&at_rest(&cluster)?, "bank");
-        ensure!(held.iter().sum::<usize>() as u64 == 3 * SHARDS, "{held:?}");
-        Ok(())
-    })?;
+fn finish(cluster: &Cluster) -> Result<()> {
+    let held = held(&at_rest(cluster)?, "bank");
+    ensure!(held.iter().sum::<usize>() as u64 == 3 * SHARDS, "{held:?}");
     cluster.verify("bank")
 }
 
-fn at_rest(cluster: &Cluster) -> Result<serde_json::Value> {
+/// Drains a node or undoes that, lets the moves get some way, and names a node to strike.
+fn change_something(cluster: &Cluster, random: &mut Random) -> Result<String> {
+    let status = at_rest(cluster)?;
+    let name = |node: &Value| node["name"].as_str().unwrap_or_default().to_string();
+    let all: Vec<_> = each(&status["nodes"]).map(name).collect();
+    let is_serving = |name: &String| node(&status, name)["state"] == "serving";
+    let drained: Vec<_> = all.iter().filter(|name| !is_serving(name)).cloned().collect();
+    let changed = random.pick(if NODES - drained.len() > FEWEST_SERVING { &all } else { &drained });
+    let flag = if is_serving(&changed) { "--no-wait" } else { "--undo" };
+    println!("drain {changed} {flag}");
+    operate(cluster, &["drain", &changed, flag])?;
+    // This is not a wait for anything: it picks the moment at which the fault falls.
+    thread::sleep(Duration::from_millis(random.below(1500) as u64));
+    let anybody = random.pick(&all);
+    Ok(random.pick(&[changed, map_leader(&status)?, anybody]))
+}
+
+fn at_rest(cluster: &Cluster) -> Result<Value> {
     wait_for("every node to be back", || {
         let status = settled(cluster, NODES)?;
         ensure!(each(&status["nodes"]).all(|node| node["up"] == true && node["state"] != "away"));
@@ -78,29 +108,23 @@ fn at_rest(cluster: &Cluster) -> Result<serde_json::Value> {
     })
 }
 
-/// Strikes a node, and brings it back. The older disk is the one that it had when last struck.
-fn inflict(cluster: &Cluster, name: &str, fault: Fault) -> Result<()> {
+fn while_dead(cluster: &Cluster, name: &str, fault: Fault) -> Result<()> {
+    println!("{name}: {fault:?}");
     let (dir, old) = (&cluster.process(name)?.dir, cluster.dir().join(format!("old-{name}")));
-    if let Fault::Pause = fault {
-        cluster.pause(name)?;
-        wait_until_replaced(cluster, name)?;
-        return cluster.resume(name);
-    }
-    cluster.kill(name)?;
     match fault {
-        Fault::EmptyDisk => cluster.wipe(name)?,
-        Fault::OlderDisk if old.exists() => {
+        EmptyDisk => cluster.wipe(name)?,
+        OlderDisk if old.exists() => {
             cluster.wipe(name)?;
             fs::rename(&old, dir)?;
         }
-        Fault::StayAway => wait_until_replaced(cluster, name)?,
-        Fault::Remove => drop(operate(cluster, &["remove", name])?),
-        Fault::Restart | Fault::OlderDisk | Fault::Pause => {}
+        StayAway => wait_until_replaced(cluster, name)?,
+        Remove => drop(operate(cluster, &["remove", name])?),
+        Restart | OlderDisk | Pause => {}
     }
     if dir.exists() && !old.exists() {
         ensure!(Command::new("cp").arg("-a").args([dir, &old]).status()?.success());
     }
-    cluster.restart(name)
+    Ok(())
 }
 
 fn wait_until_replaced(cluster: &Cluster, name: &str) -> Result<()> {
