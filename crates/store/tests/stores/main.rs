@@ -24,8 +24,8 @@ const INDEX: &str = r#"SELECT snapdex.create_index('t', '{
     "settings": {"number_of_shards": 3, "routing_column": "n"},
     "mappings": {"properties": {"n": {"type": "long"}}}}')"#;
 
-/// Something that runs until it is dropped.
-struct Process(Option<Runtime>);
+/// Something that runs in a folder until it is dropped.
+struct Process(Option<Runtime>, PathBuf);
 
 struct Rig {
     stores: [Option<Process>; STORES],
@@ -38,10 +38,13 @@ struct Rig {
 struct Session(Client);
 
 impl Process {
-    fn start(run: impl Future<Output = anyhow::Result<()>> + Send + 'static) -> Process {
+    fn start(
+        dir: PathBuf,
+        run: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+    ) -> Process {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         runtime.spawn(async { eprintln!("a process has ended: {:?}", run.await) });
-        Process(Some(runtime))
+        Process(Some(runtime), dir)
     }
 }
 
@@ -49,6 +52,8 @@ impl Drop for Process {
     fn drop(&mut self) {
         let runtime = self.0.take();
         let _ = std::thread::spawn(|| drop(runtime)).join();
+        // Its own threads outlive the runtime for a moment, as those of a real process would not.
+        let _ = std::fs::File::open(self.1.join("log/log/LOCK")).and_then(|lock| lock.lock());
     }
 }
 
@@ -82,15 +87,18 @@ impl Rig {
         let stores = (0..STORES).map(|at| member(format!("store-{at}"))).collect();
         let cluster = Cluster { name: "test".into(), nodes: vec![member("node".into())], stores };
         let dir = TempDir::new().unwrap();
-        let _node = Process::start(snapdex_node::run(snapdex_node::Config {
-            join: Vec::new(),
-            zone: None,
-            cluster: cluster.clone(),
-            name: "node".into(),
-            dir: dir.path().join("node"),
-            http: address(),
-            listen: None,
-        }));
+        let _node = Process::start(
+            dir.path().join("node"),
+            snapdex_node::run(snapdex_node::Config {
+                join: Vec::new(),
+                zone: None,
+                cluster: cluster.clone(),
+                name: "node".into(),
+                dir: dir.path().join("node"),
+                http: address(),
+                listen: None,
+            }),
+        );
         let sql = [(); STORES].map(|()| address());
         let mut rig = Rig { stores: Default::default(), _node, cluster, sql, dir };
         (0..STORES).for_each(|at| rig.start_store(at));
@@ -111,14 +119,17 @@ impl Rig {
     }
 
     fn start_store(&mut self, at: usize) {
-        self.stores[at] = Some(Process::start(snapdex_store::run(snapdex_store::Config {
-            cluster: self.cluster.clone(),
-            name: self.cluster.stores[at].name.clone(),
-            dir: self.store_dir(at),
-            sql: self.sql[at].clone(),
-            max_changes_bytes: None,
-            listen: None,
-        })));
+        self.stores[at] = Some(Process::start(
+            self.store_dir(at),
+            snapdex_store::run(snapdex_store::Config {
+                cluster: self.cluster.clone(),
+                name: self.cluster.stores[at].name.clone(),
+                dir: self.store_dir(at),
+                sql: self.sql[at].clone(),
+                max_changes_bytes: None,
+                listen: None,
+            }),
+        ));
     }
 
     async fn connect_to(&self, at: usize) -> Result<Session, tokio_postgres::Error> {
