@@ -168,7 +168,7 @@ async fn play(script: &dyn Script, run: Run, report: &mut Report) -> Result<()> 
     // Scans take the database's memory and cores, so they come after everything is measured.
     report.add(run.footprint().await?);
     run.traffic.compare_at_rest().await?;
-    report.add(run.traffic.evidence().judge(run.traffic.system(), run.hold).await?);
+    report.add(run.traffic.evidence().judge(run.traffic.system(), run.hold / 2).await?);
     Ok(())
 }
 

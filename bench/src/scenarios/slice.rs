@@ -10,8 +10,6 @@
 //! The sellers of the mix search a few times a minute, which is too seldom for a p99. So some
 //! hundreds more edit and search, on top of shoppers who leave room for their edits.
 
-use std::ops::RangeInclusive;
-
 use anyhow::Result;
 use async_trait::async_trait;
 use clap::ValueEnum;
@@ -30,8 +28,8 @@ pub const WRITES_PER_SECOND: f64 = 1_875.0;
 const FIRST_SHARE: f64 = 0.8;
 /// Steps at these shares of it serve only to plot latency against load.
 const LIGHT_SHARES: [f64; 2] = [0.2, 0.5];
-const STEPS_OF_WARMING: RangeInclusive<u32> = 4..=12;
-const STILL_RISING: f64 = 1.02;
+/// A peer's ways are tried at this share of its rate flat out, which is near where it peaks.
+const SHARE_FOR_WAYS: f64 = 0.6;
 const HOLDS_A_PEAK: u32 = 2;
 /// Shoppers go on at this share of their peak while sellers are measured.
 const SHARE_BESIDE_SELLERS: f64 = 0.8;
@@ -67,7 +65,8 @@ impl Script for Slice {
         report.add(json!({"after_build": run.sizes().await?}));
         let is_quiet_first = run.parts.contains(&Part::Quiet);
         if system.is_peer() {
-            warm_up(run, if is_quiet_first { 0.0 } else { WRITES_PER_SECOND }).await?;
+            let writes = if is_quiet_first { 0.0 } else { WRITES_PER_SECOND };
+            report.add(warm_up_peer(run, writes).await?);
         }
 
         if is_quiet_first {
@@ -89,18 +88,29 @@ impl Script for Slice {
     }
 }
 
-/// Searches flat out until the rate has stopped rising, since a JVM is slow to compile its searches.
-async fn warm_up(run: &Run, writes: f64) -> Result<()> {
-    run.traffic.begin_part("warm_up");
-    let mut best = 0.0;
-    for number in 1..=*STEPS_OF_WARMING.end() {
-        let step = run.traffic.step(Rates::flat_out(writes), run.hold / 6, Goal::None).await?;
-        if STEPS_OF_WARMING.contains(&number) && step.searches_per_second() < best * STILL_RISING {
-            break;
-        }
-        best = step.searches_per_second().max(best);
+/// Searches flat out in each of a peer's ways, since a JVM is slow to compile its searches. Then
+/// tries each at one rate, and keeps the way with the lowest p99.
+async fn warm_up_peer(run: &Run, writes: f64) -> Result<Value> {
+    let (traffic, ways) = (&run.traffic, run.traffic.system().ways());
+    let step = async |place, rates| {
+        traffic.system().use_way(place).await?;
+        traffic.step(rates, run.hold / 6, Goal::None).await
+    };
+    traffic.begin_part("warm_up");
+    let mut most: f64 = 0.0;
+    // The cheapest way comes last, when the rate is nearest to what it will be.
+    for place in (0..ways.len()).rev() {
+        most = most.max(step(place, Rates::flat_out(writes)).await?.searches_per_second());
     }
-    Ok(())
+    let (rates, mut p99s) = (Rates { searches: most * SHARE_FOR_WAYS, writes }, Vec::new());
+    for place in 0..ways.len() {
+        p99s.push(step(place, rates).await?.search_millis.percentile(99));
+    }
+    let best = (0..ways.len()).min_by(|&a, &b| p99s[a].total_cmp(&p99s[b])).unwrap_or(0);
+    traffic.system().use_way(best).await?;
+    Ok(
+        json!({"way": ways[best], "p99_ms_by_way": ways.iter().zip(p99s).map(|(&way, p99)| (way, p99)).collect::<Value>()}),
+    )
 }
 
 /// Reports a peak under the name `part`, and returns its rates.

@@ -105,6 +105,17 @@ pub trait System: Send + Sync {
         false
     }
 
+    /// The ways of searching that an expert would choose among by trying them. It begins with the
+    /// first, which takes the least CPU.
+    fn ways(&self) -> Vec<&'static str> {
+        vec!["as_set_up"]
+    }
+
+    /// Has later searches go the way at this place in [`Self::ways`].
+    async fn use_way(&self, _place: usize) -> Result<()> {
+        Ok(())
+    }
+
     /// Waits until searches see every commit so far.
     async fn catch_up(&self) -> Result<()> {
         Ok(())

@@ -31,9 +31,6 @@ const BACKLOG_SECONDS: f64 = 5.0;
 /// string of steps and drag the rate down with them.
 const LEAST_SHARE: u32 = 6;
 
-/// A step is also given up when its slow requests are this many times what it could have had so far.
-const HOPELESS: f64 = 2.0;
-
 /// Flat out, this many shoppers each search again as soon as they are answered.
 const CROWD: usize = 192;
 
@@ -286,9 +283,11 @@ impl Progress {
             return;
         }
         let elapsed = self.began.elapsed();
-        let allowed = self.most_slow * self.length.min(elapsed.mul_f64(HOPELESS)).as_secs_f64();
+        // A step that is this far ahead of its share of slow requests would hardly ever pass.
+        let least_length = self.length / LEAST_SHARE;
+        let allowed = self.most_slow * self.length.min(elapsed + least_length).as_secs_f64();
         let is_lost = tally.failures > 0 || tally.slow as f64 > allowed;
-        if is_lost && elapsed > self.length / LEAST_SHARE {
+        if is_lost && elapsed > least_length {
             self.given_up.cancel();
         }
     }

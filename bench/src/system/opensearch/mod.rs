@@ -13,7 +13,7 @@ mod nodes;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
@@ -32,6 +32,23 @@ use crate::options::Options;
 
 const EXACT_TOTAL: &str = r#""track_total_hits":true,"#;
 
+/// A way of running a search.
+struct Way {
+    name: &'static str,
+    /// Whether a search with facets is split among threads. That costs CPU, and shortens the slowest.
+    concurrency: &'static str,
+    /// Whether the node that is asked answers, or passes the search to the one that seems least busy.
+    routing: &'static str,
+}
+
+const LOCAL: &str = "&preference=_local";
+const WAYS: [Way; 4] = [
+    Way { name: "one_thread_local", concurrency: "none", routing: LOCAL },
+    Way { name: "one_thread_adaptive", concurrency: "none", routing: "" },
+    Way { name: "concurrent_local", concurrency: "auto", routing: LOCAL },
+    Way { name: "concurrent_adaptive", concurrency: "auto", routing: "" },
+];
+
 pub struct OpenSearch {
     host: Host,
     pids: Vec<u32>,
@@ -41,6 +58,7 @@ pub struct OpenSearch {
     index: &'static str,
     indexing: Indexing,
     uses_result_cache: AtomicBool,
+    way: AtomicUsize,
 }
 
 impl OpenSearch {
@@ -59,6 +77,7 @@ impl OpenSearch {
             index: options.scenario.table_name(),
             indexing: Indexing::new(options, shape),
             uses_result_cache: AtomicBool::new(!options.no_result_cache),
+            way: AtomicUsize::new(0),
         })
     }
 
@@ -104,6 +123,7 @@ impl System for OpenSearch {
     async fn open(&self) -> Result<()> {
         self.wait_until_ready().await?;
         self.wait_for_green().await?;
+        self.use_way(0).await?;
         match &self.database {
             Some(database) => feeder::start(database, self.http.clone()).await,
             None => Ok(()),
@@ -118,9 +138,10 @@ impl System for OpenSearch {
         // Unless it is asked to, OpenSearch caches no search that has hits.
         let caches = self.uses_result_cache.load(Ordering::Relaxed);
         let options = format!("request_cache={caches}&allow_partial_search_results=false");
+        let routing = WAYS[self.way.load(Ordering::Relaxed)].routing;
         let path = match pin {
             Some(_) => format!("/_search?{options}"),
-            None => format!("/{}/_search?{options}&preference=_local", self.index),
+            None => format!("/{}/_search?{options}{routing}", self.index),
         };
         self.http.post(&path, Pin::put(pin, &body.replacen(EXACT_TOTAL, "", 1))).await
     }
@@ -142,6 +163,16 @@ impl System for OpenSearch {
         true
     }
 
+    fn ways(&self) -> Vec<&'static str> {
+        WAYS.map(|way| way.name).into()
+    }
+
+    async fn use_way(&self, place: usize) -> Result<()> {
+        self.way.store(place, Ordering::Relaxed);
+        let mode = json!({"index.search.concurrent_segment_search.mode": WAYS[place].concurrency});
+        self.ask_index(Method::PUT, "/_settings", mode).await.map(drop)
+    }
+
     async fn catch_up(&self) -> Result<()> {
         let session = &self.session().await?;
         let is_fed = || async move {
@@ -150,7 +181,7 @@ impl System for OpenSearch {
             Ok(())
         };
         self.host.wait_for(is_fed).await?;
-        self.ask_index(Method::POST, "/_refresh", json!(null)).await.map(drop)
+        self.ask_index(Method::POST, "/_refresh", Value::Null).await.map(drop)
     }
 
     async fn counters(&self) -> Result<Counters> {

@@ -1,8 +1,7 @@
 //! Starting OpenSearch's nodes, with the JVM's options as its own start-up script sets them.
 //!
 //! A node of four cores would have 16 GiB, so it gets the recommended half of that as heap. The
-//! agent that confines plug-ins is left out, which can only make it faster. A search keeps to one
-//! thread: by default it would take two, which costs more CPU and makes facets inexact.
+//! agent that confines plug-ins is left out, which can only make it faster.
 
 use std::fs;
 use std::path::Path;
@@ -82,7 +81,6 @@ cluster.routing.allocation.disk.threshold_enabled: false
 indices.memory.index_buffer_size: 20%
 indices.recovery.max_bytes_per_sec: 0
 indices.requests.cache.size: 5%
-search.concurrent_segment_search.mode: none
 ",
         data = folder.join("data"),
     )
