@@ -46,3 +46,4 @@ in the history, at the commit that its page names.
 - [The first time under load](first-benchmark.md)
 - [The baseline](baseline.md)
 - [Bugs that fault checks found](bugs-found.md)
+- [The peers, and being fair to them](peers.md)
