@@ -12,9 +12,8 @@
 //!     └─► merging ─► Answer ─► json
 //! ```
 //!
-//! Shares keep nothing between rounds, but for what is in their [`Caches`].
-//! With only one, [`answer`] takes the same steps in place.
-//! There is no I/O here, and there are no threads.
+//! A share needs nothing from an earlier round, though its [`Caches`] may save it work. With only one
+//! share, [`answer`] takes the same steps in place. There is no I/O here, and there are no threads.
 
 mod bitmap;
 mod cache;

@@ -9,8 +9,8 @@
 //!
 //! That holds for any two sets of docs. So an entry serves every snapshot, older or newer, with or
 //! without a writer's own changes, and a wrong entry could only be a slow one. The matches in small
-//! parts are always among the added, since those parts will soon be merged away. When too much has
-//! come and gone, the entry is made anew.
+//! parts are always among the added, since those parts will soon be merged away. So are those in
+//! segments newer than the entry. When too much has come and gone, the entry is made anew.
 
 use std::any::Any;
 use std::cell::RefCell;
@@ -59,22 +59,27 @@ impl<'a> Memo<'a> {
             Part::Tail(_) => 0,
         };
         let largest = matches.parts().map(|(view, _)| segment_docs(view)).max()?;
-        let (large, small): (Vec<_>, Vec<_>) =
-            matches.parts().partition(|(view, _)| segment_docs(view) > largest / LARGE_RATIO);
-        let in_large: u64 = large.iter().map(|(_, docs)| docs.len()).sum();
-        if in_large < caches.limits.least_matches.max(matches.len().div_ceil(2)) {
+        let at_least =
+            |ratio| matches.parts().filter(move |it| segment_docs(it.0) > largest / ratio);
+        let in_large: u64 = at_least(LARGE_RATIO).map(|(_, docs)| docs.len()).sum();
+        let in_small = matches.len() - in_large;
+        if in_large < caches.limits.least_matches.max(in_small) {
             return None;
         }
-        let parts = large.iter().map(|(view, _)| view.part().address());
+        // The very largest segments tell one share from another, and are the last to be merged away.
+        let parts = at_least(2).map(|(view, _)| view.part().address());
         let key = parts.fold(key::of_query(query), |key, part| key::hash((key, part)));
 
-        let found = caches.counts.get(&key).and_then(|(entry, _)| {
-            let changes = entry.changes(&large, (in_large / DRIFT_RATIO) as usize)?;
-            Some((Entry::clone(&entry), changes))
+        let recall = |entry: Entry, most| Some((entry.changes(matches, most as usize)?, entry));
+        let found = caches.counts.get(&key);
+        let found =
+            found.and_then(|it| recall(Entry::clone(&it.0), in_small + in_large / DRIFT_RATIO));
+        let ((added, removed), entry) = found.unwrap_or_else(|| {
+            let small = matches.parts().filter(|it| segment_docs(it.0) <= largest / LARGE_RATIO);
+            let mut added = Rows::default();
+            small.for_each(|(view, docs)| added.add(view, docs.clone()));
+            ((added, Rows::default()), Entry::new(at_least(LARGE_RATIO)))
         });
-        let (entry, (mut added, removed)) =
-            found.unwrap_or_else(|| (Entry::new(&large), Default::default()));
-        small.into_iter().for_each(|(view, docs)| added.add(view, docs.clone()));
         Some(Memo { caches, key, entry: RefCell::new(entry), added, removed })
     }
 
@@ -112,29 +117,30 @@ impl<'a> Memo<'a> {
 }
 
 impl Entry {
-    fn new(parts: &[(&View, &DocSet)]) -> Self {
-        let base = parts.iter().map(|(view, docs)| (view.part().id(), Kept::new(docs)));
+    fn new<'a>(parts: impl Iterator<Item = (&'a View, &'a DocSet)>) -> Self {
+        let base = parts.map(|(view, docs)| (view.part().id(), Kept::new(docs)));
         Entry { base: base.collect(), counts: Vec::new() }
     }
 
-    /// The added and the removed, unless the parts are others, or over `most` docs differ.
-    fn changes<'a>(
-        &self,
-        parts: &[(&'a View, &DocSet)],
-        mut most: usize,
-    ) -> Option<(Rows<'a>, Rows<'a>)> {
-        let ours = self.base.iter().map(|(part, _)| part.address());
-        if !ours.eq(parts.iter().map(|(view, _)| view.part().address())) {
-            return None;
-        }
+    /// The added and the removed, unless they are over `most`, or a part of the base is gone.
+    fn changes<'a>(&self, matches: &Rows<'a>, mut most: usize) -> Option<(Rows<'a>, Rows<'a>)> {
         let (mut added, mut removed) = (Rows::default(), Rows::default());
-        for ((_, kept), &(view, docs)) in self.base.iter().zip(parts) {
-            let difference = kept.difference(docs, most)?;
-            most -= difference.added.len() + difference.removed.len();
-            added.extend(view, &difference.added);
-            removed.extend(view, &difference.removed);
+        let mut base = self.base.iter().peekable();
+        for (view, docs) in matches.parts() {
+            match base.next_if(|(part, _)| part.address() == view.part().address()) {
+                Some((_, kept)) => {
+                    let difference = kept.difference(docs, most)?;
+                    most -= difference.added.len() + difference.removed.len();
+                    added.extend(view, &difference.added);
+                    removed.extend(view, &difference.removed);
+                }
+                None => {
+                    most = most.checked_sub(docs.len() as usize)?;
+                    added.add(view, docs.clone());
+                }
+            }
         }
-        Some((added, removed))
+        base.next().is_none().then_some((added, removed))
     }
 
     fn size_bytes(&self) -> usize {

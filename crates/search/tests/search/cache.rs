@@ -41,6 +41,8 @@ fn layout(table: &Table, size: i64, random: &mut Random) -> Layout {
 /// Another snapshot of the same parts, in which some docs have begun or ended, and tails have grown.
 fn changed(shares: &[Vec<View>], table: &Table, most: u64, random: &mut Random) -> Vec<Vec<View>> {
     let mut shares = shares.to_vec();
+    // A snapshot may see nothing of a part.
+    shares.iter_mut().for_each(|views| views.retain(|_| most < 50 || random.percent(90)));
     for view in shares.iter_mut().flatten() {
         if let Part::Tail(tail) = view.part() {
             let doc = tail.push(&table.row(random.bits() as u32 as i64, random));
@@ -96,18 +98,18 @@ proptest! {
 }
 
 /// A layout whose rows are in one segment.
-fn sealed(random: &mut Random) -> Layout {
+fn sealed(size: i64, random: &mut Random) -> Layout {
     let is_sealed = |layout: &Layout| match &layout.shares.concat()[..] {
         [view] => matches!(view.part(), Part::Segment(_)),
         _ => false,
     };
-    std::iter::repeat_with(|| layout(&TAME, 3000, random)).find(is_sealed).unwrap()
+    std::iter::repeat_with(|| layout(&TAME, size, random)).find(is_sealed).unwrap()
 }
 
 #[test]
 fn counts_outlive_writes_and_are_shared_by_queries_that_match_alike() {
     let random = &mut Random::new(1);
-    let mut layout = sealed(random);
+    let mut layout = sealed(3000, random);
     layout.caches = Caches::new(CacheLimits { spare_groups: 40, ..EAGER });
     let (word, small) =
         (json!({"match": {"title": "red"}}), json!({"range": {"small": {"lt": 4}}}));
@@ -128,8 +130,23 @@ fn counts_outlive_writes_and_are_shared_by_queries_that_match_alike() {
 }
 
 #[test]
+fn counts_outlive_a_new_segment_but_not_one_of_their_own() {
+    let random = &mut Random::new(2);
+    let mut layout = sealed(3000, random);
+    let (old, new) = (sealed(200, random).shares.concat(), sealed(200, random).shares.concat());
+    let (largest, body) = (layout.shares.concat(), json!({"aggs": {"n": kept_shapes()["prices"]}}));
+    let mut search = |others: &[&[View]]| {
+        layout.shares = vec![[largest.clone(), others.concat()].concat()];
+        let request = layout.request(&body.to_string()).unwrap();
+        assert_eq!(layout.answer(&request), plainly(&layout).answer(&request));
+        layout.caches.report().hits
+    };
+    assert_eq!([&[&old[..]][..], &[&old, &new], &[&new], &[&new]].map(&mut search), [0, 1, 1, 2]);
+}
+
+#[test]
 fn the_caches_stay_within_their_limits() {
-    let mut layout = sealed(&mut Random::new(1));
+    let mut layout = sealed(3000, &mut Random::new(1));
     layout.caches = Caches::new(CacheLimits { glossary_bytes: 4200, count_bytes: 50_000, ..EAGER });
     for below in -10..20 {
         let body = json!({"query": {"range": {"count": {"lt": below}}}, "aggs": kept_shapes()});
