@@ -17,12 +17,12 @@
 
 use std::sync::Arc;
 
-use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Horizon, Position, Writer};
 use snapdex_segment::Doc;
 
 use crate::delta::Delta;
+use crate::list::List;
 
 /// What one commit did to one part, or a run of commits that every kept snapshot includes all or
 /// none of. A run goes by the position and the writer of its last.
@@ -36,7 +36,7 @@ pub struct Effect {
 /// The effects on one part, in the order of the feed. Clones share their contents.
 #[derive(Clone, Default)]
 pub struct History {
-    effects: Vector<Arc<Effect>>,
+    effects: List<Arc<Effect>>,
     /// How many versions they end.
     ended: u64,
 }
@@ -98,8 +98,8 @@ impl History {
 
     /// Takes the oldest effect, unless it is after `position`.
     fn pop_through(&mut self, position: Position) -> Option<Arc<Effect>> {
-        self.effects.front().filter(|effect| effect.position <= position)?;
-        self.effects.pop_front().inspect(|effect| self.ended -= effect.delta.ended.len())
+        let oldest = self.effects.pop_front_if(|effect| effect.position <= position);
+        oldest.inspect(|effect| self.ended -= effect.delta.ended.len())
     }
 }
 

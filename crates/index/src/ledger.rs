@@ -16,13 +16,13 @@
 
 use std::sync::Arc;
 
-use imbl::Vector;
 use snapdex_mvcc::{Horizon, Position, Snapshot};
 use snapdex_planted::Bug;
 use snapdex_segment::{Part, View};
 
 use crate::folder::FileId;
 use crate::history::{Effect, History};
+use crate::list::List;
 use crate::policy::Census;
 use crate::rewind::PastViews;
 use crate::unresolved::Unresolved;
@@ -42,14 +42,14 @@ pub struct Ledger {
     pub unresolved: Unresolved,
     /// The commits that the part's files, or a job that is rewriting it, have yet to hear of. No
     /// horizon trims these.
-    news: Vector<Arc<Effect>>,
+    news: List<Arc<Effect>>,
     past: PastViews,
 }
 
 impl Ledger {
     /// A ledger of which its files know everything.
     pub fn new(id: FileId, newest: View, history: History, unresolved: Unresolved) -> Self {
-        let (docs, news, past) = (newest.part().len(), Vector::new(), PastViews::default());
+        let (docs, news, past) = (newest.part().len(), List::default(), PastViews::default());
         Ledger { id, docs, newest, history, unresolved, news, past }
     }
 

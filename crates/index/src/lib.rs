@@ -37,6 +37,7 @@ mod intake;
 mod job;
 mod ledger;
 mod lineage;
+mod list;
 mod outcomes;
 mod policy;
 mod replay;

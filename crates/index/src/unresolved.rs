@@ -7,13 +7,14 @@
 
 use std::sync::Arc;
 
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Command, Stamp, Writer};
 use snapdex_schema::Key;
 use snapdex_segment::Doc;
 
 use crate::folder::FileId;
+use crate::list::List;
 
 /// The unresolved changes that one part holds, by writer. Clones share their contents.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -22,7 +23,7 @@ pub struct Unresolved(OrdMap<Writer, Arc<Changes>>);
 /// One writer's changes, in the order of the stream.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Changes {
-    list: Vector<(Command, Pending)>,
+    list: List<(Command, Pending)>,
     versions: u64,
 }
 
@@ -63,7 +64,7 @@ impl Unresolved {
 
     /// The changes of `writer`, oldest first.
     pub fn of(&self, writer: Writer) -> impl DoubleEndedIterator<Item = &(Command, Pending)> {
-        self.0.get(&writer).into_iter().flat_map(|changes| &changes.list)
+        self.0.get(&writer).into_iter().flat_map(|changes| changes.list.iter())
     }
 
     /// Every change, each writer's oldest first.
