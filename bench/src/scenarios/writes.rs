@@ -2,18 +2,22 @@
 
 use anyhow::Result;
 use async_trait::async_trait;
-use serde_json::json;
+use serde_json::{Map, Value, json};
 
 use super::{Run, Script, held_rate};
 use crate::report::Report;
 use crate::series::{Series, millis};
 use crate::system::Shape;
-use crate::traffic::{Goal, Rates};
+use crate::traffic::{Goal, Rates, Step};
 
 const SEARCHES_PER_SECOND: f64 = 500.0;
 const FIRST_WRITES_PER_SECOND: f64 = 1_000.0;
 /// Five of them commit.
 const LARGE_EDITS: u32 = 7;
+/// The feed's cost is compared with and without many open writers, at a rate that leaves cores free.
+const ROWS_AN_OPEN_TRANSACTION: u64 = 1_000;
+const MAX_OPEN_TRANSACTIONS: u64 = 2_000;
+const FEED_WRITES_PER_SECOND: f64 = 5_000.0;
 
 pub struct Writes;
 
@@ -38,15 +42,14 @@ impl Script for Writes {
         let commits: Series = timings.iter().filter_map(|t| t.commit.map(millis)).collect();
         run.sample(held.rates).await?;
 
+        let by_open_transactions = feed_by_open_transactions(run, held.rates).await?;
+
         let committed = held.commit_millis.len();
         report.add(json!({
             "commits_per_second": held_rate(&held, committed),
             "hold": run.figures(&held),
-            "feed_at_each_node": {
-                "messages_per_second": held.used.feed_messages / held.seconds,
-                "bytes_per_second": held.used.feed_bytes / held.seconds,
-                "bytes_per_commit": held.used.feed_bytes / committed as f64,
-            },
+            "feed_at_each_node": feed_at_each_node(&held),
+            "feed_by_open_transactions": by_open_transactions,
             "transaction_of_5000_rows": {
                 "update_p50_ms": edits.percentile(50),
                 "commit_p50_ms": commits.percentile(50),
@@ -55,4 +58,28 @@ impl Script for Writes {
         }));
         Ok(())
     }
+}
+
+async fn feed_by_open_transactions(run: &Run, held: Rates) -> Result<Map<String, Value>> {
+    let (Run { traffic, hold, .. }, mut figures) = (run, Map::new());
+    if !traffic.system().is_peer() {
+        traffic.begin_part("open_transactions");
+        let rates = Rates { searches: 0.0, writes: held.writes.min(FEED_WRITES_PER_SECOND) };
+        for open in [0, MAX_OPEN_TRANSACTIONS.min(traffic.rows() / ROWS_AN_OPEN_TRANSACTION)] {
+            let step = traffic.step(rates, *hold / 12, Goal::None);
+            let step = traffic.beside_open_edits(open, 2, step).await?;
+            figures.insert(open.to_string(), feed_at_each_node(&step));
+        }
+    }
+    Ok(figures)
+}
+
+fn feed_at_each_node(Step { used, seconds, commit_millis, .. }: &Step) -> Value {
+    let commits = commit_millis.len() as f64;
+    json!({
+        "messages_per_second": used.feed_messages / seconds,
+        "bytes_per_second": used.feed_bytes / seconds,
+        "bytes_per_commit": used.feed_bytes / commits,
+        "microseconds_per_commit": used.feed_seconds * 1e6 / commits,
+    })
 }

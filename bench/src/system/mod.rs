@@ -54,6 +54,7 @@ pub struct Processes {
 pub struct Counters {
     pub feed_messages: f64,
     pub feed_bytes: f64,
+    pub feed_seconds: f64,
     pub index_bytes: f64,
     pub live_versions: f64,
     pub dead_versions: f64,

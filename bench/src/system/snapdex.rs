@@ -175,6 +175,7 @@ impl System for Snapdex {
         };
         Ok(Counters {
             feed_messages: sum("snapdex_feed_batches_total")?,
+            feed_seconds: sum("snapdex_feed_seconds_total")?,
             feed_bytes: sum("snapdex_feed_bytes_total")?,
             index_bytes: sum("snapdex_disk_bytes")?,
             live_versions: sum("snapdex_live_versions")?,

@@ -84,9 +84,10 @@ pub struct Meters {
     pub node_cpu_seconds: f64,
     pub store_cpu_seconds: f64,
     pub driver_cpu_seconds: f64,
-    /// These two are for the average node.
+    /// These three are for the average node.
     pub feed_messages: f64,
     pub feed_bytes: f64,
+    pub feed_seconds: f64,
 }
 
 /// A step in progress.
@@ -295,13 +296,14 @@ impl Progress {
 
 impl Meters {
     async fn read(system: &dyn System) -> Result<Meters> {
-        let Counters { feed_messages, feed_bytes, .. } = system.counters().await?;
+        let Counters { feed_messages, feed_bytes, feed_seconds, .. } = system.counters().await?;
         let processes = system.processes()?;
         Ok(Meters {
             node_cpu_seconds: usage::family_cpu_seconds(&processes.nodes)?,
             store_cpu_seconds: usage::family_cpu_seconds(&processes.stores)?,
             driver_cpu_seconds: usage::exact_cpu_seconds(std::process::id())?,
             feed_messages: feed_messages / processes.nodes.len() as f64,
+            feed_seconds: feed_seconds / processes.nodes.len() as f64,
             feed_bytes: feed_bytes / processes.nodes.len() as f64,
         })
     }
@@ -312,6 +314,7 @@ impl Meters {
             store_cpu_seconds: self.store_cpu_seconds - before.store_cpu_seconds,
             driver_cpu_seconds: self.driver_cpu_seconds - before.driver_cpu_seconds,
             feed_messages: self.feed_messages - before.feed_messages,
+            feed_seconds: self.feed_seconds - before.feed_seconds,
             feed_bytes: self.feed_bytes - before.feed_bytes,
         }
     }

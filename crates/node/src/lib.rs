@@ -104,7 +104,7 @@ async fn serve(
         database.clone(),
         cores,
     ));
-    let metrics = metrics::Metrics::default();
+    let metrics = metrics::Metrics::new(shards.feed.time.clone());
     let coordinator = Arc::new(Coordinator::new(
         me,
         network.clone(),

@@ -1,5 +1,6 @@
 //! What a node counts, for `/metrics`.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -26,10 +27,23 @@ pub struct Metrics {
     feed_records: Counter,
     feed_bytes: Counter,
     feed_deliveries: Counter,
+    feed_time: Stopwatch,
 }
 
-impl Default for Metrics {
-    fn default() -> Self {
+/// Adds up the time that some work takes, on any thread. Clones share their total.
+#[derive(Clone, Default)]
+pub struct Stopwatch(Counter<f64, AtomicU64>);
+
+impl Stopwatch {
+    pub fn time<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (began, result) = (Instant::now(), work());
+        self.0.inc_by(began.elapsed().as_secs_f64());
+        result
+    }
+}
+
+impl Metrics {
+    pub fn new(feed_time: Stopwatch) -> Self {
         Metrics {
             searches: Family::default(),
             search_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
@@ -40,11 +54,10 @@ impl Default for Metrics {
             feed_records: Counter::default(),
             feed_bytes: Counter::default(),
             feed_deliveries: Counter::default(),
+            feed_time,
         }
     }
-}
 
-impl Metrics {
     /// Runs a search, and counts how it went.
     pub async fn count_search<T>(&self, search: impl Future<Output = Result<T>>) -> Result<T> {
         let began = Instant::now();
@@ -96,6 +109,8 @@ impl Metrics {
         registry.register("feed_bytes", "Size of those batches", self.feed_bytes.clone());
         let woken = "Times that a replica was woken for one";
         registry.register("feed_deliveries", woken, self.feed_deliveries.clone());
+        let spent = "Time spent dealing the feed and applying it";
+        registry.register("feed_seconds", spent, self.feed_time.0.clone());
 
         let mut each_replica = |name, help, figure: fn(&ReplicaReport) -> u64| {
             let family = Family::<Labels, Gauge>::default();

@@ -30,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use super::feed::{Inbox, Lull};
 use super::jobs::{JobSlots, Slots};
 use crate::database::Database;
+use crate::metrics::Stopwatch;
 
 /// This bounds how much log and feed a restart replays, and so how much of each must be kept.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -69,6 +70,7 @@ pub struct Driver {
     /// What is wrong with its files, from when that is found until they have been replaced.
     pub damage: Option<String>,
     pub slots: JobSlots,
+    pub feed_time: Stopwatch,
     pub cleanup: watch::Receiver<CleanupStatus>,
     /// An operator wants all that can be removed to go, once the replica has reached this position.
     pub cleanup_wanted: watch::Sender<Option<Position>>,
@@ -170,7 +172,7 @@ impl Driver {
 
     /// Says whether the batch was taken.
     fn feed(&mut self, batch: &FeedBatch) -> bool {
-        self.is_sound() && self.replica.feed(batch).is_ok()
+        self.is_sound() && self.feed_time.time(|| self.replica.feed(batch)).is_ok()
     }
 
     pub(super) fn publish(&self) {

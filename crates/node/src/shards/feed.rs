@@ -28,7 +28,7 @@ use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::{mpsc, watch};
 
 use crate::database::Database;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, Stopwatch};
 
 const INBOX_BATCHES: usize = 1024;
 
@@ -38,6 +38,7 @@ pub struct Feed {
     subscribers: Mutex<HashMap<ShardId, Subscriber>>,
     /// Every inbox has been offered its records up to here. It moves under the lock.
     dealt: watch::Sender<Position>,
+    pub time: Stopwatch,
 }
 
 struct Subscriber {
@@ -80,7 +81,7 @@ impl Feed {
                 FeedReply::Batch(batch) => batch,
                 FeedReply::Trimmed(at) => FeedBatch { after: at, through: at, records: Vec::new() },
             };
-            metrics.count_feed(&batch, self.deal(&batch));
+            metrics.count_feed(&batch, self.time.time(|| self.deal(&batch)));
             reply = database.read_feed(batch.through, None).await;
         }
     }

@@ -183,6 +183,7 @@ impl Shards {
             disk: self.disk.clone(),
             damage: None,
             slots: self.slots.clone(),
+            feed_time: self.feed.time.clone(),
             cleanup: self.cleanup.subscribe(),
             cleanup_wanted,
             errand: Errand::None,
