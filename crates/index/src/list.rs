@@ -86,7 +86,7 @@ mod tests {
                 match step {
                     0 => _ = (list.push_front(item), plain.push_front(item)),
                     1 | 2 => {
-                        let is_wanted = |first: &usize| first % 7 > 0 || step == 1;
+                        let is_wanted = |first: &usize| !first.is_multiple_of(7) || step == 1;
                         let expected = plain.pop_front_if(|first| is_wanted(first));
                         prop_assert_eq!(list.pop_front_if(is_wanted), expected);
                     }

@@ -151,7 +151,7 @@ impl Link {
     }
 
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.0.runtime.spawn(self.0.stopped.clone().run_until_cancelled_owned(task));
+        self.0.runtime.spawn(self.0.stopped.child_token().run_until_cancelled_owned(task));
     }
 }
 

@@ -11,7 +11,7 @@ use snapdex_schema::Key;
 
 use crate::catalogue::Definition;
 use crate::overlay::Overlay;
-use crate::row::append;
+use crate::row::{append, whole};
 use crate::{Result, Schema, SqlState};
 
 /// A piece ends with the step that takes it past this size.
@@ -33,7 +33,7 @@ pub(crate) enum Step<'a> {
         key: Key,
         moved_to: Option<Key>,
     },
-    Put(&'a [u8]),
+    Put(#[serde(serialize_with = "whole")] &'a [u8]),
 }
 
 #[derive(Default)]

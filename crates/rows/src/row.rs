@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bigdecimal::BigDecimal;
 use bigdecimal::num_bigint::BigInt;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use snapdex_schema::Key;
 
 use crate::{Datum, Position};
@@ -46,9 +46,9 @@ enum Packed<'a> {
     Int(i64),
     Double(f64),
     Numeric { scale: i64, digits: &'a [u8] },
-    Text(&'a [u8]),
+    Text(#[serde(serialize_with = "whole")] &'a [u8]),
     Timestamp(i64),
-    TextArray(&'a [u8]),
+    TextArray(#[serde(serialize_with = "whole")] &'a [u8]),
 }
 
 impl Row {
@@ -132,6 +132,11 @@ fn pack(value: &Datum, out: &mut Vec<u8>) {
 /// Adds the encoding of `value` to `out`.
 pub(crate) fn append(value: &impl Serialize, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("writing to memory cannot fail");
+}
+
+/// Encodes bytes just as a list of them would be, but not one at a time.
+pub(crate) fn whole<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 impl Packed<'_> {

@@ -23,6 +23,8 @@ use snapdex_protocol::to_node::Applied;
 
 /// More would make batches smaller, and each costs every replica an entry in its log.
 const MAX_BATCHES: usize = 4;
+/// Room enough for a few rows.
+const USUAL_BYTES: usize = 512;
 
 /// The sending end of one incarnation's stream to one shard.
 pub struct Window {
@@ -92,7 +94,9 @@ impl Window {
         let follows = self.last;
         self.last.0 += changes.len() as u64;
         let batch = Batch { incarnation: self.incarnation, first: Serial(follows.0 + 1), changes };
-        let encoded = postcard::to_stdvec(&batch).expect("plain data always encodes").into();
+        let encoded = postcard::to_extend(&batch, Vec::with_capacity(USUAL_BYTES))
+            .expect("plain data always encodes")
+            .into();
         self.batches.push_back(Made { encoded, follows, last: self.last });
     }
 

@@ -13,7 +13,7 @@ mod fields;
 use std::cell::Cell;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use parking_lot::{RecursiveRwLock, RecursiveRwLockReadGuard, RwLock};
 use snapdex_schema::{Mapping, Row, Value};
@@ -27,6 +27,7 @@ pub struct Tail {
     gate: RwLock<()>,
     contents: RecursiveRwLock<Contents>,
     len: AtomicU32,
+    size_bytes: AtomicUsize,
 }
 
 pub(crate) struct Contents {
@@ -46,6 +47,7 @@ impl Tail {
             gate: RwLock::new(()),
             contents: RecursiveRwLock::new(contents),
             len: AtomicU32::new(0),
+            size_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -66,6 +68,8 @@ impl Tail {
                 field.push(doc, row.values.get(place).unwrap_or(&Value::Null));
             }
         }
+        let fields: usize = contents.fields.iter().map(GrowingField::size_bytes).sum();
+        self.size_bytes.store(contents.keys.size_bytes() + fields, Ordering::Relaxed);
         self.len.store(contents.keys.len(), Ordering::Release);
         first
     }
@@ -82,9 +86,7 @@ impl Tail {
 
     /// About how much memory it takes.
     pub fn size_bytes(&self) -> usize {
-        let contents = self.read();
-        let fields: usize = contents.fields.iter().map(GrowingField::size_bytes).sum();
-        contents.keys.size_bytes() + fields
+        self.size_bytes.load(Ordering::Relaxed)
     }
 
     /// Whether this thread has a reader of any tail open, and so keeps an appender waiting.

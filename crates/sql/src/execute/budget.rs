@@ -4,6 +4,8 @@ use crate::error::{Result, SqlState};
 use crate::value::Value;
 
 const ROWS_PER_TURN: u32 = 1024;
+/// Writing a row takes far longer than reading one.
+const ROWS_A_WRITE: u32 = 8;
 
 /// What one sort, grouping or list of results may hold. Nothing spills to disk.
 const MAX_HELD_BYTES: usize = 4 << 30;
@@ -15,11 +17,19 @@ pub(super) struct Pace(u32);
 impl Pace {
     /// Counts a row, and says whether that made the statement give way.
     pub async fn step(&mut self) -> bool {
-        self.0 = (self.0 + 1) % ROWS_PER_TURN;
-        if self.0 == 0 {
+        self.0 += 1;
+        let is_over = self.0 >= ROWS_PER_TURN;
+        if is_over {
+            self.0 = 0;
             tokio::task::yield_now().await;
         }
-        self.0 == 0
+        is_over
+    }
+
+    /// As [`Pace::step`], for a row that was written.
+    pub async fn step_written(&mut self) -> bool {
+        self.0 += ROWS_A_WRITE - 1;
+        self.step().await
     }
 }
 

@@ -132,7 +132,7 @@ impl Execution<'_> {
             tally.memory.hold(&returned)?;
             tally.returned.push(returned);
         }
-        if tally.pace.step().await {
+        if tally.pace.step_written().await {
             self.work.escort.advance(&self.work.transaction).await?;
         }
         Ok(())

@@ -45,9 +45,9 @@ async fn a_large_statement_reports_as_it_goes() {
     server
         .session()
         .await
-        .run("INSERT INTO t SELECT generate_series FROM generate_series(3, 2502)")
+        .run("INSERT INTO t SELECT generate_series FROM generate_series(3, 302)")
         .await;
-    let expected = ["advance to 1024", "advance to 2048", "advance to 2500", "commit"];
+    let expected = ["advance to 128", "advance to 256", "advance to 300", "commit"];
     assert_eq!(server.take_events()[1..5], expected);
 }
 

@@ -126,7 +126,8 @@ impl Leader {
     }
 
     pub async fn ended(&self) {
-        self.ended.cancelled().await;
+        // Each poll locks the token, so every session has one of its own.
+        self.ended.child_token().cancelled().await;
     }
 
     pub fn has_ended(&self) -> bool {
