@@ -47,13 +47,13 @@ impl History {
         self.effects.push_back(effect);
     }
 
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<Effect>> {
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Effect>> {
         self.effects.iter()
     }
 
     /// The effects after `position`, newest first.
     pub fn after(&self, position: Position) -> impl Iterator<Item = &Arc<Effect>> {
-        self.iter().rev().take_while(move |effect| effect.position > position)
+        self.effects.iter_back().take_while(move |effect| effect.position > position)
     }
 
     /// The effects after one position and through another, newest first.

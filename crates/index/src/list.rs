@@ -23,9 +23,14 @@ impl<T: Clone> List<T> {
         self.earlier.len() + self.recent.len()
     }
 
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> {
-        // Most walks end among the recent items, and starting on the others has a price.
-        std::iter::once(&self.earlier).flatten().chain(&self.recent)
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.earlier.iter().chain(&self.recent)
+    }
+
+    /// The last item first. Most such walks are short, so this one is cheap to begin.
+    pub fn iter_back(&self) -> impl Iterator<Item = &T> {
+        let earlier = (0..self.earlier.len()).rev().map(|at| &self.earlier[at]);
+        self.recent.iter().rev().chain(earlier)
     }
 
     pub fn push_back(&mut self, item: T) {
@@ -95,7 +100,8 @@ mod tests {
                 clones.push((list.clone(), plain.clone()));
             }
             for (list, plain) in clones {
-                prop_assert!(list.iter().rev().eq(plain.iter().rev()) && list.len() == plain.len());
+                prop_assert!(list.iter_back().eq(plain.iter().rev()) && list.len() == plain.len());
+                prop_assert!(list.iter().eq(&plain));
                 prop_assert_eq!(Vec::from(list), Vec::from(plain));
             }
         }

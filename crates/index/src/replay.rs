@@ -47,7 +47,7 @@ pub fn replay<'a>(
     let mut deltas: Vec<Delta> = ledgers.iter().map(|_| Delta::default()).collect();
     let mut ending = HashMap::default();
     for (ledger, delta) in ledgers.iter().zip(&mut deltas).rev() {
-        let changes = ledger.unresolved.of(writer).rev();
+        let changes = ledger.unresolved.of(writer);
         for (_, change) in changes.filter(|(command, _)| counts(*command)) {
             match *change {
                 Pending::SideRecord { ref key, guess } => {

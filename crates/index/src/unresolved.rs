@@ -62,9 +62,9 @@ impl Unresolved {
         self.0.keys().copied()
     }
 
-    /// The changes of `writer`, oldest first.
-    pub fn of(&self, writer: Writer) -> impl DoubleEndedIterator<Item = &(Command, Pending)> {
-        self.0.get(&writer).into_iter().flat_map(|changes| changes.list.iter())
+    /// The changes of `writer`, newest first.
+    pub fn of(&self, writer: Writer) -> impl Iterator<Item = &(Command, Pending)> {
+        self.0.get(&writer).into_iter().flat_map(|changes| changes.list.iter_back())
     }
 
     /// Every change, each writer's oldest first.
