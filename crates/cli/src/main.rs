@@ -84,6 +84,9 @@ fn run(command: Command) -> Result<ExitCode> {
     if let (Command::Node(_), Ok(workers)) = (&command, std::env::var("SNAPDEX_TRIAL_WORKERS")) {
         builder.worker_threads(workers.parse()?);
     }
+    if matches!(command, Command::Store(_)) {
+        builder.worker_threads(snapdex_store::workers());
+    }
     let runtime = snapdex_memory::runtime(builder.enable_all())?;
     let done = |()| ExitCode::SUCCESS;
     let outcome = runtime.block_on(async {

@@ -17,6 +17,7 @@ mod escort;
 mod leader;
 mod replica;
 mod room;
+mod sessions;
 mod store;
 mod token;
 
@@ -33,6 +34,7 @@ use tokio::net::TcpListener;
 
 use crate::allowance::Allowance;
 use crate::replica::Replica;
+pub use crate::sessions::workers;
 use crate::store::Store;
 
 /// What a store needs to start.
@@ -96,7 +98,7 @@ async fn serve(
     let mut parts = tokio::task::JoinSet::new();
     parts.spawn(router.serve(peer_listener, cluster));
     parts.spawn(directory.run());
-    parts.spawn(snapdex_sql::serve(sql_listener, store.clone()));
+    parts.spawn(sessions::serve(sql_listener, store.clone())?);
     parts.spawn(rationing);
     parts.spawn(store.clone().keep_clean());
     parts.spawn(store.lead_when_elected());

@@ -1,0 +1,50 @@
+//! The threads that SQL sessions run on.
+//!
+//! They are apart from the threads that talk to peers and fill the log. A commit passes through half
+//! a dozen tasks there, each of which serves every session. Among the sessions' own tasks each would
+//! queue behind a burst of statements, and the next burst would be the larger for it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdex_sql::Host;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+
+/// A scan that is under way is not waited for longer than this.
+const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
+const CORES_A_WORKER: usize = 4;
+
+/// Ends the sessions when it is dropped.
+struct Threads(Option<Runtime>);
+
+/// How many workers the runtime that is given to [`run`](crate::run) needs. Sessions have others.
+pub fn workers() -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (cores / CORES_A_WORKER).clamp(2, 4)
+}
+
+/// Serves SQL on a thread for each core, until the future is dropped.
+pub fn serve(
+    listener: TcpListener,
+    host: Arc<dyn Host>,
+) -> io::Result<impl Future<Output = ()> + use<>> {
+    let mut builder = Builder::new_multi_thread();
+    let runtime = snapdex_memory::runtime(builder.thread_name("session").enable_all())?;
+    let serving = runtime.spawn(snapdex_sql::serve(listener, host));
+    let threads = Threads(Some(runtime));
+    Ok(async move {
+        let _threads = threads;
+        let _ = serving.await;
+    })
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        // One runtime may not be waited for on a thread of another.
+        if let Some(runtime) = self.0.take() {
+            let _ = std::thread::spawn(|| runtime.shutdown_timeout(SHUTDOWN_PATIENCE)).join();
+        }
+    }
+}
