@@ -66,6 +66,9 @@ struct Options {
     /// Keeps no counts from one search to the next.
     #[arg(long)]
     no_cache: bool,
+    /// Stores no text. It needs a folder of its own.
+    #[arg(long)]
+    no_source: bool,
     /// Asks for no hits.
     #[arg(long)]
     no_hits: bool,
@@ -97,7 +100,8 @@ struct Runner<'a> {
 
 fn main() {
     let options = Options::parse();
-    let (catalogue, mapping) = (Catalogue::new(1, options.rows), Arc::new(table::mapping()));
+    let catalogue = Catalogue::new(1, options.rows);
+    let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
     let mut index = Index::open(&options.dir, &catalogue, &mapping, options.shards);
     let caches = Caches::new(CacheLimits::default());
     let cache = caches.of_index(0, !options.no_cache);
