@@ -2,6 +2,9 @@
 //!
 //! An array is kept once, as it was written, because `_source` needs its order, repeats and NULLs.
 //! Counting wants none of those, so each element says whether it is to be counted.
+//!
+//! In the field that a segment is sorted by, neighbours have the same ordinal or the next. There a
+//! doc has only its distance from the base of its block, which takes a bit or two.
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
@@ -16,11 +19,16 @@ pub struct Keywords<'a> {
     pub(crate) spans: Option<Spans<'a>>,
     /// An [`Element`] for each of an array's elements, or else an ordinal for each doc.
     pub(crate) codes: Lane<'a>,
+    /// What is added to the ordinals of each block of docs, if anything.
+    pub(crate) bases: Option<Lane<'a>>,
 }
 
 impl Keywords<'_> {
+    /// How many docs share a base.
+    pub(crate) const BLOCK_DOCS: usize = 256;
+
     pub(crate) fn none() -> Self {
-        Keywords { spans: None, codes: Lane::constant(Ordinal::NULL.0.into()) }
+        Keywords { spans: None, codes: Lane::constant(Ordinal::NULL.0.into()), bases: None }
     }
 
     /// Whether a doc can have several values.
@@ -35,7 +43,9 @@ impl Keywords<'_> {
         if self.is_array() {
             return self.elements(doc).find_map(Element::counted);
         }
-        Some(Ordinal(self.codes.get(doc.index()) as u32)).filter(|&found| found != Ordinal::NULL)
+        let base = self.bases.as_ref().map_or(0, |bases| bases.get(doc.index() / Self::BLOCK_DOCS));
+        let ordinal = Ordinal(self.codes.get(doc.index()).wrapping_add(base) as u32);
+        Some(ordinal).filter(|&found| found != Ordinal::NULL)
     }
 
     /// Visits each of the doc's distinct values, in no particular order.
@@ -58,6 +68,14 @@ impl Keywords<'_> {
         }
         ordinals.resize(docs.len(), Ordinal::NULL);
         self.codes.gather_low(cast_slice(docs), cast_slice_mut(ordinals));
+        let Some(lane) = &self.bases else { return };
+        const AT_ONCE: usize = 128;
+        let (mut blocks, mut bases) = ([0; AT_ONCE], [0; AT_ONCE]);
+        for (docs, ordinals) in docs.chunks(AT_ONCE).zip(ordinals.chunks_mut(AT_ONCE)) {
+            blocks.iter_mut().zip(docs).for_each(|(it, doc)| *it = doc.0 / Self::BLOCK_DOCS as u32);
+            lane.gather_low(&blocks[..docs.len()], &mut bases[..docs.len()]);
+            ordinals.iter_mut().zip(&bases).for_each(|(it, &base)| it.0 = it.0.wrapping_add(base));
+        }
     }
 
     /// Replaces `ordinals` with the distinct values of each doc in turn, among which there may be

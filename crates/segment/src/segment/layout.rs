@@ -8,7 +8,7 @@ use snapdex_schema::Mapping;
 use crate::column::{Coding, Symbol};
 
 pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
-pub(crate) const FORMAT: u32 = 4;
+pub(crate) const FORMAT: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -72,6 +72,7 @@ pub(crate) enum FieldLayout {
     Keyword {
         terms: TermsLayout,
         codes: LaneId,
+        bases: Option<LaneId>,
         spans: Option<SpansLayout>,
     },
 }

@@ -141,10 +141,11 @@ impl Segment {
     }
 
     pub(crate) fn keywords(&self, field: FieldId) -> Keywords<'_> {
-        let FieldLayout::Keyword { codes, spans, .. } = *self.field(field) else {
+        let FieldLayout::Keyword { codes, bases, spans, .. } = *self.field(field) else {
             return Keywords::none();
         };
-        Keywords { spans: spans.map(|spans| self.spans(spans)), codes: self.lane(codes) }
+        let (spans, bases) = (spans.map(|it| self.spans(it)), bases.map(|it| self.lane(it)));
+        Keywords { spans, codes: self.lane(codes), bases }
     }
 
     pub(crate) fn terms(&self, field: FieldId) -> Terms<'_> {

@@ -131,7 +131,7 @@ impl GrowingField {
     pub fn keywords(&self) -> Keywords<'_> {
         let is_array = self.kind == FieldType::Keyword { array: true };
         let spans = is_array.then(|| Spans::ending_at(self.code_ends.lane()));
-        Keywords { spans, codes: self.codes.lane() }
+        Keywords { spans, codes: self.codes.lane(), bases: None }
     }
 
     pub fn lengths(&self) -> Lengths<'_> {

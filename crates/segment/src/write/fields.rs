@@ -8,7 +8,7 @@ use snapdex_schema::{FieldId, FieldType, KeyType, Mapping};
 use super::order::{DocMap, Origin};
 use super::sink::Sink;
 use super::union::Union;
-use crate::column::{Element, GrowingBounds, KeyRef, Symbol, split};
+use crate::column::{Element, GrowingBounds, KeyRef, Keywords, Symbol, split};
 use crate::ids::{Doc, Ordinal};
 use crate::reader::Reader;
 use crate::segment::key_table;
@@ -83,16 +83,13 @@ impl<'a> Plan<'a> {
             },
             FieldType::Keyword { array: false } => {
                 let (terms, ordinals) = self.terms(sink, field)?;
-                FieldLayout::Keyword {
-                    terms,
-                    codes: self.keyword(sink, field, ordinals),
-                    spans: None,
-                }
+                let (codes, bases) = self.keyword(sink, field, ordinals)?;
+                FieldLayout::Keyword { terms, codes, bases, spans: None }
             }
             FieldType::Keyword { array: true } => {
                 let (terms, ordinals) = self.terms(sink, field)?;
                 let (codes, spans) = self.arrays(sink, field, &ordinals)?;
-                FieldLayout::Keyword { terms, codes, spans: Some(spans) }
+                FieldLayout::Keyword { terms, codes, bases: None, spans: Some(spans) }
             }
             _ => self.numbers(sink, field)?,
         })
@@ -199,13 +196,27 @@ impl<'a> Plan<'a> {
         is_text.then(|| (0..self.order.len()).map(short).collect())
     }
 
-    fn keyword(self, sink: &mut Sink<'a>, field: FieldId, ordinals: OrdinalMap) -> LaneId {
+    /// The codes, and the bases that they are added to.
+    fn keyword(
+        self,
+        sink: &mut Sink<'a>,
+        field: FieldId,
+        ordinals: OrdinalMap,
+    ) -> io::Result<(LaneId, Option<LaneId>)> {
         let old = self.by_doc(|part| part.keywords(field), |keywords, doc| keywords.first(doc));
-        sink.column(move |at| {
+        let new = move |at: usize| {
             let new = old(at).map(|old| ordinals[self.order[at].input()][old.index()]);
             // NULL is −1, which is next to the real ordinals and reads back as `Ordinal::NULL`.
-            Some(new.map_or(-1, |new| new.0.into()))
-        })
+            new.map_or(-1, |new| i64::from(new.0))
+        };
+        if self.mapping.sort.first().is_none_or(|sort| sort.field != field) {
+            return Ok((sink.column(move |at| Some(new(at))), None));
+        }
+        let (docs, block) = (self.order.len(), Keywords::BLOCK_DOCS);
+        let base = |first: usize| new(first).min(new(docs.min(first + block) - 1));
+        let bases: Vec<_> = (0..docs).step_by(block).map(base).collect();
+        let lane = sink.lane(bases.len(), |at| bases[at])?;
+        Ok((sink.column(move |at| Some(new(at) - bases[at / block])), Some(lane)))
     }
 
     fn arrays(
