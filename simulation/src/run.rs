@@ -36,6 +36,7 @@ struct Plan {
     shards: u16,
     faults: Vec<Fault>,
     fault_gap: Duration,
+    drag_micros: u64,
     /// The most that a client rests between two things.
     rest: Duration,
 }
@@ -63,13 +64,15 @@ impl Plan {
             replace_after_seconds: if random_bool(0.3) { 1 } else { 300 },
             shards: random_range(1..=4),
             faults: allowed.sample(&mut rand::rng(), kinds).copied().collect(),
-            fault_gap: Duration::from_millis(random_range(600..3000)),
+            fault_gap: Duration::from_millis(250 << random_range(0..4)),
+ drag_micros: [0, 0, 2000, 8000][random_range(0..4)],
             rest: Duration::from_millis(random_range(200..800)),
         }
     }
 
     async fn carry_out(&self) {
-        let mut servers = cluster::servers(self.nodes, JOINERS);
+        host::with(|host| host.drag_micros = self.drag_micros);
+ let mut servers = cluster::servers(self.nodes, JOINERS);
         let joiners = servers.split_off(servers.len() - usize::from(JOINERS));
         let shop = Shop::new(&servers, self.shards, self.rest);
         let storm = Storm::new(shop.clone(), servers, joiners);

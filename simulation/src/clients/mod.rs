@@ -14,6 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::random_range;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -32,6 +33,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub struct Shop {
     /// The last store to have taken a session.
     pub leading_store: Cell<usize>,
+    /// Rings when a `COMMIT` is sent.
+    pub committing: Notify,
     stores: Vec<SocketAddrV4>,
     nodes: RefCell<Vec<SocketAddrV4>>,
     shards: u16,
@@ -48,7 +51,8 @@ impl Shop {
         let (model, first_rows) = Model::new();
         Rc::new(Shop {
             leading_store: Cell::new(0),
-            stores: of(Role::Store),
+            committing: Notify::new(),
+ stores: of(Role::Store),
             nodes: RefCell::new(of(Role::Node)),
             shards,
             rest,

@@ -40,7 +40,11 @@ impl Shop {
                 tell!("the operator drops the index");
                 self.sql(session, "SELECT snapdex.drop_index('items')").await.map(drop)
             }
-            1..10 => {
+            1 => {
+                tell!("the operator rebuilds the index");
+                self.sql(session, "SELECT snapdex.rebuild_index('items')").await.map(|_| count("builds"))
+            }
+            2..12 => {
                 tell!("the operator asks for a cleanup");
                 let cleaned = self.http(Method::POST, self.any_node(), "/_cleanup", Value::Null);
                 cleaned.await.map(|_| count("cleanups"))

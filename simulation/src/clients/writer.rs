@@ -126,7 +126,8 @@ impl<'a> Transaction<'a> {
         let Transaction { shop: Shop { model, .. }, turn, parent, .. } = self;
         tell!("turn {} of account {} follows {}, and commits", turn.0, self.account, parent.0);
         model.borrow_mut().may_commit(turn, self.rows.clone());
-        let outcome = self.run("COMMIT").await;
+        self.shop.committing.notify_waiters();
+let outcome = self.run("COMMIT").await;
         match outcome {
             Ok(()) => {
                 tell!("turn {} is acknowledged", turn.0);

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use rand::seq::IndexedRandom;
 use rand::{random_bool, random_range};
 use reqwest::Method;
@@ -87,8 +88,8 @@ impl Storm {
     }
 
     async fn cause(&self, fault: Fault) {
+        let victim = self.aim().await;
         count("faults");
-        let victim = self.victim();
         match fault {
             Fault::Kill => self.stop(victim, "is killed", Server::kill).await,
             Fault::PowerCut => self.stop(victim, "loses power", Server::cut_power).await,
@@ -107,6 +108,21 @@ impl Storm {
             Fault::Drain => self.drain(self.any_node()).await,
             Fault::Removal => self.remove(self.any_node()).await,
         }
+    }
+
+    /// Picks a victim, and a moment. Most moments are idle, so it often waits for a busy one.
+    async fn aim(&self) -> usize {
+        let victim = match random_range(0..3) {
+            0 => return self.victim(),
+            1 => self.shop.committing.notified().map(|()| self.victim()).await,
+            _ => {
+                let machine = host::next_folder_sync().await;
+                self.servers.borrow().iter().position(|it| it.machine == machine).unwrap_or(0)
+            }
+        };
+        let most_ms = 1 << random_range(0..6);
+        sleep(Duration::from_millis(random_range(0..most_ms))).await;
+        victim
     }
 
     /// Any server, but most often the store that leads.

@@ -15,10 +15,14 @@ use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{DirEntryExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use rand::RngExt;
+use tokio::sync::watch;
 
-use super::Host;
+use super::{Host, MachineId, with};
+
+static FOLDER_SYNCS: LazyLock<watch::Sender<MachineId>> = LazyLock::new(|| watch::Sender::new(MachineId(0)));
 
 /// A file or a folder, with all that is in it.
 #[derive(Clone)]
@@ -54,6 +58,21 @@ pub struct Promise {
     inode: u64,
     number: u64,
     contents: Contents,
+}
+
+/// Waits until some machine begins to sync a folder, as every checkpoint and every install does.
+pub async fn next_folder_sync() -> MachineId {
+    let mut syncs = FOLDER_SYNCS.subscribe();
+    let _ = syncs.changed().await;
+    *syncs.borrow()
+}
+
+impl Promise {
+    pub fn announce(&self) {
+        if let Contents::Names(_) = self.contents {
+            FOLDER_SYNCS.send_replace(with(|host| host.current_machine()));
+        }
+    }
 }
 
 impl Image {

@@ -32,7 +32,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use self::disks::Disks;
-pub use self::disks::Image;
+pub use self::disks::{Image, next_folder_sync};
 pub use self::memory::Allocator;
 use self::network::Network;
 pub use self::network::Weather;
@@ -54,6 +54,8 @@ pub struct Host {
     pub now: Duration,
     /// A hash of every turn that a thread has had, and of every byte sent.
     pub fingerprint: u64,
+    /// Every packet and every fsync takes up to this much longer, which widens every race.
+    pub drag_micros: u64,
     machines: Vec<Machine>,
     processes: Vec<Process>,
     threads: Threads,
@@ -115,6 +117,7 @@ pub fn start(seed: u64, main: impl FnOnce() + Send + 'static) -> ! {
         random: SmallRng::seed_from_u64(seed),
         now: Duration::ZERO,
         fingerprint: 0,
+        drag_micros: 0,
         machines: vec![Machine::default(); 1 << u8::BITS],
         processes: vec![Process { machine: MachineId(0), name: "".into(), life: Life::Running }],
         threads: Threads::with_first(ProcessId(0)),
@@ -219,6 +222,11 @@ impl Host {
 
     fn draw_micros(&mut self, range: Range<u64>) -> Duration {
         Duration::from_micros(self.random.random_range(range))
+    }
+
+    /// How long a packet or an fsync takes.
+    fn draw_delay(&mut self, micros: Range<u64>) -> Duration {
+        self.draw_micros(micros.start..micros.end + self.drag_micros)
     }
 
     fn imprint(&mut self, value: u64) {

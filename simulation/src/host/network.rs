@@ -202,7 +202,7 @@ impl Host {
     }
 
     fn post(&mut self, from: SocketId, segment: Segment) {
-        let due = self.now + self.draw_micros(self.network.weather.delay_micros.clone());
+        let due = self.now + self.draw_delay(self.network.weather.delay_micros.clone());
         let sent = &mut self.network.socket(from).sent;
         sent.push_back((due, segment));
         if sent.len() == 1 {

@@ -60,9 +60,10 @@ take_over! {
 fn sync(file: c_int) -> Result<c_int, c_int> {
     let promise = with(|host| host.disks.begin_sync(file));
     let promise = promise.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO))?;
+    promise.announce();
     sleep(with(|host| {
         let micros = host.machine(host.current_machine()).sync_micros.clone();
-        host.draw_micros(micros)
+        host.draw_delay(micros)
     }));
     if health() == DiskHealth::Failing {
         return Err(libc::EIO);
