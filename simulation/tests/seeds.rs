@@ -33,6 +33,13 @@ fn the_first_seeds_keep_every_promise() {
     }
 }
 
+/// The log's engine panics when an fsync fails, even as it is opened or dropped.
+#[test]
+fn no_process_dies_of_a_failing_disk() {
+    let Report { has_passed, story, .. } = simulate(&["0..16", "--faults", "failing-disk,kill"]);
+    assert!(has_passed, "{story}");
+}
+
 /// A story ends with a hash of every turn that a thread had and every byte that was sent.
 #[test]
 fn a_seed_replays_exactly() {

@@ -71,8 +71,9 @@ fn claim(path: &Path, identity: &Identity) -> io::Result<Folder> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             expect_empty(path)?;
             let text = serde_json::to_vec_pretty(identity)?;
+            // The spare goes first: left alone by a crash, it can tell whether it is sound.
+            write_summed(&path.join(SPARE_IDENTITY), &text)?;
             write_atomically(&path.join(IDENTITY), &text)?;
-            mend_identity(path, &text);
             File::open(path.join(".."))?.sync_all()?;
         }
         Err(error) => return Err(error),
@@ -99,7 +100,8 @@ fn mend_identity(path: &Path, text: &[u8]) {
 fn expect_empty(path: &Path) -> io::Result<()> {
     for entry in fs::read_dir(path)? {
         let name = entry?.file_name();
-        if !["identity.json.new", "pid", "lost+found"].iter().any(|harmless| name == *harmless) {
+        let harmless = [SPARE_IDENTITY, "identity.spare.new", "pid", "lost+found"];
+        if !harmless.iter().any(|harmless| name == *harmless) {
             return Err(io::Error::other(format!(
                 "it holds {} but no {IDENTITY}, so it is not Snapdex's; give an empty folder",
                 name.display()
@@ -180,6 +182,17 @@ mod tests {
         assert!(refusal(path, &cluster("bank", &["a", "b"]), "a").contains("cluster shop"));
         assert!(refusal(path, &cluster("shop", &["a"]), "a").contains("stores may not"));
         Folder::claim(path, &cluster("shop", &["b", "a"]), "a").unwrap();
+    }
+
+    #[test]
+    fn a_first_start_that_was_cut_short_and_then_damaged_is_begun_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, ours) = (dir.path(), cluster("shop", &["a"]));
+        fs::create_dir(path.join("identity.spare.new")).unwrap();
+        assert!(Folder::claim(path, &ours, "a").is_err() && !path.join(IDENTITY).exists());
+        fs::remove_dir(path.join("identity.spare.new")).unwrap();
+        fs::write(path.join(SPARE_IDENTITY), "damaged").unwrap();
+        Folder::claim(path, &ours, "a").unwrap();
     }
 
     #[test]

@@ -11,19 +11,43 @@ use crate::{read_summed, write_summed};
 /// Durably replaces the file at `path`.
 pub fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
-    write_summed(path, &bytes).map_err(|error| failed("write", path, &error))
+    write_summed(path, &bytes).map_err(|error| failed("write", path, error))
 }
 
 /// Reads the file at `path`, if there is one. One that is damaged is `InvalidData`.
 pub fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     let bytes = match read_summed(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        read => read.map_err(|error| failed("read", path, &error))?,
+        read => read.map_err(|error| failed("read", path, error))?,
     };
     let value = postcard::from_bytes(&bytes).map(Some);
-    value.map_err(|error| failed("read", path, &io::Error::new(io::ErrorKind::InvalidData, error)))
+    value.map_err(|error| failed("read", path, io::Error::new(io::ErrorKind::InvalidData, error)))
 }
 
-fn failed(verb: &str, path: &Path, error: &io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("cannot {verb} {}: {error}", path.display()))
+/// Keeps the system's own error as its source, since that is how a failed disk is recognised.
+#[derive(Debug, thiserror::Error)]
+#[error("{words}")]
+struct Failed {
+    words: String,
+    source: io::Error,
+}
+
+fn failed(verb: &str, path: &Path, source: io::Error) -> io::Error {
+    let words = format!("cannot {verb} {}: {source}", path.display());
+    io::Error::new(source.kind(), Failed { words, source })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::error::Error;
+
+    use super::*;
+
+    #[test]
+    fn a_failure_keeps_the_systems_error() {
+        let dir = tempfile::tempdir().unwrap();
+        let error = write(&dir.path().join("missing/map"), &1).unwrap_err();
+        let source = error.source().and_then(|source| source.downcast_ref::<io::Error>());
+        assert!(source.is_some_and(|source| source.raw_os_error().is_some()));
+    }
 }

@@ -10,6 +10,7 @@
 //! After a failed write or fsync nobody knows what the disk holds, and a second fsync would not
 //! say. So the log *fails*: it writes and reports nothing more, until the process starts again.
 
+mod engine;
 mod failure;
 mod open;
 mod shrink;
@@ -20,11 +21,12 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
-use raft_engine::{Command, Engine, LogBatch, MessageExt};
+use raft_engine::{Command, LogBatch, MessageExt};
 use serde::de::DeserializeOwned;
 use snapdex_planted::Bug;
 use tokio::sync::watch;
 
+use self::engine::Engine;
 pub use self::failure::Failure;
 use crate::member::{Archive, Hard, Outline, Stored, Write};
 use crate::types::GroupId;

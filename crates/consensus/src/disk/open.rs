@@ -17,9 +17,10 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use raft_engine::internals::LogQueue;
-use raft_engine::{Engine, LogBatch, ReadableSize};
+use raft_engine::{LogBatch, ReadableSize};
 use snapdex_protocol::{read_summed, write_summed};
 
+use super::engine::{Engine, Files};
 use super::{BATCH_BYTES, Disk, Indexed};
 use crate::types::{Error, GroupId};
 
@@ -46,32 +47,35 @@ impl Disk {
         let failed = |source| Error::Log { dir: dir.into(), source };
         let undo = Undo::prepare(dir).map_err(failed)?;
         // The engine asserts what it expects of its files, and a damaged folder may defy that.
-        let opened = catch_unwind(AssertUnwindSafe(|| Disk::recover(dir, file_bytes)));
+        let files = Files::default();
+        let opened = catch_unwind(AssertUnwindSafe(|| Disk::recover(dir, file_bytes, &files)));
         match opened.unwrap_or_else(|_| Err(flaw("its files contradict one another"))) {
             Ok(disk) => {
                 undo.discard().and_then(|()| sync_files(dir)).map(|()| disk).map_err(failed)
             }
             Err(flaw) => {
                 undo.apply().map_err(failed)?;
-                Err(match flaw {
-                    Flaw::Io(error) if error.raw_os_error().is_some_and(is_refusal) => {
+                Err(match (flaw, files.failed_sync()) {
+                    (_, Some(error)) => failed(error),
+                    (Flaw::Io(error), _) if error.raw_os_error().is_some_and(is_refusal) => {
                         failed(error)
                     }
-                    flaw => Error::Damaged { dir: dir.into(), reason: flaw.to_string() },
+                    (flaw, _) => Error::Damaged { dir: dir.into(), reason: flaw.to_string() },
                 })
             }
         }
     }
 
-    fn recover(dir: &Path, file_bytes: u64) -> Result<Disk, Flaw> {
-        let engine = Engine::open(raft_engine::Config {
+    fn recover(dir: &Path, file_bytes: u64, files: &Files) -> Result<Disk, Flaw> {
+        let config = raft_engine::Config {
             dir: dir.to_str().ok_or(io::Error::from(nix::Error::EILSEQ))?.into(),
             target_file_size: ReadableSize(file_bytes),
             purge_threshold: ReadableSize(file_bytes * FILES_BEFORE_PURGE),
             // Files that are kept for reuse can never be given back, and a crash loses track of them.
             enable_log_recycle: false,
             ..Default::default()
-        })?;
+        };
+        let engine = Engine::open(config, files)?;
         let number = |bytes: Vec<u8>| bytes.try_into().map_or(0, u64::from_le_bytes);
         let batches = engine.get(NUMBERING, NUMBER_KEY).map_or(0, number);
         let reach = read_summed(&dir.join(REACH)).map_or(0, number);
