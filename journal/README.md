@@ -42,6 +42,7 @@ in the history, at the commit that its page names.
 - [Checking the stand-in's SQL against PostgreSQL](sql-against-postgres.md)
 - [Can the scenarios fail?](scenarios.md)
 - [The model check](model-check.md)
+- [Simulating the whole cluster](simulation.md)
 - [Separate hosts, and cutting their power](power-loss.md)
 - [The first time under load](first-benchmark.md)
 - [The baseline](baseline.md)

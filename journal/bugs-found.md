@@ -4,3 +4,6 @@
 |---|---|---|---|
 | A store that was short of room never wrote another checkpoint, so dropping a table freed nothing. | filling a real tmpfs; see [disks.md](disks.md) | It keeps room for one, tries, and gives up in time. | `full_disks::a_store_keeps_room_for_the_checkpoint_that_frees_its_space` |
 | A log that had failed a read within two seconds of its first write was cut short at the next start, as if by a crash, and not set aside. | the test beside it | A failed read notes the log's reach at once. | `damage::a_leader_that_cannot_read_its_log_starts_again_without_it` |
+| An fsync that failed while the Raft log was being opened or closed aborted the process, from the engine's destructors. Had only one failed, the sound log would have been called damaged and set aside. | the [simulation](simulation.md), 9 seeds of 700 | The engine's file system notes the failure, which is then the disk's and not the log's, and dropping the engine cannot panic. | `seeds::no_process_dies_of_a_failing_disk` |
+| A node whose disk failed while it saved the map exited, instead of waiting for the disk: the error had lost its cause. | the simulation, 6 seeds of 700 | The system's error stays in the chain. | `record::a_failure_keeps_the_systems_error` |
+| A first start that was cut short left only the identity file that has no checksum. If that was then damaged, the folder was refused until an operator emptied it. | the simulation, 3 seeds of 700 | The file with the checksum is written first. | `folder::a_first_start_that_was_cut_short_and_then_damaged_is_begun_again` |

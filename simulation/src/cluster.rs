@@ -92,7 +92,7 @@ impl Server {
         }
         let program = match role {
             Role::Store => {
-                let (sql, max_changes_bytes) = (clients, Default::default());
+                let (sql, max_changes_bytes) = (clients, Some(1 << 30));
 Program::Store(snapdex_store::Config { cluster, name, dir, sql, listen, max_changes_bytes })
             }
             Role::Node => {
