@@ -13,6 +13,10 @@ use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
 const CORES_A_NODE: usize = 4;
+/// Of 32 cores this leaves 14, which the stores and the driver need for six nodes' worth of writes.
+const MAX_CORES_OF_NODES: usize = 18;
+/// Of the cores that the nodes leave.
+const DRIVER_PERCENT: usize = 35;
 const THIS_THREAD: Pid = Pid::from_raw(0);
 
 /// The machine's cores, shared out.
@@ -24,11 +28,11 @@ pub struct Cores {
 }
 
 impl Cores {
-    /// Gives each node four cores, or fewer if that would leave the stores and the driver less than
-    /// a quarter of the machine. If there is not one each, everybody shares them all.
+    /// Gives each node four cores, or fewer if there are many nodes, or if that would leave the stores
+    /// and the driver less than a quarter of the machine. If there is not one each, all share them all.
     pub fn share_out(all: &[usize], nodes: usize) -> Cores {
         let spare = all.len().saturating_sub((all.len() / 4).max(2));
-        let each = (spare / nodes).min(CORES_A_NODE);
+        let each = (spare.min(MAX_CORES_OF_NODES) / nodes).min(CORES_A_NODE);
         if each == 0 {
             return Cores {
                 nodes: vec![all.into(); nodes],
@@ -37,7 +41,7 @@ impl Cores {
             };
         }
         let (rest, of_nodes) = all.split_at(all.len() - each * nodes);
-        let (driver, stores) = rest.split_at(rest.len().div_ceil(3));
+        let (driver, stores) = rest.split_at((rest.len() * DRIVER_PERCENT / 100).max(1));
         let nodes = of_nodes.chunks(each).map(Vec::from).collect();
         Cores { nodes, stores: stores.into(), driver: driver.into() }
     }
