@@ -61,6 +61,16 @@ impl Process {
         Ok(self.address.rsplit_once(':').context("an address has a port")?.1.parse()?)
     }
 
+    /// The port at which the other members reach it.
+    pub(crate) fn peer_port(&self) -> Result<u16> {
+        let lists = ["--nodes", "--stores"].into_iter().filter_map(|list| self.flag(list).ok());
+        let mut members =
+            lists.flat_map(|list| list.split(',')).filter_map(|it| it.split_once('='));
+        let listed = members.find(|(name, _)| *name == self.name).map(|(_, address)| address);
+        let address = self.flag("--address").ok().or(listed).context("it has no address")?;
+        Ok(address.parse::<std::net::SocketAddr>()?.port())
+    }
+
     fn flag(&self, name: &str) -> Result<&str> {
         let pair = self.command.windows(2).find(|pair| pair[0] == name);
         Ok(&pair.with_context(|| format!("{} has no {name}", self.name))?[1])

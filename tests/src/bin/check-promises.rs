@@ -1,63 +1,85 @@
 //! Checks Snapdex's promises under faults, for one seed or many. See `docs/promises.md`.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Parser;
 use snapdex_tests::promises::{self, Fault, Plan, Schedule, Tally};
 
 /// Runs clients against a cluster while faults strike it, and judges what they saw.
 #[derive(Parser)]
 struct Arguments {
-    /// The first seed. It picks the cluster's shape and the faults.
-    #[arg(long, default_value_t = 1)]
+    /// The first seed. It picks the cluster's shape and the faults. Seeds from 10000 draw every kind.
+    #[arg(long, default_value_t = 10_000)]
     seed: u64,
-    /// How many seeds to run, one after another.
+    /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     runs: u64,
+    /// How many to run at a time. Each wants about two cores.
+    #[arg(long, default_value_t = 1)]
+    jobs: usize,
     /// For how long each run draws faults.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     /// These faults in place of drawn ones, such as KillAll,EmptyDisk.
-    #[arg(long, value_delimiter = ',', value_parser = fault)]
+    #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
-    /// Where the record and the logs of a run that fails are kept.
+    /// Where the record, the timeline and the logs of a run that fails are kept.
     #[arg(long, default_value = "target/promises")]
     keep: PathBuf,
-    /// Runs nothing, and judges a kept record.json again.
+    /// Runs nothing: judges a kept record.json again, and draws its timeline.svg beside it.
     #[arg(long)]
     judge: Option<PathBuf>,
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { seed, runs, seconds, faults, keep, judge } = Arguments::parse();
+    let Arguments { seed, runs, jobs, seconds, faults, keep, judge } = Arguments::parse();
     if let Some(path) = judge {
-        let violations = promises::judge(&serde_json::from_slice(&std::fs::read(path)?)?);
-        violations.iter().for_each(|violation| println!("{violation}"));
-        return Ok(ExitCode::from(u8::from(!violations.is_empty())));
+        return judge_again(&path);
     }
     let schedule = match faults.is_empty() {
         true => Schedule::Drawn(Duration::from_secs(seconds)),
         false => Schedule::Listed(faults),
     };
-    let mut exit = ExitCode::SUCCESS;
-    for seed in seed..seed + runs {
-        let plan = Plan { seed, schedule: schedule.clone() };
-        match promises::check(&plan, &keep) {
-            Ok(record) => println!("ok: {plan}: {}", Tally::of(&record)),
-            Err(error) => {
-                println!("FAILED: {error:#}");
-                exit = ExitCode::FAILURE;
-            }
+    let (next, (sender, passes)) = (AtomicU64::new(seed), mpsc::channel());
+    thread::scope(|scope| {
+        for _ in 0..jobs {
+            scope.spawn(|| {
+                let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+                for seed in seeds.take_while(|next| *next < seed + runs) {
+                    let plan = Plan { seed, schedule: schedule.clone() };
+                    check(&plan, &keep).map(|tally| sender.send(tally));
+                }
+            });
         }
-    }
-    Ok(exit)
+    });
+    let passes: Vec<_> = passes.try_iter().collect();
+    let passed = passes.len() as u64;
+    println!("{passed} of {runs} runs passed. In those: {}", passes.into_iter().sum::<Tally>());
+    Ok(ExitCode::from(u8::from(passed < runs)))
 }
 
-fn fault(name: &str) -> Result<Fault> {
-    let mut all = Fault::DRAWN.into_iter().chain([Fault::KillEach, Fault::Lull]);
-    all.find(|fault| format!("{fault:?}") == name)
-        .with_context(|| format!("expected KillEach, Lull, or one of {:?}", Fault::DRAWN))
+/// Says how a run went, and returns what happened in it if it passed.
+fn check(plan: &Plan, keep: &Path) -> Option<Tally> {
+    let tally = promises::check(plan, keep).map(|record| Tally::of(&record));
+    match &tally {
+        Ok(tally) => println!("ok: {plan}: {tally}"),
+        Err(error) => println!("FAILED: {error:#}"),
+    }
+    tally.ok()
+}
+
+fn judge_again(path: &Path) -> Result<ExitCode> {
+    let record = serde_json::from_slice(&fs::read(path)?)?;
+    let violations = promises::judge(&record);
+    violations.iter().for_each(|violation| println!("{violation}"));
+    let picture = promises::timeline(&path.to_string_lossy(), &record, &violations);
+    fs::write(path.with_file_name("timeline.svg"), picture)?;
+    Ok(ExitCode::from(u8::from(!violations.is_empty())))
 }

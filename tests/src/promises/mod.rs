@@ -22,23 +22,27 @@ pub mod record;
 mod run;
 pub mod table;
 mod tally;
+mod timeline;
 
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+
+use record::Blow;
 
 pub use judge::{Promise, Violation, judge};
 pub use record::Record;
 pub use run::{Fault, Plan, Schedule};
 pub use tally::Tally;
+pub use timeline::timeline;
 
 const VIOLATIONS_SHOWN: usize = 12;
 
-/// Runs `plan` and judges its record. If a promise is broken, the record, the logs and the
-/// processes' folders are kept in a new folder under `keep`, and the error says where.
+/// Runs `plan` and judges its record. If a promise is broken, the record, a picture of it, the logs
+/// and the processes' folders are kept in a new folder under `keep`, and the error says where.
 pub fn check(plan: &Plan, keep: &Path) -> Result<Record> {
-    let (cluster, record) = run::run(plan)?;
+    let (cluster, record) = run::run(plan).with_context(|| format!("{plan} could not begin"))?;
     let violations = judge(&record);
     if violations.is_empty() {
         return Ok(record);
@@ -48,8 +52,9 @@ pub fn check(plan: &Plan, keep: &Path) -> Result<Record> {
     let lines: Vec<_> = violations.iter().map(Violation::to_string).collect();
     fs::write(kept.join("violations.txt"), lines.join("\n") + "\n")?;
     fs::write(kept.join("record.json"), serde_json::to_vec(&record)?)?;
-    fs::write(kept.join("faults.txt"), record.faults.join("\n") + "\n")?;
-    cluster.kill_all()?;
+    let line = |it: &Blow| format!("{} ({} UTC) {} {}\n", it.at, it.clock, it.fault, it.details);
+    fs::write(kept.join("faults.txt"), String::from_iter(record.faults.iter().map(line)))?;
+    fs::write(kept.join("timeline.svg"), timeline(&plan.to_string(), &record, &violations))?;
     run::copy_folder(cluster.dir(), &kept.join("cluster"))?;
     bail!(
         "{plan}: {} violations, kept in {}\n{}\n{}",

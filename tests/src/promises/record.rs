@@ -36,14 +36,52 @@ pub struct Record {
     pub outages: Vec<Span>,
     /// When the index may have been missing, because it was being built again.
     pub rebuilds: Vec<Span>,
+    /// When a new index may have been taking over from the old, which leaves no gap.
+    pub takeovers: Vec<Span>,
+    /// When most stores may have been short of disk space.
+    pub shortages: Vec<Span>,
     /// When `snapdex cleanup` ran and succeeded, in order.
     pub cleanups: Vec<Span>,
-    /// What was done to the cluster, for people to read.
-    pub faults: Vec<String>,
+    /// What was done to the cluster.
+    pub faults: Vec<Blow>,
+    /// Each change in what ailed a process, in order. Every process has at least one.
+    pub conditions: Vec<(Micros, String, Condition)>,
+    /// The most searches that the nodes, at any one time, said they had answered from kept counts.
+    pub cache_hits: u64,
+    /// The fewest such that make the run mean what it should.
+    pub cache_hits_due: u64,
     /// Whatever the cluster failed to do in time: to make progress, to turn green, to verify.
     pub failures: Vec<String>,
     /// The database's rows when all was over.
     pub last_rows: Vec<Row>,
+}
+
+/// One fault, or one part of a fault that has several.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Blow {
+    /// When it began.
+    pub at: Micros,
+    /// The same in UTC, to find it in the logs.
+    pub clock: String,
+    /// Its kind.
+    pub fault: String,
+    /// Whom it struck, and how, for people to read.
+    pub details: String,
+}
+
+/// What was last done to a process. It is only drawn, and never judged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// Nothing ails it.
+    Sound,
+    /// It is not running.
+    Down,
+    /// It is frozen.
+    Paused,
+    /// Some of what it sends is held back, late or lost.
+    BadNetwork,
+    /// Its disk is low, full, failing or damaged.
+    BadDisk,
 }
 
 /// One attempt to write.
@@ -111,12 +149,33 @@ pub struct Read {
     pub snapshot: Snapshot,
     /// The number of the token that it named, if any.
     pub token: Option<u64>,
+    /// What it asked.
+    pub question: Question,
     /// The lane whose hits it asked for.
     pub lane: Lane,
     /// When it was asked and answered.
     pub span: Span,
     /// What came back.
     pub reply: Result<Answer, Refusal>,
+}
+
+/// The things to ask. Each sums, lane by lane, the rows that it matches, and the heads match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// Every row, with the hits in order of amount.
+    Sorted,
+    /// The rows with any of some words, with the hits in order of score.
+    Ranked,
+}
+
+impl Question {
+    /// The words that it scores.
+    pub fn words(self) -> &'static [&'static str] {
+        match self {
+            Question::Sorted => &["red"],
+            Question::Ranked => &["red", "wool", "hat"],
+        }
+    }
 }
 
 /// The ways to ask.
@@ -157,7 +216,7 @@ pub struct Sums {
 pub struct Page {
     /// `hits.total`.
     pub total: u64,
-    /// The rows with the greatest amounts, and their scores.
+    /// The first rows, and their scores.
     pub hits: Vec<(Row, f64)>,
     /// The commonest zones, and their counts.
     pub zones: Vec<(String, u64)>,
@@ -200,6 +259,13 @@ pub struct Token {
     pub open_until: Micros,
     /// It was certainly closed from then on.
     pub closed_from: Option<Micros>,
+}
+
+impl Span {
+    /// Whether `moment` is inside it.
+    pub fn contains(&self, moment: Micros) -> bool {
+        self.from < moment && moment < self.until
+    }
 }
 
 impl Refusal {

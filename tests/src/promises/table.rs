@@ -17,7 +17,7 @@ pub type Rows = BTreeMap<u64, Row>;
 pub const LANES: Lane = 9;
 /// How many zones a row can be in, besides none.
 pub const ZONES: u8 = 12;
-/// What a title can be. Searches score the first word of the first.
+/// What a title can be. A head has the first, which every search matches.
 pub const TITLES: [&str; 4] = ["red", "red red wool coat", "blue coat", "old red hat"];
 
 const KEYS_PER_LANE: u64 = 100_000;

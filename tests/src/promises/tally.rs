@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use super::record::{Outcome, Read, Record, Refusal, Step, Via};
+use super::record::{Outcome, Question, Read, Record, Refusal, Step, Via};
 use super::table::Change;
 
 /// The least of each thing that a run must have. It goes on until it has.
@@ -39,13 +39,16 @@ impl Tally {
     /// Counts a record.
     pub fn of(record: &Record) -> Tally {
         let mut tally = Tally(BTreeMap::from([("faults", record.faults.len())]));
+        let end = record.reads.last().map_or(0, |read| read.span.until);
+        tally.0.insert("seconds", (end / 1_000_000) as usize);
+        tally.0.insert("cache hits", record.cache_hits as usize);
         for transaction in &record.transactions {
             let outcome = transaction.outcome;
             tally.count("aborted", outcome == Outcome::Aborted);
             tally.count("died", outcome == Outcome::Died);
             tally.count("unknown", outcome == Outcome::Unknown);
             let began = transaction.began;
-            let outage = record.outages.iter().any(|span| span.from < began && began < span.until);
+            let outage = record.outages.iter().any(|span| span.contains(began));
             tally.count("writes begun without a majority", outage);
             if outcome == Outcome::Acknowledged {
                 tally.count("acknowledged", true);
@@ -85,6 +88,7 @@ impl Tally {
         let next = record.cleanups.partition_point(|it| it.from < read.snapshot.taken.until);
         let cleaned = record.cleanups.get(next).is_some_and(|it| it.until < read.span.from);
         self.count("answers", true);
+        self.count("ranked answers", read.question == Question::Ranked);
         self.count("pinned answers across a cleanup", cleaned && pinned);
         self.count("transactions' answers across a cleanup", cleaned && !pinned);
         self.count("fresh HTTP answers", http && read.token.is_none());
@@ -97,6 +101,16 @@ impl Tally {
 
     fn count(&mut self, name: &'static str, happened: bool) {
         *self.0.entry(name).or_default() += usize::from(happened);
+    }
+}
+
+impl std::iter::Sum for Tally {
+    fn sum<I: Iterator<Item = Tally>>(tallies: I) -> Tally {
+        let mut sum = Tally::default();
+        tallies
+            .flat_map(|it| it.0)
+            .for_each(|(name, more)| *sum.0.entry(name).or_default() += more);
+        sum
     }
 }
 

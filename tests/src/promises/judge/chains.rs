@@ -38,7 +38,7 @@ impl Chains {
             };
             let lanes = transaction.parents.keys();
             let what = format!("{stamp} ({outcome:?} during {end:?}) is in {kept} of {lanes:?}");
-            verdict.broken(promise, what);
+            verdict.broken_at(promise, end.until, what);
         }
         Some(chains)
     }

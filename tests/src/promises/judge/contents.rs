@@ -2,11 +2,11 @@
 
 use std::cmp::Reverse;
 
-use super::model::{Model, Summary};
+use super::model::{Model, State};
 use super::{Promise, Verdict};
-use crate::promises::record::{Answer, Page, Read, Record, Via};
-use crate::promises::run::ZONES_SHOWN;
-use crate::promises::table::{LANES, TITLES, ZONES, zone_name};
+use crate::promises::record::{Answer, Page, Question, Read, Record, Via};
+use crate::promises::run::{HITS, ZONES_SHOWN};
+use crate::promises::table::{LANES, Row, TITLES, ZONES, zone_name};
 
 /// Scores are worked out in 32 bits. One row more or fewer moves them by far more than this.
 const SCORE_TOLERANCE: f64 = 5e-6;
@@ -23,37 +23,47 @@ fn check_answer(model: &Model, read: &Read, answer: &Answer) -> Result<(), (Prom
     if !answer.lanes.keys().copied().eq(0..LANES) {
         return Err((Promise::Exact, format!("the lanes are {:?}", answer.lanes.keys())));
     }
-    let mut summaries = Vec::new();
+    let mut states = Vec::new();
     for (&lane, sums) in &answer.lanes {
         let own = read.snapshot.own.filter(|(stamp, _)| {
             model.transactions.get(stamp).is_some_and(|own| own.parents.contains_key(&lane))
         });
-        let (promise, summary) = match own {
-            Some((stamp, steps)) => (Promise::OwnWrites, model.summary(lane, stamp, Some(steps))),
-            None => (Promise::Exact, model.summary(lane, sums.head, None)),
+        let (promise, state) = match own {
+            Some((stamp, steps)) => (Promise::OwnWrites, model.state(lane, stamp, Some(steps))),
+            None => (Promise::Exact, model.state(lane, sums.head, None)),
         };
-        match summary {
-            Some(summary) if summary.sums == *sums => summaries.push(summary),
-            _ => {
-                let expected = summary.map(|summary| summary.sums);
-                return Err((promise, format!("lane {lane} has {sums:?}, not {expected:?}")));
-            }
+        let expected = state.map(|state| state.matching(read.question).sums);
+        if expected != Some(*sums) {
+            return Err((promise, format!("lane {lane} has {sums:?}, not {expected:?}")));
         }
+        states.extend(state);
     }
     match &answer.page {
-        Some(page) => check_page(page, summaries[read.lane as usize], &summaries),
+        Some(page) => check_page(page, read, &states),
         None if read.via == Via::Select => Ok(()),
         None => Err("there are no hits".into()),
     }
     .map_err(|what| (Promise::Exact, what))
 }
 
-fn check_page(page: &Page, lane: &Summary, all: &[&Summary]) -> Result<(), String> {
+fn check_page(page: &Page, read: &Read, states: &[&State]) -> Result<(), String> {
+    let all: Vec<_> = states.iter().map(|state| state.matching(read.question)).collect();
+    let lane = all[read.lane as usize];
     if page.total != lane.sums.rows {
         return Err(format!("the total is {}, not {}", page.total, lane.sums.rows));
     }
-    if !page.hits.iter().map(|(row, _)| row).eq(&lane.top) {
-        return Err(format!("the hits are {:?}, not {:?}", page.hits, lane.top));
+
+    let titles = std::array::from_fn(|title| states.iter().map(|it| it.all.titles[title]).sum());
+    let score_of = |row: &Row| -> f64 {
+        read.question.words().iter().map(|word| bm25(word, row.title as usize, &titles)).sum()
+    };
+    let mut top = lane.top.clone();
+    if read.question == Question::Ranked {
+        top.sort_by(|one, other| score_of(other).total_cmp(&score_of(one)));
+        top.truncate(HITS);
+    }
+    if !page.hits.iter().map(|(row, _)| row).eq(&top) {
+        return Err(format!("the hits are {:?}, not {top:?}", page.hits));
     }
 
     let count = |zone: u8| all.iter().map(|lane| lane.zones[zone as usize]).sum::<u64>();
@@ -66,17 +76,16 @@ fn check_page(page: &Page, lane: &Summary, all: &[&Summary]) -> Result<(), Strin
         return Err(format!("the zones are {found:?}, not {expected:?}"));
     }
 
-    let titles = std::array::from_fn(|title| all.iter().map(|lane| lane.titles[title]).sum());
-    page.hits.iter().try_for_each(|(row, score)| match bm25(row.title as usize, &titles) {
+    page.hits.iter().try_for_each(|(row, score)| match score_of(row) {
         expected if (score - expected).abs() <= expected * SCORE_TOLERANCE => Ok(()),
         expected => Err(format!("{row:?} scores {score}, not {expected}")),
     })
 }
 
-/// The score of a title, in an index that has `rows` rows with each.
-fn bm25(title: usize, rows: &[u64; TITLES.len()]) -> f64 {
+/// What a word adds to the score of a title, in an index that has `rows` rows with each.
+fn bm25(word: &str, title: usize, rows: &[u64; TITLES.len()]) -> f64 {
     let length = |title: usize| TITLES[title].split(' ').count() as f64;
-    let frequency = |title: usize| TITLES[title].matches(TITLES[0]).count() as f64;
+    let frequency = |title: usize| TITLES[title].matches(word).count() as f64;
     let sum = |each: &dyn Fn(usize) -> f64| -> f64 {
         rows.iter().enumerate().map(|(title, &rows)| rows as f64 * each(title)).sum()
     };

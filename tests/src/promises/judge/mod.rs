@@ -12,7 +12,7 @@ mod refusals;
 
 use std::fmt;
 
-use super::record::{Read, Record};
+use super::record::{Micros, Read, Record};
 use super::tally::Tally;
 
 /// What can be found broken. `docs/promises.md` gives the words behind each.
@@ -55,6 +55,8 @@ pub struct Violation {
     pub promise: Promise,
     /// What shows it.
     pub evidence: String,
+    /// When it showed, unless only the end of the run did.
+    pub at: Option<Micros>,
 }
 
 /// Every violation in `record`, the gravest kinds first.
@@ -69,6 +71,10 @@ pub fn judge(record: &Record) -> Vec<Violation> {
     record.failures.iter().for_each(|failure| verdict.broken(Promise::Recovers, failure));
     let shortfalls = Tally::of(record).shortfalls();
     shortfalls.iter().for_each(|shortfall| verdict.broken(Promise::Enough, shortfall));
+    if record.cache_hits < record.cache_hits_due {
+        let evidence = format!("cache hits: {}, not {}", record.cache_hits, record.cache_hits_due);
+        verdict.broken(Promise::Enough, evidence);
+    }
     verdict.0.sort_by_key(|violation| violation.promise);
     verdict.0
 }
@@ -78,13 +84,17 @@ struct Verdict(Vec<Violation>);
 
 impl Verdict {
     fn broken(&mut self, promise: Promise, evidence: impl Into<String>) {
-        self.0.push(Violation { promise, evidence: evidence.into() });
+        self.0.push(Violation { promise, evidence: evidence.into(), at: None });
+    }
+
+    fn broken_at(&mut self, promise: Promise, at: Micros, evidence: String) {
+        self.0.push(Violation { promise, evidence, at: Some(at) });
     }
 
     fn broken_by(&mut self, promise: Promise, read: &Read, what: impl fmt::Display) {
         let Read { via, snapshot, token, span, .. } = read;
         let read = format!("{via:?} during {span:?}, with token {token:?}, at {snapshot:?}");
-        self.broken(promise, format!("{what} [{read}]"));
+        self.broken_at(promise, span.until, format!("{what} [{read}]"));
     }
 }
 

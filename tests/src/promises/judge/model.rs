@@ -6,13 +6,21 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::{Promise, Verdict};
-use crate::promises::record::{Outcome, Record, Stamp, Step, Sums, Transaction};
+use crate::promises::record::{Outcome, Question, Record, Stamp, Step, Sums, Transaction};
 use crate::promises::run::HITS;
 use crate::promises::table::{LANES, Lane, Row, Rows, TITLES, ZONES, head_key};
 
 /// All that an answer can reveal of one state of one lane.
+pub struct State {
+    pub all: Summary,
+    /// Of the rows that [`Question::Ranked`] matches.
+    pub ranked: Summary,
+}
+
+/// Some rows, boiled down.
 pub struct Summary {
     pub sums: Sums,
+    /// Those that may be hits.
     pub top: Vec<Row>,
     pub zones: [u64; ZONES as usize],
     pub titles: [u64; TITLES.len()],
@@ -23,16 +31,16 @@ pub struct Model<'a> {
     /// The rows that each transaction left, if it may have committed.
     pub left: HashMap<(Lane, Stamp), Rows>,
     /// For each transaction, before its first step and after each.
-    summaries: HashMap<(Lane, Stamp), Vec<Summary>>,
+    states: HashMap<(Lane, Stamp), Vec<State>>,
 }
 
 impl<'a> Model<'a> {
     pub fn replay(record: &'a Record, verdict: &mut Verdict) -> Model<'a> {
         let transactions = record.transactions.iter().map(|each| (each.stamp, each)).collect();
-        let mut model = Model { transactions, left: HashMap::new(), summaries: HashMap::new() };
+        let mut model = Model { transactions, left: HashMap::new(), states: HashMap::new() };
         for lane in 0..LANES {
             let rows = BTreeMap::from([(head_key(lane), Row::head(lane, 0))]);
-            model.summaries.insert((lane, 0), vec![Summary::of(&rows)]);
+            model.states.insert((lane, 0), vec![State::of(&rows)]);
             model.left.insert((lane, 0), rows);
         }
         let mut by_end: Vec<_> = record.transactions.iter().collect();
@@ -46,9 +54,9 @@ impl<'a> Model<'a> {
     }
 
     /// A lane after `steps` steps of the transaction `stamp`, or after all of them.
-    pub fn summary(&self, lane: Lane, stamp: Stamp, steps: Option<usize>) -> Option<&Summary> {
-        let summaries = self.summaries.get(&(lane, stamp))?;
-        steps.map_or(summaries.last(), |steps| summaries.get(steps))
+    pub fn state(&self, lane: Lane, stamp: Stamp, steps: Option<usize>) -> Option<&State> {
+        let states = self.states.get(&(lane, stamp))?;
+        steps.map_or(states.last(), |steps| states.get(steps))
     }
 
     fn replay_lane(&mut self, of: &Transaction, lane: Lane, parent: Stamp, verdict: &mut Verdict) {
@@ -56,10 +64,10 @@ impl<'a> Model<'a> {
         let Some(mut rows) = self.left.get(&(lane, parent)).cloned() else {
             let evidence =
                 format!("{stamp} found {parent}, uncommitted, in the head of lane {lane}");
-            return verdict.broken(Promise::Invisible, evidence);
+            return verdict.broken_at(Promise::Invisible, of.began, evidence);
         };
         rows.insert(head_key(lane), Row::head(lane, stamp));
-        let mut summaries = vec![Summary::of(&rows)];
+        let mut states = vec![State::of(&rows)];
         let mut savepoints = Vec::new();
         for step in &of.steps {
             match step {
@@ -67,7 +75,7 @@ impl<'a> Model<'a> {
                     let expected = edit.apply(&mut rows);
                     if expected != *touched {
                         let evidence = format!("{stamp}: {step:?} should touch {expected} rows");
-                        verdict.broken(Promise::Exact, evidence);
+                        verdict.broken_at(Promise::Exact, of.began, evidence);
                     }
                 }
                 Step::Edit(..) => {}
@@ -75,19 +83,42 @@ impl<'a> Model<'a> {
                 Step::RollBack => rows = savepoints.last().cloned().unwrap_or(rows),
                 Step::Release => _ = savepoints.pop(),
             }
-            summaries.push(Summary::of(&rows));
+            states.push(State::of(&rows));
         }
-        self.summaries.insert((lane, stamp), summaries);
+        self.states.insert((lane, stamp), states);
         if matches!(of.outcome, Outcome::Acknowledged | Outcome::Unknown) {
             self.left.insert((lane, stamp), rows);
         }
     }
 }
 
+impl State {
+    fn of(rows: &Rows) -> State {
+        let mut dearest: Vec<_> = rows.values().collect();
+        dearest.sort_unstable_by_key(|row| (std::cmp::Reverse(row.amount), row.id));
+        let all = Summary::of(rows.values(), dearest.into_iter().take(HITS));
+
+        // Rows with one title have one score, so only the first few with each can be hits.
+        let words = Question::Ranked.words();
+        let matches = TITLES.map(|title| title.split(' ').any(|word| words.contains(&word)));
+        let matching = || rows.values().filter(|row| matches[row.title as usize]);
+        let firsts = |title| matching().filter(move |row| row.title == title).take(HITS);
+        State { all, ranked: Summary::of(matching(), (0..TITLES.len() as u8).flat_map(firsts)) }
+    }
+
+    /// The rows that `question` matches.
+    pub fn matching(&self, question: Question) -> &Summary {
+        match question {
+            Question::Sorted => &self.all,
+            Question::Ranked => &self.ranked,
+        }
+    }
+}
+
 impl Summary {
-    fn of(rows: &Rows) -> Summary {
+    fn of<'a>(rows: impl Iterator<Item = &'a Row>, top: impl Iterator<Item = &'a Row>) -> Summary {
         let (mut sums, mut zones, mut titles) = <(Sums, [u64; _], [u64; _])>::default();
-        for row in rows.values() {
+        for row in rows {
             sums.head = sums.head.max(row.stamp);
             sums.rows += 1;
             sums.ids += row.id;
@@ -95,8 +126,6 @@ impl Summary {
             titles[row.title as usize] += 1;
             row.zone.inspect(|&zone| zones[zone as usize] += 1);
         }
-        let mut sorted: Vec<_> = rows.values().collect();
-        sorted.sort_unstable_by_key(|row| (std::cmp::Reverse(row.amount), row.id));
-        Summary { sums, top: sorted.into_iter().take(HITS).copied().collect(), zones, titles }
+        Summary { sums, top: top.copied().collect(), zones, titles }
     }
 }

@@ -1,22 +1,25 @@
 //! Whether the cluster refused what it had to, nothing that it must not, and in documented words.
 
 use super::{Promise, Verdict};
-use crate::promises::record::{Outcome, Read, Record, Refusal, Request, Token, Transaction};
+use crate::promises::record::{
+    Outcome, Read, Record, Refusal, Request, Span, Token, Transaction, Via,
+};
 
 pub fn check(record: &Record, verdict: &mut Verdict) {
     record.reads.iter().for_each(|read| check_read(record, read, verdict));
     for (at, request, refusal) in &record.errors {
-        let rebuilding = record.rebuilds.iter().any(|span| span.from < *at && *at < span.until);
+        let rebuilding = record.rebuilds.iter().any(|span| span.contains(*at));
+        let no_room = refusal.is("53100") && record.shortages.iter().any(|it| it.contains(*at));
         let no_index = *request == Request::Pin && refusal.is_not_found() && rebuilding;
-        if !is_documented(*request, refusal) && !no_index {
-            verdict.broken(Promise::Errors, format!("{request:?} got {refusal:?} at {at}"));
+        if !is_documented(*request, refusal) && !no_index && !no_room {
+            verdict.broken_at(Promise::Errors, *at, format!("{request:?} got {refusal:?} at {at}"));
         }
     }
     for Transaction { stamp, began, end, outcome, .. } in &record.transactions {
         let within = record.outages.iter().find(|it| it.from < *began && end.until < it.until);
         if let (Outcome::Acknowledged, Some(outage)) = (outcome, within) {
             let evidence = format!("{stamp} began, and was acknowledged, within {outage:?}");
-            verdict.broken(Promise::Majority, evidence);
+            verdict.broken_at(Promise::Majority, end.until, evidence);
         }
     }
 }
@@ -31,7 +34,10 @@ fn check_read(record: &Record, read: &Read, verdict: &mut Verdict) {
         Ok(_) => {}
         Err(refusal) if refusal.is_not_found() => {
             let (taken, answered) = (read.snapshot.taken.from, read.span.until);
-            if record.rebuilds.iter().any(|span| span.from < answered && taken < span.until) {
+            let meets = |span: &Span| span.from < answered && taken < span.until;
+            // A takeover leaves only pins and transactions behind.
+            let held = read.token.is_some() || !matches!(read.via, Via::Http(_));
+            if record.rebuilds.iter().any(meets) || (held && record.takeovers.iter().any(meets)) {
                 return;
             }
             match token {

@@ -6,23 +6,28 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, ensure};
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-use super::question;
 use super::wire::{Reply, Wire};
+use super::{Plan, question};
 use crate::promises::record::{
-    Answer, Micros, Read, Record, Refusal, Request, Snapshot, Span, Via,
+    Answer, Micros, Question, Read, Record, Refusal, Request, Snapshot, Span, Via,
 };
-use crate::promises::table::{LANES, Lane};
-use crate::{Cluster, Http};
+use crate::promises::table::LANES;
+use crate::{Cluster, Http, Process, wait_for};
 
 const TOKENS_OFFERED: usize = 8;
 
 /// The state of a run.
 pub struct Shared<'a> {
     pub cluster: &'a Cluster,
+    pub plan: &'a Plan,
+    /// The node that is switched off and out of the roster, if there is one.
+    spare: Mutex<Option<String>>,
     /// Set once the index exists. Until then, clients only write.
     pub indexed: AtomicBool,
     pub stopping: AtomicBool,
@@ -55,10 +60,46 @@ pub struct Client<'a> {
 }
 
 impl<'a> Shared<'a> {
-    pub fn new(cluster: &'a Cluster) -> Self {
+    pub fn new(cluster: &'a Cluster, plan: &'a Plan, spare: Option<String>) -> Self {
         let (indexed, stopping, resting, offered, record) = Default::default();
         let (numbers, start) = (AtomicU64::new(1), Instant::now());
-        Shared { cluster, indexed, stopping, resting, offered, record, numbers, start }
+        let spare = Mutex::new(spare);
+        Shared { cluster, plan, spare, indexed, stopping, resting, offered, record, numbers, start }
+    }
+
+    pub fn spare(&self) -> MutexGuard<'_, Option<String>> {
+        self.spare.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The nodes but the spare, each with its number.
+    pub fn serving(&self) -> Vec<(usize, &'a Process)> {
+        let (nodes, spare) = (self.cluster.nodes().into_iter().enumerate(), self.spare().clone());
+        nodes.filter(|(_, node)| Some(&node.name) != spare.as_ref()).collect()
+    }
+
+    /// Waits until each of those says that health is green, with no move under way or due.
+    pub fn wait_for_green(&self) -> anyhow::Result<()> {
+        self.serving().into_iter().try_for_each(|(number, node)| {
+            wait_for("green health", || {
+                let path = "/_cluster/health?wait_for_no_relocating_shards=true&timeout=1s";
+                let health = self.cluster.http(number).get(path)?.json()?;
+                let green = health["status"] == "green" && health["timed_out"] == false;
+                ensure!(green, "{} says {health}", node.name);
+                Ok(())
+            })
+        })
+    }
+
+    /// Notes how many searches the nodes have answered from kept counts since they started.
+    pub fn note_cache_hits(&self) {
+        let hits_of = |node: usize| -> anyhow::Result<u64> {
+            let metrics = self.cluster.http(node).get("/metrics")?.text;
+            let line = metrics.lines().find(|it| it.starts_with("snapdex_cache_hits_total"));
+            Ok(line.and_then(|line| line.rsplit(' ').next()).context("no such metric")?.parse()?)
+        };
+        let hits: u64 = self.serving().into_iter().flat_map(|(node, _)| hits_of(node)).sum();
+        let mut record = self.record();
+        record.cache_hits = record.cache_hits.max(hits);
     }
 
     pub fn now(&self) -> Micros {
@@ -115,7 +156,7 @@ impl<'a> Client<'a> {
     }
 
     pub fn any_node(&mut self) -> usize {
-        self.dice.random_range(0..self.nodes.len())
+        self.shared.serving().choose(&mut self.dice).map_or(0, |(node, _)| *node)
     }
 
     /// Idles for up to `most_ms`, as a client does between requests.
@@ -164,15 +205,17 @@ impl<'a> Client<'a> {
         snapshot: impl FnOnce(Micros) -> Snapshot,
     ) -> Result<Answer, Refusal> {
         let lane = self.dice.random_range(0..LANES);
-        let from = self.shared.now();
+        let ranked = via != Via::Select && self.shared.plan.is_wide() && self.dice.random();
+        let question = if ranked { Question::Ranked } else { Question::Sorted };
+        let (search, from) = (question::search(question, lane), self.shared.now());
         let reply = match via {
-            Via::Http(node) => self.ask_node(node, lane, token),
-            Via::Search => self.ask_store(lane),
+            Via::Http(node) => self.ask_node(node, search, token),
+            Via::Search => self.ask_store(&search),
             Via::Select => self.try_sql(question::SELECT).and_then(|it| question::selected(&it)),
         };
         let (span, snapshot) = (self.shared.since(from), snapshot(from));
         let token = token.map(|token| token.number);
-        let read = Read { via, snapshot, token, lane, span, reply: reply.clone() };
+        let read = Read { via, snapshot, token, question, lane, span, reply: reply.clone() };
         self.shared.record().reads.push(read);
         reply
     }
@@ -186,13 +229,18 @@ impl<'a> Client<'a> {
         self.read(Via::Http(node), Some(token), |_| token.snapshot)
     }
 
-    fn ask_store(&mut self, lane: Lane) -> Result<Answer, Refusal> {
-        let call = format!("SELECT snapdex.search('items', '{}')", question::search(lane));
+    fn ask_store(&mut self, search: &Value) -> Result<Answer, Refusal> {
+        let call = format!("SELECT snapdex.search('items', '{search}')");
         question::searched(&self.try_sql(&call)?.value()?.parse().unwrap_or(Value::Null))
     }
 
-    fn ask_node(&mut self, node: usize, lane: Lane, at: Option<&Held>) -> Result<Answer, Refusal> {
-        let (mut search, node) = (question::search(lane), &self.nodes[node]);
+    fn ask_node(
+        &mut self,
+        node: usize,
+        mut search: Value,
+        at: Option<&Held>,
+    ) -> Result<Answer, Refusal> {
+        let node = &self.nodes[node];
         if let Some(token) = at {
             search["pit"] = json!({"id": token.text});
         }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 0 to 4 | four clients that contend for them, one or two lanes at a time, in short transactions |
 //! | 5, 6 | a client each, in long transactions with many savepoints and searches |
-//! | 7 | a client that edits thousands of rows at a time |
+//! | 7 | a client that edits thousands of rows at a time, of 24,000 in a large run |
 //! | 8 | the saboteur, to learn whether the cluster can commit |
 //!
 //! Some clients are hasty, and move on to a new leader. Others are patient, and stay with the old.
@@ -27,10 +27,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::record::{Record, Via};
+use super::record::{Outcome, Record, Via};
 use super::table::{self, Lane};
 use super::tally::Tally;
-use crate::{Cluster, PATIENCE, wait_for};
+use crate::{Cluster, Machines, PATIENCE, wait_for};
 use client::{Client, Held, Shared};
 use faults::Saboteur;
 use network::Network;
@@ -44,7 +44,11 @@ const HASTY: Duration = Duration::from_secs(2);
 const PATIENT: Duration = Duration::from_secs(20);
 
 const SHORT_LANES: Lane = 5;
+const BULK_LANE: Lane = 7;
 const PROBE_LANE: Lane = 8;
+
+const LARGE_KEYS: u64 = 24_000;
+const LARGE_CACHE_HITS: u64 = 20;
 
 const SHORT: Habit =
     Habit { keys: 30, widest: 4, steps: 3, think_ms: 0, searches: 0.08, mishaps: 0.15 };
@@ -56,23 +60,30 @@ const PROBE: Habit = Habit { steps: 1, searches: 0.0, mishaps: 0.0, ..SHORT };
 
 /// Carries out `plan`. It fails only if it cannot begin: later trouble goes in the record.
 pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
-    let mut cluster = Cluster::options().nodes(plan.nodes()).start()?;
-    let mut network = Network::default();
+    let machines = Machines::new()?;
+    let mut cluster = machines.host(Cluster::options().nodes(plan.nodes())).start()?;
     cluster.kill_all()?;
-    cluster.processes_mut().iter_mut().try_for_each(|process| network.attach(process))?;
-    cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
-    cluster.wait_for_green()?;
+    let founders = cluster.processes().to_vec();
+    let spare = plan.needs_a_spare().then(|| cluster.spare_node(None)).transpose()?;
+    let network = Network::between(cluster.processes(), &machines)?;
+    founders.iter().try_for_each(|process| cluster.restart(&process.name))?;
+    let shared = Shared::new(&cluster, plan, spare);
+    shared.wait_for_green()?;
     let mut sql = cluster.sql()?;
     table::create().iter().try_for_each(|statement| sql.run(statement).map(drop))?;
+    if plan.is_large() {
+        let filled = Client::new(&shared, 0, PATIENCE).fill(BULK_LANE, LARGE_KEYS);
+        ensure!(filled == Outcome::Acknowledged, "the table could not be filled");
+        shared.record().cache_hits_due = LARGE_CACHE_HITS;
+    }
 
-    let shared = Shared::new(&cluster);
     let mut pins = Vec::new();
     let outcome = thread::scope(|scope| {
         start_writers(scope, &shared, plan);
         let outcome = build_index(&mut Client::new(&shared, 0, PATIENCE), plan).and_then(|()| {
             shared.indexed.store(true, Ordering::SeqCst);
             start_readers(scope, &shared, plan, &mut pins);
-            sabotage(&shared, plan, &network)
+            sabotage(Saboteur::new(&shared, &network, &machines))
         });
         shared.stopping.store(true, Ordering::SeqCst);
         if outcome.is_err() {
@@ -83,11 +94,14 @@ pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
     });
     if let Err(failure) = outcome.and_then(|()| finish(&shared, &pins)) {
         let mut failures = vec![format!("{failure:#}")];
-        let dead = cluster.processes().iter().filter(|process| !process.is_alive());
+        let spare = shared.spare().clone();
+        let members = cluster.processes().iter().filter(|it| Some(&it.name) != spare.as_ref());
+        let dead = members.filter(|process| !process.is_alive());
         failures.extend(dead.map(|process| format!("{} is not running", process.name)));
         shared.record().failures.extend(failures);
     }
     let record = std::mem::take(&mut *shared.record());
+    cluster.kill_all()?;
     Ok((cluster, record))
 }
 
@@ -122,7 +136,10 @@ fn start_writers<'a>(scope: &'a Scope<'a, '_>, shared: &'a Shared, plan: &Plan) 
             }
         });
     }
-    for (lane, patience, habit) in [(5, HASTY, LONG), (6, PATIENT, LONG), (7, PATIENT, BULK)] {
+    let bulk = if plan.is_large() { Habit { keys: LARGE_KEYS, ..BULK } } else { BULK };
+    for (lane, patience, habit) in
+        [(5, HASTY, LONG), (6, PATIENT, LONG), (BULK_LANE, PATIENT, bulk)]
+    {
         start(scope, client(lane, patience), 50, move |client| _ = client.write(&[lane], habit));
     }
 }
@@ -134,8 +151,12 @@ fn start_readers<'a>(
     pins: &'a mut Vec<Held>,
 ) {
     let client = |number: u64, patience| Client::new(shared, plan.seed << 8 | number, patience);
-    for node in 0..plan.nodes() {
-        let turn = move |client: &mut Client| _ = client.read_fresh(Via::Http(node));
+    for (node, process) in shared.cluster.nodes().into_iter().enumerate() {
+        let turn = move |client: &mut Client| {
+            if shared.spare().as_ref() != Some(&process.name) {
+                _ = client.read_fresh(Via::Http(node));
+            }
+        };
         start(scope, client(10 + node as u64, HASTY), 30, turn);
     }
     start(scope, client(20, HASTY), 30, |client| client.read_by_sql());
@@ -159,8 +180,8 @@ fn build_index(client: &mut Client, plan: &Plan) -> Result<()> {
     })
 }
 
-fn sabotage(shared: &Shared, plan: &Plan, network: &Network) -> Result<()> {
-    let mut saboteur = Saboteur::new(plan, shared, network);
+fn sabotage(mut saboteur: Saboteur) -> Result<()> {
+    let (shared, plan) = (saboteur.shared, saboteur.shared.plan);
     saboteur.recover()?;
     match &plan.schedule {
         Schedule::Listed(faults) => faults.iter().try_for_each(|fault| saboteur.inject(*fault))?,
@@ -168,7 +189,7 @@ fn sabotage(shared: &Shared, plan: &Plan, network: &Network) -> Result<()> {
             let (deadline, mut deck) = (Instant::now() + *length, Vec::new());
             while Instant::now() < deadline {
                 if deck.is_empty() {
-                    deck = Fault::DRAWN.to_vec();
+                    deck = plan.faults();
                     deck.shuffle(&mut saboteur.dice);
                 }
                 saboteur.inject(deck.remove(0))?;
@@ -177,7 +198,10 @@ fn sabotage(shared: &Shared, plan: &Plan, network: &Network) -> Result<()> {
     }
     // If it never is enough, the judge will say so.
     _ = wait_for("enough to happen", || {
-        ensure!(Tally::of(&shared.record()).shortfalls().is_empty());
+        shared.note_cache_hits();
+        let record = shared.record();
+        ensure!(record.cache_hits >= record.cache_hits_due);
+        ensure!(Tally::of(&record).shortfalls().is_empty());
         Ok(())
     });
     shared.cluster.verify("items").context("verify, under load")
@@ -186,7 +210,7 @@ fn sabotage(shared: &Shared, plan: &Plan, network: &Network) -> Result<()> {
 /// With the clients gone, reads the last rows, and asks every node again, afresh and at each pin.
 fn finish(shared: &Shared, pins: &[Held]) -> Result<()> {
     let mut client = Client::new(shared, 0, PATIENCE);
-    shared.cluster.wait_for_green()?;
+    shared.wait_for_green()?;
     // Taking every lock waits for any commit that a client sent and did not stay for.
     let everything = format!(
         "BEGIN; UPDATE items SET parent = 0 WHERE id IN ({}); {}; ROLLBACK",
@@ -201,7 +225,7 @@ fn finish(shared: &Shared, pins: &[Held]) -> Result<()> {
     let rows = reply.rows.iter().map(|row| question::selected_row(row));
     let rows = rows.collect::<Option<_>>().context("a row is not one that any client wrote")?;
     shared.record().last_rows = rows;
-    for node in 0..client.nodes.len() {
+    for (node, _) in shared.serving() {
         for pin in pins.iter().map(Some).chain([None]) {
             wait_for("a last answer", || {
                 match pin.map(|pin| client.read_token(node, pin)) {

@@ -1,21 +1,36 @@
 //! A network that can be cut, made of a proxy on loopback for each ordered pair of processes.
 //!
-//! Each process is given its own list of its peers' addresses, which names its own proxies. A cut
-//! holds back the bytes that go one way, whichever end opened the connection, as lost packets
+//! Each process's machine diverts its connections to its own proxies, whatever addresses its peers
+//! tell it. A cut holds back the bytes that go one way, whichever end opened the connection, as lost packets
 //! would. When it heals, they arrive late, or else their connections are reset.
+//!
+//! TCP hides a lost packet, so loss shows as what it causes: stalls, and connections that break.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 
-use crate::Process;
+use crate::{Machines, Process};
+
+/// How long TCP waits before it sends a lost packet again.
+const STALL: Duration = Duration::from_millis(200);
 
 /// From one process to another, by name.
 pub type Way = (String, String);
+
+/// What a bad way does to each piece that it carries.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Flaws {
+    /// It is late by up to this.
+    pub delay_ms: u64,
+    /// The chance that it is lost, each time that it is sent. One loss in five breaks the connection.
+    pub loss: f64,
+}
 
 #[derive(Default)]
 pub struct Network {
@@ -32,33 +47,36 @@ struct Switch {
 #[derive(Default)]
 struct State {
     cut: HashSet<Way>,
+    flaws: HashMap<Way, Flaws>,
     reset_held: bool,
     closed: bool,
 }
 
 impl Network {
-    /// Changes a process's command, so that it reaches its peers through this network.
-    pub fn attach(&mut self, process: &mut Process) -> Result<()> {
-        let before = self.proxies.len();
-        for at in 1..process.command.len() {
-            let argument = &process.command[at];
-            let (flag, list) = match (process.command[at - 1].as_str(), argument.split_once('=')) {
-                ("--nodes" | "--stores", _) => (String::new(), argument.as_str()),
-                (_, Some((flag @ ("--nodes" | "--stores"), list))) => (format!("{flag}="), list),
-                _ => continue,
-            };
-            let members = list.split(',').map(|member| {
-                let (name, address) = member.split_once('=').context("expected NAME=ADDRESS")?;
-                if name == process.name {
-                    return Ok(member.to_string());
-                }
-                let proxy = self.proxy((process.name.clone(), name.into()), address.parse()?)?;
-                Ok(format!("{name}={proxy}"))
-            });
-            process.command[at] = flag + &members.collect::<Result<Vec<_>>>()?.join(",");
+    /// Has each process reach every other through this network, from its next start.
+    pub fn between(processes: &[Process], machines: &Machines) -> Result<Network> {
+        let mut network = Network::default();
+        for (from, to) in processes.iter().flat_map(|it| processes.iter().map(move |to| (it, to))) {
+            if from.name != to.name {
+                let (way, port) = ((from.name.clone(), to.name.clone()), to.peer_port()?);
+                let proxy = network.proxy(way, ([127, 0, 0, 1], port).into())?;
+                machines.divert(&from.name, port, proxy.port())?;
+            }
         }
-        ensure!(self.proxies.len() > before, "{:?} names no peers", process.command);
-        Ok(())
+        Ok(network)
+    }
+
+    /// Makes these ways bad, and all others good.
+    pub fn spoil(&self, ways: impl IntoIterator<Item = (Way, Flaws)>) {
+        self.switch.state().flaws = ways.into_iter().collect();
+    }
+
+    /// Heals every cut but these.
+    pub fn heal_all_but(&self, ways: &[Way], reset_held: bool) {
+        let mut state = self.switch.state();
+        state.cut.retain(|way| ways.contains(way));
+        state.reset_held = reset_held;
+        self.switch.changed.notify_all();
     }
 
     pub fn cut(&self, ways: impl IntoIterator<Item = Way>) {
@@ -66,10 +84,7 @@ impl Network {
     }
 
     pub fn heal(&self, reset_held: bool) {
-        let mut state = self.switch.state();
-        state.cut.clear();
-        state.reset_held = reset_held;
-        self.switch.changed.notify_all();
+        self.heal_all_but(&[], reset_held);
     }
 
     fn proxy(&mut self, way: Way, target: SocketAddr) -> io::Result<SocketAddr> {
@@ -98,6 +113,19 @@ impl Switch {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Holds a piece up as `way` would, and says how many of its bytes get through.
+    fn carry(&self, way: &Way, length: usize) -> usize {
+        let Some(flaws) = self.state().flaws.get(way).copied() else { return length };
+        thread::sleep(Duration::from_millis(rand::random_range(0..=flaws.delay_ms)));
+        while rand::random_bool(flaws.loss) {
+            if rand::random_bool(0.2) {
+                return rand::random_range(0..=length);
+            }
+            thread::sleep(STALL);
+        }
+        length
+    }
+
     /// Waits while `way` is cut, and says whether its connection goes on.
     fn pass(&self, way: &Way) -> bool {
         let state = self.state();
@@ -121,7 +149,9 @@ fn join(caller: TcpStream, target: SocketAddr, way: &Way, switch: &Arc<Switch>) 
             let mut buffer = vec![0; 1 << 16];
             loop {
                 let length = from.read(&mut buffer).unwrap_or(0);
-                if !switch.pass(&way) || length == 0 || to.write_all(&buffer[..length]).is_err() {
+                let carried = switch.carry(&way, length);
+                let sent = switch.pass(&way) && to.write_all(&buffer[..carried]).is_ok();
+                if !sent || length == 0 || carried < length {
                     return [from, to].iter().for_each(|end| _ = end.shutdown(Shutdown::Both));
                 }
             }

@@ -4,7 +4,11 @@
 use std::fmt;
 use std::time::Duration;
 
-use serde_json::json;
+use clap::ValueEnum;
+use serde_json::{Value, json};
+
+/// Seeds below this keep the meaning that they had when there were fewer faults and one question.
+const FIRST_WIDE_SEED: u64 = 10_000;
 
 /// One run.
 #[derive(Clone, Debug)]
@@ -25,7 +29,8 @@ pub enum Schedule {
 }
 
 /// Something that is done to a green cluster, and then undone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[value(rename_all = "verbatim")]
 pub enum Fault {
     /// `kill -9` of each process in turn.
     KillEach,
@@ -65,11 +70,51 @@ pub enum Fault {
     Rebuild,
     /// The clients fall quiet, so that processes come to rest and give space back. Then some crash.
     Lull,
+    /// The map's leader is killed, paused or cut off, with the store's leader perhaps.
+    MapLeader,
+    /// The store's leader and a node sleep through an election, and wake cut off, with searches waiting.
+    Usurp,
+    /// Ways between processes are slow.
+    Delay,
+    /// Ways between processes stall, and break in the middle of a message.
+    Loss,
+    /// Wall clocks jump to and fro, by seconds or by years, and the store's leader changes.
+    ClockJumps,
+    /// Clients hang up in the middle of statements, commits and searches.
+    HangUps,
+    /// Some processes lose power, and with it what they had not synced.
+    PowerCut,
+    /// All do, at the same instant.
+    Blackout,
+    /// One member lags. Another gets an older disk, and then can reach only the first.
+    Amnesia,
+    /// Files of one process are changed, cut short or deleted while it is down.
+    DamageDown,
+    /// The same while it runs.
+    DamageRunning,
+    /// One disk is nearly full, is full, or fails every sync.
+    BadDisk,
+    /// So are most of the stores' disks, or of the nodes'.
+    BadDisks,
+    /// Every copy of a shard is lost, or every node's folder, and `snapdex rebuild` is run.
+    LoseShard,
+    /// The index is rebuilt in place with another number of shards, while processes are struck.
+    Reshard,
+    /// A node joins and another is drained and removed, with blows in the middle of the moves.
+    Drain,
+    /// A node joins, and another dies and is removed.
+    Remove,
+    /// A node joins, and another stays away until it is replaced without being asked.
+    Desert,
+    /// Another fault, on a bad network and with wrong clocks.
+    Weather,
+    /// A store and a node lose data, while other disks fail, ways are cut and processes struck.
+    PileUp,
 }
 
 impl Fault {
-    /// What a schedule draws from.
-    pub const DRAWN: [Fault; 17] = [
+    /// What a seed that is not wide draws from.
+    const NARROW: [Fault; 17] = [
         Fault::KillOne,
         Fault::KillLeader,
         Fault::KillSeveral,
@@ -91,6 +136,30 @@ impl Fault {
 }
 
 impl Plan {
+    /// Whether it draws from every fault, and asks both questions.
+    pub(super) fn is_wide(&self) -> bool {
+        self.seed >= FIRST_WIDE_SEED
+    }
+
+    /// Whether its table is large enough for counts to be kept.
+    pub(super) fn is_large(&self) -> bool {
+        self.is_wide() && self.shards() <= 6 && self.seed % 4 != 3
+    }
+
+    /// The faults that it may have.
+    pub(super) fn faults(&self) -> Vec<Fault> {
+        match &self.schedule {
+            Schedule::Listed(faults) => faults.clone(),
+            Schedule::Drawn(_) if self.is_wide() => Fault::value_variants()[1..].to_vec(),
+            Schedule::Drawn(_) => Fault::NARROW.to_vec(),
+        }
+    }
+
+    pub(super) fn needs_a_spare(&self) -> bool {
+        let needs = |fault| matches!(fault, Fault::Drain | Fault::Remove | Fault::Desert);
+        self.is_wide() || self.faults().into_iter().any(needs)
+    }
+
     pub(super) fn nodes(&self) -> usize {
         if self.seed % 3 == 2 { 5 } else { 3 }
     }
@@ -101,16 +170,19 @@ impl Plan {
     }
 
     pub(super) fn create_index(&self) -> String {
-        let mut settings = json!({"number_of_shards": self.shards(), "number_of_replicas": 2});
+        format!("SELECT snapdex.create_index('items', '{}')", self.index_body(self.shards()))
+    }
+
+    pub(super) fn index_body(&self, shards: u64) -> Value {
+        let mut settings = json!({"number_of_shards": shards, "number_of_replicas": 2});
         if self.is_routed() {
             settings["routing_column"] = "zone".into();
         }
         let long = json!({"type": "long"});
-        let body = json!({"settings": settings, "mappings": {"properties": {
+        json!({"settings": settings, "mappings": {"properties": {
             "id": long, "lane": long, "stamp": long, "amount": long,
             "zone": {"type": "keyword"}, "title": {"type": "text"},
-        }}});
-        format!("SELECT snapdex.create_index('items', '{body}')")
+        }}})
     }
 
     fn shards(&self) -> u64 {
@@ -126,6 +198,7 @@ impl fmt::Display for Plan {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let (seed, nodes, shards) = (self.seed, self.nodes(), self.shards());
         let routing = if self.is_routed() { "zone" } else { "key" };
-        write!(out, "seed {seed} ({nodes} nodes, {shards} shards by {routing})")
+        let size = if self.is_large() { ", large" } else { "" };
+        write!(out, "seed {seed} ({nodes} nodes, {shards} shards by {routing}{size})")
     }
 }

@@ -1,13 +1,13 @@
-//! The one question that every read asks, and how its answers are taken apart.
+//! The questions that reads ask, and how their answers are taken apart.
 //!
-//! It sums every lane, counts the commonest zones, and asks for a page of one lane with scores. So
+//! Each sums every lane, counts the commonest zones, and asks for a page of one lane with scores. So
 //! one answer has every visible row in it, and goes through each round that a search can have.
 
 use serde_json::{Value, json};
 
 use super::wire::Reply;
 use crate::Response;
-use crate::promises::record::{Answer, Page, Refusal, Sums};
+use crate::promises::record::{Answer, Page, Question, Refusal, Sums};
 use crate::promises::table::{LANES, Lane, Row, TITLES};
 
 /// How many hits a search asks for.
@@ -19,13 +19,12 @@ pub const SELECT: &str =
     "SELECT lane, max(stamp), count(*), sum(id), sum(amount) FROM items GROUP BY lane";
 pub const SELECT_ALL: &str = "SELECT id, stamp, amount, zone, title FROM items ORDER BY id";
 
-pub fn search(lane: Lane) -> Value {
-    json!({
-        "query": {"bool": {"filter": [{"match_all": {}}], "should": [{"match": {"title": TITLES[0]}}]}},
+pub fn search(question: Question, lane: Lane) -> Value {
+    let words = json!({"match": {"title": question.words().join(" ")}});
+    let mut search = json!({
+        "query": words,
         "post_filter": {"term": {"lane": lane}},
         "size": HITS,
-        "sort": [{"amount": "desc"}],
-        "track_scores": true,
         "aggs": {
             "zones": {"terms": {"field": "zone", "size": ZONES_SHOWN}},
             "lanes": {"terms": {"field": "lane", "size": LANES + 1}, "aggs": {
@@ -34,7 +33,13 @@ pub fn search(lane: Lane) -> Value {
                 "amounts": {"sum": {"field": "amount"}},
             }},
         },
-    })
+    });
+    if question == Question::Sorted {
+        search["query"] = json!({"bool": {"filter": [{"match_all": {}}], "should": [words]}});
+        search["sort"] = json!([{"amount": "desc"}]);
+        search["track_scores"] = true.into();
+    }
+    search
 }
 
 /// The body of a 200, or what the error was.

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::client::{Client, Held};
 use super::question;
-use crate::promises::record::{Micros, Read, Refusal, Request, Snapshot, Token, Via};
+use crate::promises::record::{Micros, Question, Read, Refusal, Request, Snapshot, Token, Via};
 
 impl Client<'_> {
     /// Reads in SQL: one statement, or several at one REPEATABLE READ snapshot.
@@ -122,6 +122,7 @@ impl Client<'_> {
             via: Via::Select,
             snapshot,
             token,
+            question: Question::Sorted,
             lane: 0,
             span,
             reply,

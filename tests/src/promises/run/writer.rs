@@ -5,11 +5,14 @@ use std::sync::atomic::Ordering;
 
 use rand::RngExt;
 
+use super::PROBE;
 use super::client::{Client, Held};
 use crate::promises::record::{
     Micros, Outcome, Refusal, Request, Snapshot, Span, Step, Token, Transaction, Via,
 };
 use crate::promises::table::{self, Change, Edit, Lane, Row, TITLES, ZONES, head_key};
+
+const FILL_ROWS: u64 = 1000;
 
 /// A manner of writing.
 #[derive(Clone, Copy)]
@@ -45,6 +48,27 @@ struct Writer<'a, 'b> {
 impl Client<'_> {
     /// Runs one transaction over `lanes`, which are in order, so that there is no deadlock.
     pub fn write(&mut self, lanes: &[Lane], habit: Habit) -> Outcome {
+        self.transact(lanes, habit, |writer| writer.work(lanes))
+    }
+
+    /// Gives each of a lane's first `keys` keys a row, in one transaction.
+    pub fn fill(&mut self, lane: Lane, keys: u64) -> Outcome {
+        self.transact(&[lane], PROBE, |writer| {
+            (0..keys / FILL_ROWS).try_for_each(|part| {
+                let first = head_key(lane) + 1 + part * FILL_ROWS;
+                let (zone, title) = ((part % u64::from(ZONES)) as u8, part as usize % TITLES.len());
+                let change = Change::Put(1000 * part, Some(zone), title as u8);
+                writer.apply(Edit { keys: first..=first + FILL_ROWS - 1, change })
+            })
+        })
+    }
+
+    fn transact(
+        &mut self,
+        lanes: &[Lane],
+        habit: Habit,
+        work: impl FnOnce(&mut Writer) -> Result<(), Refusal>,
+    ) -> Outcome {
         if !self.connect() {
             return Outcome::Aborted;
         }
@@ -53,7 +77,7 @@ impl Client<'_> {
         let (repeatable, savepoints, tokens, open_until) = Default::default();
         let mut writer =
             Writer { client: self, habit, transaction, repeatable, savepoints, tokens, open_until };
-        let worked = writer.lock(lanes).and_then(|()| writer.work(lanes));
+        let worked = writer.lock(lanes).and_then(|()| work(&mut writer));
         writer.end(worked.is_ok())
     }
 
@@ -154,7 +178,10 @@ impl Writer<'_, '_> {
             8 => Change::Rekey(head_key(lane) + dice.random_range(1..=keys)),
             _ => Change::Delete,
         };
-        let edit = Edit { keys: first..=first + width - 1, change };
+        self.apply(Edit { keys: first..=first + width - 1, change })
+    }
+
+    fn apply(&mut self, edit: Edit) -> Result<(), Refusal> {
         let touched = self.run(&edit.sql())?.rows_touched;
         self.transaction.steps.push(Step::Edit(edit, touched));
         Ok(())

@@ -1,0 +1,129 @@
+//! Faults of the links between processes and to clients, of leaders, and of clocks.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::RngExt;
+
+use super::{Saboteur, ways, without};
+use crate::promises::record::{Condition, Question, Via};
+use crate::promises::run::client::Client;
+use crate::promises::run::network::Flaws;
+use crate::promises::run::writer::Habit;
+use crate::promises::run::{BULK, Fault, HASTY, PROBE_LANE, question};
+
+const YEAR_SECONDS: i64 = 365 * 86_400;
+const WAITING_SEARCHES: u64 = 8;
+
+impl Saboteur<'_> {
+    pub(super) fn strike_map_leader(&mut self, store_leader: &str, all: &[&str]) -> Result<()> {
+        let (fault, leader) = (Fault::MapLeader, self.map_leader()?);
+        match self.dice.random_range(0..4) {
+            0 => self.kill_one(fault, leader),
+            1 => self.pause_one(fault, leader),
+            2 => self.isolate(fault, &[leader], all),
+            _ => self.isolate(fault, &[leader, store_leader], all),
+        }
+    }
+
+    /// A leader that is only cut off steps down before another has committed anything. One that
+    /// slept meanwhile is asked for snapshots while it still believes that it leads.
+    pub(super) fn usurp(&mut self, leader: &str, node: &str, all: &[&str]) -> Result<()> {
+        let (shared, side) = (self.shared, [leader, node]);
+        let number = shared.serving().into_iter().find(|(_, it)| it.name == node);
+        let (via, rest) = (Via::Http(number.context("no such node")?.0), without(all, &side));
+        self.note(Fault::Usurp, &side);
+        self.cut([ways(&side, &rest), ways(&rest, &side)].concat());
+        self.pause(node).and_then(|()| self.pause(leader))?;
+        let progress = self.progress(&side);
+        thread::scope(|scope| {
+            for seed in 0..WAITING_SEARCHES {
+                scope.spawn(move || Client::new(shared, seed, HASTY).read_fresh(via));
+            }
+            thread::sleep(Duration::from_millis(50));
+            // With only the leader still cut off, the node's replicas can prove its stale snapshots.
+            if self.dice.random() {
+                let cut = [ways(&[leader], &rest), ways(&rest, &[leader])].concat();
+                self.network.heal_all_but(&cut, false);
+            }
+            let resumed = self.resume(node).and_then(|()| self.resume(leader));
+            thread::sleep(HASTY);
+            self.heal();
+            resumed.and(progress)
+        })
+    }
+
+    pub(super) fn bad_ways(&mut self, fault: Fault, all: &[&str]) -> Result<()> {
+        let flaws = match fault {
+            Fault::Delay => Flaws { delay_ms: self.pick(&[30, 200, 1500]), loss: 0.0 },
+            _ => Flaws { delay_ms: 0, loss: self.pick(&[0.02, 0.1, 0.4]) },
+        };
+        let victims = if self.dice.random() { vec![self.aim()?] } else { all.to_vec() };
+        self.note(fault, &[&[format!("{flaws:?}").as_str()], &victims[..]].concat());
+        victims.iter().for_each(|name| self.mark(name, Condition::BadNetwork));
+        let bad = [ways(&victims, all), ways(all, &victims)].concat();
+        self.network.spoil(bad.into_iter().map(|way| (way, flaws)));
+        thread::sleep(HASTY);
+        self.idle(4000);
+        self.network.spoil([]);
+        self.unmark(Condition::BadNetwork);
+        Ok(())
+    }
+
+    pub(super) fn clock_jumps(&mut self, leader: &str, all: &[&str]) -> Result<()> {
+        for _ in 0..2 {
+            self.set_clocks(Fault::ClockJumps, all)?;
+            self.progress(&[])?;
+            self.idle(1500);
+        }
+        self.kill_one(Fault::ClockJumps, leader)?;
+        self.recover()?;
+        all.iter().try_for_each(|name| self.machines.set_clock(name, 0))
+    }
+
+    pub(super) fn weather(&mut self, all: &[&str]) -> Result<()> {
+        use Fault::*;
+        self.set_clocks(Weather, all)?;
+        let flaws = Flaws { delay_ms: 5, loss: 0.002 };
+        self.network.spoil(ways(all, all).into_iter().map(|way| (way, flaws)));
+        let mut faults = vec![Storm, Relapse, Blackout, Amnesia, DamageDown, BadDisk, Usurp];
+        faults.extend(self.shared.plan.needs_a_spare().then_some(Drain));
+        let fault = self.pick(&faults);
+        let struck = self.inject(fault);
+        self.network.spoil([]);
+        all.iter().try_for_each(|name| self.machines.set_clock(name, 0)).and(struck)
+    }
+
+    /// Clients with a few milliseconds' patience make large changes, and ask for searches.
+    pub(super) fn hang_ups(&mut self) -> Result<()> {
+        self.note(Fault::HangUps, &[]);
+        let habit = Habit { widest: 1500, steps: 2, think_ms: 0, searches: 0.3, ..BULK };
+        let search = question::search(Question::Ranked, PROBE_LANE).to_string();
+        let head = "POST /items/_search HTTP/1.1\r\nhost: node\r\ncontent-type: application/json";
+        let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{search}", search.len());
+        for _ in 0..30 {
+            let patience = Duration::from_millis(self.pick(&[1, 3, 10, 30]));
+            Client::new(self.shared, self.dice.random(), patience).write(&[PROBE_LANE], habit);
+            let (_, node) = self.pick(&self.shared.serving());
+            let sent = request.len() - self.pick(&[0, 0, 20]);
+            TcpStream::connect(&node.address)?.write_all(&request.as_bytes()[..sent])?;
+            self.idle(60);
+        }
+        Ok(())
+    }
+
+    fn set_clocks(&mut self, fault: Fault, all: &[&str]) -> Result<()> {
+        let mut described = Vec::new();
+        for name in all {
+            let most = self.pick(&[0, 10, 2 * 86_400, 20 * YEAR_SECONDS]);
+            let ahead_seconds = self.dice.random_range(-most..=most);
+            self.machines.set_clock(name, ahead_seconds)?;
+            described.push(format!("{name}{ahead_seconds:+}s"));
+        }
+        self.note(fault, &[&described.join(" ")]);
+        Ok(())
+    }
+}
