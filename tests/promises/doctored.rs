@@ -4,13 +4,22 @@
 use std::sync::LazyLock;
 
 use snapdex_tests::promises::record::*;
-use snapdex_tests::promises::{Fault, Promise, judge};
+use snapdex_tests::promises::table::Row;
+use snapdex_tests::promises::{Fault, Promise, judge, timeline};
 
 static RECORD: LazyLock<Record> = LazyLock::new(|| super::check(6, &[Fault::KillLeader]));
 
+/// Of a run with a large table, and both questions.
+static WIDE: LazyLock<Record> = LazyLock::new(|| super::check(10_018, &[Fault::KillOne]));
+
 #[track_caller]
 fn expect(promise: Promise, words: &str, doctor: impl FnOnce(&mut Record)) {
-    let mut record = RECORD.clone();
+    expect_of(&RECORD, promise, words, doctor);
+}
+
+#[track_caller]
+fn expect_of(record: &Record, promise: Promise, words: &str, doctor: impl FnOnce(&mut Record)) {
+    let mut record = record.clone();
     doctor(&mut record);
     let found = judge(&record);
     let told = found.iter().any(|it| it.promise == promise && it.evidence.contains(words));
@@ -286,4 +295,50 @@ fn a_cluster_that_does_not_come_back() {
 #[test]
 fn a_run_in_which_too_little_happened() {
     expect(Promise::Enough, "pinned answers", |record| record.reads.retain(|read| !pinned(read)));
+}
+
+#[test]
+fn a_ranked_answer_with_a_wrong_order_score_or_count() {
+    fn ranked(record: &mut Record) -> &mut Answer {
+        answer(last(record, |read| read.question == Question::Ranked && read.lane == 7))
+    }
+    fn hits(record: &mut Record) -> &mut [(Row, f64)] {
+        &mut ranked(record).page.as_mut().unwrap().hits
+    }
+    expect_of(&WIDE, Promise::Exact, "the hits", |it| hits(it).swap(0, 1));
+    expect_of(&WIDE, Promise::Exact, "scores", |it| hits(it)[0].1 += 1e-4);
+    expect_of(&WIDE, Promise::Exact, "lane 7 has", |record| {
+        ranked(record).lanes.get_mut(&7).unwrap().rows += 1
+    });
+}
+
+#[test]
+fn a_large_run_that_never_reached_the_cache() {
+    expect_of(&WIDE, Promise::Enough, "cache hits", |record| record.cache_hits = 0);
+}
+
+#[test]
+fn an_index_that_is_missing_while_another_takes_over() {
+    expect(Promise::Errors, "404", |record| {
+        record.takeovers.push(Span { from: 0, until: Micros::MAX });
+        last(record, is_fresh).reply = Err(Refusal::Http(404, String::new()));
+    });
+}
+
+#[test]
+fn a_disk_that_is_called_full_while_there_is_room() {
+    expect(Promise::Errors, "53100", |record| {
+        record.shortages.push(Span { from: 0, until: 5 });
+        record.errors.push((9, Request::Commit, Refusal::Sql("53100".into(), String::new())));
+    });
+}
+
+#[test]
+fn the_timeline_shows_the_fault_and_the_violation() {
+    let mut record = RECORD.clone();
+    last(&mut record, is_fresh).reply = Err(Refusal::Malformed("<html>".into()));
+    let picture = timeline("a run", &record, &judge(&record));
+    for words in ["KillLeader", "store-1", "<title>down", "Errors: Malformed(\"&lt;html>"] {
+        assert!(picture.contains(words), "it lacks {words}");
+    }
 }

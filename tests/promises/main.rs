@@ -1,4 +1,5 @@
-//! The promises, checked under faults with fixed seeds. Between them they have every kind of fault.
+//! The promises, checked under faults with fixed seeds. Between them they have every kind of fault
+//! but `Lull`, which is slow.
 //! `docs/promises.md` says how to run others, and what to do with a failure.
 
 mod doctored;
@@ -49,4 +50,24 @@ fn they_hold_when_the_network_is_cut() {
 #[test]
 fn they_hold_with_sixty_shards() {
     check(5, &[KillOne, Storm, Rebuild, EmptyDisk, KillAll]);
+}
+
+#[test]
+fn they_hold_when_links_are_bad_and_leaders_and_clocks_mislead() {
+    check(10_005, &[Delay, Usurp, Loss, MapLeader, ClockJumps, HangUps, Usurp]);
+}
+
+#[test]
+fn they_hold_when_power_fails_and_members_forget() {
+    check(10_009, &[Blackout, Amnesia, PowerCut, Amnesia, Weather]);
+}
+
+#[test]
+fn they_hold_when_disks_are_damaged_full_or_failing() {
+    check(10_012, &[DamageDown, BadDisk, DamageRunning, BadDisks, PileUp, LoseShard]);
+}
+
+#[test]
+fn they_hold_when_nodes_come_and_go() {
+    check(10_014, &[Drain, Reshard, Remove, Desert]);
 }

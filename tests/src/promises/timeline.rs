@@ -76,21 +76,22 @@ impl Picture {
         self.y += 1.5 * ROW;
     }
 
-    /// Names each fault, unless the one before had the same name, in the first row that has room.
+    /// Names each fault, unless one just before had the same name, in the first row that has room.
     fn faults(&mut self, record: &Record) {
         self.text(8.0, "black", "faults", "");
-        let (top, mut taken, mut last) = (self.y, [0.0; LABEL_ROWS], "");
+        let (top, mut taken, mut last) = (self.y, [0.0; LABEL_ROWS], ("", 0.0));
         for blow in &record.faults {
             let (left, tip) = (x(blow.at), format!("{} {}", blow.fault, blow.details));
             let row = taken.iter().position(|right| *right < left).unwrap_or(LABEL_ROWS - 1);
-            let drop = if blow.fault == last { LABEL_ROWS as f64 } else { row as f64 } * 12.0;
+            let again = blow.fault == last.0 && left < last.1;
+            let drop = if again { LABEL_ROWS as f64 } else { row as f64 } * 12.0;
             self.y = top + drop;
             self.rectangle([left, self.y + 6.0, 1.0, 58.0 - drop], "#666666", &tip);
-            if blow.fault != last {
+            if !again {
                 self.text(left + 3.0, "black", &blow.fault, &tip);
                 taken[row] = left + 6.0 + 6.5 * blow.fault.len() as f64;
             }
-            last = &blow.fault;
+            last = (&blow.fault, left + 4.0 * PIXELS_A_SECOND);
         }
         self.y = top + 3.0 * ROW;
     }
@@ -100,7 +101,10 @@ impl Picture {
             self.text(8.0, "black", name, "");
             let changes: Vec<_> = record.conditions.iter().filter(|it| it.1 == *name).collect();
             let ends = changes.iter().skip(1).map(|next| next.0).chain([end]);
-            for ((from, _, condition), until) in changes.iter().zip(ends) {
+            let mut stretches: Vec<_> = changes.iter().zip(ends).collect();
+            // A short ailment is drawn wider than it was, and must not be painted over.
+            stretches.sort_by_key(|((_, _, condition), _)| *condition != Condition::Sound);
+            for ((from, _, condition), until) in stretches {
                 for (_, colour, tip) in CONDITIONS.iter().filter(|it| it.0 == *condition) {
                     self.band(Span { from: *from, until }, colour, tip);
                 }

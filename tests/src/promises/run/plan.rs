@@ -96,8 +96,10 @@ pub enum Fault {
     BadDisk,
     /// So are most of the stores' disks, or of the nodes'.
     BadDisks,
-    /// Every copy of a shard is lost, or every node's folder, and `snapdex rebuild` is run.
+    /// Every copy of a shard is lost, and `snapdex rebuild` is run.
     LoseShard,
+    /// Every node's folder is lost, and `snapdex rebuild` is run.
+    LoseNodes,
     /// The index is rebuilt in place with another number of shards, while processes are struck.
     Reshard,
     /// A node joins and another is drained and removed, with blows in the middle of the moves.

@@ -120,7 +120,7 @@ impl<'a> Saboteur<'a> {
             Fault::DamageRunning => self.damage_running(),
             Fault::BadDisk => self.bad_disk(),
             Fault::BadDisks => self.bad_disks(&nodes),
-            Fault::LoseShard => self.lose_shard(&nodes),
+            Fault::LoseShard | Fault::LoseNodes => self.lose_every_copy(fault, &nodes),
             Fault::Reshard => self.reshard(),
             Fault::Drain | Fault::Remove | Fault::Desert => self.swap_nodes(fault),
             Fault::Weather => self.weather(&all),

@@ -43,13 +43,13 @@ impl<'a> Saboteur<'a> {
     }
 
     /// Loses what no peer can give back. Until the rebuild, an answer must be exact or refused.
-    pub(super) fn lose_shard(&mut self, nodes: &[&str]) -> Result<()> {
+    pub(super) fn lose_every_copy(&mut self, fault: Fault, nodes: &[&str]) -> Result<()> {
         let (everything, which, witness) =
-            (self.dice.random(), self.dice.random::<u32>(), self.witness());
+            (fault == Fault::LoseNodes, self.dice.random::<u32>(), self.witness());
         let index = wait_for("the status", || self.status())?["indexes"][0].take();
         let shards = index["shards"].as_array().context("the index has no shards")?.len();
         let folder = format!("shards/{}-{}", index["generation"], which as usize % shards);
-        self.note(Fault::LoseShard, &[if everything { "every node's folder" } else { &folder }]);
+        self.note(fault, &[if everything { "every node's folder" } else { &folder }]);
         nodes.iter().try_for_each(|name| self.kill(name))?;
         for name in nodes {
             match everything {
