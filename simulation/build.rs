@@ -1,7 +1,11 @@
-//! Links the simulation so that its runs can repeat.
+//! Says whether the simulated host can be built here, and links it so that its runs can repeat.
 
 fn main() {
-    if std::env::var("CARGO_CFG_TARGET_OS").is_ok_and(|os| os == "linux") {
+    let is =
+        |key, value| std::env::var(format!("CARGO_CFG_TARGET_{key}")).is_ok_and(|it| it == value);
+    println!("cargo::rustc-check-cfg=cfg(has_host)");
+    if is("OS", "linux") && is("ENV", "gnu") && is("POINTER_WIDTH", "64") {
+        println!("cargo::rustc-cfg=has_host");
         // Hash tables take seeds from the addresses of code, so those must not move.
         println!("cargo::rustc-link-arg-bins=-no-pie");
         // Some crates look `getrandom` up by name, and must find ours.

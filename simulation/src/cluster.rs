@@ -93,7 +93,14 @@ impl Server {
         let program = match role {
             Role::Store => {
                 let (sql, max_changes_bytes) = (clients, Some(1 << 30));
-Program::Store(snapdex_store::Config { cluster, name, dir, sql, listen, max_changes_bytes })
+                Program::Store(snapdex_store::Config {
+                    cluster,
+                    name,
+                    dir,
+                    sql,
+                    listen,
+                    max_changes_bytes,
+                })
             }
             Role::Node => {
                 let (http, zone) = (clients, None);

@@ -10,30 +10,36 @@
 //! Nothing of the product is modelled: `host` stands in for the operating system, and the stores and
 //! nodes run on it just as they do on Linux. `docs/simulation.md` says how to use it.
 
+#[cfg(has_host)]
+mod clients;
+#[cfg(has_host)]
+mod cluster;
+#[cfg(has_host)]
+mod faults;
+#[cfg(has_host)]
+mod host;
+#[cfg(has_host)]
+mod model;
+#[cfg(has_host)]
+mod run;
+#[cfg(has_host)]
+mod story;
+#[cfg(has_host)]
+mod sweep;
+
 use std::process::ExitCode;
 
-cfg_select! {
-    all(target_os = "linux", target_env = "gnu", target_pointer_width = "64") => {
-        mod clients;
-        mod cluster;
-        mod faults;
-        mod host;
-        mod model;
-        mod run;
-        mod story;
-        mod sweep;
+#[cfg(has_host)]
+#[global_allocator]
+static ALLOCATOR: host::Allocator = host::Allocator;
 
-        #[global_allocator]
-        static ALLOCATOR: host::Allocator = host::Allocator;
+#[cfg(has_host)]
+fn main() -> ExitCode {
+    sweep::main()
+}
 
-        fn main() -> ExitCode {
-            sweep::main()
-        }
-    }
-    _ => {
-        fn main() -> ExitCode {
-            eprintln!("The simulation needs 64-bit Linux with the GNU C library.");
-            ExitCode::FAILURE
-        }
-    }
+#[cfg(not(has_host))]
+fn main() -> ExitCode {
+    eprintln!("The simulation needs 64-bit Linux with the GNU C library.");
+    ExitCode::FAILURE
 }

@@ -65,14 +65,14 @@ impl Plan {
             shards: random_range(1..=4),
             faults: allowed.sample(&mut rand::rng(), kinds).copied().collect(),
             fault_gap: Duration::from_millis(250 << random_range(0..4)),
- drag_micros: [0, 0, 2000, 8000][random_range(0..4)],
+            drag_micros: [0, 0, 2000, 8000][random_range(0..4)],
             rest: Duration::from_millis(random_range(200..800)),
         }
     }
 
     async fn carry_out(&self) {
         host::with(|host| host.drag_micros = self.drag_micros);
- let mut servers = cluster::servers(self.nodes, JOINERS);
+        let mut servers = cluster::servers(self.nodes, JOINERS);
         let joiners = servers.split_off(servers.len() - usize::from(JOINERS));
         let shop = Shop::new(&servers, self.shards, self.rest);
         let storm = Storm::new(shop.clone(), servers, joiners);

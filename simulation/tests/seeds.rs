@@ -1,6 +1,6 @@
 //! The part of the simulation that runs with every other test.
 
-#![cfg(all(target_os = "linux", target_env = "gnu", target_pointer_width = "64"))]
+#![cfg(has_host)]
 
 use std::process::Command;
 

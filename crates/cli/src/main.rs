@@ -69,7 +69,8 @@ fn main() -> ExitCode {
 /// Switches on the bug that the environment names, so that a check can be tried against it.
 #[cfg(feature = "planted-bugs")]
 fn plant_bug() -> Result<()> {
-    const { assert!(snapdex_planted::ARE_BUILT_IN, "build with --profile checked, not --release") };
+    const _: () =
+        assert!(snapdex_planted::ARE_BUILT_IN, "build with --profile checked, not --release");
     if let Ok(name) = std::env::var("SNAPDEX_PLANTED_BUG") {
         name.parse::<snapdex_planted::Bug>().map_err(anyhow::Error::msg)?.plant();
         tracing::error!("the bug {name} is planted, so answers may be wrong and commits lost");

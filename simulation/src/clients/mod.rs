@@ -52,7 +52,7 @@ impl Shop {
         Rc::new(Shop {
             leading_store: Cell::new(0),
             committing: Notify::new(),
- stores: of(Role::Store),
+            stores: of(Role::Store),
             nodes: RefCell::new(of(Role::Node)),
             shards,
             rest,
@@ -71,7 +71,8 @@ impl Shop {
             });
         }
         self.employ(clients, "a hasty seller", async |shop, session| {
-            let write = async |session: &mut _| shop.write(session, random_range(0..ACCOUNTS)).await;
+            let write =
+                async |session: &mut _| shop.write(session, random_range(0..ACCOUNTS)).await;
             while !matches!(timeout(HASTE, write(session)).await, Ok(Ok(()))) {
                 *session = Session::default();
                 sleep(RETRY_PAUSE).await;

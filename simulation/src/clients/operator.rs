@@ -16,7 +16,8 @@ const HEALTH_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Shop {
     pub async fn make_table(&self) {
-        let table = "CREATE TABLE items (id bigint PRIMARY KEY, shelf bigint, turn bigint, title text)";
+        let table =
+            "CREATE TABLE items (id bigint PRIMARY KEY, shelf bigint, turn bigint, title text)";
         let row = |(key, Item { shelf, turn }): (&i64, &Item)| {
             format!("({key}, {shelf}, {}, 'item')", turn.0)
         };
@@ -42,7 +43,9 @@ impl Shop {
             }
             1 => {
                 tell!("the operator rebuilds the index");
-                self.sql(session, "SELECT snapdex.rebuild_index('items')").await.map(|_| count("builds"))
+                self.sql(session, "SELECT snapdex.rebuild_index('items')")
+                    .await
+                    .map(|_| count("builds"))
             }
             2..12 => {
                 tell!("the operator asks for a cleanup");

@@ -120,7 +120,11 @@ impl Shop {
 
 /// A search for every row. Scoring, or a top term, makes it take several rounds.
 fn question() -> Value {
-    let all = if random_bool(0.5) { json!({"match": {"title": "item"}}) } else { json!({"match_all": {}}) };
+    let all = if random_bool(0.5) {
+        json!({"match": {"title": "item"}})
+    } else {
+        json!({"match_all": {}})
+    };
     let turns = json!({"terms": {"field": "turn", "size": random_range(1..5)}});
     json!({"size": 100, "query": all, "aggs": {"turns": turns}})
 }
@@ -130,9 +134,8 @@ fn rows_in(answer: &Value) -> Rows {
     count("searches answered");
     let list = |value: &Value| value.as_array().cloned().unwrap_or_default();
     let number = |value: &Value| value.to_string().trim_matches('"').parse().unwrap_or(-1);
-    let fields = |hit: &Value| {
-        [&hit["_id"], &hit["_source"]["shelf"], &hit["_source"]["turn"]].map(number)
-    };
+    let fields =
+        |hit: &Value| [&hit["_id"], &hit["_source"]["shelf"], &hit["_source"]["turn"]].map(number);
     let rows = collect(list(&answer["hits"]["hits"]).iter().map(fields));
 
     let mut counts = BTreeMap::<i64, i64>::new();
@@ -174,7 +177,9 @@ impl From<tokio_postgres::Error> for Refusal {
             "72000" => Refusal::Closed(reason),
             "42P01" => Refusal::NoIndex,
             "42P07" | "42710" | "23505" => Refusal::Exists,
-            "40001" | "40P01" | "53000" | "53100" | "57014" | "57P01" | "57P03" => Refusal::Later(reason),
+            "40001" | "40P01" | "53000" | "53100" | "57014" | "57P01" | "57P03" => {
+                Refusal::Later(reason)
+            }
             _ => fail(format!("the database answered with {code}: {reason}")),
         }
     }

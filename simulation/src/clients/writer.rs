@@ -127,7 +127,7 @@ impl<'a> Transaction<'a> {
         tell!("turn {} of account {} follows {}, and commits", turn.0, self.account, parent.0);
         model.borrow_mut().may_commit(turn, self.rows.clone());
         self.shop.committing.notify_waiters();
-let outcome = self.run("COMMIT").await;
+        let outcome = self.run("COMMIT").await;
         match outcome {
             Ok(()) => {
                 tell!("turn {} is acknowledged", turn.0);

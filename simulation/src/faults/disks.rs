@@ -44,7 +44,9 @@ impl Storm {
         let mut others = self.of_role(self.with(victim, |server| server.role));
         others.retain(|&other| other != victim);
         match &mut *self.damaged.borrow_mut() {
-            Some(damaged) if !others.iter().any(|it| damaged.contains(it)) => damaged.insert(victim),
+            Some(damaged) if !others.iter().any(|it| damaged.contains(it)) => {
+                damaged.insert(victim)
+            }
             _ => return false,
         };
         self.losses.update(|losses| losses + 1);

@@ -43,11 +43,12 @@ pub(super) async fn spoil_network() {
     let breakage = [0.0, 0.002, 0.02][random_range(0..3)];
     tell!("the network delays up to {most_ms} ms, loses {loss} and breaks {breakage}");
     let set = |weather: Weather| {
-        host::with(|host| *host.weather() = Weather { cuts: host.weather().cuts.clone(), ..weather })
+        host::with(|host| {
+            *host.weather() = Weather { cuts: host.weather().cuts.clone(), ..weather }
+        })
     };
     set(Weather { delay_micros: 50..most_ms * 1000, loss, breakage, cuts: BTreeSet::new() });
     a_while().await;
     tell!("the network is good again");
     set(Weather::default());
 }
-

@@ -98,7 +98,9 @@ impl Storm {
             Fault::LostDisk => self.lose_disk(victim).await,
             Fault::LostDiskAndMore => self.lose_disk_and_more(victim).await,
             Fault::Isolation => self.isolate(victim).await,
-            Fault::OneWayCuts => self.cut(self.links().filter(|_| random_bool(0.2)).collect()).await,
+            Fault::OneWayCuts => {
+                self.cut(self.links().filter(|_| random_bool(0.2)).collect()).await
+            }
             Fault::BadNetwork => links::spoil_network().await,
             Fault::SlowDisk => self.slow_disk(victim).await,
             Fault::NearlyFullDisk => self.sicken_disk(victim, DiskHealth::NearlyFull).await,
@@ -193,7 +195,8 @@ impl Storm {
     }
 
     fn jump_clock(&self, victim: usize) {
-        let (machine, seconds) = (self.with(victim, |it| it.machine), random_range(-86_400..86_400));
+        let (machine, seconds) =
+            (self.with(victim, |it| it.machine), random_range(-86_400..86_400));
         tell!("the calendar of {} is {seconds} s out", self.with(victim, |it| it.name.clone()));
         host::with(|host| host.machine(machine).skew_seconds = seconds);
     }

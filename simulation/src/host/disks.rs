@@ -22,7 +22,8 @@ use tokio::sync::watch;
 
 use super::{Host, MachineId, with};
 
-static FOLDER_SYNCS: LazyLock<watch::Sender<MachineId>> = LazyLock::new(|| watch::Sender::new(MachineId(0)));
+static FOLDER_SYNCS: LazyLock<watch::Sender<MachineId>> =
+    LazyLock::new(|| watch::Sender::new(MachineId(0)));
 
 /// A file or a folder, with all that is in it.
 #[derive(Clone)]
@@ -125,7 +126,7 @@ impl Disks {
         if let Entry::Vacant(place) = self.inodes.entry(about.ino()) {
             let synced =
                 if about.is_dir() { Contents::Names(BTreeMap::new()) } else { Contents::Bytes(0) };
-            place.insert( Inode { held: File::open(path)?, synced, syncs: 0, synced_by: 0 });
+            place.insert(Inode { held: File::open(path)?, synced, syncs: 0, synced_by: 0 });
         }
         Ok(about.ino())
     }
@@ -173,7 +174,8 @@ impl Host {
 
     fn survivor(&mut self, inode: u64, luck: f64) -> io::Result<Image> {
         let is_lucky = self.random.random_bool(luck);
-        let (synced, present) = (self.disks.inodes[&inode].synced.clone(), self.disks.present(inode)?);
+        let (synced, present) =
+            (self.disks.inodes[&inode].synced.clone(), self.disks.present(inode)?);
         match (synced, present) {
             (Contents::Bytes(synced), Contents::Bytes(written)) => {
                 let least = synced.min(written);

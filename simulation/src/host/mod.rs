@@ -19,6 +19,7 @@
 mod baton;
 mod calls;
 mod disks;
+mod ids;
 mod memory;
 mod network;
 mod pollers;
@@ -33,19 +34,13 @@ use rand::{RngExt, SeedableRng};
 
 use self::disks::Disks;
 pub use self::disks::{Image, next_folder_sync};
+use self::ids::ThreadId;
+pub use self::ids::{MachineId, ProcessId};
 pub use self::memory::Allocator;
 use self::network::Network;
 pub use self::network::Weather;
 use self::pollers::Pollers;
-use self::threads::{ThreadId, Threads};
-
-/// A computer, with one address and one disk. The clients and the faults run on number 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct MachineId(pub u8);
-
-/// One run of a program on a machine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ProcessId(usize);
+use self::threads::Threads;
 
 /// The whole simulated world.
 pub struct Host {

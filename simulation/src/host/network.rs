@@ -13,15 +13,13 @@ use std::time::Duration;
 use libc::{EAGAIN, ECONNREFUSED, ECONNRESET, EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP};
 use rand::RngExt;
 
+use super::Host;
+use super::ids::{MachineId, ProcessId, SocketId};
 use super::pollers::Source;
 use super::threads::Alarm;
-use super::{Host, MachineId, ProcessId};
 
 const RESEND_MICROS: Range<u64> = 200_000..400_000;
 const FIRST_FREE_PORT: usize = 32_768;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SocketId(pub usize);
 
 /// How the network is behaving.
 #[derive(Clone)]
@@ -45,7 +43,7 @@ pub struct Network {
 pub struct Socket {
     pub local: SocketAddrV4,
     pub remote: SocketAddrV4,
-    
+
     /// How many copies of its descriptor are open, beside the first.
     pub copies: u32,
     process: ProcessId,
@@ -174,7 +172,6 @@ impl Host {
     }
 
     pub(super) fn close_socket(&mut self, id: SocketId) {
-        
         self.finish(id);
         let socket = self.network.socket(id);
         socket.received = VecDeque::new();

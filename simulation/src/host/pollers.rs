@@ -4,16 +4,10 @@ use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 
 use super::Host;
-use super::network::SocketId;
+use super::ids::{BellId, PollerId, SocketId};
 use super::threads::Event;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PollerId(pub usize);
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct BellId(pub usize);
-
-/// What can be watched. A bell is an eventfd, by which one thread wakes another's poller.
+/// What can be watched.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Source {
     Socket(SocketId),

@@ -10,9 +10,8 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::baton::Baton;
-use super::network::SocketId;
-use super::pollers::PollerId;
-use super::{CURRENT, Host, Life, ProcessId, exit, with};
+use super::ids::{PollerId, ProcessId, SocketId, ThreadId};
+use super::{CURRENT, Host, Life, exit, with};
 
 const TURN_MICROS: std::ops::Range<u64> = 1..12;
 /// A thread that wakes another gives way one time in this many,
@@ -20,9 +19,6 @@ const GIVES_WAY: u32 = 8;
 /// and one time in this many of those, it is kept off its core for a long while.
 const STALLS: u32 = 200;
 const STALL_MICROS: std::ops::Range<u64> = 100..30_000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ThreadId(usize);
 
 /// What a thread can wait for, beside a time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -21,7 +21,9 @@ macro_rules! take_over {
         #[allow(unsafe_op_in_unsafe_fn, clippy::redundant_closure_call)]
         unsafe extern "C" fn $name($($argument: $kind),*) -> $result {
             let answer = $crate::host::is_simulated().then(|| $body).flatten();
-            answer.unwrap_or_else(|| $crate::host::calls::real!($name($($argument: $kind),*) -> $result))
+            answer.unwrap_or_else(|| {
+                $crate::host::calls::real!($name($($argument: $kind),*) -> $result)
+            })
         }
     )*};
 }
@@ -64,7 +66,9 @@ impl Symbol {
 pub unsafe fn real_syscall(number: c_long, [a, b, c, d, e, f]: [usize; 6]) -> c_long {
     // SAFETY: the signature is that of `syscall`, and the rest is the caller's promise.
     unsafe {
-        real!(syscall(number: c_long, a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> c_long)
+        real!(syscall(
+            number: c_long, a: usize, b: usize, c: usize, d: usize, e: usize, f: usize
+        ) -> c_long)
     }
 }
 

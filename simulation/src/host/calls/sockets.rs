@@ -7,8 +7,8 @@ use std::time::Duration;
 use libc::{epoll_event, iovec, msghdr, sockaddr_in, socklen_t};
 
 use super::{take_over, to_c};
-use crate::host::network::SocketId;
-use crate::host::pollers::{BellId, PollerId, Source};
+use crate::host::ids::{BellId, PollerId, SocketId};
+use crate::host::pollers::Source;
 use crate::host::threads::{Event, maybe_give_way, wait};
 use crate::host::with;
 

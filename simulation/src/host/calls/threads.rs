@@ -8,7 +8,8 @@ use rand::Rng;
 
 use super::{real, real_syscall, take_over, to_c};
 use crate::host::baton::Baton;
-use crate::host::threads::{self, Event, ThreadId, maybe_give_way, sleep, wait};
+use crate::host::ids::ThreadId;
+use crate::host::threads::{self, Event, maybe_give_way, sleep, wait};
 use crate::host::{CURRENT, memory, with};
 
 /// Where the calendar starts: in 2027.
