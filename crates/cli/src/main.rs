@@ -82,9 +82,6 @@ fn run(command: Command) -> Result<ExitCode> {
     #[cfg(feature = "planted-bugs")]
     plant_bug()?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if let (Command::Node(_), Ok(workers)) = (&command, std::env::var("SNAPDEX_TRIAL_WORKERS")) {
-        builder.worker_threads(workers.parse()?);
-    }
     if matches!(command, Command::Store(_)) {
         builder.worker_threads(snapdex_store::workers());
     }

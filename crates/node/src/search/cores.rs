@@ -36,7 +36,6 @@ struct Shared {
     state: Mutex<State>,
     max_asleep: usize,
     threads: Handle,
-    is_inline: bool,
 }
 
 struct State {
@@ -81,28 +80,9 @@ impl Cores {
         let mut builder = Builder::new_current_thread();
         builder.thread_name("search").thread_keep_alive(snapdex_memory::PERIOD);
         builder.max_blocking_threads(max_asleep + (BENCH_PER_CORE + 2) * cores);
-        let trial = std::env::var("SNAPDEX_TRIAL").unwrap_or_default();
-        let (is_batch, is_nice) = (trial.contains("batch"), trial.contains("nice"));
-        builder.on_thread_start(move || {
-            use nix::libc;
-            // SAFETY: both only change how this thread is scheduled, and the pointer is valid.
-            unsafe {
-                if is_batch {
-                    libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
-                }
-                if is_nice {
-                    libc::nice(5);
-                }
-            }
-        });
         let threads = Box::leak(Box::new(builder.build()?)).handle().clone();
         let state = Mutex::new(State { queue: Queue::new(cores, Instant::now()), asleep: 0 });
-        Ok(Cores(Arc::new(Shared {
-            state,
-            max_asleep,
-            threads,
-            is_inline: trial.contains("inline"),
-        })))
+        Ok(Cores(Arc::new(Shared { state, max_asleep, threads })))
     }
 
     /// How long a search that came now would wait for a core.
@@ -126,16 +106,6 @@ impl Cores {
         age: Duration,
         work: impl FnOnce(Turn) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        // A trial of the most that having no hand-over could gain. It is not fair to anybody.
-        if self.0.is_inline {
-            let now = Instant::now();
-            return work(Turn(Rc::new(Meter {
-                cores: self.clone(),
-                signals: Arc::default(),
-                account: Cell::new(Account::new(now)),
-                slice_began: Cell::new(now + Duration::from_secs(3600)),
-            })));
-        }
         let (interest, (reply, result)) = (Interest(Arc::default()), oneshot::channel());
         let now = Instant::now();
         let due = now.checked_sub(age.min(MAX_HEAD_START)).unwrap_or(now);
