@@ -118,3 +118,11 @@ async fn a_peer_is_found_at_its_new_address_though_another_has_the_old() {
     let anybody = Network::call_at("shop", &cluster.nodes[0].address, &echo).await;
     assert_eq!(anybody.unwrap(), "usurper");
 }
+
+#[tokio::test]
+async fn a_crowd_can_connect_before_anybody_is_accepted() {
+    let listener = bind("127.0.0.1:0").await.unwrap();
+    let connect = |_| TcpStream::connect(listener.local_addr().unwrap());
+    let crowd = futures::future::try_join_all((0..500).map(connect));
+    tokio::time::timeout(std::time::Duration::from_secs(60), crowd).await.unwrap().unwrap();
+}

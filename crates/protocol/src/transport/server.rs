@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::{Notify, Semaphore};
 
 use super::frame::{self, Frame, Kind};
@@ -15,6 +16,9 @@ use super::outbox::Outbox;
 use super::{Message, Request};
 use crate::{Cluster, MemberId};
 
+/// Connections that may wait to be accepted. After a failover whole pools of clients come at once,
+/// and one that finds no room tries again only a second later.
+const BACKLOG: u32 = 4096;
 /// Requests that one connection may have in progress.
 const MAX_REQUESTS: usize = 16 << 10;
 
@@ -39,7 +43,7 @@ pub struct BindError {
 
 /// Listens on `address`.
 pub async fn bind(address: &str) -> Result<TcpListener, BindError> {
-    TcpListener::bind(address).await.map_err(|error| {
+    listen(address).await.map_err(|error| {
         let reason = match error.kind() {
             io::ErrorKind::AddrInUse => {
                 "the port is in use; stop what holds it, or choose another".into()
@@ -48,6 +52,17 @@ pub async fn bind(address: &str) -> Result<TcpListener, BindError> {
         };
         BindError { address: address.into(), reason }
     })
+}
+
+async fn listen(address: &str) -> io::Result<TcpListener> {
+    let listen_at = |address: SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    let nowhere = Err(io::Error::other("the name has no address"));
+    lookup_host(address).await?.fold(nowhere, |earlier, next| earlier.or_else(|_| listen_at(next)))
 }
 
 impl Router {
