@@ -8,7 +8,6 @@ use std::cell::RefCell;
 use snapdex_segment::{Doc, Ordinal, vectorised};
 
 use super::axis::{Block, Reading, Words};
-use super::tally::{Count, Tally};
 use crate::cache::place;
 
 /// How many counts a thread keeps between searches.
@@ -26,6 +25,13 @@ const WAYS: usize = 4;
 
 thread_local! {
     static IDLE: RefCell<Vec<Counter>> = const { RefCell::new(Vec::new()) };
+}
+
+/// How many rows are in one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Count {
+    pub slot: u32,
+    pub rows: u32,
 }
 
 /// A count for each slot.
@@ -148,7 +154,7 @@ impl Counter {
     }
 
     /// What has been counted and not taken, apart from NULLs.
-    pub fn finish(mut self) -> Tally {
+    pub fn finish(mut self) -> Vec<Count> {
         self.take(0);
         let counts = &mut self.counts[..];
         let take = |slot| Count { slot, rows: std::mem::take(&mut counts[slot as usize]) };
@@ -160,6 +166,6 @@ impl Counter {
                 idle.push(self);
             }
         });
-        Tally::complete(counts)
+        counts
     }
 }

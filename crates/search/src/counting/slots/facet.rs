@@ -7,8 +7,8 @@ use snapdex_schema::Result;
 
 use super::Ground;
 use super::axis::{Axis, AxisKey, Block, Scale};
-use super::counter::Counter;
-use super::tally::{Count, Tally};
+use super::counter::{Count, Counter};
+use super::tally::Tally;
 use crate::cache::Memo;
 use crate::column::numbers_in;
 use crate::counting::counts::{close_to, fitted};
@@ -184,7 +184,8 @@ fn count(facets: &[&Facet], rows: &Rows, ground: Ground) -> Result<Vec<Tally>> {
         })?;
     }
     // Last in, first out: the next search gives each facet the counter that it had in this one.
-    let mut tallies: Vec<_> = counters.into_iter().rev().map(Counter::finish).collect();
+    let mut tallies: Vec<_> =
+        counters.into_iter().rev().map(Counter::finish).map(Tally::complete).collect();
     tallies.reverse();
     Ok(tallies)
 }

@@ -5,14 +5,7 @@
 
 use std::cmp::Reverse;
 
-use super::counter::Counter;
-
-/// How many rows are in one slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Count {
-    pub slot: u32,
-    pub rows: u32,
-}
+use super::counter::{Count, Counter};
 
 /// The counts of some rows.
 #[derive(Clone, Debug, Default)]
@@ -62,7 +55,7 @@ impl Tally {
         added.counts.iter().for_each(|count| gains.add(count.slot, count.rows));
         let gained = |&Count { slot, rows }| Count { slot, rows: rows + gains.take(slot) };
         let mut counts: Vec<_> = self.counts.iter().map(gained).collect();
-        let (others, mut bound) = (gains.finish().counts, self.bound);
+        let (others, mut bound) = (gains.finish(), self.bound);
         match bound {
             0 => counts.extend(others),
             _ => bound += others.iter().map(|count| count.rows).max().unwrap_or(0),
@@ -88,7 +81,7 @@ mod tests {
     fn tally<'a>(slots: impl IntoIterator<Item = &'a u32>) -> Tally {
         let mut counter = Counter::new();
         slots.into_iter().for_each(|&slot| counter.add(slot, 1));
-        counter.finish()
+        Tally::complete(counter.finish())
     }
 
     fn slots(most: usize) -> impl Strategy<Value = Vec<u32>> {
