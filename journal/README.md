@@ -33,6 +33,8 @@ in the history, at the commit that its page names.
 - [The segment format](segment-format.md)
 - [The tail, and the bitmap of a view](tail.md)
 - [Matching, and hits by bounds](matching-and-hits.md)
+- [Counting in slots](counting-in-slots.md)
+- [Cached counts](cached-counts.md)
 - [Exact top terms](exact-top-terms.md)
 - [Scores that are exact at a snapshot](exact-scores.md)
 
