@@ -25,7 +25,7 @@ has more, less what it has fewer, are the counts of the other: for an older snap
 
 - The matches in large segments, as packed gaps or as a bitmap. Small segments and the tail are soon merged away, so theirs are counted every time: 2% of the matches here.
 - For a facet, its largest 150 or so counts and a bound on the rest. If the corrected top is not above the bound, the facet is counted in full. That happened to 82 of
-  32,500 facets that were found, on queries with some 750 matches and many ties.
+  40,300 facets that were found, on queries with some 750 matches and many ties.
 - For a cube, every cell, unless it has a `min` or a `max`, which cannot be taken back.
 
 A query with under 512 matches is not kept. `quick_cache` decides what stays, within 256 MiB. The key leaves out sort, page, boosts and the order of clauses.
@@ -50,6 +50,7 @@ It then had 81% of the queries that were large enough, and those had 95% of thei
 
 ## What we learnt
 
+- Five faults were planted by hand in the corrections, the bound and the pages, and the property tests caught each. A sixth, which cut a run in two, changes no answer.
 - At first the key named every large segment, so each new one emptied the cache. Now a newer segment's matches are just more that were added, and only merging away one of an
   entry's own segments ends it.
 - I expected the repeated report to be nearly free. Its counting is, but 48,000 buckets are not.

@@ -50,7 +50,7 @@ CPU seconds on three cores, the contenders sharing each. Every figure includes a
 | the sort field as distances from a base: 61.1 to 59.9 bytes a version without `_source` | 20,000 of the mix | 7.87, 7.97, 7.73 | 7.98, 8.28, 7.91 |
 
 - [The segment's page](segment-format.md) calls prefetching the obvious attack, and I thought so too. A gather of sixteen seems to keep as many loads in flight as the
-  memory will take. It was not tried on an idle machine. The prefetches are in `ecfdede`.
+  memory will take. It was not tried on an idle machine. The trials were a few lines, and were not committed.
 - The last step is a trade: about 2% of a search for the goal of 60 bytes, which it only just meets on this layout. The largest segment takes 56.5.
 - `fearless_simd` (in `e847229`) chose AVX2 on this machine, which has AVX-512. Twenty lines of our own replaced it.
 

@@ -71,6 +71,8 @@ To repeat this, change `RECORD_BITS`. The file describes its own records, so any
 
 ## What is left
 
+Records have since become 96 bits wide, and prefetching was tried: see [counting in slots](counting-in-slots.md).
+
 - 61.6 bytes a row without `_source` is just over the goal of 60. Six of them are the lists by value, one of which (price) this workload hardly needs.
 - A merge's memory grows with its docs: the process's heap peaked at 450 to 490 MB for 10 M, and 1 GB for 30 M, including whatever the allocator had kept from earlier work.
 - Opening reads the whole file for its checksum: 0.1 s for 10 M rows when it is cached, and the disk's time when it is not. Damage after that goes unnoticed until the next opening.
