@@ -26,8 +26,9 @@ fn no_answer_pin_token_or_leader_is_moved_by_a_clock() -> Result<()> {
     let this_year: i64 = sql.value("SELECT extract(year FROM now())")?.parse()?;
     let leader = cluster.store_leader()?;
 
-    // The others jump the other way from the leader. Linux allows no time before 1970.
-    for (years, raised) in [10, -10, 50, -50].into_iter().zip(1..) {
+    // The others jump the other way from the leader. Linux refuses to set a time before 1970.
+    let furthest = this_year - 1971;
+    for (years, raised) in [10, -10, furthest, -furthest].into_iter().zip(1..) {
         let brief = pin("1s")?;
         for process in cluster.processes() {
             let years = if process.name == leader { years } else { -years };
@@ -47,7 +48,7 @@ fn no_answer_pin_token_or_leader_is_moved_by_a_clock() -> Result<()> {
         pin("1s")?;
     }
 
-    // To the next leader, the pin was made 100 years ago.
+    // To the next leader, the pin was made over 100 years ago.
     cluster.kill(&leader)?;
     cluster.sql()?;
     ensure!(cluster.command(&["pins"])?.status.success());

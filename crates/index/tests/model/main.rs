@@ -105,25 +105,25 @@ fn every_view_is_the_models() {
 }
 
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
 fn a_horizon_that_is_off_by_one_is_caught() {
     assert_gives_a_wrong_answer(Bug::HorizonOffByOne);
 }
 
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
 fn a_side_record_that_goes_before_its_version_is_caught() {
     assert_gives_a_wrong_answer(Bug::SideRecordDroppedEarly);
 }
 
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
 fn a_lost_batch_that_is_taken_as_applied_is_caught() {
     assert_gives_a_wrong_answer(Bug::LostBatchTakenAsApplied);
 }
 
 /// The bug must show in an answer, within the seeds of an ordinary run. No lesser failure counts.
 fn assert_gives_a_wrong_answer(bug: Bug) {
-    if !snapdex_planted::ARE_BUILT_IN {
-        return;
-    }
     let caught = (0..SEEDS).find(|&seed| {
         let panic = spawn_run(seed, Some(bug)).join().err();
         panic.is_some_and(|panic| {

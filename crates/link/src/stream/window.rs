@@ -172,6 +172,19 @@ mod tests {
     }
 
     #[test]
+    fn a_batch_is_sent_again_unchanged_whatever_was_added_behind_it() {
+        let mut window = filled();
+        let batches = |window: &mut Window| Vec::from_iter(std::iter::from_fn(|| window.send()));
+        let first = batches(&mut window);
+        assert_eq!(window.answered(first[0].1, at(1)), Verdict::Durable);
+        window.add(vec![Change::Abort(Writer { incarnation: INCARNATION, id: 2 })]);
+        window.rewind();
+        let again = batches(&mut window);
+        assert_eq!(again.len(), MAX_BATCHES);
+        assert!(first[1..].iter().zip(&again).all(|(first, again)| first.0 == again.0));
+    }
+
+    #[test]
     fn a_later_answer_stands_for_those_before_it() {
         let mut window = filled();
         let receipts = sent(&mut window);

@@ -47,6 +47,7 @@ fn a_foreign_file_is_told_from_a_damaged_one() {
     let refusal = |bytes: &[u8], mapping| open(bytes, mapping).err().unwrap().to_string();
     let other = Mapping { source: false, ..plain_mapping() };
     assert!(refusal(&bytes, other).contains("another mapping"));
+    assert!(refusal(b"some other program's file", plain_mapping()).contains("fails its checksum"));
     let summed = |bytes: &[u8]| [bytes, &crc32fast::hash(bytes).to_le_bytes()].concat();
     assert!(refusal(&summed(b"another program's"), plain_mapping()).contains("does not begin"));
     bytes[8] = 200;
