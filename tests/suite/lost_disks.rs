@@ -70,6 +70,8 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
     }
     sql.run("CREATE TABLE other (id bigint PRIMARY KEY, title text, price bigint)")?;
     create_index(&mut sql, "other")?;
+    sql.run("CREATE TABLE remade (id bigint PRIMARY KEY, title text, price bigint)")?;
+    create_index(&mut sql, "remade")?;
     let nodes = cluster.nodes();
     for node in &nodes {
         cluster.kill(&node.name).and_then(|()| cluster.wipe(&node.name))?;
@@ -79,8 +81,17 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
     expect_error(cluster.http(0).get("/shop/_search?timeout=1s")?, 503, "snapdex status")?;
     expect_state(sql.search("shop", r#"{"timeout": "1s"}"#), "57014")?;
     expect_state(sql.run("DELETE FROM shop"), "57014")?;
-    expect_broken(&cluster, &["other", "shop"])?;
+    expect_broken(&cluster, &["other", "remade", "shop"])?;
 
+    sql.run("SELECT snapdex.drop_index('remade')")?;
+    create_index(&mut sql, "remade")?;
+    // The new map now has a later generation than those that were lost. They have not been dropped.
+    expect_error(cluster.http(0).get("/shop/_search")?, 503, REBUILD)?;
+    let pin = cluster.http(1).post("/shop/_search/point_in_time?keep_alive=1m", "")?;
+    expect_error(pin, 503, REBUILD)?;
+    expect_state(sql.search("shop", "{}"), "57014")?;
+    sql.run("INSERT INTO remade SELECT * FROM shop")?;
+    cluster.verify("remade")?;
     sql.run("SELECT snapdex.rebuild_index('shop')")?;
     sql.run("DELETE FROM shop WHERE id = 1")?;
     cluster.verify("shop")?;

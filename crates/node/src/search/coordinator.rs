@@ -24,10 +24,10 @@ use crate::lease::InFlight;
 use crate::metrics::Metrics;
 use crate::shards::Shards;
 
-/// How long this node's map may lag another coordinator's before a share is handed back.
 /// A limit, since an index that the nodes have lost looks dropped every time.
 const REBUILDS_OUTLIVED: usize = 8;
 
+/// How long this node's map may lag another coordinator's before a share is handed back.
 const MAP_PATIENCE: Duration = Duration::from_millis(200);
 /// How often a search that waits for the database looks whether there is any hope.
 const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
@@ -118,13 +118,7 @@ impl Coordinator {
         body: &Body,
         deadline: Deadline,
     ) -> Result<Answered> {
-        for _ in 0..REBUILDS_OUTLIVED {
-            match self.search_once(index, body, deadline).await {
-                Err(error) if error == dropped() => {}
-                outcome => return outcome,
-            }
-        }
-        Err(dropped())
+        outliving_rebuilds(|| self.search_once(index, body, deadline)).await
     }
 
     async fn search_once(
@@ -230,8 +224,11 @@ impl Coordinator {
 
     /// The generation that serves `index` now.
     pub async fn present_layout(&self, index: &str, deadline: Deadline) -> Result<Arc<Layout>> {
-        let grant = deadline.database(self.database.fresh()).await?;
-        self.layout(grant.generation(index)?, deadline).await
+        let attempt = || async move {
+            let grant = deadline.database(self.database.fresh()).await?;
+            self.layout(grant.generation(index)?, deadline).await
+        };
+        outliving_rebuilds(attempt).await
     }
 
     /// Where a generation lives. This node's copy of the map may need a moment to learn of it.
@@ -246,6 +243,20 @@ impl Coordinator {
             _ => Err(deadline.missed("this node could not learn where the index lives")),
         }
     }
+}
+
+/// Repeats `attempt`, which asks the database for a generation, while the map has dropped that one.
+/// One that the database goes on naming was not dropped, but lost.
+async fn outliving_rebuilds<T, F: Future<Output = Result<T>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T> {
+    for _ in 0..REBUILDS_OUTLIVED {
+        match attempt().await {
+            Err(error) if error == dropped() => {}
+            outcome => return outcome,
+        }
+    }
+    Err(ErrorKind::Unavailable.because("the nodes have lost this index; run `snapdex rebuild`"))
 }
 
 fn dropped() -> Error {
