@@ -197,6 +197,11 @@ impl Consensus {
         self.0.exporter.throttle.set(bytes_a_second);
     }
 
+    /// How much this process has received of its peers' checkpoints.
+    pub fn copied_bytes(&self) -> u64 {
+        self.0.fetcher.copied_bytes()
+    }
+
     /// The way to hear that the log has failed, or to make it.
     pub fn failure(&self) -> Failure {
         self.0.disk.failure()

@@ -8,7 +8,8 @@
 //! is spared the few records that concern it, and the feed is trimmed as if it were not there.
 //!
 //! A replica that is being made needs the feed from the checkpoint that it is copying, and would never
-//! finish if that went meanwhile. So it too is waited for whatever it costs, while its node answers.
+//! finish if that went meanwhile. So its shard is spared too, while its node answers. That shard does
+//! take commits, so there is a limit, beyond which the copy must be made again.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -21,13 +22,22 @@ use crate::{Feed, Trim};
 
 /// A minority that is further behind than this is not waited for.
 const MAX_RECORDS_FOR_STRAGGLERS: usize = 1 << 20;
+/// Nor is a replica that is being made, once so many times as much is kept.
+const STRAGGLERS_A_NEWCOMER: usize = 4;
 
 /// The position that each replica last said it had made durable.
-#[derive(Default)]
 pub struct Retention {
     durable: HashMap<(ShardId, MemberId), Position>,
     /// The nodes that answered last time.
     answered: HashSet<MemberId>,
+    straggler_records: usize,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        let (durable, answered) = Default::default();
+        Retention { durable, answered, straggler_records: MAX_RECORDS_FOR_STRAGGLERS }
+    }
 }
 
 impl Retention {
@@ -45,27 +55,27 @@ impl Retention {
 
     /// The records that no generation in `map` needs.
     pub fn needless(&self, map: &ClusterMap, feed: &Feed) -> Trim {
-        let is_far_back = |position| feed.records_after(position) > MAX_RECORDS_FOR_STRAGGLERS;
+        let is_far_back = |position| feed.records_after(position) > self.straggler_records;
+        let newcomer_records = STRAGGLERS_A_NEWCOMER * self.straggler_records;
         let (mut all, mut majorities, mut spared) = (feed.head(), feed.head(), BTreeMap::new());
         for layout in map.layouts.values() {
             for (shard, nodes) in layout.iter() {
-                let durable = |node| self.durable.get(&(shard, node)).copied();
-                let mut positions: Vec<Position> =
-                    nodes.iter().map(|&node| durable(node).unwrap_or(layout.start)).collect();
+                let durable = |node| *self.durable.get(&(shard, node)).unwrap_or(&layout.start);
+                let mut positions: Vec<Position> = nodes.iter().copied().map(durable).collect();
                 positions.sort();
                 let (slowest, majority) = (positions[0], positions[(positions.len() - 1) / 2]);
-                let newcomer = match map.stage(Subject::Shard(shard)) {
-                    Some(Stage::Copying { to, .. }) if self.answered.contains(&to) => {
-                        durable(to).unwrap_or(layout.start)
-                    }
-                    _ => Position(u64::MAX),
-                };
                 let up = nodes.iter().filter(|node| self.answered.contains(node)).count();
                 if up <= nodes.len() / 2 || is_far_back(majority) {
-                    spared.insert(shard, slowest.min(newcomer));
+                    spared.insert(shard, slowest);
                 } else {
-                    all = all.min(slowest).min(newcomer);
-                    majorities = majorities.min(majority).min(newcomer);
+                    (all, majorities) = (all.min(slowest), majorities.min(majority));
+                }
+                if let Some(Stage::Copying { to, .. }) = map.stage(Subject::Shard(shard))
+                    && self.answered.contains(&to)
+                    && feed.records_after(durable(to)) <= newcomer_records
+                {
+                    let floor = spared.entry(shard).or_insert(durable(to));
+                    *floor = durable(to).min(*floor);
                 }
             }
         }
@@ -152,6 +162,7 @@ mod tests {
                     map: None,
                     map_version: 1,
                     disk: Default::default(),
+                    copied_bytes: 0,
                     replicas,
                 },
             )
@@ -173,16 +184,38 @@ mod tests {
         assert_eq!(after(&[(1, Some(90)), (2, Some(90))]), Position(40), "one is away");
         assert_eq!(after(&[(3, Some(30))]), Position(30), "it is back, with an older disk");
         assert_eq!(after(&[(3, None)]), START, "it is back, with an empty disk");
+        for (third, kept_after) in [(Some(40), 40), (Some(30), 30), (None, START.0)] {
+            let all = [(1, Some(90)), (2, Some(90)), (3, third)];
+            assert_eq!(after(&all), Position(kept_after), "the same while the others answer");
+        }
         assert_eq!(retention.needless(&ClusterMap::default(), &feed).through, feed.head());
+    }
+
+    /// The same map, while the shard is being copied to node 4.
+    fn moving() -> ClusterMap {
+        let stage = Stage::Copying { to: MemberId(4), from: Some(MemberId(1)) };
+        let shard = Subject::Shard(ShardId { generation: GENERATION, number: 0 });
+        ClusterMap { moves: [(shard, Move { stage, since: 1 })].into(), ..map() }
+    }
+
+    #[test]
+    fn a_copy_that_never_ends_holds_only_its_own_shards_records_and_only_so_many() {
+        let most = 100 * STRAGGLERS_A_NEWCOMER as u64;
+        for (head, kept_after) in
+            [(START.0 + most, START.0), (START.0 + most + 1, START.0 + most + 1)]
+        {
+            let mut retention = Retention { straggler_records: 100, ..Retention::default() };
+            let (feed, at) = (feed(head), Some(head));
+            needless(&mut retention, &feed, &[(1, at), (2, at), (3, at), (4, None)]);
+            let trim = retention.needless(&moving(), &feed);
+            assert_eq!((trim.through.0, floor(trim).0), (head, kept_after));
+        }
     }
 
     #[test]
     fn the_feed_is_kept_for_a_replica_that_is_being_made_while_its_node_answers() {
         let head = MAX_RECORDS_FOR_STRAGGLERS as u64 + 100;
-        let (mut retention, feed, mut moving) = (Retention::default(), feed(head), map());
-        let stage = Stage::Copying { to: MemberId(4), from: Some(MemberId(1)) };
-        let shard = Subject::Shard(ShardId { generation: GENERATION, number: 0 });
-        moving.moves.insert(shard, Move { stage, since: 1 });
+        let (mut retention, feed, moving) = (Retention::default(), feed(head), moving());
         let mut after = |heard: &[_]| {
             needless(&mut retention, &feed, heard);
             floor(retention.needless(&moving, &feed))
@@ -198,6 +231,7 @@ mod tests {
         let (mut retention, feed) = (Retention::default(), feed(head));
         let mut after = |heard: &[_]| needless(&mut retention, &feed, heard);
         assert_eq!(after(&[(1, Some(head)), (2, Some(500)), (3, Some(100))]), Position(100));
+        assert_eq!(after(&[(3, Some(99))]), Position(99), "a majority is down, so all is spared");
         assert_eq!(after(&[(2, Some(500)), (3, Some(99))]), Position(500));
         assert_eq!(after(&[(2, Some(20)), (3, Some(30))]), Position(20));
         assert_eq!(retention.needless(&map(), &feed).through, feed.head(), "it holds up no other");

@@ -95,6 +95,7 @@ impl Node {
             map: self.keeper.report().await,
             map_version,
             disk: self.shards.disk.state(),
+            copied_bytes: self.shards.copied_bytes(),
             replicas: join_all(replicas).await,
         }
     }

@@ -187,6 +187,8 @@ pub struct NodeReport {
     pub map_version: u64,
     /// What its disk is good for.
     pub disk: DiskState,
+    /// How much it has received of its peers' checkpoints, in this run.
+    pub copied_bytes: u64,
     /// The replicas that it has open.
     pub replicas: Vec<ReplicaReport>,
 }

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -47,6 +48,7 @@ pub struct Fetcher {
     slots: Semaphore,
     /// One permit for each group that is being copied.
     turns: Mutex<HashMap<GroupId, Weak<Semaphore>>>,
+    copied_bytes: AtomicU64,
     pub throttle: Throttle,
 }
 
@@ -64,8 +66,13 @@ impl Fetcher {
             patience,
             slots: Semaphore::new(TRANSFERS_AT_ONCE),
             turns: Mutex::default(),
+            copied_bytes: AtomicU64::new(0),
             throttle: Throttle::default(),
         }
+    }
+
+    pub fn copied_bytes(&self) -> u64 {
+        self.copied_bytes.load(Relaxed)
     }
 
     pub async fn fetch(
@@ -123,6 +130,7 @@ impl Fetcher {
             copy.write_all(&chunk.data).await?;
             // Tokio reports a failed write at the next write or flush, but not at a sync.
             copy.flush().await?;
+            self.copied_bytes.fetch_add(expected, Relaxed);
             if (offset + expected).is_multiple_of(SYNC_EVERY_BYTES) {
                 copy.sync_data().await?;
             }

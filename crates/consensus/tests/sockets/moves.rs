@@ -89,4 +89,5 @@ async fn a_throttled_copy_holds_up_no_commit_and_survives_a_crash_at_either_end(
     move_to(&harness, &[0, 1, 2, 3]).await;
     assert!(harness.agree().await.contains(&"meanwhile".into()));
     assert_eq!(harness.process(3).state.lock().imports, 1);
+    assert!(harness.process(3).consensus.copied_bytes() > 0);
 }

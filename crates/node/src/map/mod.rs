@@ -11,6 +11,7 @@ mod applier;
 mod edits;
 mod founding;
 mod joining;
+mod stalls;
 mod steward;
 
 use std::path::{Path, PathBuf};

@@ -1,8 +1,8 @@
 //! The map's leader at work: it asks the nodes how they are, and changes the map accordingly.
 //!
-//! All that it remembers is for how long each node has been silent. A new leader starts counting
-//! again, which can only delay a replacement. No clock here bears on safety: a node that is wrongly
-//! given up costs a needless copy.
+//! All that it remembers is for how long each node has been silent, and each copy has stood still. A
+//! new leader starts counting again, which can only delay a replacement. No clock here bears on
+//! safety: a node that is wrongly given up costs a needless copy.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use snapdex_protocol::to_node::Report;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::MapMember;
+use super::stalls::Stalls;
 use crate::placement::{self, Survey};
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -38,16 +39,23 @@ async fn lead(member: &MapMember) {
     let (mut survey, mut silences, mut last_round) =
         (Survey::default(), HashMap::new(), Instant::now());
     let (mut maps, report) = (member.copy.subscribe(), Report::default());
+    let mut stalls = Stalls::default();
     loop {
         let before = maps.borrow_and_update().clone();
         let nodes = before.nodes();
-        survey = Survey::new(&member.network.survey(&nodes, &report, PATIENCE).await, &survey);
-        let passed = std::mem::replace(&mut last_round, Instant::now()).elapsed();
-        let silence = |node| {
-            silences
-                .get(&node)
-                .map_or(Duration::ZERO, |&so_far: &Duration| so_far + passed.min(LONGEST_ROUND))
-        };
+        let reports = member.network.survey(&nodes, &report, PATIENCE).await;
+        survey = Survey::new(&reports, &survey);
+        let passed =
+            std::mem::replace(&mut last_round, Instant::now()).elapsed().min(LONGEST_ROUND);
+        for node in stalls.update(&before, &reports, passed) {
+            tracing::warn!(
+                "copies to {} stand still, and are called off",
+                member.network.name_of(node)
+            );
+        }
+        survey.lapsed.extend(stalls.resting());
+        let silence =
+            |node| silences.get(&node).map_or(Duration::ZERO, |&so_far: &Duration| so_far + passed);
         let silent = nodes.iter().map(|node| node.id()).filter(|&node| !survey.is_up(node));
         silences = silent.map(|node| (node, silence(node))).collect();
         survey

@@ -14,7 +14,8 @@ pub struct Survey {
     pub(super) versions: HashMap<MemberId, u64>,
     /// Those of them whose disks are not sound.
     pub(super) ailing: HashMap<MemberId, DiskState>,
-    /// Nodes that have not answered for some rounds, though they are not yet given up.
+    /// Nodes that have not answered for some rounds, though they are not yet given up, or to which a
+    /// copy has lately stood still.
     pub lapsed: HashSet<MemberId>,
     pub(super) groups: HashMap<Subject, Group>,
 }

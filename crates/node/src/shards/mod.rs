@@ -97,6 +97,11 @@ impl Shards {
         self.open.read().values().cloned().collect()
     }
 
+    /// How much this node has received of its peers' checkpoints.
+    pub fn copied_bytes(&self) -> u64 {
+        self.consensus.copied_bytes()
+    }
+
     /// Gives back the space in the node's log that the replicas' checkpoints have made needless.
     pub async fn shrink_log(&self) {
         self.consensus.shrink_log().await;
