@@ -10,3 +10,4 @@
 | After every node's folder was lost, searches and pins got 404, "dropped", from when a rebuild began until it ended. A client would not have tried again. | the check of the promises, seed 10038 | A generation that the map lacks, and that the database goes on naming, is reported as lost: 503 or 57014. | `lost_disks::an_index_can_be_built_again_after_every_node_is_emptied` |
 | A copy that never ended made the stores keep the whole feed, of every shard, without limit. | review | Only its own shard's records are kept, and only so many. | `retention::a_copy_that_never_ends_holds_only_its_own_shards_records_and_only_so_many` |
 | A move to a node that answered the map's leader, but could not reach the shard, was never called off. | review | A node whose copy stands still for five minutes is given nothing for one. | `stalls::a_node_whose_copy_stands_still_rests_and_is_then_tried_again` |
+| After every node's folder was lost, searches of an index got 404, as if it had been dropped, once the new map had any later generation. | the promise checker, seed 10038 | A node asks the database before it calls an index dropped. | `lost_disks::an_index_can_be_built_again_after_every_node_is_emptied` |
