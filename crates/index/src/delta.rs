@@ -56,13 +56,13 @@ impl Delta {
     }
 
     pub fn apply(&self, view: &mut View) {
-        self.began.iter().for_each(|doc| view.show(doc));
-        self.ended.iter().for_each(|doc| view.hide(doc));
+        view.set(self.began.iter(), true);
+        view.set(self.ended.iter(), false);
     }
 
     pub fn undo(&self, view: &mut View) {
-        self.ended.iter().for_each(|doc| view.show(doc));
-        self.began.iter().for_each(|doc| view.hide(doc));
+        view.set(self.ended.iter(), true);
+        view.set(self.began.iter(), false);
     }
 
     /// As [`undo`](Self::undo), for a caller that will make one view at the end.

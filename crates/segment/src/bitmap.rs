@@ -3,15 +3,8 @@
 //! Each is written twice: plainly, and for processors that have AVX-512, whose *compress* turns a
 //! mask into a list in one step. The choice is made as the program runs.
 
-use std::sync::Arc;
-
 use crate::ids::Doc;
-
-pub(crate) const PAGE_WORDS: usize = 512;
-pub(crate) const PAGE_DOCS: usize = 64 * PAGE_WORDS;
-
-/// A piece of a view's bitmap.
-pub(crate) type Page = [u64; PAGE_WORDS];
+use crate::pages::Pages;
 
 /// Appends the docs that some words of a bitmap stand for. The first bit is `first`.
 pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
@@ -34,7 +27,7 @@ pub(crate) fn spell(docs: &mut [Doc], first: Doc, words: &[u64]) -> bool {
 }
 
 /// Moves the docs whose bits are set to the front, and says how many they are. They must ascend.
-pub(crate) fn sift(pages: &[Arc<Page>], docs: &mut [Doc]) -> usize {
+pub(crate) fn sift(pages: &Pages, docs: &mut [Doc]) -> usize {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() {
         // SAFETY: the processor has what the function needs.
@@ -46,7 +39,7 @@ pub(crate) fn sift(pages: &[Arc<Page>], docs: &mut [Doc]) -> usize {
 mod plain {
     use std::ops::Range;
 
-    use super::{Arc, Doc, PAGE_DOCS, Page};
+    use super::{Doc, Pages};
 
     pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
         for (&word, first) in words.iter().zip(firsts(first)) {
@@ -77,11 +70,10 @@ mod plain {
 
     /// Sifts the docs at some places, and puts them behind the `kept` that are at the front.
     #[inline(always)]
-    pub fn sift(pages: &[Arc<Page>], docs: &mut [Doc], at: Range<usize>, mut kept: usize) -> usize {
+    pub fn sift(pages: &Pages, docs: &mut [Doc], at: Range<usize>, mut kept: usize) -> usize {
         for at in at {
             let doc = docs[at];
-            let page = pages.get(doc.index() / PAGE_DOCS);
-            let word = page.map_or(0, |page| page[doc.index() % PAGE_DOCS / 64]);
+            let word = pages.word(doc.index() / 64);
             docs[kept] = doc;
             kept += (word >> (doc.0 % 64) & 1) as usize;
         }
@@ -96,7 +88,8 @@ mod wide {
 
     use bytemuck::cast;
 
-    use super::{Arc, Doc, PAGE_DOCS, Page, plain};
+    use super::{Doc, Pages, plain};
+    use crate::pages::PAGE_DOCS;
 
     const LANES: usize = 16;
     /// A word with no more bits than this is quicker taken a bit at a time.
@@ -149,7 +142,7 @@ mod wide {
     }
 
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
-    pub fn sift(pages: &[Arc<Page>], docs: &mut [Doc]) -> usize {
+    pub fn sift(pages: &Pages, docs: &mut [Doc]) -> usize {
         let (mut kept, whole) = (0, docs.len() / LANES * LANES);
         for at in (0..whole).step_by(LANES) {
             let [first, last] = [docs[at], docs[at + LANES - 1]].map(|doc| doc.index() / PAGE_DOCS);
@@ -179,6 +172,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::pages::{PAGE_DOCS, PAGE_WORDS};
 
     fn word() -> impl Strategy<Value = u64> {
         prop_oneof![Just(0), Just(u64::MAX), any::<u64>(), (0..64).prop_map(|bit| 5u64 << bit)]
@@ -210,7 +204,7 @@ mod tests {
             words in vec(word(), 2 * PAGE_WORDS),
             docs in btree_set((0..3 * PAGE_DOCS as u32).prop_map(Doc), 0..200),
         ) {
-            let pages: Vec<_> = words.as_chunks().0.iter().copied().map(Arc::new).collect();
+            let pages: Pages = words.iter().copied().collect();
             let is_set = |doc: &Doc| words.get(doc.index() / 64).is_some_and(|word| word >> (doc.0 % 64) & 1 == 1);
             let expected: Vec<_> = docs.iter().copied().filter(is_set).collect();
             let [mut chosen, mut plainly] = [(); 2].map(|()| Vec::from_iter(docs.iter().copied()));

@@ -20,6 +20,7 @@ mod cells;
 mod column;
 mod error;
 mod ids;
+mod pages;
 mod part;
 mod reader;
 mod segment;

@@ -1,18 +1,20 @@
 //! Which of a part's docs one snapshot sees.
 //!
 //! A replica publishes a new state after every commit, while searches hold on to older ones. So the
-//! bitmap is cut into pages that views share until one of them writes: a clone is a counter's
-//! increment, and the first change after it copies the table of pages and one page.
+//! bitmap is cut into [`Pages`] that views share until one of them writes, and a clone is a counter's
+//! increment.
 //!
 //! BM25 needs totals over exactly the visible docs. They change with the bits, so they live here,
 //! and a search never has to add them up.
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use snapdex_schema::FieldId;
 
-use crate::bitmap::{self, PAGE_DOCS, PAGE_WORDS, Page};
+use crate::bitmap;
 use crate::ids::Doc;
+use crate::pages::Pages;
 use crate::part::Part;
 use crate::terms::{Piece, Postings};
 
@@ -25,7 +27,7 @@ pub struct View {
 
 #[derive(Clone, Debug)]
 struct Visible {
-    pages: Vec<Arc<Page>>,
+    pages: Pages,
     count: u64,
     totals: Vec<FieldTotals>,
 }
@@ -43,7 +45,7 @@ impl View {
     /// A view in which nothing is visible.
     pub fn none(part: Part) -> View {
         let totals = vec![FieldTotals::default(); part.mapping().fields.len()];
-        View { part, visible: Arc::new(Visible { pages: Vec::new(), count: 0, totals }) }
+        View { part, visible: Arc::new(Visible { pages: Pages::default(), count: 0, totals }) }
     }
 
     /// A view of every doc that the part has now.
@@ -55,43 +57,38 @@ impl View {
     /// part's last doc are ignored.
     pub fn from_words(part: Part, words: impl IntoIterator<Item = u64>) -> View {
         let len = part.len() as usize;
-        let mut pages = vec![[0; PAGE_WORDS]; len.div_ceil(PAGE_DOCS)];
-        let slots = pages.as_flattened_mut().iter_mut().zip((0..len).step_by(64));
-        for ((slot, first), word) in slots.zip(words) {
-            *slot = word & u64::MAX >> (first + 64).saturating_sub(len);
-        }
+        let within =
+            |(word, first): (u64, usize)| word & u64::MAX >> (first + 64).saturating_sub(len);
         let mut view = View::none(part);
         let visible = Arc::make_mut(&mut view.visible);
-        visible.pages = pages.into_iter().map(Arc::new).collect();
+        visible.pages = words.into_iter().zip((0..len).step_by(64)).map(within).collect();
         visible.recount(&view.part);
         view
     }
 
     /// Makes `doc` visible, if the part has such a doc.
     pub fn show(&mut self, doc: Doc) {
-        if !self.contains(doc) && doc.0 < self.part.len() {
-            self.flip(doc, 1);
-        }
+        self.set([doc], true);
     }
 
     /// Makes `doc` invisible.
     pub fn hide(&mut self, doc: Doc) {
-        if self.contains(doc) {
-            self.flip(doc, -1);
-        }
+        self.set([doc], false);
     }
 
-    fn flip(&mut self, doc: Doc, change: i64) {
-        let visible = Arc::make_mut(&mut self.visible);
-        let (page, word) = (doc.index() / PAGE_DOCS, doc.index() % PAGE_DOCS / 64);
-        if visible.pages.len() <= page {
-            visible.pages.resize(page + 1, Arc::new([0; PAGE_WORDS]));
+    /// Shows or hides some docs. Each field is opened once for them all, and their cache misses overlap.
+    pub fn set(&mut self, docs: impl IntoIterator<Item = Doc>, is_visible: bool) {
+        let (len, mut flipped) = (self.part.len(), SmallVec::<[Doc; 16]>::new());
+        for doc in docs {
+            if doc.0 < len && self.contains(doc) != is_visible {
+                *Arc::make_mut(&mut self.visible).pages.word_mut(doc.index() / 64) ^=
+                    1 << (doc.0 % 64);
+                flipped.push(doc);
+            }
         }
-        Arc::make_mut(&mut visible.pages[page])[word] ^= 1 << (doc.0 % 64);
-        visible.count = visible.count.wrapping_add_signed(change);
-        let reader = self.part.reader();
-        for field in reader.term_fields() {
-            visible.totals[field.index()].add(reader.lengths(field).get(doc), change);
+        if !flipped.is_empty() {
+            let change = if is_visible { 1 } else { -1 };
+            Arc::make_mut(&mut self.visible).correct(&self.part, &flipped, change);
         }
     }
 
@@ -127,7 +124,7 @@ impl View {
     /// One word of the bitmap, which goes on for ever with zeros.
     #[inline]
     pub fn word(&self, index: usize) -> u64 {
-        self.visible.pages.get(index / PAGE_WORDS).map_or(0, |page| page[index % PAGE_WORDS])
+        self.visible.pages.word(index)
     }
 
     /// The bitmap, with a word for every 64 docs that the part has now.
@@ -157,6 +154,16 @@ impl View {
 }
 
 impl Visible {
+    /// Counts each of `docs` once more, or once less.
+    fn correct(&mut self, part: &Part, docs: &[Doc], change: i64) {
+        self.count = self.count.wrapping_add_signed(change * docs.len() as i64);
+        let reader = part.reader();
+        for field in reader.term_fields() {
+            let (lengths, totals) = (reader.lengths(field), &mut self.totals[field.index()]);
+            docs.iter().for_each(|&doc| totals.add(lengths.get(doc), change));
+        }
+    }
+
     fn recount(&mut self, part: &Part) {
         self.count = docs_in(&self.pages).count() as u64;
         let reader = part.reader();
@@ -179,13 +186,13 @@ impl FieldTotals {
     }
 }
 
-fn docs_in(pages: &[Arc<Page>]) -> impl Iterator<Item = Doc> {
-    pages.iter().flat_map(|page| page.iter()).zip(0..).flat_map(|(&word, index)| {
+fn docs_in(pages: &Pages) -> impl Iterator<Item = Doc> {
+    pages.words().flat_map(|(index, word)| {
         let mut rest = word;
         (0..word.count_ones()).map(move |_| {
             let bit = rest.trailing_zeros();
             rest &= rest - 1;
-            Doc(64 * index + bit)
+            Doc(64 * index as u32 + bit)
         })
     })
 }

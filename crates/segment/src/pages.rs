@@ -1,0 +1,102 @@
+//! A bitmap whose clones share all that neither has changed.
+//!
+//! ```text
+//!   pages ──► shelf ──► page, page, page …
+//!         └─► shelf ──► page, page, page …
+//! ```
+//!
+//! Changing one bit of a clone copies a page and the pointers above it. Each pointer has a count in
+//! a cache line of its own, which every core that searches keeps writing to, so the pointers cost
+//! far more than the page. With two levels there are 36 of them for ten million docs, and not 306.
+
+use std::sync::Arc;
+
+pub(crate) const PAGE_WORDS: usize = 512;
+pub(crate) const PAGE_DOCS: usize = 64 * PAGE_WORDS;
+const SHELF_PAGES: usize = 16;
+
+pub(crate) type Page = [u64; PAGE_WORDS];
+type Shelf = [Option<Arc<Page>>; SHELF_PAGES];
+
+/// A bitmap that goes on for ever. The pages that it lacks are all zeros.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Pages(Vec<Arc<Shelf>>);
+
+impl Pages {
+    #[inline]
+    pub fn get(&self, page: usize) -> Option<&Page> {
+        self.0.get(page / SHELF_PAGES)?[page % SHELF_PAGES].as_deref()
+    }
+
+    #[inline]
+    pub fn word(&self, index: usize) -> u64 {
+        self.get(index / PAGE_WORDS).map_or(0, |page| page[index % PAGE_WORDS])
+    }
+
+    /// A word of a page that no clone shares.
+    pub fn word_mut(&mut self, index: usize) -> &mut u64 {
+        &mut self.page_mut(index / PAGE_WORDS)[index % PAGE_WORDS]
+    }
+
+    /// The words of the pages that it has, each with its index.
+    pub fn words(&self) -> impl Iterator<Item = (usize, u64)> {
+        let pages = (0..self.0.len() * SHELF_PAGES).filter_map(|at| Some((at, self.get(at)?)));
+        pages.flat_map(|(at, page)| (at * PAGE_WORDS..).zip(page.iter().copied()))
+    }
+
+    fn page_mut(&mut self, page: usize) -> &mut Page {
+        let shelf = page / SHELF_PAGES;
+        if self.0.len() <= shelf {
+            self.0.resize_with(shelf + 1, Arc::default);
+        }
+        let place = &mut Arc::make_mut(&mut self.0[shelf])[page % SHELF_PAGES];
+        Arc::make_mut(place.get_or_insert_with(|| Arc::new([0; PAGE_WORDS])))
+    }
+}
+
+impl FromIterator<u64> for Pages {
+    fn from_iter<I: IntoIterator<Item = u64>>(words: I) -> Self {
+        let (mut pages, mut words) = (Pages::default(), words.into_iter().peekable());
+        for page in 0.. {
+            if words.peek().is_none() {
+                break;
+            }
+            pages.page_mut(page).iter_mut().zip(&mut words).for_each(|(slot, word)| *slot = word);
+        }
+        pages
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const SHELF_WORDS: usize = SHELF_PAGES * PAGE_WORDS;
+
+    proptest! {
+        #[test]
+        fn a_change_reaches_no_earlier_clone(
+            len in 0..2 * SHELF_WORDS,
+            changes in vec((0..3 * SHELF_WORDS, 1..u64::MAX), 0..20),
+        ) {
+            let word = |index: usize| index.is_multiple_of(97).then_some(index as u64 + 1);
+            let mut pages: Pages = (0..len).map(|index| word(index).unwrap_or(0)).collect();
+            let mut plain: BTreeMap<_, _> = (0..len).filter_map(|at| Some((at, word(at)?))).collect();
+            let mut clones = vec![(pages.clone(), plain.clone())];
+            for (index, word) in changes {
+                *pages.word_mut(index) = word;
+                plain.insert(index, word);
+                clones.push((pages.clone(), plain.clone()));
+            }
+            for (pages, plain) in clones {
+                prop_assert!(plain.iter().all(|(&index, &word)| pages.word(index) == word));
+                prop_assert!(pages.words().filter(|&(_, word)| word != 0).eq(plain));
+            }
+        }
+    }
+}
