@@ -10,7 +10,7 @@ use std::hint::black_box;
 use std::ops::{Bound, Range, RangeBounds};
 
 use super::growing::GrowingTerms;
-use super::packed::ListReader;
+use super::packed::{ListReader, Occurrences};
 use super::postings::Postings;
 use super::table::TermTable;
 use crate::column::{Lane, Strings, partition_point, text_of};
@@ -36,10 +36,8 @@ impl<'a> Terms<'a> {
 
     /// A term's entry in the guide. It orders as the term does, but for ties.
     pub(crate) fn guide_entry(term: &[u8]) -> i64 {
-        let mut head = [0; 8];
-        let len = term.len().min(8);
-        head[..len].copy_from_slice(&term[..len]);
-        i64::from_be_bytes(head) ^ i64::MIN
+        let padded = || std::array::from_fn(|at| term.get(at).copied().unwrap_or(0));
+        i64::from_be_bytes(term.first_chunk().copied().unwrap_or_else(padded)) ^ i64::MIN
     }
 
     pub(crate) fn none() -> Self {
@@ -181,6 +179,16 @@ impl<'a> Terms<'a> {
         match self.index {
             Index::Growing(terms) => Postings::growing(terms.list(ordinal)),
             Index::Sealed { lists, .. } => Postings::sealed(self.list(lists, ordinal)),
+        }
+    }
+
+    /// Appends all of a term's occurrences, in order.
+    pub(crate) fn read_occurrences(&self, ordinal: Ordinal, into: &mut Occurrences) {
+        match self.index {
+            Index::Growing(terms) => {
+                into.list.extend_from_slice(terms.list(ordinal).map_or(&[], |it| &it.occurrences));
+            }
+            Index::Sealed { lists, .. } => into.read(self.list(lists, ordinal)),
         }
     }
 

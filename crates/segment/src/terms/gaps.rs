@@ -25,6 +25,9 @@ pub(super) const BLOCK_DOCS: usize = BitPacker4x::BLOCK_LEN;
 /// The most words that a block takes as a bitmap.
 pub(super) const MOST_WORDS: usize = 24;
 
+/// Most terms have fewer docs than this, and patching theirs would save a byte at best.
+const LEAST_PATCHED_DOCS: usize = 6;
+
 /// How one block's gaps are coded.
 #[derive(Clone, Copy)]
 pub(super) enum Gaps {
@@ -44,6 +47,9 @@ impl Gaps {
 
     /// The best coding for some ascending docs, of which the one before was `after`.
     pub fn choose(docs: &[u32], after: Option<u32>) -> Gaps {
+        if docs.len() < LEAST_PATCHED_DOCS {
+            return Gaps::Even { bits: widest(gaps(docs, after)) };
+        }
         let mut counts = [0; 33];
         gaps(docs, after).for_each(|gap| counts[usize::from(width_of(gap.into()))] += 1);
         let widest = counts.iter().rposition(|&count| count > 0).unwrap_or(0);

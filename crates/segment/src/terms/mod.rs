@@ -13,6 +13,6 @@ pub use bands::Bands;
 pub use dictionary::Terms;
 pub(crate) use growing::{GrowingTerms, Occurrence};
 pub use impact::Impact;
-pub(crate) use packed::ListWriter;
+pub(crate) use packed::{ListWriter, Occurrences};
 pub use postings::{Piece, Postings};
 pub(crate) use table::TermTable;

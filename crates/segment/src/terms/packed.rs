@@ -275,6 +275,36 @@ impl<'a> ListReader<'a> {
     }
 }
 
+/// Lists read out in full, for a writer. Most have a doc or two, so the buffers are kept from one to
+/// the next.
+pub(crate) struct Occurrences {
+    pub list: Vec<Occurrence>,
+    docs: [u32; BLOCK_DOCS],
+    frequencies: [u32; BLOCK_DOCS],
+}
+
+impl Occurrences {
+    pub fn new() -> Self {
+        Occurrences { list: Vec::new(), docs: [0; BLOCK_DOCS], frequencies: [0; BLOCK_DOCS] }
+    }
+
+    pub(super) fn read(&mut self, mut list: ListReader<'_>) {
+        while let len @ 1.. = list.read_block(&mut self.docs) {
+            let (docs, frequencies) = (&self.docs[..len], &mut self.frequencies[..len]);
+            let occurrence =
+                |(at, doc)| Occurrence { doc: Doc(doc), position: list.positions.get(at) as u32 };
+            if list.repeats.1 == 0 {
+                self.list.extend(docs.iter().copied().enumerate().map(occurrence));
+            } else {
+                list.read_frequencies(frequencies);
+                let runs = docs.iter().zip(frequencies);
+                let docs = runs.flat_map(|(&doc, times)| std::iter::repeat_n(doc, *times as usize));
+                docs.enumerate().for_each(|found| self.list.push(occurrence(found)));
+            }
+        }
+    }
+}
+
 #[inline]
 fn skip(bytes: &[u8], count: usize) -> &[u8] {
     bytes.get(count..).unwrap_or_default()

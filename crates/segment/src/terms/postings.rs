@@ -203,22 +203,4 @@ impl<'a> Postings<'a> {
             each(Piece::Docs(self.docs()));
         }
     }
-
-    /// Visits all that is left of the list, in order.
-    pub(crate) fn for_each(mut self, mut each: impl FnMut(Occurrence)) {
-        if let Source::Growing { rest, .. } = self.source {
-            return rest.iter().copied().for_each(each);
-        }
-        while self.next_block() {
-            self.decode_frequencies();
-            let Source::Sealed(ListReader { positions, .. }) = self.source else { return };
-            let mut at = 0;
-            for (&doc, &frequency) in self.docs().iter().zip(&self.frequencies) {
-                for _ in 0..frequency {
-                    each(Occurrence { doc, position: positions.get(at) as u32 });
-                    at += 1;
-                }
-            }
-        }
-    }
 }

@@ -16,7 +16,7 @@ use crate::segment::layout::{
     BandsLayout, DictionaryLayout, FieldLayout, KeyTableLayout, KeysLayout, LaneId, SpansLayout,
     StoredLayout, TermsLayout,
 };
-use crate::terms::{Bands, ListWriter, Occurrence, Terms};
+use crate::terms::{Bands, ListWriter, Occurrence, Occurrences, Terms};
 
 /// The compressor learns from the beginnings of this many texts.
 const SAMPLE_DOCS: usize = 2048;
@@ -162,20 +162,19 @@ impl<'a> Plan<'a> {
         let mut union = Union::new(self.inputs, field);
         let mut ordinals: OrdinalMap =
             union.terms.iter().map(|terms| vec![Ordinal::NULL; terms.len() as usize]).collect();
-        let (mut holders, mut occurrences, mut kept) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut holders, mut occurrences, mut kept) = (Vec::new(), Occurrences::new(), Vec::new());
         let (mut lists, mut writer) = (sink.strings(), ListWriter::new(self.short_lengths(field)));
         while let Some(term) = union.next(&mut holders) {
-            occurrences.clear();
+            occurrences.list.clear();
             for holder in &holders {
                 ordinals[holder.input][holder.ordinal.index()] = Ordinal(kept.len() as u32);
-                union.terms[holder.input].postings(holder.ordinal).for_each(|old| {
-                    let doc = self.map.get(holder.input, old.doc);
-                    occurrences.extend(doc.map(|doc| Occurrence { doc, ..old }));
-                });
+                let start = occurrences.list.len();
+                union.terms[holder.input].read_occurrences(holder.ordinal, &mut occurrences);
+                self.map.renumber(holder.input, &mut occurrences.list, start);
             }
-            if !occurrences.is_empty() {
-                occurrences.sort_by_key(|occurrence| occurrence.doc);
-                lists.push(&writer.encode(&occurrences))?;
+            if !occurrences.list.is_empty() {
+                occurrences.list.sort_by_key(|occurrence| occurrence.doc);
+                lists.push(&writer.encode(&occurrences.list))?;
                 kept.push(term);
             }
         }

@@ -8,6 +8,7 @@ use super::union::Union;
 use crate::column::{Keywords, Numbers};
 use crate::ids::Doc;
 use crate::reader::Reader;
+use crate::terms::Occurrence;
 
 /// A doc of one of the inputs.
 #[derive(Clone, Copy)]
@@ -43,6 +44,19 @@ impl DocMap {
     #[inline]
     pub fn get(&self, input: usize, doc: Doc) -> Option<Doc> {
         self.0.get(input)?.get(doc.index()).copied().filter(|&doc| doc != DROPPED)
+    }
+
+    /// Renumbers the occurrences from `start` on, and leaves out those of docs that were not kept.
+    /// No branch depends on a lookup, so their cache misses overlap.
+    pub(super) fn renumber(&self, input: usize, occurrences: &mut Vec<Occurrence>, start: usize) {
+        let (places, mut kept) = (&self.0[input], start);
+        for at in start..occurrences.len() {
+            let Occurrence { doc, position } = occurrences[at];
+            let doc = places.get(doc.index()).copied().unwrap_or(DROPPED);
+            occurrences[kept] = Occurrence { doc, position };
+            kept += usize::from(doc != DROPPED);
+        }
+        occurrences.truncate(kept);
     }
 }
 

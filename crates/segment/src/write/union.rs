@@ -17,8 +17,8 @@ pub(super) struct Holder {
     pub ordinal: Ordinal,
 }
 
-/// An input's next term.
-type Head<'a> = Reverse<(&'a [u8], Holder)>;
+/// An input's next term, behind its first bytes as a number, which settles most comparisons.
+type Head<'a> = Reverse<(i64, &'a [u8], Holder)>;
 
 pub(super) struct Union<'a> {
     pub terms: Vec<Terms<'a>>,
@@ -41,11 +41,13 @@ impl<'a> Union<'a> {
 
     /// The next term. `holders` is replaced with the inputs that have it, in order.
     pub fn next(&mut self, holders: &mut Vec<Holder>) -> Option<&'a [u8]> {
-        let Reverse((term, _)) = *self.heads.peek()?;
+        let Reverse((entry, term, _)) = *self.heads.peek()?;
         holders.clear();
-        while let Some(mut head) = self.heads.peek_mut().filter(|head| head.0.0 == term) {
-            let Holder { input, .. } = head.0.1;
-            holders.push(head.0.1);
+        while let Some(mut head) = self.heads.peek_mut()
+            && (holders.is_empty() || (head.0.0, head.0.1) == (entry, term))
+        {
+            let Holder { input, .. } = head.0.2;
+            holders.push(head.0.2);
             match self.queues[input].next() {
                 Some(ordinal) => *head = head_of(&self.terms, Holder { input, ordinal }),
                 None => drop(PeekMut::pop(head)),
@@ -67,7 +69,8 @@ impl<'a> Union<'a> {
 }
 
 fn head_of<'a>(terms: &[Terms<'a>], holder: Holder) -> Head<'a> {
-    Reverse((terms[holder.input].bytes(holder.ordinal), holder))
+    let term = terms[holder.input].bytes(holder.ordinal);
+    Reverse((Terms::guide_entry(term), term, holder))
 }
 
 fn in_byte_order(terms: &Terms<'_>) -> Box<dyn Iterator<Item = Ordinal>> {
