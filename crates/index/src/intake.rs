@@ -39,7 +39,7 @@ impl State {
 
     /// Applies every outcome that no longer has to wait.
     pub(crate) fn resolve(&mut self, outcomes: &mut Outcomes) {
-        while !matches!(self.progress.phase, Phase::Building)
+        while !self.progress.is_building()
             && let Some((position, outcome)) = outcomes.pop_ready(&self.progress.streams)
         {
             match outcome {

@@ -4,8 +4,10 @@
 //! replica carries on meanwhile, and a job that fails, or is cut short by a crash, has spoilt
 //! nothing.
 
+use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread;
 
 use snapdex_mvcc::Position;
 use snapdex_schema::Mapping;
@@ -37,8 +39,8 @@ pub(crate) struct Capture {
     /// Complete but for its ledgers.
     pub manifest: Manifest,
     pub segments: Vec<Arc<Ledger>>,
-    /// What to do with the tails, if there are any to seal.
-    pub seal: Option<Plan>,
+    /// What to do with the tails. There are several if they fill faster than one thread seals them.
+    pub seals: Vec<Plan>,
     /// What is on disk already.
     pub previous: Arc<Manifest>,
     pub manifest_docs: usize,
@@ -52,7 +54,7 @@ pub struct Done {
 }
 
 pub(crate) enum Report {
-    Checkpoint(Result<(Arc<Manifest>, Option<Rewrite>)>),
+    Checkpoint(Result<(Arc<Manifest>, Vec<Rewrite>)>),
     Merge(Result<Rewrite>),
     Discarded,
 }
@@ -78,9 +80,9 @@ impl Capture {
         self,
         folder: &Folder,
         mapping: &Arc<Mapping>,
-    ) -> Result<(Arc<Manifest>, Option<Rewrite>)> {
-        let Capture { mut manifest, segments, seal, previous, manifest_docs } = self;
-        let sealed = seal.map(|plan| Rewrite::run(folder, mapping, &plan)).transpose()?;
+    ) -> Result<(Arc<Manifest>, Vec<Rewrite>)> {
+        let Capture { mut manifest, segments, seals, previous, manifest_docs } = self;
+        let sealed = seal(folder, mapping, &seals)?;
 
         let horizon = &manifest.progress.horizon;
         let saving = Saving { folder, manifest: manifest.id, horizon, manifest_docs };
@@ -95,4 +97,16 @@ impl Capture {
         folder.publish(manifest.id, &manifest)?;
         Ok((Arc::new(manifest), sealed))
     }
+}
+
+/// Runs the plans side by side. They are few, because the replica bounds what is unsealed.
+fn seal(folder: &Folder, mapping: &Arc<Mapping>, plans: &[Plan]) -> Result<Vec<Rewrite>> {
+    let run = |plan| Rewrite::run(folder, mapping, plan);
+    let Some((first, others)) = plans.split_first() else { return Ok(Vec::new()) };
+    thread::scope(|scope| {
+        let others: Vec<_> = others.iter().map(|plan| scope.spawn(move || run(plan))).collect();
+        let first = run(first);
+        let others = others.into_iter().map(|it| it.join().unwrap_or_else(|it| resume_unwind(it)));
+        [first].into_iter().chain(others).collect()
+    })
 }

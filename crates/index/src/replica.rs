@@ -181,7 +181,10 @@ impl Replica {
         }
         self.log_index = log_index;
         if let Some(batch) = batch {
-            self.policy.note_changes(batch.changes.len());
+            if size_bytes(self.tail()) >= self.state.limits.tail_bytes {
+                self.start_tail();
+            }
+            self.policy.note_changes(batch.changes.len(), self.state.progress.is_building());
             let changes = self.state.progress.streams.admit(batch);
             self.state.take(changes, &self.mapping);
             self.state.resolve(&mut self.outcomes);
@@ -198,14 +201,17 @@ impl Replica {
     }
 
     /// Whether a checkpoint should start without waiting for its time: the tail is full, or holds
-    /// up a cleanup that was requested, or is empty while merged segments wait to be deleted.
+    /// up a cleanup that was requested, or is empty while merged segments wait to be deleted, or the
+    /// build has just ended.
     pub fn seal_is_due(&self) -> bool {
         let tail = self.tail();
         let is_wanted = match tail.is_empty() {
             true => !self.has_durable_parts(),
             false => self.policy.is_requested(tail.id) && tail.census().removable > 0,
         };
-        !self.checkpointing && (is_wanted || self.unsealed_bytes() >= self.state.limits.tail_bytes)
+        let is_just_built = self.durable.progress.is_building() && self.state.is_ready();
+        let is_full = || self.unsealed_bytes() >= self.state.limits.tail_bytes;
+        !self.checkpointing && (is_wanted || is_just_built || is_full())
     }
 
     /// Whether so much is unsealed that the node should apply no more until a checkpoint finishes.
@@ -238,7 +244,9 @@ impl Replica {
         let (tails, segments): (Vec<_>, _) =
             self.before_tail().iter().cloned().partition(|ledger| ledger.is_tail());
         // What a tail has pinned is seldom pinned for long, so it is not yet worth a segment.
-        let seal = (!tails.is_empty()).then(|| self.plan(tails, Census::together));
+        let tail_bytes = self.state.limits.tail_bytes;
+        let runs = tails.split_inclusive(|tail| size_bytes(tail) >= tail_bytes);
+        let seals = runs.map(|tails| self.plan(tails.to_vec(), Census::together)).collect();
         let manifest = Manifest {
             id: self.next_id(),
             shard: self.state.shard,
@@ -250,7 +258,7 @@ impl Replica {
         let capture = Capture {
             manifest,
             segments,
-            seal,
+            seals,
             previous: self.durable.clone(),
             manifest_docs: self.state.limits.manifest_docs,
         };
@@ -271,7 +279,11 @@ impl Replica {
         let parts: Vec<Holding> = ledgers.iter().map(|part| (part.id, part.census())).collect();
         self.policy.review_request(&parts, self.last_id);
         let segments = &parts[..ledgers.partition_point(|ledger| !ledger.is_tail())];
-        let places = self.policy.choose(segments, self.state.limits.segment_docs)?;
+        let places = self.policy.choose(
+            segments,
+            self.state.limits.segment_docs,
+            self.state.progress.is_building(),
+        )?;
         let inputs: Vec<_> = places.into_iter().map(|place| ledgers[place].clone()).collect();
         if inputs.iter().map(|input| needed_bytes(input)).sum::<u64>() > self.room_bytes {
             return None;
@@ -297,7 +309,7 @@ impl Replica {
             Report::Checkpoint(result) => {
                 self.checkpointing = false;
                 let (manifest, sealed) = result?;
-                if let Some(sealed) = sealed {
+                for sealed in sealed {
                     sealed.replace_inputs(&mut self.state.ledgers, &self.state.progress.horizon);
                 }
                 self.durable = manifest;
@@ -371,11 +383,7 @@ impl Replica {
     }
 
     fn unsealed_bytes(&self) -> usize {
-        let size_bytes = |ledger: &Arc<Ledger>| match ledger.part() {
-            Part::Tail(tail) => tail.size_bytes(),
-            Part::Segment(_) => 0,
-        };
-        self.state.ledgers.iter().map(size_bytes).sum()
+        self.state.ledgers.iter().map(|ledger| size_bytes(ledger)).sum()
     }
 
     fn next_id(&mut self) -> FileId {
@@ -385,6 +393,14 @@ impl Replica {
 
     fn job(&self, task: Task) -> Job {
         Job { folder: self.folder.clone(), mapping: self.mapping.clone(), task }
+    }
+}
+
+/// The memory that a part takes until it is sealed.
+fn size_bytes(ledger: &Ledger) -> usize {
+    match ledger.part() {
+        Part::Tail(tail) => tail.size_bytes(),
+        Part::Segment(_) => 0,
     }
 }
 

@@ -57,6 +57,12 @@ pub(crate) struct Progress {
     pub horizon: Arc<Horizon>,
 }
 
+impl Progress {
+    pub fn is_building(&self) -> bool {
+        matches!(self.phase, Phase::Building)
+    }
+}
+
 /// The stages of a replica's life, in order.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) enum Phase {

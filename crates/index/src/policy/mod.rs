@@ -16,7 +16,7 @@ mod census;
 mod tiers;
 
 pub use self::census::{Census, Kind, Output};
-use self::tiers::{BUSY_SKEW, RESTING_SKEW};
+use self::tiers::{BUILDING, BUSY, Patience, RESTING};
 use crate::folder::FileId;
 
 /// The most waste in a segment while the replica is busy.
@@ -52,7 +52,7 @@ impl Default for Limits {
     fn default() -> Self {
         Limits {
             tail_bytes: 32 << 20,
-            unsealed_bytes: 96 << 20,
+            unsealed_bytes: 160 << 20,
             segment_docs: 10_000_000,
             manifest_docs: 4096,
             undone_versions: 64,
@@ -97,9 +97,14 @@ struct Request {
 }
 
 impl Policy {
-    pub fn note_changes(&mut self, changes: usize) {
+    /// A build's changes say nothing of the traffic that will follow it.
+    pub fn note_changes(&mut self, changes: usize, is_building: bool) {
         if changes > 0 {
-            self.changes[0] += changes as u64;
+            self.changes = if is_building {
+                [1, 0]
+            } else {
+                [self.changes[0] + changes as u64, self.changes[1]]
+            };
             self.silent_ticks = 0;
             self.request.iter_mut().for_each(|request| request.is_outrun = true);
         }
@@ -137,17 +142,25 @@ impl Policy {
     }
 
     /// The places of the segments to rewrite next.
-    pub fn choose(&self, segments: &[Holding], segment_docs: u32) -> Option<Vec<usize>> {
+    pub fn choose(
+        &self,
+        segments: &[Holding],
+        segment_docs: u32,
+        is_building: bool,
+    ) -> Option<Vec<usize>> {
         let unread = places(segments, |&(id, census)| {
             census.kind() == Kind::Removable && (self.removes_from(id) || census.removable == 0)
         });
         if let Some(&place) = unread.first() {
             return Some(vec![place]);
         }
-        let merge = |kind, even_skew| merge(segments, kind, segment_docs, even_skew);
-        (Kind::ALL.into_iter().find_map(|kind| merge(kind, BUSY_SKEW)))
+        let merge = |kind, patience| merge(segments, kind, segment_docs, patience);
+        if is_building {
+            return Kind::ALL.into_iter().find_map(|kind| merge(kind, BUILDING));
+        }
+        (Kind::ALL.into_iter().find_map(|kind| merge(kind, BUSY)))
             .or_else(|| Some(vec![self.most_wasteful(segments)?]))
-            .or_else(|| merge(Kind::Live, RESTING_SKEW).filter(|_| self.is_resting(segments)))
+            .or_else(|| merge(Kind::Live, RESTING).filter(|_| self.is_resting(segments)))
     }
 
     fn is_resting(&self, segments: &[Holding]) -> bool {
@@ -179,11 +192,11 @@ fn merge(
     segments: &[Holding],
     kind: Kind,
     segment_docs: u32,
-    even_skew: f64,
+    patience: Patience,
 ) -> Option<Vec<usize>> {
     let places = places(segments, |(_, census)| census.kind() == kind);
     let sizes: Vec<u32> = places.iter().map(|&at| segments[at].1.count(kind) as u32).collect();
-    Some(places[tiers::choose_merge(&sizes, segment_docs, even_skew)?].to_vec())
+    Some(places[tiers::choose_merge(&sizes, segment_docs, patience)?].to_vec())
 }
 
 fn places(segments: &[Holding], accept: impl Fn(&Holding) -> bool) -> Vec<usize> {

@@ -8,20 +8,29 @@
 
 use std::ops::Range;
 
-/// The most skew in an even run while the replica is busy: about four segments of one size.
-pub const BUSY_SKEW: f64 = 0.3;
+/// What to put up with before merging.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    /// The most skew in an even run.
+    even_skew: f64,
+    /// The most segments, apart from those that are too large to merge with their like.
+    segments: usize,
+}
 
-/// The same at rest, where the gain lasts: a segment, and others that come to a third of it.
-pub const RESTING_SKEW: f64 = 0.75;
+/// Nobody searches a build, so it waits for thirteen segments of one size.
+pub const BUILDING: Patience = Patience { even_skew: 0.08, segments: 48 };
 
-/// The most segments to put up with, apart from those that are too large to merge with their like.
-const SEGMENTS: usize = 8;
+/// About four segments of one size.
+pub const BUSY: Patience = Patience { even_skew: 0.3, segments: 8 };
+
+/// At rest the gain lasts: a segment, and others that come to a third of it.
+pub const RESTING: Patience = Patience { even_skew: 0.75, ..BUSY };
 
 /// The most inputs to one merge.
 const INPUTS: usize = 16;
 
 /// The run to merge next, given the number of docs in each segment, oldest first.
-pub fn choose_merge(sizes: &[u32], segment_docs: u32, even_skew: f64) -> Option<Range<usize>> {
+pub fn choose_merge(sizes: &[u32], segment_docs: u32, patience: Patience) -> Option<Range<usize>> {
     let total = |run: &Range<usize>| sizes[run.clone()].iter().map(|&n| u64::from(n)).sum::<u64>();
     // A segment with only side records has no docs, and counts as having one.
     let skew = |run: &Range<usize>| {
@@ -32,8 +41,9 @@ pub fn choose_merge(sizes: &[u32], segment_docs: u32, even_skew: f64) -> Option<
         .flat_map(|start| (start + 2..=sizes.len().min(start + INPUTS)).map(move |end| start..end))
         .filter(|run| total(run) <= u64::from(segment_docs))
         .min_by(|a, b| skew(a).total_cmp(&skew(b)))?;
-    let crowded = sizes.iter().filter(|&&docs| docs <= segment_docs / 2).count() > SEGMENTS;
-    (crowded || skew(&best) <= even_skew).then_some(best)
+    let crowded =
+        sizes.iter().filter(|&&docs| docs <= segment_docs / 2).count() > patience.segments;
+    (crowded || skew(&best) <= patience.even_skew).then_some(best)
 }
 
 #[cfg(test)]
@@ -44,12 +54,12 @@ mod tests {
 
     /// Seals segments of these sizes, merging after each. Returns the most segments that there were
     /// at rest, and how often the average version was rewritten.
-    fn simulate(seals: impl Iterator<Item = u32>) -> (usize, f64) {
+    fn simulate(seals: impl Iterator<Item = u32>, patience: Patience) -> (usize, f64) {
         let (mut sizes, mut most, mut sealed, mut rewritten) = (Vec::new(), 0, 0.0, 0.0);
         for docs in seals {
             sizes.push(docs);
             sealed += f64::from(docs);
-            while let Some(run) = choose_merge(&sizes, CAP, BUSY_SKEW) {
+            while let Some(run) = choose_merge(&sizes, CAP, patience) {
                 let merged: u32 = sizes[run.clone()].iter().sum();
                 assert!(merged <= CAP);
                 rewritten += f64::from(merged);
@@ -62,32 +72,34 @@ mod tests {
 
     #[test]
     fn a_day_of_small_checkpoints_leaves_few_segments() {
-        let (most, rewrites) = simulate((0..8640).map(|n| 200 + n * 7919 % 2000));
+        let (most, rewrites) = simulate((0..8640).map(|n| 200 + n * 7919 % 2000), BUSY);
         assert!(most <= 9 && rewrites < 8.0, "{most} segments, {rewrites} rewrites");
     }
 
     #[test]
     fn a_large_build_is_rewritten_only_a_few_times() {
-        let (most, rewrites) = simulate(std::iter::repeat_n(100_000, 330));
+        let (most, rewrites) = simulate(std::iter::repeat_n(100_000, 330), BUSY);
         assert!(most <= 13 && rewrites < 3.5, "{most} segments, {rewrites} rewrites");
+        let (most, rewrites) = simulate(std::iter::repeat_n(45_000, 733), BUILDING);
+        assert!(most <= 30 && rewrites < 2.0, "{most} segments, {rewrites} rewrites");
     }
 
     #[test]
     fn a_large_segment_is_not_rewritten_for_the_sake_of_small_ones() {
-        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP, BUSY_SKEW), None);
-        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP, BUSY_SKEW), Some(1..5));
+        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP, BUSY), None);
+        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP, BUSY), Some(1..5));
     }
 
     #[test]
     fn at_rest_the_leftovers_are_merged_but_not_into_a_large_segment() {
         let sizes = [5_000_000, 400_000, 400_000, 100_000];
-        assert_eq!(choose_merge(&sizes, CAP, BUSY_SKEW), None);
-        assert_eq!(choose_merge(&sizes, CAP, RESTING_SKEW), Some(1..4));
-        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, RESTING_SKEW), None);
+        assert_eq!(choose_merge(&sizes, CAP, BUSY), None);
+        assert_eq!(choose_merge(&sizes, CAP, RESTING), Some(1..4));
+        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, RESTING), None);
     }
 
     #[test]
     fn segments_without_docs_are_merged_too() {
-        assert_eq!(choose_merge(&[0, 0, 0, 0], CAP, BUSY_SKEW), Some(0..4));
+        assert_eq!(choose_merge(&[0, 0, 0, 0], CAP, BUSY), Some(0..4));
     }
 }
