@@ -277,3 +277,26 @@ fn a_slow_seal_pushes_back() {
     replica.finish(job.run()).unwrap();
     assert!(!replica.is_backlogged());
 }
+
+#[test]
+fn a_build_seals_its_full_tails_apart_and_merges_them_as_soon_as_it_ends() {
+    const TAILS: i64 = 5;
+    let dir = TempDir::new().unwrap();
+    let limits = Limits { tail_bytes: 1 << 12, ..Limits::default() };
+    let mut replica = open(dir.path(), Position(0)).unwrap().with_limits(limits);
+    for first in (0..TAILS).map(|tail| tail * 4000) {
+        send(&mut replica, (first..first + 4000).map(|key| Change::Base(row(key, "base"))));
+    }
+    checkpoint(&mut replica);
+    assert_eq!(replica.state().stats().segments, TAILS as u64);
+    assert!(replica.start_merge().is_none() && !replica.seal_is_due());
+
+    send(&mut replica, [Change::BaseComplete(Snapshot::at(Position(0)))]);
+    assert!(replica.seal_is_due());
+    checkpoint(&mut replica);
+    let job = replica.start_merge().unwrap();
+    replica.finish(job.run()).unwrap();
+    checkpoint(&mut replica);
+    let stats = open(dir.path(), Position(0)).unwrap().state().stats();
+    assert_eq!((stats.segments, stats.live_versions), (1, 4000 * TAILS as u64));
+}

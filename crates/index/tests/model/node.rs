@@ -4,7 +4,7 @@ use std::fs;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use snapdex_index::{Cleanup, Done, Job, Replica};
+use snapdex_index::{Cleanup, Done, Job, Limits, Replica};
 use snapdex_mvcc::{FeedBatch, Position};
 use tempfile::TempDir;
 
@@ -30,8 +30,10 @@ enum Work {
 impl Node {
     pub fn new(start: Position) -> Self {
         let dir = TempDir::new().unwrap();
+        // Until its first crash a few rows fill a tail, so a checkpoint seals several side by side.
+        let limits = Limits { tail_bytes: 1000, ..limits() };
         Node {
-            replica: open(dir.path(), start).unwrap(),
+            replica: open(dir.path(), start).unwrap().with_limits(limits),
             dir,
             started: Vec::new(),
             done: Vec::new(),
