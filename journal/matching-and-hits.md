@@ -76,6 +76,14 @@ same rows and searches, in four segments with one doc in 53 hidden, 100 searches
 - Words go unread while together they could give half of a hit's score. Shares of 0.25, 0.4 and 0.55 gave 5.0, 3.5 and
   2.9 ms for sentences, and made no difference to the first row.
 
+## Other shapes
+
+Thirty-seven requests of other shapes, at 10 M rows, best of three each. Three common ones were mended: zones of the
+primary key took `match_all` from 37 ms to 1.8 and a page by `_id` from 48 to 5.0, and working `must_not` out on whole
+words of the bitmap took it from 74 to 1.9. These remain slow: all rows sorted by a field of ten values (110 ms, since a
+million ties are labelled) or by a keyword (38 ms); a range of dates with no other clause (27 ms, since dates have no
+bands); and `terms` ordered by a metric, over 183,000 matches (162 ms).
+
 ## Can the tests fail?
 
 `tests/search/bounds.rs` compares with the scan on 20,000 uneven rows. It caught each of six mistakes that were put in

@@ -58,11 +58,14 @@ impl<'a> NumberColumn<'a> {
     }
 
     /// Some values, of which the least and the greatest bound those of a zone's docs.
-    pub fn extremes(&self, zone: u32) -> impl Iterator<Item = Option<i128>> {
+    #[inline]
+    pub fn extremes(&self, zone: u32) -> [Option<i128>; 3] {
         let bounds = self.numbers.zone_bounds(zone);
-        let ends = [*bounds.start(), *bounds.end()].map(|number| Some(self.normal(number)));
-        let ends = ends.into_iter().filter(move |_| !bounds.is_empty());
-        ends.chain((!self.numbers.is_full()).then_some(self.missing))
+        if bounds.is_empty() {
+            return [self.missing; 3];
+        }
+        let [least, most] = [*bounds.start(), *bounds.end()].map(|it| Some(self.normal(it)));
+        [least, most, if self.numbers.is_full() { most } else { self.missing }]
     }
 
     /// Replaces `numbers` with those of `docs`, if all are plain integers of 64 bits.

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Piece, Postings, View, push_bits};
 
@@ -15,6 +16,9 @@ use crate::deadline::Deadline;
 /// About how many docs a block has.
 pub(crate) const BLOCK_DOCS: usize = 1024;
 pub(crate) const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
+
+/// One block's words of a bitmap.
+pub(crate) type BlockWords = SmallVec<[u64; BLOCK_WORDS]>;
 
 /// Some docs of one part.
 #[derive(Clone)]

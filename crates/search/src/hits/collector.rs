@@ -82,6 +82,11 @@ impl<'a> Collector<'a> {
         self.total += matches;
     }
 
+    /// Any doc with a lower rank than this is on an earlier page. It still counts for `max_score`.
+    pub(super) fn first_rank(&self) -> i64 {
+        self.after.as_ref().filter(|_| !self.request.max_score).map_or(i64::MIN, |after| after.0)
+    }
+
     /// No doc with a higher rank than this is a hit. `None` until enough docs have been offered.
     pub(super) fn worst_rank(&mut self) -> Option<i64> {
         // Waiting for a few more keeps the cost of dropping them constant for each.
@@ -104,9 +109,10 @@ impl<'a> Collector<'a> {
         }
         let mut ranks = std::mem::take(&mut self.ranks);
         self.ranking.rank(part, docs, scores, &mut ranks);
-        let mut worst = self.contenders.worst.unwrap_or(i64::MAX);
+        let (first, mut worst) = (self.first_rank(), self.contenders.worst.unwrap_or(i64::MAX));
         for (at, &rank) in ranks.iter().enumerate() {
-            if rank <= worst {
+            // One comparison, since either of two would go both ways at random.
+            if rank.wrapping_sub(first) as u64 <= worst.abs_diff(first) {
                 self.admit(part, rank, Found { view, doc: docs[at], score: scores[at] });
                 worst = self.contenders.worst.unwrap_or(i64::MAX);
             }

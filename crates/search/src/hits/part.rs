@@ -7,10 +7,10 @@ use snapdex_schema::Result;
 use snapdex_segment::{Doc, Keywords, Numbers, Ordinal, View};
 
 use super::collector::Collector;
-use super::rank::Ranking;
+use super::rank::{Ranking, has_one_score};
 use super::values::SortValues;
 use super::wanted;
-use crate::column::{Column, NumberColumn};
+use crate::column::Column;
 use crate::deadline::Deadline;
 use crate::docs::{BLOCK_DOCS, DocSet};
 use crate::matching::Compiler;
@@ -39,11 +39,12 @@ pub(crate) fn offer_part<'a>(
     let prospects =
         || Some(Prospects::new(scored, weights, part)).filter(|it| it.is_cheaper_than(count));
     if count >= FEW_MATCHES
-        && !needs_scores(request)
-        && let Some(Column::Numbers(column)) = ranking.column(&values)
+        // Zones are visited out of order, in which no cursor can follow.
+        && has_one_score(scored)
+        && ranking.of_zone(&values, 0).is_some()
         && offers.zones().len() as u64 <= count / MATCHES_A_ZONE
     {
-        offers.best_zones_first(column, wanted(request))?;
+        offers.best_zones_first(wanted(request))?;
     } else if count >= FEW_MATCHES
         && ranking.is_by_best_score()
         && let Some(prospects) = prospects()
@@ -141,10 +142,13 @@ impl Offers<'_, '_, '_> {
     }
 
     /// Offers the zones with the best bounds, in ever larger batches, until the rest are too poor.
-    fn best_zones_first(&mut self, column: &NumberColumn, wanted: usize) -> Result<()> {
-        let ranking = self.hits.ranking;
-        let best_rank = |zone| column.extremes(zone).map(|it| ranking.of_number(it)).min();
-        let mut zones: Vec<_> = self.zones().filter_map(|at| Some((best_rank(at)?, at))).collect();
+    fn best_zones_first(&mut self, wanted: usize) -> Result<()> {
+        let (ranking, first_rank) = (self.hits.ranking, self.hits.first_rank());
+        let best_rank = |zone| {
+            let ranks = ranking.of_zone(self.values, zone)?;
+            (*ranks.end() >= first_rank).then_some((*ranks.start(), zone))
+        };
+        let mut zones: Vec<_> = self.zones().filter_map(best_rank).collect();
         let (mut batch, mut docs) = (wanted.div_ceil(2), Vec::new());
         loop {
             let worst = self.hits.worst_rank().unwrap_or(i64::MAX);

@@ -4,6 +4,8 @@
 //! it is only the first sort value that can differ, only a text's first eight bytes, and a NULL
 //! shares its rank with the extreme number.
 
+use std::ops::RangeInclusive;
+
 use snapdex_query::{Nulls, Query, Request, Scalar, SortBy, SortKey};
 use snapdex_segment::{Doc, KeyRef, number_to_double};
 
@@ -53,6 +55,21 @@ impl<'a> Ranking<'a> {
                 KeyRef::Text(key) => self.of_number(Some(head(key))),
             })),
         }
+    }
+
+    /// The best and the worst rank that a zone's docs could have, if the part keeps such bounds.
+    #[inline]
+    pub fn of_zone(self, part: &SortValues, zone: u32) -> Option<RangeInclusive<i64>> {
+        let [a, b, c] = match (&self.key.by, self.column(part)) {
+            (_, Some(Column::Numbers(column))) => column.extremes(zone),
+            (SortBy::Id, _) => {
+                let [least, most] = part.keys.zone_bounds(zone)?.map(|key| Some(key.into()));
+                [least, most, most]
+            }
+            _ => return None,
+        }
+        .map(|number| self.of_number(number));
+        Some(a.min(b).min(c)..=a.max(b).max(c))
     }
 
     /// The column that ranks come from, if they come from one.
@@ -106,7 +123,7 @@ fn head(text: &[u8]) -> i128 {
 }
 
 /// Whether it is certain that all matches score the same.
-fn has_one_score(query: &Query) -> bool {
+pub(super) fn has_one_score(query: &Query) -> bool {
     match query {
         Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => false,
         Query::Bool(bool) => bool.should.is_empty() && bool.must.iter().all(has_one_score),

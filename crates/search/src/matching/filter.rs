@@ -6,7 +6,7 @@ use snapdex_segment::{Bands, Doc, Keywords, Lengths, Numbers, Ordinal, Terms, pu
 
 use super::phrase::Phrase;
 use super::postings::Cursor;
-use crate::docs::DocSet;
+use crate::docs::{BlockWords, DocSet};
 
 /// A test of docs, visible or not. Those that it is shown must ascend from call to call.
 pub(crate) enum Filter<'a> {
@@ -146,6 +146,20 @@ impl<'a> Filter<'a> {
             Filter::Numbers(any) => {
                 matches!(&any.ranges[..], [range] if any.column.mask(first, words, range))
             }
+            Filter::Term(cursor) => {
+                cursor.mask(first, words);
+                true
+            }
+            Filter::Not(filter) => {
+                clear_matches([&mut **filter], first, words, docs);
+                true
+            }
+            Filter::AtLeast(1, clauses) => {
+                let mut failed = BlockWords::from_slice(words);
+                clear_matches(clauses, first, &mut failed, docs);
+                words.iter_mut().zip(failed).for_each(|(word, failed)| *word &= !failed);
+                true
+            }
             _ => false,
         };
         if !is_done {
@@ -202,6 +216,20 @@ impl AnyKeyword<'_> {
 pub(super) fn overlaps<T: Ord>(ranges: &[RangeInclusive<T>], other: &RangeInclusive<T>) -> bool {
     let first = ranges.partition_point(|range| range.end() < other.start());
     ranges.get(first).is_some_and(|range| range.start() <= other.end())
+}
+
+/// Clears the bits of the docs that any of some filters matches.
+fn clear_matches<'a, 'b: 'a>(
+    filters: impl IntoIterator<Item = &'a mut Filter<'b>>,
+    first: Doc,
+    words: &mut [u64],
+    docs: &mut Vec<Doc>,
+) {
+    for filter in filters {
+        let mut matched = BlockWords::from_slice(words);
+        filter.mask(first, &mut matched, docs);
+        words.iter_mut().zip(matched).for_each(|(word, matched)| *word &= !matched);
+    }
 }
 
 fn retain_by_votes<'a, 'b: 'a>(

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use snapdex_segment::{Doc, Postings};
 
+use crate::docs::BlockWords;
+
 /// One term's postings. The docs that it is asked about must ascend from call to call.
 pub(crate) struct Cursor<'a> {
     postings: Postings<'a>,
@@ -47,6 +49,21 @@ impl<'a> Cursor<'a> {
             }
         }
         docs.truncate(kept);
+    }
+
+    /// As [`retain`](Self::retain), for words of a bitmap whose first bit is `first`.
+    pub fn mask(&mut self, first: Doc, words: &mut [u64]) {
+        let (mut own, mut from) = (BlockWords::from_elem(0, words.len()), first);
+        'blocks: while let Some(place) = self.postings.seek(from) {
+            for doc in &self.postings.docs()[place..] {
+                let Some(word) = own.get_mut(doc.0.wrapping_sub(first.0) as usize / 64) else {
+                    break 'blocks;
+                };
+                *word |= 1 << (doc.0 % 64);
+                from = Doc(doc.0 + 1);
+            }
+        }
+        words.iter_mut().zip(own).for_each(|(word, own)| *word &= own);
     }
 
     /// Replaces `frequencies` with how often each doc has the term.

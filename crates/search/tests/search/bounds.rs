@@ -64,6 +64,8 @@ fn body(random: &mut Random) -> Json {
         json!({"bool": {"must": word, "filter": name, "must_not": {"term": {"small": 1}}}}),
         json!({"bool": {"filter": [name, range], "should": word}}),
         json!({"bool": {"filter": [name, {"range": {"small": {"gt": 0}}}]}}),
+        json!({"bool": {"must_not": [word, name]}}),
+        json!({"bool": {"filter": {"bool": {"should": [word, {"range": {"small": {"lt": 1}}}]}}}}),
         json!({"match_all": {}}),
         range,
     ];
@@ -75,6 +77,13 @@ fn body(random: &mut Random) -> Json {
         });
         body["sort"] =
             json!([{pick(random, &["count", "count", "small", "ratio", "code"]): order}, "_id"]);
+        if random.percent(30) && body["sort"][0]["code"].is_null() {
+            body["search_after"] =
+                json!([skewed(random, 40), random.below(ROWS as u64).to_string()]);
+        }
+    } else if random.percent(20) {
+        body["sort"] = json!([{"_id": pick(random, &["asc", "desc"])}]);
+        body["search_after"] = json!([random.below(ROWS as u64).to_string()]);
     }
     if random.percent(20) {
         body["post_filter"] = json!({"term": {"sold": false}});

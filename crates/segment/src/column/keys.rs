@@ -12,24 +12,32 @@ pub struct Keys<'a>(Kind<'a>);
 
 #[derive(Clone, Copy, Debug)]
 enum Kind<'a> {
-    Int(Lane<'a>),
+    /// With each zone's least and greatest in turn, in a segment.
+    Int(Lane<'a>, Option<Lane<'a>>),
     Text(Strings<'a>),
 }
 
 impl<'a> Keys<'a> {
-    pub(crate) fn ints(lane: Lane<'a>) -> Self {
-        Keys(Kind::Int(lane))
+    pub(crate) fn ints(lane: Lane<'a>, bounds: Option<Lane<'a>>) -> Self {
+        Keys(Kind::Int(lane, bounds))
     }
 
     pub(crate) fn texts(strings: Strings<'a>) -> Self {
         Keys(Kind::Text(strings))
     }
 
+    /// The least and the greatest key of a [zone](crate::Numbers::zone_bounds), if they are known.
+    #[inline]
+    pub fn zone_bounds(&self, zone: u32) -> Option<[i64; 2]> {
+        let Kind::Int(_, Some(bounds)) = &self.0 else { return None };
+        Some([0, 1].map(|end| bounds.get(2 * zone as usize + end)))
+    }
+
     /// The doc's key.
     #[inline]
     pub fn get(&self, doc: Doc) -> KeyRef<'a> {
         match &self.0 {
-            Kind::Int(lane) => KeyRef::Int(lane.get(doc.index())),
+            Kind::Int(lane, _) => KeyRef::Int(lane.get(doc.index())),
             Kind::Text(strings) => KeyRef::Text(strings.get(doc.index())),
         }
     }

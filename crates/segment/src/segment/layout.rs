@@ -8,7 +8,7 @@ use snapdex_schema::Mapping;
 use crate::column::{Coding, Symbol};
 
 pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
-pub(crate) const FORMAT: u32 = 5;
+pub(crate) const FORMAT: u32 = 6;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -44,7 +44,7 @@ pub(crate) struct StringsLayout {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum KeysLayout {
-    Int(LaneId),
+    Int { keys: LaneId, bounds: LaneId },
     Text(StringsLayout),
 }
 

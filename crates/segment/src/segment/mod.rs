@@ -111,7 +111,9 @@ impl Segment {
 
     pub(crate) fn keys(&self) -> Keys<'_> {
         match self.layout.keys {
-            KeysLayout::Int(lane) => Keys::ints(self.lane(lane)),
+            KeysLayout::Int { keys, bounds } => {
+                Keys::ints(self.lane(keys), Some(self.lane(bounds)))
+            }
             KeysLayout::Text(texts) => Keys::texts(self.strings(texts)),
         }
     }

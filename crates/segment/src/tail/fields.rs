@@ -170,7 +170,7 @@ enum KeyColumn {
 impl KeyColumn {
     fn keys(&self) -> Keys<'_> {
         match self {
-            KeyColumn::Int(ints) => Keys::ints(ints.lane()),
+            KeyColumn::Int(ints) => Keys::ints(ints.lane(), None),
             KeyColumn::Text(texts) => Keys::texts(texts.strings()),
         }
     }

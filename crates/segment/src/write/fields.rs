@@ -56,7 +56,10 @@ impl<'a> Plan<'a> {
         let key = self.by_doc(Reader::keys, |keys, doc| keys.get(doc));
         if self.mapping.key_type == KeyType::Int {
             let int = move |at| if let KeyRef::Int(key) = key(at) { Some(key) } else { None };
-            return Ok(KeysLayout::Int(sink.column(int)));
+            let mut zones = GrowingBounds::new();
+            (0..self.order.len()).for_each(|at| zones.push(int(at).map(i128::from)));
+            let bounds = sink.lane(zones.blocks.len(), |at| zones.blocks.get(at))?;
+            return Ok(KeysLayout::Int { keys: sink.column(int), bounds });
         }
         let mut texts = sink.strings();
         for key in (0..self.order.len()).map(key) {
