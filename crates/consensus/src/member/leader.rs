@@ -16,14 +16,14 @@ use raft::{ProgressState, Raft};
 use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::oneshot;
 
+use super::WINDOW_MESSAGES;
 use super::log::Log;
 use super::membership::in_force;
 use super::wire::Body;
 use super::{HEARTBEAT_TICKS, Member};
 use crate::types::{Confirmed, MemberProgress, NotLeader, ProposeError};
 
-/// Messages that may be on their way to one follower; fewer if they are likely to be large.
-pub const WINDOW_MESSAGES: usize = 64;
+/// The window is narrower if the messages are likely to be large.
 const NARROW_WINDOW_MESSAGES: usize = 4;
 const NARROW_WINDOW_FROM_BYTES: u64 = 4 << 20;
 /// A leader that has this much waiting for a majority or for its own disk steps down.

@@ -16,9 +16,8 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry};
 use raft::{ProgressTracker, StateRole};
 use snapdex_protocol::{MemberId, Membership};
 
-use super::Member;
-use super::leader::WINDOW_MESSAGES;
 use super::wire::Outlook;
+use super::{Member, WINDOW_MESSAGES};
 
 static NOBODY: Membership =
     Membership { index: 0, term: 0, voters: Vec::new(), learners: Vec::new() };

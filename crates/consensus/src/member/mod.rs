@@ -48,6 +48,8 @@ use crate::types::{Options, Origin, Progress, Status};
 /// How often [`Member::tick`] is to be called.
 pub const TICK_MS: u64 = 50;
 const HEARTBEAT_TICKS: u64 = 3;
+/// Messages that may be on their way to one follower.
+const WINDOW_MESSAGES: usize = 64;
 /// The most that one message or one delivery holds, unless it is a single entry.
 const BATCH_BYTES: u64 = 1 << 20;
 
@@ -379,7 +381,7 @@ fn raft_config(me: MemberId) -> raft::Config {
         election_tick: election::LOYALTY_TICKS,
         heartbeat_tick: HEARTBEAT_TICKS as usize,
         max_size_per_msg: BATCH_BYTES,
-        max_inflight_msgs: leader::WINDOW_MESSAGES,
+        max_inflight_msgs: WINDOW_MESSAGES,
         check_quorum: true,
         pre_vote: true,
         skip_bcast_commit: true,
