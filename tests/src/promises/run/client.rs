@@ -1,6 +1,8 @@
 //! What all clients share, and the requests that any of them can make and record.
 
 use std::collections::VecDeque;
+use std::io::{self, Seek};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
@@ -18,7 +20,7 @@ use crate::promises::record::{
     Answer, Micros, Question, Read, Record, Refusal, Request, Snapshot, Span, Via,
 };
 use crate::promises::table::LANES;
-use crate::{Cluster, Http, Process, wait_for};
+use crate::{Cluster, Http, Process, binary, wait_for};
 
 const TOKENS_OFFERED: usize = 8;
 
@@ -88,6 +90,25 @@ impl<'a> Shared<'a> {
                 Ok(())
             })
         })
+    }
+
+    /// Runs `snapdex ARGUMENTS`, and returns what it printed if it failed. A broken cluster can keep
+    /// a command waiting for ever, so one that outlasts all patience is ended, and recorded.
+    pub fn command(&self, arguments: &[&str]) -> anyhow::Result<()> {
+        let mut printed = tempfile::tempfile()?;
+        let mut command = Command::new(binary());
+        command.args(arguments).arg("--dir").arg(self.cluster.dir());
+        let mut child =
+            command.stdout(printed.try_clone()?).stderr(printed.try_clone()?).spawn()?;
+        let what = format!("`snapdex {}` to end", arguments.join(" "));
+        let ended = wait_for(&what, || child.try_wait()?.context("it is still running"));
+        let status = ended.inspect_err(|failure| {
+            _ = child.kill().and_then(|()| child.wait());
+            self.record().failures.push(format!("at {}: {failure:#}", self.now()));
+        })?;
+        printed.rewind()?;
+        ensure!(status.success(), "{}", io::read_to_string(printed)?);
+        Ok(())
     }
 
     /// Notes how many searches the nodes have answered from kept counts since they started.

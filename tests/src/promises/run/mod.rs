@@ -204,7 +204,7 @@ fn sabotage(mut saboteur: Saboteur) -> Result<()> {
         ensure!(Tally::of(&record).shortfalls().is_empty());
         Ok(())
     });
-    shared.cluster.verify("items").context("verify, under load")
+    shared.command(&["verify", "items"]).context("verify, under load")
 }
 
 /// With the clients gone, reads the last rows, and asks every node again, afresh and at each pin.
@@ -237,5 +237,5 @@ fn finish(shared: &Shared, pins: &[Held]) -> Result<()> {
             })?;
         }
     }
-    shared.cluster.verify("items").context("verify, at the end")
+    shared.command(&["verify", "items"]).context("verify, at the end")
 }

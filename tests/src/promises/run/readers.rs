@@ -54,7 +54,7 @@ impl Client<'_> {
     /// Has every process remove all that it can, now.
     pub fn clean(&mut self) {
         let from = self.shared.now();
-        if self.shared.cluster.command(&["cleanup"]).is_ok_and(|it| it.status.success()) {
+        if self.shared.command(&["cleanup"]).is_ok() {
             self.shared.record().cleanups.push(self.shared.since(from));
         }
     }

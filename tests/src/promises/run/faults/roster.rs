@@ -63,11 +63,8 @@ impl<'a> Saboteur<'a> {
             false => thread::sleep(2 * HASTY),
         }
         let from = self.shared.now();
-        let rebuilt = wait_for("`snapdex rebuild` to succeed", || {
-            let output = self.cluster.command(&["rebuild", "items"])?;
-            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-            Ok(())
-        });
+        let rebuilt =
+            wait_for("`snapdex rebuild` to succeed", || self.shared.command(&["rebuild", "items"]));
         self.shared.record().takeovers.push(self.shared.since(from));
         rebuilt
     }
