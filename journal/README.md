@@ -27,6 +27,7 @@ in the history, at the commit that its page names.
 - [Changing a group's members](changing-members.md)
 - [A database that comes back from a backup](restored-database.md)
 - [Disks that fill, fail and change files](disks.md)
+- [Hedging, and failing over in a second](hedging-and-failover.md)
 
 **Storage and search**
 
@@ -37,6 +38,7 @@ in the history, at the commit that its page names.
 - [Cached counts](cached-counts.md)
 - [Exact top terms](exact-top-terms.md)
 - [Scores that are exact at a snapshot](exact-scores.md)
+- [Sharing the cores, and what a search costs outside the engine](serving-a-search.md)
 
 **Checks and measurements**
 

@@ -11,3 +11,5 @@
 | A copy that never ended made the stores keep the whole feed, of every shard, without limit. | review | Only its own shard's records are kept, and only so many. | `retention::a_copy_that_never_ends_holds_only_its_own_shards_records_and_only_so_many` |
 | A move to a node that answered the map's leader, but could not reach the shard, was never called off. | review | A node whose copy stands still for five minutes is given nothing for one. | `stalls::a_node_whose_copy_stands_still_rests_and_is_then_tried_again` |
 | After every node's folder was lost, searches of an index got 404, as if it had been dropped, once the new map had any later generation. | the promise checker, seed 10038 | A node asks the database before it calls an index dropped. | `lost_disks::an_index_can_be_built_again_after_every_node_is_emptied` |
+| A shard's leader that stopped between acknowledging a batch and telling its followers left no replica able to answer a fresh search until the election ended. | reading the code after `bench/run failover` missed its limit; see [the journal](hedging-and-failover.md) | The link tells the replicas of the last acknowledgement. | `stories::a_follower_takes_the_proposers_word_for_a_commit_only_if_it_has_the_entry`, for the follower's part only |
+| Of a pool of clients that connected at once after a failover, all beyond 128 could wait a second. | `bench/run failover` | A longer backlog. | `transport::a_crowd_can_connect_before_anybody_is_accepted` |
