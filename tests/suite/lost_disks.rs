@@ -5,7 +5,8 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use snapdex_tests::{Cluster, Sql};
+use snapdex_protocol::directory::Directory;
+use snapdex_tests::{Cluster, Sql, wait_for};
 
 use crate::shop::{self, ROWS, expect_broken, expect_error, expect_state, total};
 
@@ -100,6 +101,30 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
     expect_broken(&cluster, &["other"])?;
     sql.run("DROP TABLE other")?;
     cluster.wait_for_green()
+}
+
+#[test]
+fn emptied_nodes_do_not_wait_for_one_that_was_removed() -> Result<()> {
+    let cluster = Cluster::options().nodes(4).stores(1).start()?;
+    let mut sql = shop::create(&cluster, 2)?;
+    ensure!(cluster.command(&["drain", "node-1"])?.status.success());
+    cluster.kill("node-1")?;
+    ensure!(cluster.command(&["remove", "node-1"])?.status.success());
+    let known_map = || Directory::known_map(&cluster.process("store-1").unwrap().dir);
+    wait_for("the store to hear of it", || {
+        ensure!(known_map().roster.len() == 3);
+        Ok(())
+    })?;
+
+    // The second time, the store has only the map that was made the first time.
+    let rest = ["node-2", "node-3", "node-4"];
+    for _ in 0..2 {
+        rest.iter().try_for_each(|name| cluster.kill(name).and_then(|()| cluster.wipe(name)))?;
+        rest.iter().try_for_each(|name| cluster.restart(name))?;
+        wait_for("a rebuild", || sql.run("SELECT snapdex.rebuild_index('shop')"))?;
+        assert_eq!(total(&cluster.http(1).search("shop", "{}")?), ROWS);
+    }
+    Ok(())
 }
 
 /// Copies a process's folder between two of its runs.

@@ -14,7 +14,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::map::{ClusterMap, Site};
-use crate::{Cluster, MapCopy, Member, Message, Network, Router, record, requests};
+use crate::{Cluster, MapCopy, Member, MemberId, Message, Network, Router, record, requests};
 
 const FILE: &str = "known-map";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -37,6 +37,8 @@ pub struct Introduction {
     pub cluster: Cluster,
     /// If it is a node that has never seen a map, itself.
     pub newcomer: Option<Site>,
+    /// If it has a map, the nodes that have been taken off the roster.
+    pub removed: Option<Vec<MemberId>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,8 +118,11 @@ impl Directory {
     }
 
     fn introduce(&self, node: Option<&Site>) -> Introduction {
-        let newcomer = node.filter(|_| self.map.get().is_blank()).cloned();
-        Introduction { cluster: self.cluster(), newcomer }
+        let map = self.map.get();
+        let newcomer = node.filter(|_| map.is_blank()).cloned();
+        let removed = map.moved.iter().copied().filter(|node| !map.roster.contains_key(node));
+        let removed = (!map.is_blank()).then(|| removed.collect());
+        Introduction { cluster: self.cluster(), newcomer, removed }
     }
 
     async fn keep_teaching(&self) {

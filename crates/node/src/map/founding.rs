@@ -5,11 +5,15 @@
 //! cluster under the same name. So it asks everybody that it has heard of, and everybody that they
 //! have, the stores among them, which never change and remember the roster. Only if all answer, and no
 //! node has a map, is the cluster new. Then the first of them by name makes one, and the rest copy it.
+//!
+//! Commands may still name a node that was removed. If the stores remember that, it is not waited for,
+//! nor does it make the map, since the others may go ahead without seeing it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdex_protocol::directory::{Directory, Introduce};
+use snapdex_protocol::directory::{Directory, Introduce, Introduction};
 use snapdex_protocol::map::{ClusterMap, Enrolment, Site, Subject};
 use snapdex_protocol::{MemberId, Membership, Network};
 use tokio::time::{Instant, sleep};
@@ -21,14 +25,21 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
+/// The nodes of a cluster in which none has a map.
+struct Roll {
+    /// By name.
+    nodes: Vec<Site>,
+    removed: BTreeSet<MemberId>,
+}
+
 /// Returns once this node has a map, whoever made it.
 pub async fn found_if_new(directory: &Directory, me: MemberId) {
     let mut next_complaint = Instant::now() + COMPLAINT_INTERVAL;
     while directory.map.get().is_blank() {
         match roll_call(&directory.network).await {
-            Ok(nodes) if nodes.first().is_some_and(|first| first.member.id() == me) => {
+            Ok(roll) if roll.nodes.first().is_some_and(|first| first.member.id() == me) => {
                 tracing::info!("no node has a map, so the cluster is new");
-                directory.map.offer(Arc::new(first_map(nodes)));
+                directory.map.offer(Arc::new(first_map(roll)));
             }
             Err(awaited) if Instant::now() >= next_complaint => {
                 tracing::warn!("this node has no map, and waits for {}", awaited.join(", "));
@@ -39,28 +50,42 @@ pub async fn found_if_new(directory: &Directory, me: MemberId) {
     }
 }
 
-/// Every node, by name, if all are new; or else the members that have not shown that.
-async fn roll_call(network: &Network) -> Result<Vec<Site>, Vec<String>> {
+/// Every node, if all are new; or else the members that have not shown that.
+async fn roll_call(network: &Network) -> Result<Roll, Vec<String>> {
     let stores = &network.cluster().stores;
     let asked = [&network.nodes()[..], stores].concat();
     let mut replies = network.survey(&asked, &Introduce, PATIENCE).await;
     let named = replies.values().flat_map(|reply| &reply.cluster.nodes);
     named.for_each(|node| network.learn_unless_told(node));
 
+    let removed = removed(stores.iter().filter_map(|store| replies.get(&store.id())));
     let silent = stores.iter().filter(|store| !replies.contains_key(&store.id()));
     let (mut nodes, mut awaited): (_, Vec<_>) = (vec![], silent.map(|s| s.name.clone()).collect());
     for node in network.nodes() {
-        match replies.remove(&node.id()).and_then(|reply| reply.newcomer) {
-            Some(newcomer) => nodes.push(newcomer),
-            None => awaited.push(node.name),
+        match replies.remove(&node.id()).map(|reply| reply.newcomer) {
+            Some(Some(_)) | None if removed.contains(&node.id()) => {}
+            Some(Some(newcomer)) => nodes.push(newcomer),
+            Some(None) | None => awaited.push(node.name),
         }
     }
-    if awaited.is_empty() { Ok(nodes) } else { Err(awaited) }
+    if awaited.is_empty() { Ok(Roll { nodes, removed }) } else { Err(awaited) }
 }
 
-fn first_map(nodes: Vec<Site>) -> ClusterMap {
+/// The nodes that some store's map has as removed, and none has on its roster.
+fn removed<'a>(stores: impl Iterator<Item = &'a Introduction> + Clone) -> BTreeSet<MemberId> {
+    let with_maps = stores.filter(|store| store.removed.is_some());
+    let mut removed: BTreeSet<_> =
+        with_maps.clone().flat_map(|store| store.removed.iter().flatten().copied()).collect();
+    with_maps
+        .flat_map(|store| &store.cluster.nodes)
+        .for_each(|node| _ = removed.remove(&node.id()));
+    removed
+}
+
+fn first_map(Roll { nodes, removed }: Roll) -> ClusterMap {
     let enrolled = nodes.into_iter().map(|site| (site.member.id(), Enrolment::new(site)));
     let mut map = ClusterMap { version: 1, roster: enrolled.collect(), ..ClusterMap::default() };
+    map.moved = removed;
     map.keepers = placement::place_keepers(&map);
     map.memberships.insert(Subject::Map, Membership::founding(&map.keepers));
     map
