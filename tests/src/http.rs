@@ -66,6 +66,14 @@ impl Http {
             self.post(&format!("/{index}/_search/point_in_time?keep_alive=1h"), "")?.ok()?;
         Ok(pinned["pit_id"].as_str().context("the response has no pit_id")?.into())
     }
+
+    /// The first figure of `/metrics` whose line begins so.
+    pub fn metric(&self, name: &str) -> Result<u64> {
+        let text = self.get("/metrics")?.text;
+        let line = text.lines().find(|line| line.starts_with(name));
+        let value = line.and_then(|line| line.rsplit(' ').next());
+        Ok(value.with_context(|| format!("{name} is not in\n{text}"))?.parse()?)
+    }
 }
 
 impl Response {

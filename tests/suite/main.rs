@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bulk;
+mod cache;
 mod cleanup;
 mod clients;
 mod clocks;

@@ -69,7 +69,7 @@ impl Stage {
         );
         wait_for("the search to hold the horizon", || {
             let last = self.update()?;
-            metric(&self.node(&self.with_the_row)?, &held).map(|_| last)
+            self.node(&self.with_the_row)?.metric(&held).map(|_| last)
         })
     }
 
@@ -77,7 +77,7 @@ impl Stage {
     fn update_and_clean(&mut self) -> Result<(u64, u64)> {
         let (value, node) = (self.update()?, self.node(&self.with_the_row)?);
         ensure!(node.post("/_cleanup?timeout=100s", "")?.ok()?["done"] == true);
-        Ok((value, metric(&node, "snapdex_dead_versions")?))
+        Ok((value, node.metric("snapdex_dead_versions")?))
     }
 
     fn finish(&self, search: JoinHandle<Result<Response>>) -> Result<Response> {
@@ -86,7 +86,7 @@ impl Stage {
     }
 
     fn restarts(&self) -> Result<u64> {
-        metric(&self.node(&self.coordinator)?, "snapdex_search_restarts_total")
+        self.node(&self.coordinator)?.metric("snapdex_search_restarts_total")
     }
 }
 

@@ -53,13 +53,6 @@ fn at(token: &str, body: &str) -> String {
 }
 
 /// The value of the first series that starts with `name`.
-fn metric(node: &Http, name: &str) -> Result<u64> {
-    let text = node.get("/metrics")?.text;
-    let line = text.lines().find(|line| line.starts_with(name));
-    let value = line.and_then(|line| line.rsplit(' ').next());
-    Ok(value.with_context(|| format!("{name} is not in\n{text}"))?.parse()?)
-}
-
 fn import(sql: &mut Sql, token: &str) -> Result<()> {
     sql.run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{token}'"))
         .map(drop)

@@ -14,8 +14,8 @@ fn an_operator_can_find_the_pin_that_holds_cleanup_back_and_release_it() -> Resu
     assert!(run(&cluster, &["cleanup"])?.contains(holder));
     assert!(run(&cluster, &["status"])?.contains(&format!("held back by {holder}")));
     let series = format!(r#"snapdex_cleanup_held_seconds{{holder="{holder}"}}"#);
-    wait_for("the node to hear of it", || metric(&node, &series))?;
-    assert!(metric(&node, "snapdex_pinned_versions")? > 0);
+    wait_for("the node to hear of it", || node.metric(&series))?;
+    assert!(node.metric("snapdex_pinned_versions")? > 0);
 
     let listed = run(&cluster, &["pins"])? + &run(&cluster, &["pins", "--json"])?;
     assert!(listed.contains("listings") && !listed.contains(&pin), "{listed}");
