@@ -7,7 +7,6 @@
 | An fsync that failed while the Raft log was being opened or closed aborted the process, from the engine's destructors. Had only one failed, the sound log would have been called damaged and set aside. | the [simulation](simulation.md), 9 seeds of 700 | The engine's file system notes the failure, which is then the disk's and not the log's, and dropping the engine cannot panic. | `seeds::no_process_dies_of_a_failing_disk` |
 | A node whose disk failed while it saved the map exited, instead of waiting for the disk: the error had lost its cause. | the simulation, 6 seeds of 700 | The system's error stays in the chain. | `record::a_failure_keeps_the_systems_error` |
 | A first start that was cut short left only the identity file that has no checksum. If that was then damaged, the folder was refused until an operator emptied it. | the simulation, 3 seeds of 700 | The file with the checksum is written first. | `folder::a_first_start_that_was_cut_short_and_then_damaged_is_begun_again` |
-| After every node's folder was lost, searches and pins got 404, "dropped", from when a rebuild began until it ended. A client would not have tried again. | the check of the promises, seed 10038 | A generation that the map lacks, and that the database goes on naming, is reported as lost: 503 or 57014. | `lost_disks::an_index_can_be_built_again_after_every_node_is_emptied` |
 | A copy that never ended made the stores keep the whole feed, of every shard, without limit. | review | Only its own shard's records are kept, and only so many. | `retention::a_copy_that_never_ends_holds_only_its_own_shards_records_and_only_so_many` |
 | A move to a node that answered the map's leader, but could not reach the shard, was never called off. | review | A node whose copy stands still for five minutes is given nothing for one. | `stalls::a_node_whose_copy_stands_still_rests_and_is_then_tried_again` |
 | After every node's folder was lost, searches of an index got 404, as if it had been dropped, once the new map had any later generation. | the promise checker, seed 10038 | A node asks the database before it calls an index dropped. | `lost_disks::an_index_can_be_built_again_after_every_node_is_emptied` |

@@ -24,7 +24,7 @@ use crate::lease::InFlight;
 use crate::metrics::Metrics;
 use crate::shards::Shards;
 
-/// A limit, since an index that the nodes have lost looks dropped every time.
+/// How many times a request may find that its generation has just been replaced.
 const REBUILDS_OUTLIVED: usize = 8;
 
 /// How long this node's map may lag another coordinator's before a share is handed back.
@@ -263,7 +263,6 @@ impl Coordinator {
 }
 
 /// Repeats `attempt`, which asks the database for a generation, while the map has dropped that one.
-/// One that the database goes on naming was not dropped, but lost.
 async fn outliving_rebuilds<T, F: Future<Output = Result<T>>>(
     attempt: impl Fn() -> F,
 ) -> Result<T> {
@@ -273,7 +272,7 @@ async fn outliving_rebuilds<T, F: Future<Output = Result<T>>>(
             outcome => return outcome,
         }
     }
-    Err(ErrorKind::Unavailable.because("the nodes have lost this index; run `snapdex rebuild`"))
+    Err(ErrorKind::Unavailable.because("the index keeps being replaced; try again"))
 }
 
 fn dropped() -> Error {
