@@ -24,6 +24,7 @@ mod cluster;
 mod faults;
 mod group;
 mod growth;
+pub mod hosts;
 mod http;
 mod machines;
 mod ports;

@@ -1,0 +1,114 @@
+//! A load that judges a cluster which somebody else runs, and breaks.
+//!
+//! The other checks start their own processes, and so can neither cut a machine's power nor leave
+//! loopback. This one knows only addresses. Its writers keep a ledger of what they were told, and every
+//! answer is judged against the ledgers as it comes. Any request may fail while the load runs. Once it
+//! has ended the cluster must turn green, and then the table must hold exactly the rows that were
+//! committed, and every node's index the same.
+
+mod ledger;
+mod readers;
+mod run;
+mod writer;
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+
+use crate::{Http, wait_for};
+pub use run::{Counts, Event, Settings};
+use run::{REST, Run, unix_seconds};
+use writer::Writer;
+
+const SEARCHERS_A_NODE: usize = 2;
+const BETWEEN_SEARCHES: Duration = Duration::from_millis(20);
+const BETWEEN_READS_OF_THE_PIN: Duration = Duration::from_millis(200);
+const BETWEEN_VERIFIES: Duration = Duration::from_secs(2);
+
+/// Loads the cluster, printing the counts every second, until `is_enough`; then audits it. An error
+/// means that the check could not be made. Violations are in the counts.
+pub fn check(settings: &Settings, is_enough: impl Fn(&Counts) -> bool) -> Result<Counts> {
+    let run = Run::new(settings)?;
+    create_table(&run)?;
+    let mut writers: Vec<_> = (0..settings.writers).map(|at| Writer::new(&run, at)).collect();
+    thread::scope(|scope| {
+        for writer in &mut writers {
+            scope.spawn(|| writer.work());
+        }
+        start_readers(&run, scope);
+        let _ending = Ending(&run);
+        while !is_enough(&run.counts()) {
+            thread::sleep(Duration::from_secs(1));
+            println!("{:.3}{}", unix_seconds(), run.counts());
+        }
+    });
+    audit(&run, &mut writers)?;
+    let counts = run.counts();
+    ensure!(counts.of(Event::Acknowledged) > 0, "no commit was acknowledged");
+    Ok(counts)
+}
+
+/// Stops the clients when it is dropped, so that a panic does not wait for them for ever.
+struct Ending<'a>(&'a Run<'a>);
+
+impl Drop for Ending<'_> {
+    fn drop(&mut self) {
+        self.0.end();
+    }
+}
+
+fn create_table(run: &Run) -> Result<()> {
+    let Settings { table, shards, .. } = run.settings;
+    wait_for_green(run)?;
+    let mut sql = wait_for("a session", || run.connect())?;
+    sql.run(&format!(
+        "CREATE TABLE {table} (id bigint PRIMARY KEY, writer bigint, amount bigint, note text)"
+    ))?;
+    let body = json!({"settings": {"number_of_shards": shards}, "mappings": {"properties": {
+        "writer": {"type": "long"}, "amount": {"type": "long"}, "note": {"type": "text"},
+    }}});
+    sql.run(&format!("SELECT snapdex.create_index('{table}', '{body}')")).map(drop)
+}
+
+fn start_readers<'scope>(run: &'scope Run, scope: &'scope thread::Scope<'scope, '_>) {
+    let addresses = &run.settings.http;
+    for address in addresses.iter().cycle().take(addresses.len() * SEARCHERS_A_NODE) {
+        let node = Http::new(address);
+        scope.spawn(move || repeat(run, BETWEEN_SEARCHES, || readers::search(run, &node)));
+    }
+    let any_address = || &addresses[rand::random_range(0..addresses.len())];
+    let mut pin = None;
+    let read_pin = move || readers::read_pin(run, &Http::new(any_address()), &mut pin);
+    scope.spawn(move || repeat(run, BETWEEN_READS_OF_THE_PIN, read_pin));
+    scope.spawn(move || repeat(run, BETWEEN_VERIFIES, || readers::verify(run, any_address())));
+}
+
+fn repeat(run: &Run, pause: Duration, mut ask: impl FnMut() -> Result<()>) {
+    while !run.is_over() {
+        if let Err(error) = ask() {
+            run.note(Event::Unanswered, error);
+            thread::sleep(REST);
+        }
+        thread::sleep(pause);
+    }
+}
+
+fn audit(run: &Run, writers: &mut [Writer]) -> Result<()> {
+    wait_for_green(run)?;
+    for (number, writer) in writers.iter_mut().enumerate() {
+        run.uphold(format!("writer {number} at the end"), writer.audit());
+    }
+    for address in &run.settings.http {
+        wait_for("a last search", || readers::search(run, &Http::new(address)))?;
+        wait_for("a last verify", || readers::verify(run, address))?;
+    }
+    Ok(())
+}
+
+fn wait_for_green(run: &Run) -> Result<()> {
+    let node = Http::new(&run.settings.http[0]);
+    wait_for("green", || node.get("/_cluster/health?wait_for_status=green&timeout=5s")?.ok())
+        .map(drop)
+}
