@@ -1,5 +1,7 @@
 //! An HTTP client for one search node.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use ureq::Agent;
@@ -25,10 +27,15 @@ pub struct Response {
 impl Http {
     /// A client of the node at `address`, which is `host:port`.
     pub fn new(address: &str) -> Self {
+        Self::with_timeout(address, PATIENCE)
+    }
+
+    /// The same, but it gives up on a request after `timeout`.
+    pub fn with_timeout(address: &str, timeout: Duration) -> Self {
         let config = Agent::config_builder()
             .proxy(None)
             .http_status_as_error(false)
-            .timeout_global(Some(PATIENCE));
+            .timeout_global(Some(timeout));
         Http { agent: config.build().into(), address: address.into() }
     }
 

@@ -75,14 +75,19 @@ fn create_table(run: &Run) -> Result<()> {
 fn start_readers<'scope>(run: &'scope Run, scope: &'scope thread::Scope<'scope, '_>) {
     let addresses = &run.settings.http;
     for address in addresses.iter().cycle().take(addresses.len() * SEARCHERS_A_NODE) {
-        let node = Http::new(address);
+        let node = client_of(address);
         scope.spawn(move || repeat(run, BETWEEN_SEARCHES, || readers::search(run, &node)));
     }
     let any_address = || &addresses[rand::random_range(0..addresses.len())];
     let mut pin = None;
-    let read_pin = move || readers::read_pin(run, &Http::new(any_address()), &mut pin);
+    let read_pin = move || readers::read_pin(run, &client_of(any_address()), &mut pin);
     scope.spawn(move || repeat(run, BETWEEN_READS_OF_THE_PIN, read_pin));
     scope.spawn(move || repeat(run, BETWEEN_VERIFIES, || readers::verify(run, any_address())));
+}
+
+/// A host that loses power closes no connections, so a request to it has to time out.
+fn client_of(address: &str) -> Http {
+    Http::with_timeout(address, Duration::from_secs(3))
 }
 
 fn repeat(run: &Run, pause: Duration, mut ask: impl FnMut() -> Result<()>) {
@@ -101,14 +106,14 @@ fn audit(run: &Run, writers: &mut [Writer]) -> Result<()> {
         run.uphold(format!("writer {number} at the end"), writer.audit());
     }
     for address in &run.settings.http {
-        wait_for("a last search", || readers::search(run, &Http::new(address)))?;
+        wait_for("a last search", || readers::search(run, &client_of(address)))?;
         wait_for("a last verify", || readers::verify(run, address))?;
     }
     Ok(())
 }
 
 fn wait_for_green(run: &Run) -> Result<()> {
-    let node = Http::new(&run.settings.http[0]);
-    wait_for("green", || node.get("/_cluster/health?wait_for_status=green&timeout=5s")?.ok())
+    let node = client_of(&run.settings.http[0]);
+    wait_for("green", || node.get("/_cluster/health?wait_for_status=green&timeout=2s")?.ok())
         .map(drop)
 }
