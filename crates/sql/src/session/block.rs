@@ -53,6 +53,10 @@ impl Block {
         self.status == TransactionStatus::Error
     }
 
+    pub fn has_changes(&self) -> bool {
+        self.work.as_ref().is_some_and(|(work, _)| work.transaction.has_changes())
+    }
+
     /// How many savepoints are open.
     pub fn depth(&self) -> usize {
         self.marks.len()

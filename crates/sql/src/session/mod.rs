@@ -72,8 +72,12 @@ impl<'a> Session<'a> {
         self.report_settings();
         self.client.connection.send(key);
         self.ready().await?;
+        let mut ends_exchange = true;
         loop {
             let Received { kind, message } = self.client.receive(self.block.idle_timeout()).await?;
+            if ends_exchange {
+                self.client.connection.has_committed = false;
+            }
             match kind {
                 b'X' => return Ok(()),
                 b'S' => self.is_skipping = false,
@@ -82,7 +86,7 @@ impl<'a> Session<'a> {
                 _ if self.is_skipping => continue,
                 _ => {}
             }
-            let ends_exchange = matches!(kind, b'Q' | b'S');
+            ends_exchange = matches!(kind, b'Q' | b'S');
             if let Err(error) = self.handle(message).await {
                 self.fail(&error).await?;
                 self.is_skipping = !ends_exchange;
@@ -142,6 +146,7 @@ impl<'a> Session<'a> {
 
     async fn commit(&mut self) -> Result<()> {
         self.portals.clear();
+        self.client.connection.has_committed |= self.block.has_changes();
         self.block.commit().await
     }
 

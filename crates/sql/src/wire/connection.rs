@@ -31,6 +31,8 @@ pub(crate) struct Connection {
     pub(super) output: BytesMut,
     /// What is still to be discarded of a message that was too long.
     excess_bytes: usize,
+    /// Whether the latest exchange has tried to commit changes.
+    pub has_committed: bool,
 }
 
 /// A message with its type. One that is framed soundly but cannot be used fails only itself.
@@ -44,7 +46,13 @@ impl Connection {
         // Either fails only if the client has gone, which the first read will show.
         let _ = stream.set_nodelay(true);
         let _ = SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE);
-        Connection { stream, input: BytesMut::new(), output: BytesMut::new(), excess_bytes: 0 }
+        Connection {
+            stream,
+            input: BytesMut::new(),
+            output: BytesMut::new(),
+            excess_bytes: 0,
+            has_committed: false,
+        }
     }
 
     /// The next message, if all of it has arrived. An error means that the framing is lost.

@@ -44,8 +44,11 @@ impl Connection {
     }
 
     /// Says why the connection ends, if the client will listen.
+    ///
+    /// A driver that finds an error close behind a commit's answer may report it in that answer's
+    /// place, and its caller would take the commit to have failed. So there it is only a warning.
     pub async fn close_with(&mut self, error: &Error) {
-        self.report(Severity::Fatal, error);
+        self.report(if self.has_committed { Severity::Warning } else { Severity::Fatal }, error);
         let farewell = async {
             if self.flush().await.is_ok() {
                 self.drain().await;

@@ -73,6 +73,26 @@ async fn the_end_of_a_tenure_ends_idle_and_busy_sessions_but_not_a_commit() {
     until(|| committing.0.is_closed()).await;
 }
 
+/// The blocking driver reports whatever ends its connection in place of an answer that came with it.
+#[tokio::test]
+async fn no_error_follows_a_commit_that_could_be_taken_for_its_answer() {
+    for (statements, last_word) in [
+        (&["DELETE FROM t"][..], None),
+        (&["BEGIN; DELETE FROM t", "COMMIT"], None),
+        (&["DELETE FROM t", "SELECT 1"], Some("57P01")),
+    ] {
+        let server = Server::start().await;
+        let (client, connection) = tokio_postgres::connect(&server.config(), NoTls).await.unwrap();
+        let connection = tokio::spawn(connection);
+        for statement in statements {
+            client.simple_query(statement).await.unwrap();
+        }
+        server.is_leader.send_replace(false);
+        let error = connection.await.unwrap().unwrap_err();
+        assert_eq!(error.code().map(|state| state.code()), last_word, "{statements:?}");
+    }
+}
+
 #[tokio::test]
 async fn a_result_with_no_end_is_streamed() {
     let server = Server::start().await;
