@@ -51,6 +51,8 @@ pub struct Settings {
 pub enum Event {
     /// A commit was acknowledged.
     Acknowledged,
+    /// A commit got an error or no answer. It is then refused, found committed or found aborted.
+    CommitFailed,
     /// A commit failed in a way that says that it has not happened.
     Refused,
     /// A transaction was rolled back, or failed before its commit was sent.

@@ -120,6 +120,11 @@ impl<'a> Writer<'a> {
         let commit = Commit { turn: self.turn, balance: self.balance_after(&changes), changes };
         self.run.ledger(self.number).send(commit.turn, commit.balance);
         let outcome = sql.run(statement);
+        if let Err(error) = &outcome {
+            let why = sqlstate(error).unwrap_or("no answer");
+            let (writer, turn) = (self.number, self.turn.0);
+            self.run.note(Event::CommitFailed, format_args!("writer {writer} turn {turn}: {why}"));
+        }
         match outcome.as_ref().map_err(sqlstate) {
             Ok(_) => self.keep(commit, Event::Acknowledged),
             Err(None | Some("08007")) => self.in_doubt = Some(commit),
