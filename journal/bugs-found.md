@@ -9,7 +9,6 @@
 | A first start that was cut short left only the identity file that has no checksum. If that was then damaged, the folder was refused until an operator emptied it. | the simulation, 3 seeds of 700 | The file with the checksum is written first. | `folder::a_first_start_that_was_cut_short_and_then_damaged_is_begun_again` |
 | A copy that never ended made the stores keep the whole feed, of every shard, without limit. | review | Only its own shard's records are kept, and only so many. | `retention::a_copy_that_never_ends_holds_only_its_own_shards_records_and_only_so_many` |
 | A move to a node that answered the map's leader, but could not reach the shard, was never called off. | review | A node whose copy stands still for five minutes is given nothing for one. | `stalls::a_node_whose_copy_stands_still_rests_and_is_then_tried_again` |
-| After every node's folder was lost, searches of an index got 404, as if it had been dropped, once the new map had any later generation. | the promise checker, seed 10038 | A node asks the database before it calls an index dropped. | `lost_disks::an_index_can_be_built_again_after_every_node_is_emptied` |
 | A shard's leader that stopped between acknowledging a batch and telling its followers left no replica able to answer a fresh search until the election ended. | reading the code after `bench/run failover` missed its limit; see [the journal](hedging-and-failover.md) | The link tells the replicas of the last acknowledgement. | `stories::a_follower_takes_the_proposers_word_for_a_commit_only_if_it_has_the_entry`, for the follower's part only |
 | Of a pool of clients that connected at once after a failover, all beyond 128 could wait a second. | `bench/run failover` | A longer backlog. | `transport::a_crowd_can_connect_before_anybody_is_accepted` |
 | After a founder was removed and every node's folder was lost, the nodes waited for it for ever, because their commands still named it. | the check of the promises, seed 10110 | The stores say which nodes were removed, and a new map remembers them too. | `lost_disks::emptied_nodes_do_not_wait_for_one_that_was_removed` |

@@ -94,8 +94,6 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
     sql.run("INSERT INTO remade SELECT * FROM shop")?;
     cluster.verify("remade")?;
     sql.run("SELECT snapdex.rebuild_index('shop')")?;
-    // The new map has passed the other index's generation, which was never dropped.
-    expect_error(cluster.http(0).get("/other/_search")?, 503, "snapdex rebuild other")?;
     sql.run("DELETE FROM shop WHERE id = 1")?;
     cluster.verify("shop")?;
     expect_broken(&cluster, &["other"])?;

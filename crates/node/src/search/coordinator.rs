@@ -238,27 +238,10 @@ impl Coordinator {
         }
         let mut map = self.map.clone();
         let known = timeout_at(deadline.instant(), map.wait_for(|map| map.latest >= generation));
-        let Ok(Ok(layout)) =
-            known.await.map(|map| map.map(|it| it.layouts.get(&generation).cloned()))
-        else {
-            return Err(deadline.missed("this node could not learn where the index lives"));
-        };
-        match layout {
-            Some(layout) => Ok(layout),
-            None => Err(self.explain_absence(generation, deadline).await?),
+        match known.await {
+            Ok(Ok(map)) => map.layouts.get(&generation).cloned().ok_or_else(dropped),
+            _ => Err(deadline.missed("this node could not learn where the index lives")),
         }
-    }
-
-    /// A generation leaves the map only after the database has dropped it, unless the map was lost.
-    async fn explain_absence(&self, generation: Generation, deadline: Deadline) -> Result<Error> {
-        let grant = deadline.database(self.database.fresh()).await?;
-        let lost = grant.indexes.iter().find(|index| index.generation == generation);
-        Ok(lost.map_or_else(dropped, |index| {
-            ErrorKind::Unavailable.because(format!(
-                "the nodes have lost the index [{0}]; run `snapdex rebuild {0}`, or wait for it",
-                index.name
-            ))
-        }))
     }
 }
 
