@@ -13,3 +13,4 @@
 | Of a pool of clients that connected at once after a failover, all beyond 128 could wait a second. | `bench/run failover` | A longer backlog. | `transport::a_crowd_can_connect_before_anybody_is_accepted` |
 | After a founder was removed and every node's folder was lost, the nodes waited for it for ever, because their commands still named it. | the check of the promises, seed 10110 | The stores say which nodes were removed, and a new map remembers them too. | `lost_disks::emptied_nodes_do_not_wait_for_one_that_was_removed` |
 | A commit that took effect was reported as 57P01, which means that it did not. A deposed store sent that as its farewell just behind the true answer, and a driver that read both at once reported the second. | `check-hosts`, with the leading store cut off on a slow network; see [power-loss.md](power-loss.md) | Straight after a commit the farewell is a warning. | `interruptions::no_error_follows_a_commit_that_could_be_taken_for_its_answer` |
+| A move was given up while its newcomer was in a membership that was logged and not committed. The newcomer deleted its replica, two members that had restarted waited for its word, and the shard took no more commits. | the simulation, 1 seed of 3,000; the cause was read from its story | A move ends only when the group's leader has no change of membership pending. | `placement::a_newcomer_that_is_given_up_stays_while_a_change_may_still_add_it` |

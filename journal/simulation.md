@@ -69,3 +69,9 @@ The same seeds pass with no bug planted. The tests name the faults that suit eac
 
 The switches were first a Cargo feature. But a feature that one crate's tests ask for can be unified into the
 whole workspace, and nothing would say so. Debug assertions belong to the profile, which no crate can change.
+
+## The first long run
+
+3,000 seeds took 514 s at low priority on 26 cores that were shared and busy; a seed costs about 1 s of CPU, twice
+what was hoped for. They had 75,971 faults, 189,711 commits and 432,766 judged searches. No answer was wrong. One
+cluster never took commits again, which was a fourth bug, between a move and the rejoin rule.

@@ -92,6 +92,8 @@ pub struct Progress {
     pub last: u64,
     /// The newest membership that this member knows to be committed.
     pub membership: Membership,
+    /// Whether this member leads, and no change of membership logged so far can still take effect.
+    pub is_settled: bool,
     /// On a leader, every member, itself included. Elsewhere it is empty.
     pub members: Vec<MemberProgress>,
 }

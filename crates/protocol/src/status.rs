@@ -221,6 +221,8 @@ pub struct GroupReport {
     pub voting: bool,
     /// For a leader, whether every member is live, caught up and voting.
     pub whole: bool,
+    /// For a leader, whether no change of membership is on its way to being committed.
+    pub settled: bool,
     /// The newest membership that it knows to be committed.
     pub membership: Membership,
 }

@@ -159,8 +159,8 @@ impl Member {
     pub fn progress(&self) -> Progress {
         let log = &self.raft.raft_log;
         let (base, commit, last) = (log.first_index() - 1, log.committed, log.last_index());
-        let membership = self.outlook().settled;
-        Progress { base, commit, last, membership, members: self.member_progress() }
+        let (membership, is_settled) = (self.outlook().settled, self.is_settled());
+        Progress { base, commit, last, membership, is_settled, members: self.member_progress() }
     }
 
     /// The silent peers that keep this member a suspect.

@@ -56,12 +56,17 @@ impl Member {
         self.aim.members.iter().copied().take(choices).find(can_lead)
     }
 
+    /// Whether this member leads, and has committed both the last change and an entry of its own.
+    pub(super) fn is_settled(&self) -> bool {
+        self.leadership.is_some()
+            && self.membership().index <= self.raft.raft_log.committed
+            && self.raft.commit_to_current_term()
+    }
+
     /// Takes a step towards the aim, if there is one that is safe now.
     pub(super) fn steer(&mut self) {
-        let is_settled = self.membership().index <= self.raft.raft_log.committed
-            && self.raft.commit_to_current_term();
         if self.aim.is_named
-            && is_settled
+            && self.is_settled()
             && let Some(next) = self.next_membership()
         {
             self.change_membership(next);

@@ -49,8 +49,9 @@ fn next_stage(
             switch(map, subject, from, Some(to))
         }
         Stage::Switching(from) => Some(Stage::Retiring(from)),
-        // Only a leader is sure to know whether a newcomer that was given up had been added.
-        Stage::Retiring(from) if !is_member(from) && survey.is_movable(subject) => None,
+        // A newcomer that was given up may be in a change that is logged and not yet committed. Then
+        // members that restart wait for its word, so it must stay until a leader has none pending.
+        Stage::Retiring(from) if !is_member(from) && survey.is_settled(subject) => None,
         Stage::Copying { .. } | Stage::Retiring(_) => Some(stage),
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct Group {
     /// The latest that any of them knows to be committed.
     pub membership: Membership,
     pub leader: Option<MemberId>,
+    /// The highest term that any is in, and whether its leader has no change of membership pending.
+    pub settled: (u64, bool),
     /// Those that vote and can answer searches, and how far each is in the feed.
     pub fit: Vec<(MemberId, Position)>,
     /// How far the furthest had got by the round before. Reports are not made at one instant, so
@@ -76,6 +78,11 @@ impl Survey {
         self.groups.get(&subject).is_some_and(is_led)
     }
 
+    /// Whether the subject's committed membership is also the one in force.
+    pub(super) fn is_settled(&self, subject: Subject) -> bool {
+        self.groups.get(&subject).is_some_and(|group| group.settled.1)
+    }
+
     /// Whether the node's replica is as good as any: it votes, and answers without delay.
     pub(super) fn has_caught_up(&self, subject: Subject, node: MemberId) -> bool {
         self.groups.get(&subject).is_some_and(|Group { membership, fit, bar, .. }| {
@@ -90,6 +97,7 @@ impl Survey {
         if part.membership.index > group.membership.index {
             group.membership = part.membership.clone();
         }
+        group.settled = group.settled.max((part.term, part.settled));
         if part.leading {
             group.leader = Some(node);
         }

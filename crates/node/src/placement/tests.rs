@@ -85,9 +85,11 @@ impl World {
         let up = self.map.roster.keys().filter(|&&node| self.is_up(node));
         let group = |membership: &Membership| {
             let live = || membership.voters.iter().copied().filter(|&node| self.is_up(node));
+            let leader = live().next().filter(|_| membership.has_majority(|node| self.is_up(node)));
             Group {
                 membership: membership.clone(),
-                leader: live().next().filter(|_| membership.has_majority(|node| self.is_up(node))),
+                leader,
+                settled: (1, leader.is_some()),
                 fit: live().map(|node| (node, Position(0))).collect(),
                 bar: Some(Position(0)),
             }
@@ -223,6 +225,22 @@ fn event() -> impl Strategy<Value = Event> {
         (any::<prop::sample::Index>(), duty).prop_map(|(node, duty)| Event::Assign(node, duty)),
         any::<prop::sample::Index>().prop_map(Event::Lose),
     ]
+}
+
+#[test]
+fn a_newcomer_that_is_given_up_stays_while_a_change_may_still_add_it() {
+    let mut world = World::new(3, 0);
+    world.add_node();
+    let (subject, newcomer) = (Subject::Map, world.nodes[3]);
+    let stage = Stage::Retiring(newcomer);
+    world.map.moves.insert(subject, snapdex_protocol::map::Move { stage, since: 0 });
+    let mut pending = world.survey();
+    pending.groups.values_mut().for_each(|group| group.settled = (1, false));
+    stages::advance(&mut world.map, &pending);
+    assert!(world.map.hosts(subject).contains(&newcomer));
+    let settled = world.survey();
+    stages::advance(&mut world.map, &settled);
+    assert!(!world.map.hosts(subject).contains(&newcomer));
 }
 
 proptest! {
