@@ -65,3 +65,4 @@ One doc is shown or hidden while an older state is still held, and 5,000 docs in
 
 Pages cost a search a microsecond or two, and make a change to a large segment 14 times cheaper. They also mean that a state which is held keeps some kilobytes
 and not 1.25 MB. What remains grows with the table of pages, 306 counted pointers at 10 M docs, which is why a page is as large as 4 KB.
+The table was later [given a second level](what-a-replica-costs.md#changing-a-view).
