@@ -1,8 +1,7 @@
 //! The Raft group that holds the cluster's map.
 //!
 //! The map is small and changes rarely, so each entry of the log is a whole new map, and applying one
-//! decides nothing. The leader makes one change at a time, to the latest map that it knows. If every
-//! keeper has lost its disk, that may be a copy from some other node, and so the group takes it up.
+//! decides nothing. The leader makes one change at a time, to the latest map that it knows.
 //!
 //! The map names its own keepers. A node joins the group and leaves it as its copy says, just as it
 //! does with shards, and the first copy of all is made outside the group (`founding.rs`).
