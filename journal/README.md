@@ -27,6 +27,7 @@ in the history, at the commit that its page names.
 - [Changing a group's members](changing-members.md)
 - [A database that comes back from a backup](restored-database.md)
 - [Disks that fill, fail and change files](disks.md)
+- [Many commits a second](many-commits.md)
 - [Hedging, and failing over in a second](hedging-and-failover.md)
 
 **Storage and search**
