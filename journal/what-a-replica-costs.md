@@ -4,7 +4,7 @@
 hang from two levels of pointers. The tail finds a short term without reading its text.
 
 Every figure is from a shared machine at a load of 100 to 350 on 32 cores, and from one run unless a range is given. So they are
-CPU times and sizes. Wall times there mean nothing; those of a quiet machine are in [performance](../docs/performance.md).
+CPU times and sizes. Wall times there mean nothing.
 
 ## The problem
 
@@ -35,8 +35,8 @@ was not at rest, and did not merge the leftovers, until two ticks without writes
 | parts after building 10 M rows | 9 | 2 |
 | bytes a row then, without `_source` | about 60.5 | 56.6 |
 
-Some of the first gain is merging that now comes later: at 10 M rows a node spent 130 s of CPU on the build and 20 s more after it. Of the last, 0.6
-bytes came from a narrower column for the sort field, which was made at the same time. I had meant to shrink the table of keys,
+Some of the first gain is merging that now comes later: at 10 M rows a node spent 130 s of CPU on the build and 20 s more after it. Of the bytes saved, 0.6
+came from a narrower column for the sort field, which was made at the same time. I had meant to shrink the table of keys,
 and did not need to: fewer parts mean fewer copies of the dictionary, and denser postings.
 
 ## Changing a view
