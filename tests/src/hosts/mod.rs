@@ -101,10 +101,11 @@ fn repeat(run: &Run, pause: Duration, mut ask: impl FnMut() -> Result<()>) {
 }
 
 fn audit(run: &Run, writers: &mut [Writer]) -> Result<()> {
-    wait_for_green(run)?;
-    for (number, writer) in writers.iter_mut().enumerate() {
-        run.uphold(format!("writer {number} at the end"), writer.audit());
+    // The table comes first, so that a cluster that stays red does not hide what it has lost.
+    for writer in writers {
+        writer.audit()?;
     }
+    wait_for_green(run)?;
     for address in &run.settings.http {
         wait_for("a last search", || readers::search(run, &client_of(address)))?;
         wait_for("a last verify", || readers::verify(run, address))?;

@@ -21,7 +21,7 @@ pub fn search(run: &Run, node: &Http) -> Result<()> {
     let writers = 0..run.settings.writers;
     let floors: Vec<_> = writers.clone().map(|writer| run.ledger(writer).known()).collect();
     let path = format!("/{}/_search?timeout=2s", run.settings.table);
-    let answer = node.post(&path, &question(run).to_string())?.ok()?;
+    let answer = ask(run, node, &path, &question(run))?;
     let turns = writers.zip(floors).map(|(writer, floor)| {
         let verdict =
             balance_of(writer, &answer).and_then(|balance| run.ledger(writer).see(balance, floor));
@@ -53,11 +53,7 @@ pub fn read_pin(run: &Run, node: &Http, held: &mut Option<Pin>) -> Result<()> {
     };
     let mut body = question(run);
     body["pit"] = json!({"id": pin.token});
-    let response = node.post("/_search?timeout=2s", &body.to_string())?;
-    if response.status == 404 {
-        run.note(Event::Violation, format!("a pin was lost: {}", response.text));
-    }
-    let answer = response.ok()?["aggregations"].take();
+    let answer = ask(run, node, "/_search?timeout=2s", &body)?["aggregations"].take();
     match pin.first_answer.get_or_insert_with(|| answer.clone()) {
         first if *first == answer => run.note(Event::PinHeld, ""),
         first => run.note(Event::Violation, format!("a pin changed from {first} to {answer}")),
@@ -79,6 +75,15 @@ pub fn verify(run: &Run, address: &str) -> Result<()> {
         _ => bail!("verify: {said}"),
     }
     Ok(())
+}
+
+/// No fault excuses a 404: it says that the index or the pin is gone.
+fn ask(run: &Run, node: &Http, path: &str, body: &Value) -> Result<Value> {
+    let response = node.post(path, &body.to_string())?;
+    if response.status == 404 {
+        run.note(Event::Violation, &response.text);
+    }
+    response.ok()
 }
 
 fn question(run: &Run) -> Value {

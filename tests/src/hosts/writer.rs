@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use rand::{random_bool, random_range};
 
 use super::ledger::{Balance, Turn};
@@ -65,8 +65,9 @@ impl<'a> Writer<'a> {
         let rows = wait_for("the rows", || self.resume()?.run(&query))?;
         let stored = rows.iter().map(|row| pair(row)).collect::<Result<BTreeMap<_, _>>>()?;
         let differs = |id: &&u64| stored.get(id) != self.amounts.get(id);
-        let wrong = self.amounts.keys().chain(stored.keys()).find(differs);
-        ensure!(wrong.is_none(), "row {wrong:?} is not as it was acknowledged");
+        if let Some(id) = self.amounts.keys().chain(stored.keys()).find(differs) {
+            self.run.note(Event::Violation, format!("row {id} is not as it was committed"));
+        }
         Ok(())
     }
 
@@ -196,6 +197,6 @@ impl<'a> Writer<'a> {
 }
 
 fn pair(row: &[Option<String>]) -> Result<(u64, u64)> {
-    let [Some(first), Some(second)] = row else { anyhow::bail!("{row:?} is not two numbers") };
+    let [Some(first), Some(second)] = row else { bail!("{row:?} is not two numbers") };
     Ok((first.parse()?, second.parse()?))
 }
