@@ -69,5 +69,5 @@ fn they_hold_when_disks_are_damaged_full_or_failing() {
 
 #[test]
 fn they_hold_when_nodes_come_and_go() {
-    check(10_014, &[Drain, Reshard, Remove, Desert]);
+    check(10_014, &[Drain, Reshard, Remove, Desert, LoseNodes]);
 }
