@@ -70,6 +70,7 @@ pub struct Driver {
     /// What is wrong with its files, from when that is found until they have been replaced.
     pub damage: Option<String>,
     pub slots: JobSlots,
+    pub lull: Lull,
     pub feed_time: Stopwatch,
     pub cleanup: watch::Receiver<CleanupStatus>,
     /// An operator wants all that can be removed to go, once the replica has reached this position.
@@ -130,7 +131,7 @@ impl Driver {
                 }
                 Some(reply) = OptionFuture::from(reading.as_mut()) => {
                     let taken = match reply {
-                        FeedReply::Batch(batch) => self.feed(&batch),
+                        FeedReply::Batch(batch) => self.feed_what_was_read(&batch),
                         FeedReply::Trimmed(trimmed) => {
                             self.copy_a_peer(trimmed, &mut events).await?;
                             self.replica.received() >= trimmed
@@ -168,6 +169,14 @@ impl Driver {
     /// A replica whose disk is short of room takes no entries, so that cleanup has the rest.
     pub(super) fn follow_disk(&self) {
         self.group.abstain(self.disk.state() != DiskState::Sound);
+    }
+
+    fn feed_what_was_read(&mut self, batch: &FeedBatch) -> bool {
+        let is_incarnation = |event: &_| matches!(event, snapdex_mvcc::Event::Incarnation(_));
+        if batch.records.iter().any(|record| is_incarnation(&record.event)) {
+            self.lull.doubt();
+        }
+        self.feed(batch)
     }
 
     /// Says whether the batch was taken.
@@ -270,6 +279,7 @@ impl Driver {
             self.take_in(done)?;
         }
         let (shard, mapping) = (self.shard, self.mapping.clone());
+        self.lull.doubt();
         match block_in_place(|| Replica::install(&self.dir, fetched, shard, mapping)) {
             Ok(replica) => self.replica = replica,
             Err(error @ IndexError::Damaged { .. }) => {

@@ -57,6 +57,8 @@ pub struct Inbox {
 #[derive(Clone)]
 pub struct Lull {
     since: Arc<AtomicU64>,
+    /// What was dealt up to here is not to be believed.
+    doubted: Arc<AtomicU64>,
     dealt: watch::Receiver<Position>,
 }
 
@@ -69,7 +71,10 @@ impl Feed {
         subscribers.retain(|_, subscriber| !subscriber.inbox.is_closed());
         let subscriber = Subscriber { inbox, lull_since: since.clone(), records: Vec::new() };
         subscribers.insert(shard, subscriber);
-        Inbox { batches, lull: Lull { since, dealt: self.dealt.subscribe() } }
+        Inbox {
+            batches,
+            lull: Lull { since, doubted: Arc::default(), dealt: self.dealt.subscribe() },
+        }
     }
 
     /// Follows the feed from the present on. It never ends.
@@ -143,6 +148,9 @@ impl Inbox {
     /// The next batch for a replica that has the feed up to `received`, or `None` if it must read
     /// the feed by itself. It is cancel-safe.
     pub async fn next(&mut self, received: Position) -> Option<FeedBatch> {
+        if received.0 < self.lull.doubted.load(SeqCst) {
+            return None;
+        }
         // The lull is read first: batches are in the inbox before it moves.
         if received.0 < self.lull.since.load(SeqCst) && self.batches.is_empty() {
             return None;
@@ -156,7 +164,14 @@ impl Lull {
     pub fn stretch(&mut self) -> Range<Position> {
         // In this order, the start is at least as new as the end.
         let dealt = *self.dealt.borrow_and_update();
-        Position(self.since.load(SeqCst))..dealt
+        Position(self.since.load(SeqCst).max(self.doubted.load(SeqCst)))..dealt
+    }
+
+    /// Makes the replica read by itself all that has been dealt so far. It must call this before it
+    /// learns of an incarnation from elsewhere: if the database has been restored, what was dealt is
+    /// of another history, and would carry the replica past commits of this one.
+    pub fn doubt(&self) {
+        self.doubted.store(self.dealt.borrow().0, SeqCst);
     }
 
     /// Waits until the feed has moved on from the last [`stretch`](Self::stretch).
@@ -215,6 +230,20 @@ mod tests {
             received = batch.through;
         }
         assert_eq!((received.0, inbox.lull.stretch().start.0), (last - 1, last));
+    }
+
+    #[test]
+    fn what_is_doubted_moves_no_replica() {
+        let feed = Feed::default();
+        let mut inbox = feed.subscribe(shard(0));
+        (1..=9)
+            .for_each(|position| _ = feed.deal(&batch(position, Some(u16::from(position != 5)))));
+        assert!(inbox.lull.stretch().contains(&Position(6)));
+        inbox.lull.doubt();
+        assert!(!inbox.lull.stretch().contains(&Position(6)));
+        assert!(inbox.next(Position(3)).now_or_never().expect("it must not wait").is_none());
+        feed.deal(&batch(10, Some(1)));
+        assert_eq!(inbox.lull.stretch(), Position(9)..Position(10));
     }
 
     proptest! {

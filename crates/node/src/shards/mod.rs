@@ -188,6 +188,7 @@ impl Shards {
             disk: self.disk.clone(),
             damage: None,
             slots: self.slots.clone(),
+            lull: inbox.lull.clone(),
             feed_time: self.feed.time.clone(),
             cleanup: self.cleanup.subscribe(),
             cleanup_wanted,
