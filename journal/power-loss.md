@@ -1,7 +1,8 @@
 # Separate hosts, and cutting their power
 
 `kill -9` keeps the page cache, so no test had ever depended on an fsync. Nor had Snapdex left
-loopback, where a dead peer always closes its connections.
+loopback, where a dead peer always closes its connections. This was done twice. [The second
+time](#again-after-the-commit-path-was-rewritten) is the one that speaks for the present code.
 
 ## What was run
 
@@ -61,6 +62,66 @@ of the `load` example, with six groups on one virtual machine of four cores, who
 | 500 bytes | 55,147, 45,682, 47,699 | 46,936, 48,497, 49,412 |
 | 500 kB | 476, 825, 745 | 639, 659, 640 |
 
+## Again, after the commit path was rewritten
+
+Batches in flight, appends answered early, gathered commits, moves and the handling of disks were all
+new, so it was done afresh. This time the client is kept: it is
+[`check-hosts`](../docs/failures.md#checking-it-on-your-own-machines). Every commit also inserts a row
+that is never changed, so a later commit cannot cover the loss of an earlier one.
+
+Three stores and five nodes each had a virtual machine of two cores, and the client a ninth. At commit
+`a47e53b` one cluster had three runs in 16 minutes, each with a new index of 12 shards. The power came
+back after 1 to 3 s.
+
+| | plain | slow disks, and a drain | a bad network, and lost machines | in all |
+|---|---|---|---|---|
+| writers | 32 | 32 | 48 | |
+| cuts of every machine at once | 13 | 15 | 6 | 34 |
+| cuts of a store and a node | 12 | 2 | 3 | 17 |
+| cuts of one machine; of two nodes | 12; 0 | 1; 1 | | 13; 1 |
+| partitions: full, one-way | | | 6, 8 | 14 |
+| machines destroyed and replaced by empty ones | | | the leading store and a node, together | 2 |
+| commits acknowledged | 228,953 | 53,069 | 204,614 | 486,636 |
+| commits refused | 0 | 0 | 30 | 30 |
+| commits unknown: found committed, found aborted | 117, 373 | 11, 471 | 59, 548 | 187, 1,392 |
+| fresh searches judged | 74,838 | 54,688 | 58,789 | 188,315 |
+| reads of pins | 1,125 | 816 | 744 | 2,685 |
+| `verify` passed | 54 | 59 | 42 | 155 |
+| **violations** | **0** | **0** | **0** | **0** |
+
+- The slow disks did 400 operations a second, and 100 for the last four cuts. Sixteen of that run's cuts
+  came while replicas were moving, at 2 MiB a second: off a node, and then back to it.
+- The bad network added 10 to 30 ms and lost 3% of packets, during nine partitions and four cuts. Eight of
+  the partitions cut off the leading store. One cut of every machine came inside a partition, and one while
+  the replaced machines were being refilled.
+- After a cut of every machine, commits began again within about 3 s of the start, or 8 s on the slowest disks.
+- No process logged an error or a damaged file, or stopped by itself. The logs of the two destroyed machines
+  were last read just before they went.
+
+### What it found
+
+An earlier round, at `97f0fe4`, **failed**. With the leading store cut off on the bad network, a commit that
+had been refused was in the table and the index. We feared for the new commit path, but that was sound. The
+store had answered "outcome unknown", and then closed the session with the error 57P01. When both arrived in
+one read, the blocking Rust driver reported the second, and any error but 08007 means "not committed". On a
+fast network the first had been read before the second came, so no test on loopback had met it.
+
+PostgreSQL can send the same two messages, so we might have let the judge take 57P01 as unknown. But users
+are told otherwise, and theirs is the code that would do the work twice. So since `e4dcdde`, straight
+after a commit, the farewell is only a warning. Six such partitions had given 115 commits the error 57P01,
+and 30 of 48 writers a violation. The same six then gave none of either.
+
+The client had a fault of its own: its searches waited two minutes on machines that had lost power, so the
+first run judged few. They now time out after 3 s.
+
+### That the check can fail
+
+With the [planted bug](../docs/simulation.md#the-planted-bugs) `fsync-skipped`, one cut of every machine was
+enough, though not as we expected. Each store saw that its log ended before the point that it had noted as
+reached, and waited as `damaged`: the commits were gone, but nothing wrong was served. So we ran it again and
+deleted those notes before the restart. Then all 3,517 acknowledged commits were silently lost, and the check
+reported it for each of its 16 writers.
+
 ## What this does not show
 
 - On these machines any fsync saved every earlier create and rename. So a missing sync of a *folder*
@@ -68,4 +129,7 @@ of the `load` example, with six groups on one virtual machine of four cores, who
 - No block was ever half written, and we could not choose which unsynced pages survived. The engine
   writes its own copies of old entries several batches to an fsync, so the missing page above could
   still happen there.
+- A machine was back on the network at once after a cut, so its peers soon got a reset. Only the partitions
+  and the destroyed machines stayed silent.
+- The load was at most about 1,900 commits a second, far below the peak.
 - We expected to find a missing fsync. Every fault that a cut exposed was about time or space.
