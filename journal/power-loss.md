@@ -2,7 +2,7 @@
 
 `kill -9` keeps the page cache, so no test had ever depended on an fsync. Nor had Snapdex left
 loopback, where a dead peer always closes its connections. This was done twice. [The second
-time](#again-after-the-commit-path-was-rewritten) is the one that speaks for the present code.
+time](#again-after-the-commit-path-was-rewritten) is the one that counts.
 
 ## What was run
 
@@ -131,5 +131,6 @@ reported it for each of its 16 writers.
   still happen there.
 - A machine was back on the network at once after a cut, so its peers soon got a reset. Only the partitions
   and the destroyed machines stayed silent.
+- One later change to how a replica takes the feed, `6ce5218`, was not in the run.
 - The load was at most about 1,900 commits a second, far below the peak.
 - We expected to find a missing fsync. Every fault that a cut exposed was about time or space.
