@@ -14,4 +14,5 @@
 | After a founder was removed and every node's folder was lost, the nodes waited for it for ever, because their commands still named it. | the check of the promises, seed 10110 | The stores say which nodes were removed, and a new map remembers them too. | `lost_disks::emptied_nodes_do_not_wait_for_one_that_was_removed` |
 | A commit that took effect was reported as 57P01, which means that it did not. A deposed store sent that as its farewell just behind the true answer, and a driver that read both at once reported the second. | `check-hosts`, with the leading store cut off on a slow network; see [power-loss.md](power-loss.md) | Straight after a commit the farewell is a warning. | `interruptions::no_error_follows_a_commit_that_could_be_taken_for_its_answer` |
 | A move was given up while its newcomer was in a membership that was logged and not committed. The newcomer deleted its replica, two members that had restarted waited for its word, and the shard took no more commits. | the simulation, 1 seed of 3,000; the cause was read from its story | A move ends only when the group's leader has no change of membership pending. | `placement::a_newcomer_that_is_given_up_stays_while_a_change_may_still_add_it` |
+| The fix for a lost index that was called dropped was made twice, and then each copy was taken out in favour of the other. SQL said 42P01 again. | the test beside it | One of them is back. | `lost_disks::an_index_can_be_built_again_after_every_node_is_emptied` |
 | If the database was restored from a backup under a running node, while one of its replicas was reading the feed by itself, what the node had dealt of the old history could carry that replica past commits of the new: a wrong answer. It was never seen to happen. | review | A replica that learns of an incarnation from elsewhere believes nothing that was dealt before. | `feed::what_is_doubted_moves_no_replica`, which does not run the driver |

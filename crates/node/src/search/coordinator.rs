@@ -24,7 +24,7 @@ use crate::lease::InFlight;
 use crate::metrics::Metrics;
 use crate::shards::Shards;
 
-/// How many times a request may find that its generation has just been replaced.
+/// A limit, since an index that the nodes have lost looks dropped every time.
 const REBUILDS_OUTLIVED: usize = 8;
 
 /// How long this node's map may lag another coordinator's before a share is handed back.
@@ -246,6 +246,7 @@ impl Coordinator {
 }
 
 /// Repeats `attempt`, which asks the database for a generation, while the map has dropped that one.
+/// One that the database goes on naming was not dropped, but lost.
 async fn outliving_rebuilds<T, F: Future<Output = Result<T>>>(
     attempt: impl Fn() -> F,
 ) -> Result<T> {
@@ -255,7 +256,7 @@ async fn outliving_rebuilds<T, F: Future<Output = Result<T>>>(
             outcome => return outcome,
         }
     }
-    Err(ErrorKind::Unavailable.because("the index keeps being replaced; try again"))
+    Err(ErrorKind::Unavailable.because("the nodes have lost this index; run `snapdex rebuild`"))
 }
 
 fn dropped() -> Error {

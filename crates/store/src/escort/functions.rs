@@ -84,9 +84,12 @@ impl Escort {
             // Shards refuse a deposed leader's snapshots, and then that is what the client must hear.
             self.leader.confirm().await?;
             let now = transaction.table(name).as_ref().and_then(catalogue_entry);
-            let was_rebuilt = now.is_some_and(|now| now.generation != generation);
-            if error.kind != ErrorKind::NoIndex || !was_rebuilt {
+            let Some(now) = now.filter(|_| error.kind == ErrorKind::NoIndex) else {
                 return Err(error.into());
+            };
+            if now.generation == generation {
+                let reason = format!("the nodes have lost index [{name}]; run `snapdex rebuild`");
+                return Err(ErrorKind::Unavailable.because(reason).into());
             }
         }
     }
