@@ -16,3 +16,5 @@
 | A move was given up while its newcomer was in a membership that was logged and not committed. The newcomer deleted its replica, two members that had restarted waited for its word, and the shard took no more commits. | the simulation, 1 seed of 3,000; the cause was read from its story | A move ends only when the group's leader has no change of membership pending. | `placement::a_newcomer_that_is_given_up_stays_while_a_change_may_still_add_it` |
 | The fix for a lost index that was called dropped was made twice, and then each copy was taken out in favour of the other. SQL said 42P01 again. | the test beside it | One of them is back. | `lost_disks::an_index_can_be_built_again_after_every_node_is_emptied` |
 | If the database was restored from a backup under a running node, while one of its replicas was reading the feed by itself, what the node had dealt of the old history could carry that replica past commits of the new: a wrong answer. It was never seen to happen. | review | A replica that learns of an incarnation from elsewhere believes nothing that was dealt before. | `feed::what_is_doubted_moves_no_replica`, which does not run the driver |
+| A Raft log that was cut short under a running process made the engine panic at the next read, and the process exit. | the check of the promises, seed 21016 | A short read is an error, so the log is set aside. | `damage::a_leader_whose_log_is_cut_short_starts_again_without_it` |
+| A node came back with a disk from before every node's folder was lost, and health stayed yellow. Its log of the old map shared a Raft group with the new map's. | the check of the promises, seed 21023 | Each founding of a map has a group of its own. | `lost_disks::a_disk_from_before_every_node_was_emptied_catches_up` |

@@ -143,6 +143,20 @@ fn a_running_process_writes_its_checkpoint_or_map_again_from_memory() -> Result<
 
 #[test]
 fn a_leader_that_cannot_read_its_log_starts_again_without_it() -> Result<()> {
+    outlives_damage_to_the_leaders_log(|file, bytes| {
+        let flipped: Vec<_> = bytes.iter().skip(100).map(|byte| !byte).collect();
+        file.write_all_at(&flipped, 100)
+    })
+}
+
+#[test]
+fn a_leader_whose_log_is_cut_short_starts_again_without_it() -> Result<()> {
+    outlives_damage_to_the_leaders_log(|file, _| file.set_len(100))
+}
+
+fn outlives_damage_to_the_leaders_log(
+    damage: fn(File, &[u8]) -> std::io::Result<()>,
+) -> Result<()> {
     let cluster = Cluster::options().nodes(1).start()?;
     shop::create(&cluster, 0)?;
     let leader = cluster.store_leader()?;
@@ -156,8 +170,7 @@ fn a_leader_that_cannot_read_its_log_starts_again_without_it() -> Result<()> {
     reprice(&cluster, 1)?;
     for path in files(&cluster.process(&leader)?.dir, "") {
         if path.extension().is_some_and(|kind| kind == "raftlog" || kind == "rewrite") {
-            let flipped: Vec<_> = fs::read(&path)?.iter().skip(100).map(|byte| !byte).collect();
-            File::options().write(true).open(path)?.write_all_at(&flipped, 100)?;
+            damage(File::options().write(true).open(&path)?, &fs::read(&path)?)?;
         }
     }
     cluster.restart(laggard)?;

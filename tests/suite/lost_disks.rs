@@ -102,6 +102,32 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
 }
 
 #[test]
+fn a_disk_from_before_every_node_was_emptied_catches_up() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    let mut sql = shop::create(&cluster, 2)?;
+    // The old map's log is longer than the new one's will be, and of a later term.
+    for node in cluster.nodes() {
+        (0..5).try_for_each(|_| sql.run("SELECT snapdex.rebuild_index('shop')").map(drop))?;
+        cluster.kill(&node.name)?;
+        sql.run("SELECT snapdex.rebuild_index('shop')")?;
+        cluster.restart(&node.name).and_then(|()| cluster.wait_for_green())?;
+    }
+    let backup = back_up(&cluster, "node-3")?;
+    for node in cluster.nodes() {
+        cluster.kill(&node.name).and_then(|()| cluster.wipe(&node.name))?;
+    }
+    cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
+    wait_for("a rebuild", || sql.run("SELECT snapdex.rebuild_index('shop')"))?;
+    cluster.wait_for_green()?;
+
+    restore(&cluster, "node-3", backup)?;
+    sql.run("SELECT snapdex.rebuild_index('shop')")?;
+    cluster.wait_for_green()?;
+    assert_eq!(total(&cluster.http(2).search("shop", "{}")?), ROWS);
+    Ok(())
+}
+
+#[test]
 fn emptied_nodes_do_not_wait_for_one_that_was_removed() -> Result<()> {
     let cluster = Cluster::options().nodes(4).stores(1).start()?;
     let mut sql = shop::create(&cluster, 2)?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Cluster, read_summed, write_atomically, write_summed};
 
 /// The version of the folder's layout.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 const IDENTITY: &str = "identity.json";
 /// The same with a checksum. No peer can say whose a folder is, so each file mends the other.
 const SPARE_IDENTITY: &str = "identity.spare";

@@ -3,11 +3,14 @@
 //! It panics then, which its callers catch. But it also syncs each of its two files as it is dropped,
 //! where nobody is catching, and where a second panic would abort. And a panic does not say whether
 //! the files are damaged or the disk has merely refused, which must not cost a sound log.
+//!
+//! It also panics on an entry whose file has been cut short, so such a read is made an error.
 
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
@@ -21,6 +24,8 @@ pub struct Engine(Option<Inner>);
 #[derive(Clone, Default)]
 pub struct Files {
     failed_sync: Arc<OnceLock<i32>>,
+    /// Only while it opens does the engine read to find where a file ends.
+    is_open: Arc<AtomicBool>,
 }
 
 pub struct File {
@@ -28,9 +33,17 @@ pub struct File {
     files: Files,
 }
 
+pub struct Reader {
+    plain: <DefaultFileSystem as FileSystem>::Reader,
+    must_fill: bool,
+}
+
 impl Engine {
     pub fn open(config: raft_engine::Config, files: &Files) -> raft_engine::Result<Engine> {
-        Ok(Engine(Some(Inner::open_with_file_system(config, Arc::new(files.clone()))?)))
+        files.is_open.store(false, SeqCst);
+        let engine = Inner::open_with_file_system(config, Arc::new(files.clone()))?;
+        files.is_open.store(true, SeqCst);
+        Ok(Engine(Some(engine)))
     }
 }
 
@@ -61,7 +74,7 @@ impl Files {
 
 impl FileSystem for Files {
     type Handle = File;
-    type Reader = <DefaultFileSystem as FileSystem>::Reader;
+    type Reader = Reader;
     type Writer = <DefaultFileSystem as FileSystem>::Writer;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
@@ -81,11 +94,27 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, file: Arc<File>) -> io::Result<Self::Reader> {
-        DefaultFileSystem.new_reader(file.plain.clone())
+        let plain = DefaultFileSystem.new_reader(file.plain.clone())?;
+        Ok(Reader { plain, must_fill: self.is_open.load(SeqCst) })
     }
 
     fn new_writer(&self, file: Arc<File>) -> io::Result<Self::Writer> {
         DefaultFileSystem.new_writer(file.plain.clone())
+    }
+}
+
+impl Read for Reader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.plain.read(buffer)? {
+            0 if self.must_fill && !buffer.is_empty() => Err(io::ErrorKind::UnexpectedEof.into()),
+            read => Ok(read),
+        }
+    }
+}
+
+impl Seek for Reader {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.plain.seek(to)
     }
 }
 

@@ -29,14 +29,22 @@ pub struct Applier {
 /// What the file holds.
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
+    /// Whose log has been applied. The map may not say, since the first is made outside the log.
+    founding: u32,
     applied: u64,
     map: ClusterMap,
 }
 
 impl Applier {
     /// Opens the replica in `dir`. Each map that it applies is offered to `copy`. If it is
-    /// damaged and there are peers, it starts from nothing.
-    pub fn open(dir: &Path, disk: &Disk, copy: MapCopy, has_peers: bool) -> Result<Applier> {
+    /// damaged and there are peers, or is of another founding, it starts from nothing.
+    pub fn open(
+        dir: &Path,
+        founding: u32,
+        disk: &Disk,
+        copy: MapCopy,
+        has_peers: bool,
+    ) -> Result<Applier> {
         let path = dir.join(FILE);
         let saved: Saved = match record::read(&path) {
             Ok(saved) => saved.unwrap_or_default(),
@@ -50,6 +58,8 @@ impl Applier {
                 Saved::default()
             }
         };
+        let saved =
+            if saved.founding == founding { saved } else { Saved { founding, ..Saved::default() } };
         Ok(Applier {
             path,
             disk: disk.clone(),
@@ -62,6 +72,11 @@ impl Applier {
     /// The map in the replica in `dir`, if there is a sound one.
     pub fn peek(dir: &Path) -> Option<ClusterMap> {
         Some(record::read::<Saved>(&dir.join(FILE)).ok()??.map)
+    }
+
+    /// The founding that the replica in `dir` belongs to, if there is a sound one.
+    pub fn founding(dir: &Path) -> Option<u32> {
+        Some(record::read::<Saved>(&dir.join(FILE)).ok()??.founding)
     }
 
     pub fn delete(dir: &Path) -> io::Result<()> {

@@ -85,7 +85,7 @@ fn removed<'a>(stores: impl Iterator<Item = &'a Introduction> + Clone) -> BTreeS
 fn first_map(Roll { nodes, removed }: Roll) -> ClusterMap {
     let enrolled = nodes.into_iter().map(|site| (site.member.id(), Enrolment::new(site)));
     let mut map = ClusterMap { version: 1, roster: enrolled.collect(), ..ClusterMap::default() };
-    map.moved = removed;
+    (map.founding, map.moved) = (rand::random(), removed);
     map.keepers = placement::place_keepers(&map);
     map.memberships.insert(Subject::Map, Membership::founding(&map.keepers));
     map

@@ -34,7 +34,13 @@ pub use self::founding::found_if_new;
 pub use self::joining::{ask_leader, introduced, stay_enrolled};
 use crate::group;
 
-const GROUP: GroupId = GroupId(1);
+/// Each founding has a group of its own. Otherwise a disk from before every copy of the map was lost
+/// would bring back a log with the same terms and indexes, and other entries.
+fn group_id(founding: u32) -> GroupId {
+    /// Above every shard's.
+    const FIRST: u64 = 1 << 63;
+    GroupId(FIRST + u64::from(founding))
+}
 
 /// This node's part in keeping the map, whenever it has one.
 pub struct Keeper {
@@ -84,22 +90,36 @@ impl Keeper {
         let is_mine = |map: &Arc<ClusterMap>| map.hosts(Subject::Map).contains(&self.me);
         let mut map = maps.wait_for(|map| !map.is_blank()).await?.clone();
         loop {
+            if let Some(old) = Applier::founding(&self.dir).filter(|&it| it != map.founding) {
+                self.consensus.remove(group_id(old));
+            }
             if is_mine(&map) {
                 self.keep(&map).await?;
             }
-            self.consensus.remove(GROUP);
+            self.consensus.remove(group_id(map.founding));
             Applier::delete(&self.dir)?;
             map = maps.wait_for(is_mine).await?.clone();
         }
     }
 
-    /// Runs a member of the group, until the map says that this node has none.
+    /// Runs a member of the group, until the map says that this node has none, or is of another founding.
     async fn keep(&self, map: &ClusterMap) -> Result<()> {
         let has_peers = map.keepers != [self.me];
-        let applier = Applier::open(&self.dir, &self.disk, self.directory.map.clone(), has_peers)?;
+        let applier = Applier::open(
+            &self.dir,
+            map.founding,
+            &self.disk,
+            self.directory.map.clone(),
+            has_peers,
+        )?;
         let (applied, origin) = (applier.subscribe(), group::origin(map, Subject::Map));
         let (group, events) = block_in_place(|| {
-            self.consensus.join(GROUP, &map.aim(Subject::Map), *applied.borrow(), origin)
+            self.consensus.join(
+                group_id(map.founding),
+                &map.aim(Subject::Map),
+                *applied.borrow(),
+                origin,
+            )
         })?;
         let member = Arc::new(MapMember {
             group: group.clone(),
@@ -110,7 +130,10 @@ impl Keeper {
         });
         *self.member.write() = Some(member.clone());
         let maps = self.directory.saved.subscribe();
+        let mut later = self.directory.saved.subscribe();
+        let refounded = async { drop(later.wait_for(|it| it.founding != map.founding).await) };
         let outcome = tokio::select! {
+            () = refounded => Ok(()),
             outcome = applier.run(&group, events) => outcome,
             () = steward::run(&member, self.me) => Ok(()),
             () = group::aim_while_hosted(&group, Subject::Map, self.me, maps) => Ok(()),

@@ -23,6 +23,8 @@ use crate::{Member, MemberId, Membership};
 pub struct ClusterMap {
     /// Each change adds one. It is 0 only in the blank that stands for no map at all.
     pub version: u64,
+    /// Drawn when the first map was made. If every copy is lost, the next first map has another.
+    pub founding: u32,
     /// The highest generation ever added. None at or below it can be added again.
     pub latest: Generation,
     /// The generations that exist.
@@ -64,12 +66,12 @@ pub struct Boot(pub u64);
 /// Orders maps. If all the map's members lose their disks, its versions start again from nothing,
 /// so the latest generation counts first: the next to be added puts the new map ahead of the old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Rank(Generation, u64);
+pub struct Rank(Generation, u64, u32);
 
 impl ClusterMap {
     /// Its place among other copies.
     pub fn rank(&self) -> Rank {
-        Rank(self.latest, self.version)
+        Rank(self.latest, self.version, self.founding)
     }
 
     /// Whether it only stands in for a map that has not been seen yet.
