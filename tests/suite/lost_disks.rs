@@ -103,26 +103,29 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
 
 #[test]
 fn a_disk_from_before_every_node_was_emptied_catches_up() -> Result<()> {
-    let cluster = Cluster::options().stores(1).start()?;
+    let cluster = Cluster::options().nodes(4).stores(1).start()?;
     let mut sql = shop::create(&cluster, 2)?;
-    // The old map's log is longer than the new one's will be, and of a later term.
-    for node in cluster.nodes() {
-        (0..5).try_for_each(|_| sql.run("SELECT snapdex.rebuild_index('shop')").map(drop))?;
-        cluster.kill(&node.name)?;
-        sql.run("SELECT snapdex.rebuild_index('shop')")?;
-        cluster.restart(&node.name).and_then(|()| cluster.wait_for_green())?;
+    let is_green = || {
+        let health = cluster.http(2).get("/_cluster/health")?.ok()?;
+        ensure!(health["status"] == "green", "node-3 says {health}");
+        Ok(())
+    };
+    // The old map's log has later memberships than the new one's will, and other keepers in them.
+    for _ in 0..3 {
+        ensure!(cluster.command(&["drain", "node-2"])?.status.success());
+        ensure!(cluster.command(&["drain", "node-2", "--undo"])?.status.success());
+        ensure!(cluster.command(&["drain", "node-4"])?.status.success());
+        ensure!(cluster.command(&["drain", "node-4", "--undo"])?.status.success());
     }
-    let backup = back_up(&cluster, "node-3")?;
-    for node in cluster.nodes() {
-        cluster.kill(&node.name).and_then(|()| cluster.wipe(&node.name))?;
-    }
-    cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
-    wait_for("a rebuild", || sql.run("SELECT snapdex.rebuild_index('shop')"))?;
     cluster.wait_for_green()?;
+    let backup = back_up(&cluster, "node-3")?;
+    remove_first_of_four(&cluster)?;
+    empty_the_rest(&cluster)?;
+    wait_for("a rebuild", || sql.run("SELECT snapdex.rebuild_index('shop')"))?;
+    wait_for("green health", is_green)?;
 
     restore(&cluster, "node-3", backup)?;
-    sql.run("SELECT snapdex.rebuild_index('shop')")?;
-    cluster.wait_for_green()?;
+    wait_for("green health", is_green)?;
     assert_eq!(total(&cluster.http(2).search("shop", "{}")?), ROWS);
     Ok(())
 }
@@ -131,6 +134,18 @@ fn a_disk_from_before_every_node_was_emptied_catches_up() -> Result<()> {
 fn emptied_nodes_do_not_wait_for_one_that_was_removed() -> Result<()> {
     let cluster = Cluster::options().nodes(4).stores(1).start()?;
     let mut sql = shop::create(&cluster, 2)?;
+    remove_first_of_four(&cluster)?;
+
+    // The second time, the store has only the map that was made the first time.
+    for _ in 0..2 {
+        empty_the_rest(&cluster)?;
+        wait_for("a rebuild", || sql.run("SELECT snapdex.rebuild_index('shop')"))?;
+        assert_eq!(total(&cluster.http(1).search("shop", "{}")?), ROWS);
+    }
+    Ok(())
+}
+
+fn remove_first_of_four(cluster: &Cluster) -> Result<()> {
     ensure!(cluster.command(&["drain", "node-1"])?.status.success());
     cluster.kill("node-1")?;
     ensure!(cluster.command(&["remove", "node-1"])?.status.success());
@@ -138,17 +153,13 @@ fn emptied_nodes_do_not_wait_for_one_that_was_removed() -> Result<()> {
     wait_for("the store to hear of it", || {
         ensure!(known_map().roster.len() == 3);
         Ok(())
-    })?;
+    })
+}
 
-    // The second time, the store has only the map that was made the first time.
+fn empty_the_rest(cluster: &Cluster) -> Result<()> {
     let rest = ["node-2", "node-3", "node-4"];
-    for _ in 0..2 {
-        rest.iter().try_for_each(|name| cluster.kill(name).and_then(|()| cluster.wipe(name)))?;
-        rest.iter().try_for_each(|name| cluster.restart(name))?;
-        wait_for("a rebuild", || sql.run("SELECT snapdex.rebuild_index('shop')"))?;
-        assert_eq!(total(&cluster.http(1).search("shop", "{}")?), ROWS);
-    }
-    Ok(())
+    rest.iter().try_for_each(|name| cluster.kill(name).and_then(|()| cluster.wipe(name)))?;
+    rest.iter().try_for_each(|name| cluster.restart(name))
 }
 
 /// Copies a process's folder between two of its runs.
