@@ -3,6 +3,7 @@
 The target is 25,000 transactions a second over 60 shards × 3 on one machine, with commit p99 ≤ 25 ms for a minute.
 [The baseline](baseline.md) held about 4,300. **The target is not met.** At 10 M rows, 25,000 a second now stay within the limit
 for the first 10 to 20 s of a run. Then the nodes fill up with merges and dearer searches, and p99 passes it.
+A later search for the peak, at 9e414c1, held **11,651 commits a second** for the minute, with p99 at 20.2 ms.
 
 Unless it says otherwise, each figure is from a single run at a fixed rate, with 500 searches a second, on a 32-core virtual
 machine that ran nothing else. Searches were being made cheaper meanwhile, so the rows differ in more than this page's changes.

@@ -75,3 +75,9 @@ whole workspace, and nothing would say so. Debug assertions belong to the profil
 3,000 seeds took 514 s at low priority on 26 cores that were shared and busy; a seed costs about 1 s of CPU, twice
 what was hoped for. They had 75,971 faults, 189,711 commits and 432,766 judged searches. No answer was wrong. One
 cluster never took commits again, which was a fourth bug, between a move and the rejoin rule.
+
+## What it missed
+
+Twenty thousand seeds passed on code in which the checker of real processes then found
+[two failures to recover](bugs-found.md). One needs every node's folder to be lost, which no seed here does. The other needs
+a log that is cut short under a running process, and then read from its files.
