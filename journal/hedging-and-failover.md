@@ -57,3 +57,18 @@ that were checked by scan was wrong.
 A third of the searches go to the victim itself, and only their client can rescue those. The 300 ms are
 the time that the driver's balancer takes to give up on a node. The 500 failed writes are its whole pool
 of sessions, which were waiting at the old leader.
+
+## At full size
+
+Two runs of `bench/run failover` as it stands, with 10 M rows and faults of 10 s, at commit e690601, on two machines of
+32 cores. Both met every limit. No search failed, and none of the 273 answers that were checked was wrong. In the first,
+the faults came at 13,079 searches a second.
+
+| fault | search p99, ms | commit pause, ms | back to green, s |
+|---|---|---|---|
+| node killed | 28; 32 | 1,074; 1,045 | 0.7; 1.0 |
+| node paused | 78; 34 | 1,115; 1,112 | 0.4; 0.3 |
+| node cut off | 126; 61 | 1,208; 1,136 | 0.4; 0.3 |
+| leading store killed | 1,047; 1,019 | 1,091; 1,090 | 3.1; 5.9 |
+| leading store paused | 919; 827 | 1,004; 992 | 0.2; 0.1 |
+| leading store cut off | 1,040; 1,075 | 1,141; 1,256 | 0.1; 0.1 |
