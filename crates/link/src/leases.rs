@@ -12,8 +12,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use snapdex_mvcc::Position;
+use snapdex_protocol::status::OpenSnapshot;
 use snapdex_protocol::to_database::{LEASE, Lease};
-use snapdex_protocol::{Member, MemberId};
+use snapdex_protocol::{Member, MemberId, Network};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One incarnation's record of the leases, and of when each was renewed.
 pub struct Leases(Mutex<HashMap<MemberId, (Lease, Instant)>>);
@@ -31,6 +34,22 @@ impl Leases {
         let mut leases = self.0.lock();
         leases.retain(|_, (_, renewed)| now.duration_since(*renewed) < LEASE);
         leases.insert(lease.node, (lease, now));
+    }
+
+    /// Gives the nodes the length of a lease to let go of what is before `position`.
+    pub async fn reach(&self, position: Position) {
+        let give_up = Instant::now() + LEASE;
+        let is_held = |now| self.oldest(now).is_some_and(|lease| lease.oldest < position);
+        while Instant::now() < give_up && is_held(Instant::now()) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// The oldest fresh search that is known to be running, as an operator sees it.
+    pub fn oldest_search(&self, network: &Network) -> Option<OpenSnapshot> {
+        let Lease { node, oldest, searching_for } = self.oldest(Instant::now())?;
+        let holder = format!("a fresh search on {}", network.name_of(node));
+        Some(OpenSnapshot { position: oldest, holder, age_seconds: searching_for?.as_secs() })
     }
 
     /// The lease that reaches furthest back, of those that have not run out.

@@ -23,6 +23,7 @@
 
 mod convoy;
 mod database;
+mod deadlines;
 mod feed;
 mod gathering;
 mod index;
@@ -31,13 +32,16 @@ mod link;
 mod nodes;
 mod retention;
 mod stream;
+mod token;
 mod transaction;
 
 pub use database::{Database, routes};
+pub use deadlines::Deadlines;
 pub use feed::{Feed, FeedImage, Trim};
 pub use gathering::{Gathering, Presence};
 pub use index::{Index, MAX_ROW_BYTES};
 pub use leases::Leases;
 pub use link::Link;
 pub use stream::{Due, Queue, Receipt, Verdict, Window};
+pub use token::Token;
 pub use transaction::Transaction;

@@ -19,7 +19,6 @@ mod replica;
 mod room;
 mod sessions;
 mod store;
-mod token;
 
 use std::path::PathBuf;
 use std::sync::Arc;

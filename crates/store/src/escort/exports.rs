@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use snapdex_link::Token;
 use snapdex_rows::{Command, Position, Result};
 use snapdex_schema::ErrorKind;
 
 use crate::leader::{Export, Leader};
-use crate::token::Token;
 
 const MAX_TOKENS: usize = 100_000;
 

@@ -15,7 +15,7 @@ use snapdex_link::Leases;
 use snapdex_mvcc::{Horizon, Position, Snapshot};
 use snapdex_protocol::Network;
 use snapdex_protocol::status::{CleanupStatus, OpenSnapshot};
-use snapdex_protocol::to_database::{LEASE, Lease, Terms};
+use snapdex_protocol::to_database::{Lease, Terms};
 use snapdex_rows::{self as rows, Kept};
 use tokio::time::sleep;
 
@@ -23,7 +23,6 @@ use super::queue::{Deposed, Queue};
 use crate::replica::{CleanupState, Operation, State};
 
 const INTERVAL: Duration = Duration::from_secs(1);
-const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What the leader knows of the horizon, beyond the log.
 pub struct Holders {
@@ -65,11 +64,8 @@ impl Horizons<'_> {
     /// Gives the leases time to catch up with the present, and returns a position by which the feed
     /// has the horizon that results.
     pub async fn settle(&self) -> Result<Position, Deposed> {
-        let (target, give_up) = (self.state.cleanup().last_change, Instant::now() + LEASE);
-        let is_held = |now| self.holders.leases.oldest(now).is_some_and(|l| l.oldest < target);
-        while Instant::now() < give_up && is_held(Instant::now()) {
-            sleep(LEASE_POLL_INTERVAL).await;
-        }
+        let last_change = self.state.cleanup().last_change;
+        self.holders.leases.reach(last_change).await;
         self.advance().await?;
         Ok(self.state.feed.head())
     }
@@ -94,17 +90,14 @@ impl Horizons<'_> {
             self.queue.push(Operation::Horizon(horizon.into())).await?;
         }
         *self.holders.oldest.lock() =
-            self.oldest_holder(lease).filter(|holder| holder.position < last.last_change);
+            self.oldest_holder().filter(|holder| holder.position < last.last_change);
         Ok(())
     }
 
-    fn oldest_holder(&self, lease: Option<Lease>) -> Option<OpenSnapshot> {
+    fn oldest_holder(&self) -> Option<OpenSnapshot> {
         let open = self.state.database().open_snapshots();
         let snapshot = open.into_iter().min_by_key(|snapshot| (snapshot.position, snapshot.since));
-        let search = lease.and_then(|Lease { node, oldest, searching_for }| {
-            let holder = format!("a fresh search on {}", self.holders.network.name_of(node));
-            Some(OpenSnapshot { position: oldest, holder, age_seconds: searching_for?.as_secs() })
-        });
+        let search = self.holders.leases.oldest_search(&self.holders.network);
         snapshot.map(describe).into_iter().chain(search).min_by_key(|holder| holder.position)
     }
 }

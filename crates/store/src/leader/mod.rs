@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::Link;
+use snapdex_link::{Deadlines, Link, Token};
 use snapdex_mvcc::{self as mvcc, Generation, Own, Position, Signature, Succession};
 use snapdex_planted::Bug;
 use snapdex_protocol::Network;
@@ -30,12 +30,11 @@ use tokio_util::sync::CancellationToken;
 pub use self::captures::{Capture, Captures, Keeper};
 pub use self::horizons::describe;
 use self::horizons::{Holders, Horizons};
-use self::pins::{Deadlines, Pins};
+use self::pins::Pins;
 pub use self::queue::Deposed;
 use self::queue::Queue;
 use crate::descriptor::{Descriptor, Projection, catalogue_entry};
 use crate::replica::{Operation, Replica};
-use crate::token::Token;
 
 /// The leading store, for one incarnation.
 pub struct Leader {
@@ -88,7 +87,7 @@ impl Leader {
             queue: Queue::new(),
             captures: Captures::default(),
             exports: Mutex::default(),
-            deadlines: Deadlines::restart(&replica.state),
+            deadlines: pins::restart_clocks(&replica.state),
             replica,
             term,
             signature,

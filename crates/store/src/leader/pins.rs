@@ -4,25 +4,18 @@
 //! clock, and a new leader starts every clock afresh: a pin may last too long, but never too short.
 //! Nobody is told that a pin has ended until the log says so, or a new leader could revive it.
 
-use std::collections::{BTreeSet, HashMap};
-use std::time::{Duration, Instant, SystemTime};
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
 
-use parking_lot::Mutex;
+use snapdex_link::{Deadlines, Token};
 use snapdex_mvcc::Position;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::Refusal;
-use snapdex_schema::ErrorKind;
 
 use super::queue::{Deposed, Queue};
 use crate::replica::{Operation, Pin, State};
-use crate::token::Token;
 
-const MAX_PINS: usize = 10_000;
-const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-
-/// When each open pin expires. One that is in the state, and not here, is on its way out.
-pub struct Deadlines(Mutex<HashMap<Token, Instant>>);
 
 /// The pins, as the leader changes them.
 pub struct Pins<'a> {
@@ -31,54 +24,33 @@ pub struct Pins<'a> {
     pub queue: &'a Queue,
 }
 
-impl Deadlines {
-    pub fn restart(state: &State) -> Deadlines {
-        let (pins, now) = (state.pins.lock(), Instant::now());
-        let deadlines = pins.iter().map(|(token, pin)| (*token, now + pin.details.keep_alive));
-        Deadlines(Mutex::new(deadlines.collect()))
-    }
-
-    /// Holds a place for a pin while it is being logged.
-    fn reserve(&self, token: Token) -> Result<(), Refusal> {
-        let mut deadlines = self.0.lock();
-        if deadlines.len() >= MAX_PINS {
-            let reason = format!("{MAX_PINS} snapshots are pinned already; release some");
-            return Err(ErrorKind::Overloaded.because(reason).into());
-        }
-        deadlines.insert(token, Instant::now() + MAX_KEEP_ALIVE);
-        Ok(())
-    }
-
-    /// Says whether the pin is open and, if so, keeps it for at least `keep_alive` longer.
-    fn extend(&self, token: Token, keep_alive: Duration) -> bool {
-        let (mut deadlines, now) = (self.0.lock(), Instant::now());
-        let open = deadlines.get_mut(&token).filter(|deadline| **deadline > now);
-        open.map(|deadline| *deadline = (*deadline).max(now + keep_alive)).is_some()
-    }
-
-    fn take_expired(&self) -> Vec<Token> {
-        let (mut deadlines, now) = (self.0.lock(), Instant::now());
-        deadlines.extract_if(|_, deadline| *deadline <= now).map(|(token, _)| token).collect()
-    }
+/// Starts every logged pin's clock afresh. From then on, a pin that is in the state and has no
+/// deadline is on its way out.
+pub fn restart_clocks(state: &State) -> Deadlines {
+    let deadlines = Deadlines::default();
+    state
+        .pins
+        .lock()
+        .iter()
+        .for_each(|(token, pin)| deadlines.start(*token, pin.details.keep_alive));
+    deadlines
 }
 
 impl Pins<'_> {
     /// Pins the present.
     pub async fn pin(&self, index: &str, keep_alive: Duration) -> Result<Token, Refusal> {
-        check(keep_alive)?;
-        let token = Token::random()?;
-        self.deadlines.reserve(token)?;
+        let token = self.deadlines.reserve(keep_alive)?;
         let (index, created) = (index.into(), SystemTime::now());
         self.queue.push(Operation::Pin { token, index, keep_alive, created }).await?;
-        self.deadlines.0.lock().insert(token, Instant::now() + keep_alive);
+        self.deadlines.start(token, keep_alive);
         Ok(token)
     }
 
     /// The pin, if it is open. It is then kept for at least `keep_alive` longer.
     pub async fn find(&self, token: Token, keep_alive: Duration) -> Result<Pin, Refusal> {
-        check(keep_alive)?;
+        let is_open = self.deadlines.extend(token, keep_alive)?;
         let pin = self.state.pins.lock().get(&token).cloned().ok_or_else(Token::refusal)?;
-        if !self.deadlines.extend(token, keep_alive) {
+        if !is_open {
             self.queue.push(Operation::Unpin(vec![token])).await?;
             return Err(Token::refusal().into());
         }
@@ -93,7 +65,7 @@ impl Pins<'_> {
         let is_logged = |token: &Token| self.state.pins.lock().contains_key(token);
         let logged: BTreeSet<_> =
             tokens.iter().filter_map(|text| Token::parse(text)).filter(is_logged).collect();
-        self.deadlines.0.lock().retain(|token, _| !logged.contains(token));
+        logged.iter().for_each(|token| self.deadlines.release(*token));
         Ok(self.queue.push(Operation::Unpin(logged.into_iter().collect())).await?)
     }
 
@@ -107,14 +79,13 @@ impl Pins<'_> {
 
     /// The open pins, oldest first.
     pub fn list(&self) -> Vec<PinStatus> {
-        let (deadlines, now) = (self.deadlines.0.lock().clone(), Instant::now());
         let describe = |(token, Pin { snapshot, details }): (&Token, &Pin)| {
             Some(PinStatus {
                 id: details.id,
                 index: details.index.clone(),
                 position: Position(snapshot.position().0),
                 age_seconds: details.age().as_secs(),
-                expires_in_seconds: deadlines.get(token)?.checked_duration_since(now)?.as_secs(),
+                expires_in_seconds: self.deadlines.remaining(*token)?.as_secs(),
             })
         };
         let mut pins: Vec<_> = self.state.pins.lock().iter().filter_map(describe).collect();
@@ -132,11 +103,4 @@ impl Pins<'_> {
             }
         }
     }
-}
-
-fn check(keep_alive: Duration) -> Result<(), Refusal> {
-    if keep_alive > MAX_KEEP_ALIVE {
-        return Err(ErrorKind::Invalid.because("[keep_alive] may be at most 24h").into());
-    }
-    Ok(())
 }

@@ -12,14 +12,12 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use snapdex_link::{Feed, FeedImage, Trim};
+use snapdex_link::{Feed, FeedImage, Token, Trim};
 use snapdex_mvcc::{
     Commit, Event, FeedRecord, Horizon, Incarnation, Position, Signature, Succession,
 };
 use snapdex_rows::{self as rows, Census, Checkpoint, Database, Record, Snapshot};
 use tokio::sync::watch;
-
-use crate::token::Token;
 
 /// One change to the replicated state. Writers are named by their ids within the incarnation.
 #[derive(Serialize, Deserialize)]

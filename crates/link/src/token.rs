@@ -10,6 +10,7 @@ use snapdex_schema::{Error, ErrorKind, Result};
 pub struct Token(u128);
 
 impl Token {
+    /// A new one.
     pub fn random() -> Result<Token> {
         let mut bytes = [0; 16];
         getrandom::fill(&mut bytes).map_err(|error| {
