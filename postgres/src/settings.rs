@@ -1,0 +1,78 @@
+//! The `snapdex.*` settings.
+
+use std::ffi::CString;
+use std::time::Duration;
+
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting};
+use snapdex_protocol::{Cluster, Member};
+
+type Text = GucSetting<Option<CString>>;
+
+static DATABASE: Text = Text::new(Some(c"postgres"));
+static CLUSTER: Text = Text::new(Some(c"snapdex"));
+static NODES: Text = Text::new(None);
+static STORE: Text = Text::new(None);
+static LISTEN: Text = Text::new(None);
+static TIMEOUT_MS: GucSetting<i32> = GucSetting::<i32>::new(15_000);
+
+/// Tells PostgreSQL of them. It must be starting.
+pub fn define() {
+    for (name, about, setting) in [
+        (c"snapdex.database", c"The one database whose tables can be indexed.", &DATABASE),
+        (c"snapdex.cluster", c"The search cluster's name.", &CLUSTER),
+        (c"snapdex.nodes", c"Some of its nodes, as NAME=HOST:PORT with commas between.", &NODES),
+        (c"snapdex.store", c"This server, as the nodes know it: NAME=HOST:PORT.", &STORE),
+        (c"snapdex.listen", c"Where to listen for the nodes, if not at that address.", &LISTEN),
+    ] {
+        let (context, flags) = (GucContext::Postmaster, GucFlags::default());
+        GucRegistry::define_string_guc(name, about, c"", setting, context, flags);
+    }
+    GucRegistry::define_int_guc(
+        c"snapdex.timeout",
+        c"The longest that a statement or a commit waits for one answer from the cluster.",
+        c"",
+        &TIMEOUT_MS,
+        1,
+        i32::MAX,
+        GucContext::Userset,
+        GucFlags::UNIT_MS,
+    );
+}
+
+pub fn database() -> String {
+    text(&DATABASE).unwrap_or_default()
+}
+
+pub fn listen() -> Option<String> {
+    text(&LISTEN)
+}
+
+pub fn timeout() -> Duration {
+    Duration::from_millis(TIMEOUT_MS.get().unsigned_abs().into())
+}
+
+/// The cluster, whose one store is this server; or what is wrong with the settings.
+pub fn cluster() -> Result<Cluster, String> {
+    let cluster = Cluster {
+        name: text(&CLUSTER).unwrap_or_default(),
+        nodes: members("snapdex.nodes", &NODES)?,
+        stores: members("snapdex.store", &STORE)?,
+    };
+    if cluster.stores.len() > 1 {
+        return Err("snapdex.store must name this server alone".into());
+    }
+    cluster.check().map(|()| cluster)
+}
+
+fn members(name: &str, setting: &Text) -> Result<Vec<Member>, String> {
+    let member = |text: &str| {
+        let (name, address) = text.trim().split_once('=')?;
+        Some(Member { name: name.into(), address: address.into() })
+    };
+    let members = text(setting).and_then(|list| list.split(',').map(member).collect());
+    members.ok_or_else(|| format!("set {name} to NAME=HOST:PORT in postgresql.conf, and restart"))
+}
+
+fn text(setting: &Text) -> Option<String> {
+    Some(setting.get()?.to_string_lossy().into_owned()).filter(|text| !text.is_empty())
+}
