@@ -34,16 +34,17 @@ impl Cores {
         let spare = all.len().saturating_sub((all.len() / 4).max(2));
         let each = (spare.min(MAX_CORES_OF_NODES) / nodes).min(CORES_A_NODE);
         if each == 0 {
-            return Cores {
-                nodes: vec![all.into(); nodes],
-                stores: all.into(),
-                driver: all.into(),
-            };
+            return Cores::in_common(all, nodes);
         }
         let (rest, of_nodes) = all.split_at(all.len() - each * nodes);
         let (driver, stores) = rest.split_at((rest.len() * DRIVER_PERCENT / 100).max(1));
         let nodes = of_nodes.chunks(each).map(Vec::from).collect();
         Cores { nodes, stores: stores.into(), driver: driver.into() }
+    }
+
+    /// Lets every process run on any core.
+    pub fn in_common(all: &[usize], nodes: usize) -> Cores {
+        Cores { nodes: vec![all.into(); nodes], stores: all.into(), driver: all.into() }
     }
 
     /// How many cores the nodes have among them.
@@ -63,7 +64,7 @@ impl fmt::Display for Cores {
         if self.are_separate() {
             write!(f, "cores: nodes {nodes:?}, stores {stores:?}, driver {driver:?}")
         } else {
-            write!(f, "cores: too few to share out, so everything runs on {driver:?}")
+            write!(f, "cores: not shared out, so everything runs on {driver:?}")
         }
     }
 }

@@ -84,12 +84,13 @@ fn run_script(
     report: &mut Report,
 ) -> Result<()> {
     let script = options.scenario.script()?;
-    let (system, cores) = start(options, script.shape(options.rows), report)?;
+    let (system, cores) = start(options, script.shape(options), report)?;
     let (system, catalogue) = (wrap(system), Catalogue::new(seed, options.rows));
     drive(&cores.driver.clone(), || system.logs(), async {
         if !load(options, &*system, &Table::listings(&catalogue), report).await? {
             return Ok(());
         }
+        report.add(script.at_rest(&*system, options.hold()).await?);
         let traffic = Traffic::start(system.clone(), catalogue, seed, options.hold()).await?;
         let (hold, fixed_rate, parts) = (options.hold(), options.rate, options.parts.clone());
         play(script, Run { traffic, cores, hold, fixed_rate, parts }, report).await
@@ -99,7 +100,11 @@ fn run_script(
 /// Shares the cores out, and starts the system that the options name.
 fn start(options: &Options, shape: Shape, report: &mut Report) -> Result<(Arc<dyn System>, Cores)> {
     let shape = Shape { shards: options.shards.unwrap_or(shape.shards), ..shape };
-    let cores = Cores::share_out(&cores::allowed()?, shape.nodes);
+    let cores = match options.scenario {
+        Scenario::Wide => Cores::in_common(&cores::allowed()?, shape.nodes),
+        _ => Cores::share_out(&cores::allowed()?, shape.nodes),
+    };
+    let began = Instant::now();
     println!("{shape}\n{cores}");
     report.add(json!({
         "fixed_rate": options.rate,
@@ -112,10 +117,14 @@ fn start(options: &Options, shape: Shape, report: &mut Report) -> Result<(Arc<dy
         SystemName::Snapdex if matches!(options.scenario, Scenario::Failover) => {
             Arc::new(Fallible::start(options, shape, &cores)?)
         }
+        SystemName::Snapdex if matches!(options.scenario, Scenario::Wide) => {
+            Arc::new(Fallible::start_small(options, shape, &cores)?)
+        }
         SystemName::Snapdex => Arc::new(Snapdex::start(options, shape, &cores)?),
         SystemName::Opensearch => Arc::new(OpenSearch::start(options, shape, &cores)?),
         SystemName::Postgres => Arc::new(Postgres::start(options, &cores)?),
     };
+    report.add(json!({"start_seconds": began.elapsed().as_secs_f64()}));
     Ok((system, cores))
 }
 

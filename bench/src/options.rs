@@ -19,9 +19,9 @@ pub struct Options {
     /// What to measure
     #[arg(long, default_value = "snapdex")]
     pub(crate) system: SystemName,
-    /// How many listings to load. For dead it is 33000000 unless given, for text 2000000, and for report 200000
+    /// How many listings to load. For dead it is 33000000 unless given, for text and wide 2000000, and for report 200000
     #[arg(long, value_name = "N", default_value_t = 10_000_000)]
-    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000"), ("scenario", "text", "2000000")])]
+    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000"), ("scenario", "wide", "2000000"), ("scenario", "text", "2000000")])]
     #[arg(value_parser = value_parser!(u64).range(20_000..=1 << 40))]
     pub(crate) rows: u64,
     /// Turn off whatever the system keeps of earlier results
@@ -58,6 +58,9 @@ pub struct Options {
     /// Shards in the index [default: as the scenario says]
     #[arg(long, value_name = "N")]
     pub(crate) shards: Option<u16>,
+    /// Nodes in the cluster, for wide
+    #[arg(long, value_name = "N", default_value_t = 40, value_parser = value_parser!(u16).range(4..=200))]
+    pub(crate) nodes: u16,
     /// Where to put the system's folder, which is deleted afterwards
     #[arg(long, value_name = "PATH", env = "SNAPDEX_BENCH_DIR")]
     #[arg(default_value_os_t = std::env::temp_dir())]

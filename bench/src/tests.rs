@@ -56,6 +56,15 @@ fn no_search_fails_when_a_process_does() {
 }
 
 #[test]
+fn wide_runs() {
+    let report = run(&options("wide --nodes 7 --rate 100")).unwrap();
+    let figures = last_line(&report);
+    assert!(report.exit_code() == 0 && figures["checked"].as_u64() > Some(0), "{report}");
+    assert_eq!(figures["failed_searches"], 0, "{report}");
+    assert!(figures["searches"]["shares_asked"].as_f64() > Some(2.0), "{report}");
+}
+
+#[test]
 fn dead_runs() {
     let report = run(&options("dead")).unwrap();
     let figures = last_line(&report);

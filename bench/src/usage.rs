@@ -44,6 +44,18 @@ pub fn resident_bytes(pid: u32) -> Result<[u64; 2]> {
     Ok([size_bytes(pid, "VmRSS:")?, size_bytes(pid, "RssAnon:")?])
 }
 
+/// How many threads a process has.
+pub fn threads(pid: u32) -> Result<usize> {
+    Ok(fs::read_dir(format!("/proc/{pid}/task"))?.count())
+}
+
+/// How many sockets a process has open.
+pub fn sockets(pid: u32) -> Result<usize> {
+    let files = fs::read_dir(format!("/proc/{pid}/fd"))?.flatten();
+    let targets = files.filter_map(|file| fs::read_link(file.path()).ok());
+    Ok(targets.filter(|target| target.to_string_lossy().starts_with("socket:")).count())
+}
+
 fn size_bytes(pid: u32, label: &str) -> Result<u64> {
     let status = read(pid, "status")?;
     let size = status.lines().find_map(|line| line.strip_prefix(label)?.strip_suffix("kB"));

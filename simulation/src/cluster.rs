@@ -104,7 +104,16 @@ impl Server {
             }
             Role::Node => {
                 let (http, zone) = (clients, None);
-                Program::Node(snapdex_node::Config { cluster, join, name, zone, dir, http, listen })
+                Program::Node(snapdex_node::Config {
+                    cluster,
+                    join,
+                    name,
+                    zone,
+                    dir,
+                    http,
+                    listen,
+                    cores: CORES,
+                })
             }
         };
         let backups = vec![Image::empty()];

@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 use super::slice::{Slice, WRITES_PER_SECOND, find_peak};
 use super::{Run, Script};
+use crate::options::Options;
 use crate::report::Report;
 use crate::system::{Fallible, Fault, Shape};
 use crate::traffic::{Goal, Rates};
@@ -28,21 +29,22 @@ const LEAD_IN: Duration = Duration::from_millis(200);
 const LEAST_OUTAGE: Duration = Duration::from_secs(3);
 const COMMIT_PAUSE_LIMIT_MILLIS: f64 = 2_000.0;
 
-const VICTIMS: [(Role, &str, f64); 2] =
+pub(super) const VICTIMS: [(Role, &str, f64); 2] =
     [(Role::Node, "node", 500.0), (Role::Store, "store_leader", 2_000.0)];
-const FAULTS: [(Fault, &str); 3] =
+pub(super) const FAULTS: [(Fault, &str); 3] =
     [(Fault::Killed, "killed"), (Fault::Paused, "paused"), (Fault::CutOff, "cut_off")];
 
 pub struct Failover;
 
 #[async_trait(?Send)]
 impl Script for Failover {
-    fn shape(&self, rows: u64) -> Shape {
-        Slice.shape(rows)
+    fn shape(&self, options: &Options) -> Shape {
+        Slice.shape(options)
     }
 
     async fn play(&self, run: &Run, report: &mut Report) -> Result<()> {
         let system = run.traffic.system().fallible().context("failover runs only on Snapdex")?;
+        system.watch_nodes();
         run.wait_until_idle().await?;
         let searches = match run.fixed_rate {
             Some(rate) => rate.into(),
@@ -76,7 +78,7 @@ impl Script for Failover {
     }
 }
 
-async fn ride_out(
+pub(super) async fn ride_out(
     run: &Run,
     system: &Fallible,
     rates: Rates,

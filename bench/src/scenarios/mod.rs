@@ -4,6 +4,7 @@
 
 mod failover;
 mod slice;
+mod wide;
 mod writes;
 
 use std::fmt;
@@ -16,6 +17,7 @@ use serde_json::{Value, json};
 
 pub use self::slice::Part;
 use crate::cores::Cores;
+use crate::options::Options;
 use crate::peak::{self, Attempt};
 use crate::report::Report;
 use crate::system::{Counters, Shape, System};
@@ -46,6 +48,8 @@ pub enum Scenario {
     Text,
     /// Slice at 60% of its peak, while a node and then the leading store is killed, paused, cut off
     Failover,
+    /// Many small nodes on one machine: what each costs when idle, under load, and when one fails
+    Wide,
     /// Not yet
     Full,
 }
@@ -53,8 +57,13 @@ pub enum Scenario {
 /// What a scenario does.
 #[async_trait(?Send)]
 pub trait Script {
-    /// The set-up for a catalogue of `rows` listings.
-    fn shape(&self, rows: u64) -> Shape;
+    /// The set-up that it needs.
+    fn shape(&self, options: &Options) -> Shape;
+
+    /// Figures of the loaded system, from before there is any traffic.
+    async fn at_rest(&self, _: &dyn System, _hold: Duration) -> Result<Value> {
+        Ok(json!({}))
+    }
 
     /// Runs against a loaded system, and adds its figures to the report.
     async fn play(&self, run: &Run, report: &mut Report) -> Result<()>;
@@ -84,6 +93,7 @@ impl Scenario {
             Scenario::Slice => Ok(&slice::Slice),
             Scenario::Failover => Ok(&failover::Failover),
             Scenario::Writes => Ok(&writes::Writes),
+            Scenario::Wide => Ok(&wide::Wide),
             Scenario::Dead | Scenario::Report => bail!("{self} runs only with --system snapdex"),
             other => bail!("the driver cannot run {other} yet"),
         }

@@ -16,6 +16,7 @@ use clap::ValueEnum;
 use serde_json::{Value, json};
 
 use super::{Run, Script, held_rate};
+use crate::options::Options;
 use crate::report::Report;
 use crate::series::{Series, millis};
 use crate::system::Shape;
@@ -55,7 +56,7 @@ pub struct Slice;
 
 #[async_trait(?Send)]
 impl Script for Slice {
-    fn shape(&self, rows: u64) -> Shape {
+    fn shape(&self, &Options { rows, .. }: &Options) -> Shape {
         Shape { nodes: 3, stores: 3, shards: rows.div_ceil(ROWS_A_SHARD) as u16, copies: 3 }
     }
 

@@ -5,6 +5,7 @@ use async_trait::async_trait;
 use serde_json::{Map, Value, json};
 
 use super::{Run, Script, held_rate};
+use crate::options::Options;
 use crate::report::Report;
 use crate::series::{Series, millis};
 use crate::system::Shape;
@@ -23,7 +24,7 @@ pub struct Writes;
 
 #[async_trait(?Send)]
 impl Script for Writes {
-    fn shape(&self, _rows: u64) -> Shape {
+    fn shape(&self, _: &Options) -> Shape {
         Shape { nodes: 6, stores: 3, shards: 60, copies: 3 }
     }
 

@@ -22,6 +22,7 @@ use super::http::Http;
 use super::table::connect;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const NODES_AN_INTERVAL: usize = 10;
 const PROBE_PATIENCE: Duration = Duration::from_millis(200);
 const PROBE: &str = r#"{"query": {"match_none": {}}}"#;
 
@@ -49,10 +50,16 @@ impl Balancer {
         })
     }
 
-    /// Starts the probes, which go on for as long as the runtime does.
-    pub fn start_probing(self: &Arc<Self>, index: &str) {
+    /// Looks for the leading store, for as long as the runtime lasts.
+    pub fn watch_stores(self: &Arc<Self>) {
+        let this = self.clone();
+        tokio::spawn(async move { this.probe_stores().await });
+    }
+
+    /// Likewise, takes nodes out and puts them back.
+    pub fn watch_nodes(self: &Arc<Self>, index: &str) {
         let (this, path) = (self.clone(), format!("/{index}/_count"));
-        tokio::spawn(async move { tokio::join!(this.probe_nodes(&path), this.probe_stores()) });
+        tokio::spawn(async move { this.probe_nodes(&path).await });
     }
 
     async fn probe_nodes(&self, path: &str) {
@@ -69,7 +76,8 @@ impl Balancer {
                 let now: Vec<bool> = times.iter().map(Option::is_some).collect();
                 self.is_in.send_if_modified(|is_in| std::mem::replace(is_in, now.clone()) != now);
             }
-            sleep(PROBE_INTERVAL).await;
+            // Each probe is a search of the whole cluster.
+            sleep(PROBE_INTERVAL * nodes.div_ceil(NODES_AN_INTERVAL) as u32).await;
         }
     }
 

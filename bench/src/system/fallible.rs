@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result, anyhow, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
+use hyper::Method;
 use serde_json::Value;
 use snapdex_tests::{Cluster, Http, Role};
 use tokio::task::spawn_blocking;
@@ -48,9 +49,18 @@ impl Fallible {
             cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
             cluster.wait_for_green()
         })?;
+        Ok(Fallible::around(snapdex, relays, options, cores))
+    }
+
+    /// Starts small nodes, with no relays between them, so that none can be cut off.
+    pub fn start_small(options: &Options, shape: Shape, cores: &Cores) -> Result<Fallible> {
+        Ok(Fallible::around(Snapdex::start_small(options, shape)?, Relays::new()?, options, cores))
+    }
+
+    fn around(snapdex: Snapdex, relays: Relays, options: &Options, cores: &Cores) -> Fallible {
         let [nodes, stores] = [snapdex.cluster.nodes(), snapdex.cluster.stores()]
             .map(|processes| processes.iter().map(|each| each.address.clone()).collect::<Vec<_>>());
-        Ok(Fallible {
+        Fallible {
             snapdex,
             index: options.scenario.table_name(),
             balancer: Balancer::new(nodes, &stores),
@@ -58,7 +68,23 @@ impl Fallible {
             cores: cores.clone(),
             is_hurt: AtomicBool::new(false),
             failed_searches: AtomicU64::new(0),
-        })
+        }
+    }
+
+    /// Has the balancer probe the nodes from now on.
+    pub fn watch_nodes(&self) {
+        self.balancer.watch_nodes(self.index);
+    }
+
+    /// The body of a successful response from the first node.
+    pub async fn get(&self, path: &str) -> Result<Bytes> {
+        self.snapdex.http.send_to(0, Method::GET, path, String::new()).await
+    }
+
+    /// The size of the map, as the first node keeps it.
+    pub fn map_bytes(&self) -> Result<u64> {
+        let nodes = self.snapdex.cluster.nodes();
+        Ok(nodes.first().context("there are no nodes")?.dir.join("known-map").metadata()?.len())
     }
 
     /// The process of this role that is missed most: the leading store, or a node that leads shards.
@@ -152,7 +178,7 @@ impl System for Fallible {
     }
 
     async fn open(&self) -> Result<()> {
-        self.balancer.start_probing(self.index);
+        self.balancer.watch_stores();
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
+use hyper::Method;
 use serde_json::{Value, json};
 use snapdex_tests::{Cluster, Process};
 use tempfile::TempDir;
@@ -56,15 +57,26 @@ impl Snapdex {
             cluster.restart(&node.name)?;
             cluster.wait_for_green()?;
         }
+        Ok(Snapdex { _store_dir: store_dir, ..Snapdex::around(cluster, options, shape) })
+    }
+
+    /// Starts a cluster whose nodes each make threads for only a few cores, and may run on any.
+    pub(super) fn start_small(options: &Options, shape: Shape) -> Result<Self> {
+        let cluster = Cluster::options().nodes(shape.nodes).stores(shape.stores);
+        let cluster = cluster.env("SNAPDEX_CORES", "2").under(&options.dir).start()?;
+        Ok(Snapdex::around(cluster, options, shape))
+    }
+
+    fn around(cluster: Cluster, options: &Options, shape: Shape) -> Self {
         let http = Http::new(cluster.nodes().into_iter().map(|node| node.address.clone()));
-        Ok(Snapdex {
+        Snapdex {
             cluster: cluster.into(),
             index: options.scenario.table_name(),
             indexing: Indexing::new(options, shape),
             passes_cache_by: AtomicBool::new(false),
             http,
-            _store_dir: store_dir,
-        })
+            _store_dir: None,
+        }
     }
 
     /// Loads a table with the index in place, which is quicker than building it afterwards.
@@ -110,7 +122,8 @@ impl Snapdex {
     }
 
     async fn wait_for_green(&self) -> Result<()> {
-        self.http.get_from_all("/_cluster/health?wait_for_status=green&timeout=10m").await.map(drop)
+        let path = "/_cluster/health?wait_for_status=green&timeout=10m";
+        self.http.send_to(0, Method::GET, path, String::new()).await.map(drop)
     }
 }
 
@@ -177,6 +190,13 @@ impl System for Snapdex {
             feed_messages: sum("snapdex_feed_batches_total")?,
             feed_seconds: sum("snapdex_feed_seconds_total")?,
             feed_bytes: sum("snapdex_feed_bytes_total")?,
+            peer_messages: sum("snapdex_peer_messages_total")?,
+            peer_bytes: sum("snapdex_peer_bytes_total")?,
+            rounds: sum("snapdex_search_rounds_total")?,
+            shares: sum("snapdex_search_shares_total")?,
+            hedges: sum("snapdex_search_hedges_total")?,
+            cache_hits: sum("snapdex_cache_hits_total")?,
+            cache_misses: sum("snapdex_cache_misses_total")?,
             index_bytes: sum("snapdex_disk_bytes")?,
             live_versions: sum("snapdex_live_versions")?,
             dead_versions: sum("snapdex_dead_versions")?,

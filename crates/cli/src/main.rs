@@ -82,8 +82,10 @@ fn run(command: Command) -> Result<ExitCode> {
     #[cfg(feature = "planted-bugs")]
     plant_bug()?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if matches!(command, Command::Store(_)) {
-        builder.worker_threads(snapdex_store::workers());
+    match &command {
+        Command::Store(_) => _ = builder.worker_threads(snapdex_store::workers()),
+        Command::Node(node) => _ = builder.worker_threads(node.cores()),
+        _ => {}
     }
     let runtime = snapdex_memory::runtime(builder.enable_all())?;
     let done = |()| ExitCode::SUCCESS;

@@ -1,5 +1,6 @@
 //! `snapdex node` and `snapdex store`: one member of a cluster, described by flags or by a file.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -36,6 +37,9 @@ pub struct NodeArguments {
     /// What this node may fail together with, such as a rack. Copies are kept in different zones
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
+    /// How many cores to make threads for [default: all that it may run on]
+    #[arg(long, value_name = "N", env = "SNAPDEX_CORES")]
+    cores: Option<NonZeroUsize>,
     #[command(flatten)]
     member: MemberArguments,
 }
@@ -107,8 +111,15 @@ enum Role {
     Store,
 }
 
+impl NodeArguments {
+    pub fn cores(&self) -> usize {
+        self.cores.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
+}
+
 pub async fn node(arguments: NodeArguments) -> Result<()> {
-    let NodeArguments { http, address, join, zone, mut member } = arguments;
+    let cores = arguments.cores();
+    let NodeArguments { http, address, join, zone, mut member, .. } = arguments;
     let role = if join.is_empty() { Role::Node } else { Role::Joiner };
     if let Role::Joiner = role {
         member.nodes.push(Member { name: member.name.clone(), address: String::new() });
@@ -119,8 +130,8 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
         me.address = address;
     }
     let zone = zone.or(filed_zone);
-    serve(snapdex_node::run(snapdex_node::Config { cluster, join, name, zone, dir, http, listen }))
-        .await
+    let config = snapdex_node::Config { cluster, join, name, zone, dir, http, listen, cores };
+    serve(snapdex_node::run(config)).await
 }
 
 pub async fn store(arguments: StoreArguments) -> Result<()> {

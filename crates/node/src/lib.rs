@@ -59,12 +59,14 @@ pub struct Config {
     pub http: String,
     /// The address to serve peers on, if not the one at which they reach it.
     pub listen: Option<String>,
+    /// How many cores to make threads for.
+    pub cores: usize,
 }
 
 /// Runs a node, on a multi-threaded runtime, until something fails that it cannot work around. It
 /// returns `Ok` when the process should start again, because its disk failed and has recovered.
 pub async fn run(config: Config) -> Result<()> {
-    let Config { mut cluster, join, name, zone, dir, http, listen } = config;
+    let Config { mut cluster, join, name, zone, dir, http, listen, cores } = config;
     let member = cluster.nodes.iter().find(|node| node.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's nodes"))?;
     let site = Site { member: member.clone(), zone };
@@ -76,19 +78,19 @@ pub async fn run(config: Config) -> Result<()> {
     }
     cluster.check().map_err(|problem| anyhow!(problem))?;
     let disk = Disk::new(&folder, &cluster, site.member.id(), &peer_listener)?;
-    disk.supervise(serve(cluster, site, &folder, &disk, peer_listener, http_listener)).await
+    disk.supervise(serve(cluster, site, cores, &folder, &disk, peer_listener, http_listener)).await
 }
 
 async fn serve(
     cluster: Cluster,
     site: Site,
+    cores: usize,
     folder: &Folder,
     disk: &Disk,
     peer_listener: TcpListener,
     http_listener: TcpListener,
 ) -> Result<()> {
     let (me, name) = (site.member.id(), site.member.name.clone());
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let network = Network::new(&cluster);
     let database = Database::new(network.clone());
     let directory = Directory::open(folder.path(), network.clone());

@@ -1,6 +1,6 @@
 //! What a node counts, for `/metrics`.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -9,6 +9,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use snapdex_mvcc::FeedBatch;
+use snapdex_protocol::RECEIVED;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::{CleanupStatus, DiskReport, DiskState, ReplicaReport};
 use snapdex_schema::Result;
@@ -23,6 +24,8 @@ pub struct Metrics {
     pub restarts: Counter,
     pub hedges: Counter,
     pub retries: Counter,
+    pub rounds: Counter,
+    pub shares: Counter,
     feed_batches: Counter,
     feed_records: Counter,
     feed_bytes: Counter,
@@ -50,6 +53,8 @@ impl Metrics {
             restarts: Counter::default(),
             hedges: Counter::default(),
             retries: Counter::default(),
+            rounds: Counter::default(),
+            shares: Counter::default(),
             feed_batches: Counter::default(),
             feed_records: Counter::default(),
             feed_bytes: Counter::default(),
@@ -104,6 +109,8 @@ impl Metrics {
             "Shares that failed, and were given out again",
             retries,
         );
+        registry.register("search_rounds", "Rounds over several shares", self.rounds.clone());
+        registry.register("search_shares", "Shares asked in those rounds", self.shares.clone());
         registry.register("feed_batches", "Batches of the feed", self.feed_batches.clone());
         registry.register("feed_records", "Records in those batches", self.feed_records.clone());
         registry.register("feed_bytes", "Size of those batches", self.feed_bytes.clone());
@@ -137,6 +144,7 @@ impl Metrics {
         register_cleanup(&mut registry, cleanup);
         register_caches(&mut registry, caches);
         register_disk(&mut registry, disk);
+        register_peers(&mut registry);
 
         let mut text = String::new();
         let _ = prometheus_client::encoding::text::encode(&mut text, &registry);
@@ -152,6 +160,12 @@ fn register_caches(registry: &mut Registry, caches: CacheReport) {
     registry.register("cache_bytes", "Size of the counts that are kept", size(caches.count_bytes));
     let glossaries = "Size of the tables that number keywords across segments";
     registry.register("glossary_bytes", glossaries, size(caches.glossary_bytes));
+}
+
+fn register_peers(registry: &mut Registry) {
+    let total = |total: &AtomicU64| ConstCounter::new(total.load(Relaxed));
+    registry.register("peer_messages", "Messages from other members", total(&RECEIVED.frames));
+    registry.register("peer_bytes", "Size of those messages", total(&RECEIVED.bytes));
 }
 
 fn register_cleanup(registry: &mut Registry, cleanup: &CleanupStatus) {

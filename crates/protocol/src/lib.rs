@@ -27,4 +27,6 @@ pub use files::{read_summed, write_atomically, write_summed};
 pub use folder::{Folder, FolderError};
 pub use map_copy::MapCopy;
 pub use membership::Membership;
-pub use transport::{BindError, CallError, Message, Network, Peer, Request, Router, bind};
+pub use transport::{
+    BindError, CallError, Message, Network, Peer, RECEIVED, Received, Request, Router, bind,
+};

@@ -66,6 +66,8 @@ impl Coordinator {
             outlook: Default::default(),
             hedges: metrics.hedges.clone(),
             retries: metrics.retries.clone(),
+            rounds: metrics.rounds.clone(),
+            shares: metrics.shares.clone(),
         };
         let (in_flight, restarts) = (InFlight::default(), metrics.restarts.clone());
         let room_kib = Semaphore::new(ROOM_KIB_PER_CORE * cores);

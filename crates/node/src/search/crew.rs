@@ -33,6 +33,8 @@ pub struct Crew {
     pub outlook: Outlook,
     pub hedges: Counter,
     pub retries: Counter,
+    pub rounds: Counter,
+    pub shares: Counter,
 }
 
 impl Crew {

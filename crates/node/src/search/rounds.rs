@@ -122,6 +122,8 @@ impl Search<'_> {
         let (mut gather, mut round) = self.gather(cover.len());
         let mut is_first = true;
         loop {
+            self.crew.rounds.inc();
+            self.crew.shares.inc_by(cover.len() as u64);
             let asks = cover.iter_mut().map(|Share { node, shards }| {
                 let (shards, round) = (&*shards, &round);
                 self.hedged(node, shards, move |errand: Arc<Errand>| async move {

@@ -6,6 +6,7 @@
 //! ```
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -46,6 +47,24 @@ pub struct Frame {
     pub method: u16,
     pub call: u64,
     pub body: Bytes,
+}
+
+/// What this process has been sent by all its peers.
+pub static RECEIVED: Received = Received { frames: AtomicU64::new(0), bytes: AtomicU64::new(0) };
+
+/// Running totals of frames, beats included.
+pub struct Received {
+    /// How many there were.
+    pub frames: AtomicU64,
+    /// Their size.
+    pub bytes: AtomicU64,
+}
+
+impl Received {
+    fn count(&self, frame: &Frame) {
+        self.frames.fetch_add(1, Relaxed);
+        self.bytes.fetch_add((PREFIX_BYTES + HEADER_BYTES + frame.body.len()) as u64, Relaxed);
+    }
 }
 
 /// Encodes a frame, unless it would be too large.
@@ -149,6 +168,7 @@ async fn read_frames(
                 }
                 missed = 0;
                 while let Some(frame) = decode(&mut buffer)? {
+                    RECEIVED.count(&frame);
                     if frame.kind != Kind::Beat {
                         receive(frame)?;
                     }

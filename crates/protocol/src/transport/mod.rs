@@ -14,6 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use client::{CallError, Network, Peer};
+pub use frame::{RECEIVED, Received};
 pub use server::{BindError, Router, bind};
 
 /// A question with one reply.

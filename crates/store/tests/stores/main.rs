@@ -90,6 +90,7 @@ impl Rig {
         let _node = Process::start(
             dir.path().join("node"),
             snapdex_node::run(snapdex_node::Config {
+                cores: 4,
                 join: Vec::new(),
                 zone: None,
                 cluster: cluster.clone(),

@@ -1,0 +1,180 @@
+//! `wide`: many small nodes on one machine, to show what grows with their number.
+//!
+//! ```text
+//!   idle ─► searches alone ─► writes alone ─► both, while a node and a store fail ─► samples
+//! ```
+//!
+//! The nodes share the machine's cores, so the rates are fixed and low, and it is the costs that are
+//! compared from one `--nodes` to another. There are as many shards to a node as in the target. What
+//! the cluster uses with only the auditors at work is taken off the cost of a search or a commit.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use async_trait::async_trait;
+use serde_json::{Map, Value, json};
+use tokio::time::sleep;
+
+use super::failover::{FAULTS, VICTIMS, ride_out};
+use super::{Run, Script};
+use crate::options::Options;
+use crate::report::Report;
+use crate::series::{Series, millis};
+use crate::system::{Counters, Fallible, Fault, Shape, System};
+use crate::traffic::{Goal, Rates, Step};
+use crate::usage;
+
+const SEARCHES_PER_SECOND: u32 = 200;
+const WRITES_PER_SECOND: f64 = 1_000.0;
+
+pub struct Wide;
+
+/// The cluster's running totals.
+struct Reading {
+    at: Instant,
+    counters: Counters,
+    node_cpu_seconds: f64,
+    store_cpu_seconds: f64,
+}
+
+/// The readings at either end of some time.
+struct Period([Reading; 2]);
+
+#[async_trait(?Send)]
+impl Script for Wide {
+    fn shape(&self, &Options { nodes, .. }: &Options) -> Shape {
+        Shape { nodes: nodes.into(), stores: 3, shards: nodes * 3 / 2, copies: 3 }
+    }
+
+    async fn at_rest(&self, system: &dyn System, hold: Duration) -> Result<Value> {
+        let fallible = system.fallible().context("wide runs only on Snapdex")?;
+        sleep(hold / 6).await;
+        let (idle, ()) = Period::of(system, sleep(hold / 6)).await?;
+        let nodes = system.processes()?.nodes.len() as f64;
+        Ok(json!({"upkeep": upkeep(fallible).await?, "idle": {
+            "cores_busy_at_each_node": idle.rate(|it| it.node_cpu_seconds) / nodes,
+            "messages_per_second_at_each_node": idle.rate(|it| it.counters.peer_messages) / nodes,
+            "bytes_per_second_at_each_node": idle.rate(|it| it.counters.peer_bytes) / nodes,
+            "store_cores_busy": idle.rate(|it| it.store_cpu_seconds),
+        }}))
+    }
+
+    async fn play(&self, run: &Run, report: &mut Report) -> Result<()> {
+        let system = run.traffic.system().fallible().context("wide runs only on Snapdex")?;
+        let searches = run.fixed_rate.unwrap_or(SEARCHES_PER_SECOND).into();
+        let both = Rates { searches, writes: WRITES_PER_SECOND };
+        run.traffic.begin_part("warm_up");
+        run.traffic.step(both, run.hold / 6, Goal::None).await?;
+
+        let (searching, step) = measure(run, "searches", Rates { writes: 0.0, ..both }).await?;
+        let (quiet, ()) = Period::of(system, sleep(run.hold / 6)).await?;
+        report.add(json!({"searches": searching.of_a_search(&step, &quiet)}));
+        let (writing, step) = measure(run, "writes", Rates { searches: 0.0, ..both }).await?;
+        report.add(json!({
+            "writes": writing.costs(&step.commit_millis, &quiet),
+            "feed_messages_per_second_at_each_node": step.used.feed_messages / step.seconds,
+            "each_node": what_each_node_holds(system)?,
+        }));
+        report.add(fail_over(run, system, both).await?);
+        run.sample(both).await
+    }
+}
+
+async fn measure(run: &Run, part: &'static str, rates: Rates) -> Result<(Period, Step)> {
+    run.traffic.begin_part(part);
+    let step = run.traffic.step(rates, run.hold / 3, Goal::None);
+    let (period, step) = Period::of(run.traffic.system(), step).await?;
+    Ok((period, step?))
+}
+
+impl Reading {
+    async fn of(system: &dyn System) -> Result<Reading> {
+        let (counters, processes) = (system.counters().await?, system.processes()?);
+        let cpu =
+            |pids: Vec<u32>| pids.into_iter().map(usage::exact_cpu_seconds).sum::<Result<_>>();
+        let (node_cpu_seconds, store_cpu_seconds) = (cpu(processes.nodes)?, cpu(processes.stores)?);
+        Ok(Reading { at: Instant::now(), counters, node_cpu_seconds, store_cpu_seconds })
+    }
+}
+
+impl Period {
+    async fn of<T>(system: &dyn System, work: impl Future<Output = T>) -> Result<(Period, T)> {
+        let (before, done) = (Reading::of(system).await?, work.await);
+        Ok((Period([before, Reading::of(system).await?]), done))
+    }
+
+    fn seconds(&self) -> f64 {
+        (self.0[1].at - self.0[0].at).as_secs_f64()
+    }
+
+    /// How fast a total rose.
+    fn rate(&self, total: fn(&Reading) -> f64) -> f64 {
+        (total(&self.0[1]) - total(&self.0[0])) / self.seconds()
+    }
+
+    /// How much further it rose than it does when all is `quiet`, for each of some requests.
+    fn each(&self, total: fn(&Reading) -> f64, millis: &Series, quiet: &Period) -> f64 {
+        (self.rate(total) - quiet.rate(total)) * self.seconds() / millis.len() as f64
+    }
+
+    /// What the whole cluster spent on each request.
+    fn costs(&self, millis: &Series, quiet: &Period) -> Value {
+        let each = |total| self.each(total, millis, quiet);
+        json!({
+            "node_cpu_ms": 1000.0 * each(|it| it.node_cpu_seconds),
+            "store_cpu_ms": 1000.0 * each(|it| it.store_cpu_seconds),
+            "messages": each(|it| it.counters.peer_messages),
+            "bytes": each(|it| it.counters.peer_bytes),
+            "p50_ms": millis.percentile(50),
+            "p99_ms": millis.percentile(99),
+        })
+    }
+
+    fn of_a_search(&self, step: &Step, quiet: &Period) -> Value {
+        let each = |total| self.each(total, &step.search_millis, quiet);
+        let mut figures = self.costs(&step.search_millis, quiet);
+        figures["rounds"] = each(|it| it.counters.rounds).into();
+        figures["shares_asked"] = each(|it| it.counters.shares).into();
+        figures["hedges"] = each(|it| it.counters.hedges).into();
+        let hits = self.rate(|it| it.counters.cache_hits);
+        figures["cached_share"] = (hits / (hits + self.rate(|it| it.counters.cache_misses))).into();
+        figures
+    }
+}
+
+fn what_each_node_holds(system: &Fallible) -> Result<Value> {
+    let pids = system.processes()?.nodes;
+    let mean = |figure: fn(u32) -> Result<usize>| {
+        anyhow::Ok(pids.iter().copied().map(figure).sum::<Result<usize>>()? / pids.len())
+    };
+    Ok(json!({
+        "threads": mean(usage::threads)?,
+        "sockets": mean(usage::sockets)?,
+        "heap_mib": mean(|pid| Ok(usage::resident_bytes(pid)?[1] as usize >> 20))?,
+    }))
+}
+
+/// What an operator's questions cost.
+async fn upkeep(system: &Fallible) -> Result<Value> {
+    let mut figures = json!({"map_bytes": system.map_bytes()?});
+    for (name, path) in [("health", "/_cluster/health"), ("status", "/_status")] {
+        let began = Instant::now();
+        let size_bytes = system.get(path).await?.len();
+        figures[name] = json!({"ms": millis(began.elapsed()), "bytes": size_bytes});
+    }
+    Ok(figures)
+}
+
+async fn fail_over(run: &Run, system: &Fallible, rates: Rates) -> Result<Value> {
+    run.traffic.begin_part("faults");
+    system.watch_nodes();
+    let mut faults = Map::new();
+    for (role, victim, p99_limit_millis) in VICTIMS {
+        for (fault, name) in FAULTS.into_iter().filter(|it| !matches!(it.0, Fault::CutOff)) {
+            println!("{victim} {name}");
+            let figures = ride_out(run, system, rates, (role, fault), p99_limit_millis).await?;
+            faults.insert(format!("{victim}_{name}"), figures);
+        }
+    }
+    Ok(json!({"failed_searches": system.failed_searches(), "faults": faults}))
+}
