@@ -112,7 +112,7 @@ impl Server {
                     dir,
                     http,
                     listen,
-                    cores: CORES,
+                    cores: 2,
                 })
             }
         };

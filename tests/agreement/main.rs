@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result, Row};
-use snapdex_search::{Answer, CacheLimits, Caches, Envelope, Gather, Step};
+use snapdex_search::{Answer, CacheLimits, Caches, Envelope, Gather, Share, Step};
 use snapdex_segment::{Doc, Part, Tail, View};
 use snapdex_tests::random::{Random, next_page};
 
@@ -146,16 +146,10 @@ impl Index {
     fn gather(&self, request: &Request, shares: &[Vec<View>]) -> Result<Answer> {
         let (mut gather, mut round) = Gather::new(request, &self.mapping, shares.len());
         loop {
-            let partials = shares.iter().map(|views| {
-                snapdex_search::execute(
-                    request,
-                    &self.mapping,
-                    &sent(&round),
-                    views,
-                    self.caches.of_index(0, true),
-                    distant(),
-                )
-                .map(|partial| sent(&partial))
+            let partials = gather.asked().iter().map(|&at| {
+                let cache = self.caches.of_index(0, true);
+                let mut share = Share::new(request, &self.mapping, &shares[at], cache, distant());
+                share.reply(&sent(&round)).map(|partial| sent(&partial))
             });
             match gather.absorb(partials.collect::<Result<_>>()?)? {
                 Step::Again(next) => round = next,

@@ -142,7 +142,7 @@ async fn serve(
         tokio::join!(
             shards.feed.follow(&database, metrics),
             coordinator.in_flight.renew(me, &database, &shards.cleanup),
-            coordinator.tell_when_busy(),
+            coordinator.keep_house(),
         );
         Ok(())
     });

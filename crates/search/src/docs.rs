@@ -51,6 +51,13 @@ impl DocSet {
         DocSet::Listed { most: docs.len(), docs }
     }
 
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            DocSet::Listed { docs, .. } => size_of::<Doc>() * docs.capacity(),
+            DocSet::Bits(bits) => bits.size_bytes(),
+        }
+    }
+
     /// Makes room for so many more.
     pub fn reserve(&mut self, more: usize) {
         if let DocSet::Listed { docs, most } = self {
@@ -240,6 +247,10 @@ impl<'a> Rows<'a> {
 
     pub fn len(&self) -> u64 {
         self.parts.iter().map(|(_, docs)| docs.len()).sum()
+    }
+
+    pub fn into_parts(self) -> impl Iterator<Item = (&'a View, DocSet)> {
+        self.parts.into_iter()
     }
 
     pub fn parts(&self) -> impl Iterator<Item = (&'a View, &DocSet)> {

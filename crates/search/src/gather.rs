@@ -1,8 +1,14 @@
-//! The coordinator's side of a search: which round comes next, and when there is an answer.
+//! The coordinator's side of a search: which round comes next, for whom, and when there is an answer.
 //!
-//! 1. If words are scored and there are several shares, their statistics are added up.
-//! 2. Each share finds its best hits, and begins the aggregations.
-//! 3. Further rounds go deeper into the aggregations, or settle what the shares' tops left open.
+//! The hits and the aggregations go their own ways, side by side in the same rounds:
+//!
+//! | round | hits, if words are scored on several shares | hits, otherwise | aggregations |
+//! |---|---|---|---|
+//! | 1 | count the matches and the words | a few of the best | begin |
+//! | 2 | a few of the best | more, if need be | go deeper, or settle the tops |
+//! | 3 | more, if need be | | and so on |
+//!
+//! A round that is only about hits leaves out the shares that can have none to add.
 
 use snapdex_query::Request;
 use snapdex_schema::{Mapping, Result};
@@ -10,75 +16,66 @@ use snapdex_segment::View;
 
 use crate::cache::Cache;
 use crate::deadline::Pace;
-use crate::hits;
+use crate::hits::Shortlist;
 use crate::json::Answer;
 use crate::merging::Merger;
-use crate::round::{Hits, Partial, Round, Task, malformed};
-use crate::scoring::Words;
+use crate::round::{Asks, Partial, Round, malformed};
 use crate::share::Share;
 
 /// One search over a fixed list of shares.
 pub struct Gather<'a> {
-    request: &'a Request,
+    /// The shares that the round under way is for. There are none once the search is over.
+    asked: Vec<usize>,
     shares: usize,
-    stage: Stage,
+    shortlist: Shortlist<'a>,
     /// An error if the buckets that the request spells out are already too many.
     merger: Result<Merger<'a>>,
-}
-
-/// What the round that is under way asked for.
-enum Stage {
-    Statistics,
-    Search,
-    Aggregate(Hits),
-    Over,
 }
 
 /// What follows a round.
 #[derive(Debug)]
 pub enum Step {
-    /// Every share must [`execute`](crate::execute) this.
+    /// Each [`Share`] that is [asked](Gather::asked) must reply to this.
     Again(Round),
     /// The search is over.
     Done(Answer),
 }
 
 impl<'a> Gather<'a> {
-    /// Begins a search, and gives its first round.
+    /// Begins a search, and gives its first round, which is for every share.
     pub fn new(request: &'a Request, mapping: &'a Mapping, shares: usize) -> (Self, Round) {
         let merger = Merger::new(&request.aggregations, mapping, shares);
-        let (stage, task) = match &merger {
-            Ok(merger) if shares == 1 || Words::of(request).is_empty() => {
-                (Stage::Search, Task::Search(None, merger.asks()))
-            }
-            _ => (Stage::Statistics, Task::Statistics),
+        let shortlist = Shortlist::new(request, shares);
+        let round = Round {
+            task: shortlist.task(),
+            asks: merger.as_ref().map(Merger::asks).unwrap_or_default(),
         };
-        (Gather { request, shares, stage, merger }, Round(task))
+        (Gather { asked: (0..shares).collect(), shares, shortlist, merger }, round)
     }
 
-    /// Takes every share's reply to the last round. After an error or an answer, the search is over.
+    /// The places of the shares that the latest round is for, in ascending order.
+    pub fn asked(&self) -> &[usize] {
+        &self.asked
+    }
+
+    /// Takes their replies, in that order. After an error or an answer, the search is over.
     pub fn absorb(&mut self, mut partials: Vec<Partial>) -> Result<Step> {
         let merger = self.merger.as_mut().map_err(|error| error.clone())?;
-        let hits = match std::mem::replace(&mut self.stage, Stage::Over) {
-            _ if partials.len() != self.shares => return Err(malformed()),
-            Stage::Over => return Err(malformed()),
-            Stage::Statistics => {
-                let shares = partials.into_iter().map(|partial| partial.statistics);
-                let statistics = Words::of(self.request).add_up(shares)?;
-                self.stage = Stage::Search;
-                return Ok(Step::Again(Round(Task::Search(Some(statistics), merger.asks()))));
-            }
-            Stage::Search => {
-                hits::merge(self.request, partials.iter_mut().map(|partial| partial.hits.take()))?
-            }
-            Stage::Aggregate(hits) => hits,
-        };
-        merger.absorb(partials.into_iter().map(|partial| partial.replies))?;
-        if let Some(tallies) = merger.take_if_settled() {
-            return Ok(Step::Done(Answer { hits, tallies }));
+        let asked = std::mem::take(&mut self.asked);
+        if asked.is_empty() || partials.len() != asked.len() {
+            return Err(malformed());
         }
-        self.stage = Stage::Aggregate(hits);
-        Ok(Step::Again(Round(Task::Aggregate(merger.asks()))))
+        self.shortlist.absorb(&asked, &mut partials)?;
+        merger.absorb(partials.into_iter().map(|partial| partial.replies))?;
+        let asks;
+        (self.asked, asks) = match merger.is_settled() {
+            true => (self.shortlist.open_shares(), Asks::default()),
+            false => ((0..self.shares).collect(), merger.asks()),
+        };
+        if self.asked.is_empty() {
+            return Ok(Step::Done(Answer { hits: self.shortlist.take()?, tallies: merger.take() }));
+        }
+        Ok(Step::Again(Round { task: self.shortlist.task(), asks }))
     }
 }
 

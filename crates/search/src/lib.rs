@@ -6,14 +6,15 @@
 //! all, is settled in rounds:
 //!
 //! ```text
-//!   Gather ─── Round ───► execute, on each share     matching ─► scoring ─► hits
+//!   Gather ─── Round ───► each Share                 matching ─► scoring ─► hits
 //!     ▲                      │                          └──────► counting
 //!     └────── Partials ──────┘
 //!     └─► merging ─► Answer ─► json
 //! ```
 //!
-//! A share needs nothing from an earlier round, though its [`Caches`] may save it work. With only one
-//! share, [`answer`] takes the same steps in place. There is no I/O here, and there are no threads.
+//! A share needs nothing from an earlier round, though its [`Findings`] and its [`Caches`] may save
+//! it work. With only one share, [`answer`] takes the same steps in place. There is no I/O here,
+//! and there are no threads.
 
 mod bitmap;
 mod cache;
@@ -40,4 +41,4 @@ pub use deadline::Pace;
 pub use gather::{Gather, Step, answer};
 pub use json::{Answer, Envelope};
 pub use round::{Partial, Round};
-pub use share::execute;
+pub use share::{Findings, Share};

@@ -13,9 +13,12 @@ use snapdex_schema::{Error, ErrorKind, FieldType, Mapping};
 use crate::figures::Figures;
 use crate::label::Label;
 
-/// One question, the same for every share.
+/// One question, the same for every share that is asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Round(pub(crate) Task);
+pub struct Round {
+    pub(crate) task: Task,
+    pub(crate) asks: Asks,
+}
 
 /// One share's reply to a [`Round`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,15 +28,23 @@ pub struct Partial {
     pub(crate) replies: Vec<Reply>,
 }
 
+/// What a round asks about hits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Task {
-    /// Count what the scores will depend on.
-    Statistics,
-    /// Find the hits, and begin the aggregations. With no statistics, the share has all the rows,
-    /// and takes its own.
-    Search(Option<Vec<WordStatistics>>, Asks),
-    /// Go on with the aggregations.
-    Aggregate(Asks),
+    /// Nothing.
+    None,
+    /// How many matches there are, and what their scores will depend on.
+    Count,
+    /// The best so many.
+    Rank(usize, Scoring),
+}
+
+/// Whose statistics the scores come from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Scoring {
+    /// The share's, since it has all the rows.
+    Own,
+    Given(Vec<WordStatistics>),
 }
 
 /// BM25's figures for one scored word, over visible docs.
@@ -53,6 +64,8 @@ pub(crate) struct Hits {
     pub total: u64,
     pub max_score: Option<f32>,
     pub best: Vec<Hit>,
+    /// Whether asking for a whole page might bring others, which would come after all of these.
+    pub has_more: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,6 +155,13 @@ pub(crate) fn are_plain_numbers(values: &Values, mapping: &Mapping) -> bool {
     let kind = mapping.field(values.field).kind;
     values.missing.is_none()
         && !matches!(kind, FieldType::Keyword { .. } | FieldType::ScaledFloat { .. })
+}
+
+impl Partial {
+    /// Whether the share that gave this is sure to be asked again, for its hits.
+    pub fn awaits_statistics(&self) -> bool {
+        !self.statistics.is_empty() && self.hits.as_ref().is_some_and(|hits| hits.has_more)
+    }
 }
 
 impl Group {

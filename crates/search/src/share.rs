@@ -2,6 +2,9 @@
 //!
 //! First each part's matches are found, and its words counted. Only then are the scores known, and
 //! the best hits picked from the matches. The aggregations see the same matches, before `post_filter`.
+//!
+//! With several shares the scores are known only in the next round. A share that is given back its
+//! [`Findings`] goes on from where it was, and any other finds the matches again.
 
 use std::cmp::Reverse;
 
@@ -14,117 +17,146 @@ use crate::counting::{Ground, Matches};
 use crate::deadline::{Deadline, Pace};
 use crate::docs::{DocSet, Rows};
 use crate::hits::{Collector, offer_part, wanted};
-use crate::matching::{Compiler, Filter, Lexicon, find};
-use crate::round::{Asks, Hits, Partial, Reply, Round, Task, WordStatistics};
+use crate::matching::{Compiler, Filter, Ordinals, find};
+use crate::round::{Asks, Hits, Partial, Reply, Round, Scoring, Task, WordStatistics};
 use crate::scoring::Words;
 
-/// Works out one share's reply to a round. It fails as `Unavailable` once past the deadline.
-pub fn execute(
-    request: &Request,
-    mapping: &Mapping,
-    round: &Round,
-    views: &[View],
-    cache: Cache,
-    deadline: impl Pace,
-) -> Result<Partial> {
-    Share::new(request, mapping, views, cache, deadline).reply(round)
-}
-
 /// A request, and the views that it is run over.
-pub(crate) struct Share<'a> {
+pub struct Share<'a> {
     request: &'a Request,
     mapping: &'a Mapping,
     views: &'a [View],
     cache: Cache<'a>,
     deadline: Deadline,
-    /// What the aggregations see, if this share has found it already.
+    /// If this share has found them already.
     matches: Option<Matches<'a>>,
+    /// One for each part of the matches, if they were found for the sake of hits.
+    candidates: Option<Vec<Candidates>>,
 }
 
-/// One part's matches.
-struct Found<'a, 'w> {
-    view: &'a View,
-    lexicon: Lexicon<'w>,
-    matches: DocSet,
-    /// Those that can be hits, if `post_filter` leaves any out, and how many can be.
+/// Those of one part's matches that can be hits.
+struct Candidates {
+    ordinals: Ordinals,
+    /// Which they are, if `post_filter` leaves any out.
     narrowed: Option<DocSet>,
     count: u64,
 }
 
+/// What a share has found, to be kept until its next round.
+pub struct Findings {
+    /// Each with the place of its view.
+    matches: Vec<(usize, DocSet)>,
+    candidates: Vec<Candidates>,
+}
+
+impl Findings {
+    /// About how much memory they take.
+    pub fn size_bytes(&self) -> usize {
+        let narrowed = self.candidates.iter().flat_map(|part| &part.narrowed);
+        let sets = self.matches.iter().map(|(_, docs)| docs).chain(narrowed);
+        size_of_val(&self.candidates[..]) + sets.map(DocSet::size_bytes).sum::<usize>()
+    }
+}
+
 impl<'a> Share<'a> {
+    /// A share that has done nothing yet. It fails as `Unavailable` once past the deadline.
     pub fn new(
         request: &'a Request,
         mapping: &'a Mapping,
         views: &'a [View],
         cache: Cache<'a>,
-        by: impl Pace,
+        deadline: impl Pace,
     ) -> Self {
-        Share { request, mapping, views, cache, deadline: Deadline::new(by), matches: None }
+        let deadline = Deadline::new(deadline);
+        Share { request, mapping, views, cache, deadline, matches: None, candidates: None }
     }
 
+    /// Goes on from what a share found with the very same request and views.
+    pub fn resume(&mut self, Findings { matches, candidates }: Findings) {
+        let mut rows = Rows::default();
+        matches.into_iter().for_each(|(place, docs)| rows.add(&self.views[place], docs));
+        (self.matches, self.candidates) =
+            (Some(Matches::new(self.request, rows)), Some(candidates));
+    }
+
+    /// What it has found, if that would help it to pick its hits.
+    pub fn into_findings(self) -> Option<Findings> {
+        let mut places = self.views.iter().enumerate();
+        let place =
+            |(view, docs): (&View, _)| Some((places.find(|it| std::ptr::eq(it.1, view))?.0, docs));
+        let matches = self.matches?.into_rows().into_parts().map(place).collect::<Option<_>>()?;
+        Some(Findings { matches, candidates: self.candidates? })
+    }
+
+    /// Works out the reply to a round.
     pub fn reply(&mut self, round: &Round) -> Result<Partial> {
         self.deadline.check()?;
-        let mut partial = Partial::default();
-        match &round.0 {
-            Task::Statistics => {
-                partial.statistics = self.statistics()?;
+        let (words, mut partial) = (Words::of(self.request), Partial::default());
+        partial.hits = match &round.task {
+            Task::None => None,
+            Task::Rank(..) if self.needs_only_a_total() => {
+                Some(Hits { total: self.parts().map(View::count).sum(), ..Hits::default() })
             }
-            Task::Search(statistics, asks) => {
-                partial.hits = Some(self.search(statistics.clone())?);
-                partial.replies = self.aggregate(asks)?;
+            Task::Count => {
+                partial.statistics = self.find(&words, true)?;
+                Some(self.rank(0, &words, words.nothing())?)
             }
-            Task::Aggregate(asks) => partial.replies = self.aggregate(asks)?,
-        }
+            Task::Rank(hits, Scoring::Own) => {
+                let statistics = self.find(&words, true)?;
+                Some(self.rank(*hits, &words, statistics)?)
+            }
+            Task::Rank(hits, Scoring::Given(statistics)) => {
+                if self.candidates.is_none() {
+                    self.find(&words, false)?;
+                }
+                Some(self.rank(*hits, &words, statistics.clone())?)
+            }
+        };
+        partial.replies = self.aggregate(&round.asks)?;
         Ok(partial)
     }
 
-    fn statistics(&self) -> Result<Vec<WordStatistics>> {
-        let words = Words::of(self.request);
-        let mut statistics = words.nothing();
-        for (view, lexicon) in self.parts().zip(words.lexicons(self.parts())) {
-            let reader = view.part().reader();
-            words.count(self.compiler(&reader).knowing(&lexicon), view, None, &mut statistics)?;
-        }
-        Ok(statistics)
-    }
-
-    /// Without `given` statistics, this share is the whole index.
-    fn search(&mut self, given: Option<Vec<WordStatistics>>) -> Result<Hits> {
-        let (request, words) = (self.request, Words::of(self.request));
-        let mut hits = Collector::new(request, self.mapping);
-        if self.needs_only_a_total() {
-            self.parts().for_each(|view| hits.count(view.count()));
-            return hits.finish(&self.deadline);
-        }
-        let (mut found, mut counted) = (Vec::with_capacity(self.views.len()), words.nothing());
+    /// Finds the matches, and gives the statistics of the words if it `counts_words`.
+    fn find(&mut self, words: &Words, counts_words: bool) -> Result<Vec<WordStatistics>> {
+        let (request, mut statistics) = (self.request, words.nothing());
+        let (mut rows, mut candidates) = (Rows::default(), Vec::new());
         for (view, lexicon) in self.parts().zip(words.lexicons(self.parts())) {
             let reader = view.part().reader();
             let part = self.compiler(&reader).knowing(&lexicon);
             let matches = find(part.filter(&request.query)?, view, &self.deadline)?;
-            let (count, narrowed) = (matches.len(), self.narrow(part, &matches)?);
-            if given.is_none() {
+            let count = matches.len();
+            if counts_words {
                 let known = matches!(request.query, Query::Word { .. }).then_some(count);
-                words.count(part, view, known, &mut counted)?;
+                words.count(part, view, known, &mut statistics)?;
             }
-            let count = narrowed.as_ref().map_or(count, DocSet::len);
-            found.push(Found { view, lexicon, matches, narrowed, count });
+            if count > 0 {
+                let narrowed = self.narrow(part, &matches)?;
+                let count = narrowed.as_ref().map_or(count, DocSet::len);
+                candidates.push(Candidates { ordinals: lexicon.ordinals, narrowed, count });
+                rows.add(view, matches);
+            }
         }
+        (self.matches, self.candidates) = (Some(Matches::new(request, rows)), Some(candidates));
+        Ok(statistics)
+    }
 
-        let weights = words.weigh(given.unwrap_or(counted))?;
+    /// The best of the matches that have been found.
+    fn rank(&self, hits: usize, words: &Words, statistics: Vec<WordStatistics>) -> Result<Hits> {
+        let (request, weights) = (self.request, words.weigh(statistics)?);
+        let mut hits = Collector::new(request, self.mapping, hits.min(wanted(request)));
+        let matches = self.matches.iter().flat_map(|matches| matches.rows().parts());
+        let parts = matches.zip(self.candidates.iter().flatten());
         // The largest part raises the bar most for the others.
-        let mut largest_first: Vec<_> = found.iter().filter(|part| part.count > 0).collect();
-        largest_first.sort_by_key(|part| Reverse(part.count));
-        for Found { view, lexicon, matches, narrowed, count } in largest_first {
+        let mut largest_first: Vec<_> = parts.filter(|(_, part)| part.count > 0).collect();
+        largest_first.sort_by_key(|(_, part)| Reverse(part.count));
+        for ((view, matches), Candidates { ordinals, narrowed, count }) in largest_first {
             hits.count(*count);
-            if wanted(request) > 0 {
-                let (reader, docs) = (view.part().reader(), narrowed.as_ref().unwrap_or(matches));
-                let part = self.compiler(&reader).knowing(lexicon);
-                offer_part(request, &weights, part, view, docs, &mut hits)?;
+            if hits.wanted() > 0 {
+                let (reader, lexicon) = (view.part().reader(), words.lexicon(ordinals));
+                let (part, docs) = (self.compiler(&reader), narrowed.as_ref().unwrap_or(matches));
+                offer_part(request, &weights, part.knowing(&lexicon), view, docs, &mut hits)?;
             }
         }
-        let mut rows = Rows::default();
-        found.into_iter().for_each(|part| rows.add(part.view, part.matches));
-        self.matches = Some(Matches::new(request, rows, self.cache));
         hits.finish(&self.deadline)
     }
 
@@ -136,8 +168,7 @@ impl<'a> Share<'a> {
 
     /// The matches that pass `post_filter`, unless that is all of them.
     fn narrow(&self, part: Compiler, matches: &DocSet) -> Result<Option<DocSet>> {
-        let post_filter = self.request.post_filter.as_ref().filter(|_| !matches.reach().is_empty());
-        match post_filter.map(|query| part.filter(query)).transpose()? {
+        match self.request.post_filter.as_ref().map(|query| part.filter(query)).transpose()? {
             None | Some(Filter::All) => Ok(None),
             Some(mut filter) => matches.filtered(&self.deadline, |it| filter.retain(it)).map(Some),
         }
@@ -152,13 +183,19 @@ impl<'a> Share<'a> {
     }
 
     fn aggregate(&mut self, asks: &Asks) -> Result<Vec<Reply>> {
+        if asks.list.is_empty() {
+            return Ok(Vec::new());
+        }
         let matches = match self.matches.take() {
             Some(matches) => matches,
-            None if asks.list.is_empty() => return Ok(Vec::new()),
-            None => Matches::new(self.request, self.find_matches()?, self.cache),
+            None => Matches::new(self.request, self.find_matches()?),
         };
         let Share { mapping, views, cache, ref deadline, .. } = *self;
-        self.matches.insert(matches).reply_to(asks, Ground { mapping, views, cache, deadline })
+        self.matches.insert(matches).reply_to(
+            asks,
+            cache,
+            Ground { mapping, views, cache, deadline },
+        )
     }
 
     fn find_matches(&self) -> Result<Rows<'a>> {

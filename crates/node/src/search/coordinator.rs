@@ -94,9 +94,9 @@ impl Coordinator {
         self.crew.executor.caches.report()
     }
 
-    /// Tells the other nodes whenever this one has a queue. It never ends.
-    pub async fn tell_when_busy(&self) {
-        self.crew.tell_when_busy().await;
+    /// Does what searches need doing between them. It never ends.
+    pub async fn keep_house(&self) {
+        tokio::join!(self.crew.tell_when_busy(), self.crew.executor.interlude.sweep());
     }
 
     /// Reads a search's body.

@@ -7,14 +7,15 @@
 //!        └──► share on another   ──┴─► gather; another round if scores or top terms need it
 //! ```
 //!
-//! Every replica gives the same answer at a snapshot, and keeps nothing between rounds. So a share
-//! may be given to another node at any moment, or to two at once.
+//! Every replica gives the same answer at a snapshot, and needs nothing from an earlier round. So a
+//! share may be given to another node at any moment, or to two at once.
 
 mod coordinator;
 mod cores;
 mod cover;
 mod crew;
 mod deadline;
+mod interlude;
 mod outlook;
 mod question;
 mod queue;

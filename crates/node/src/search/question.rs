@@ -5,7 +5,7 @@ use std::sync::Arc;
 use snapdex_protocol::map::Layout;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result};
-use snapdex_search::{Answer, Cache, Caches, Envelope, Partial, Round};
+use snapdex_search::{Answer, Cache, Caches, Envelope, Share};
 use snapdex_segment::View;
 
 use super::Deadline;
@@ -48,9 +48,9 @@ impl Question {
         &self.layout.definition.mapping
     }
 
-    /// One share's reply to a round.
-    pub fn execute(&self, round: &Round, views: &[View], turn: Turn) -> Result<Partial> {
-        snapdex_search::execute(&self.request, self.mapping(), round, views, self.cache(), turn)
+    /// A share that has yet to do anything.
+    pub fn share<'a>(&'a self, views: &'a [View], turn: Turn) -> Share<'a> {
+        Share::new(&self.request, self.mapping(), views, self.cache(), turn)
     }
 
     /// The answer from views of the whole index. It is printed here, while it is in this core's

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::cover::{self, Share};
 use super::crew::Crew;
+use super::interlude::ShareId;
 use super::question::{Answered, Question};
 use super::share::{CallOff, ErrandId, IsUnderWay, Order, SearchShare, Setback};
 
@@ -120,17 +121,19 @@ impl Search<'_> {
             return self.hedged(node, shards, answer).await;
         }
         let (mut gather, mut round) = self.gather(cover.len());
-        let mut is_first = true;
+        let (first_id, mut is_first) = (ShareId::random(), true);
         loop {
             self.crew.rounds.inc();
-            self.crew.shares.inc_by(cover.len() as u64);
-            let asks = cover.iter_mut().map(|Share { node, shards }| {
-                let (shards, round) = (&*shards, &round);
+            self.crew.shares.inc_by(gather.asked().len() as u64);
+            let asked = cover.iter_mut().enumerate().filter(|(at, _)| gather.asked().contains(at));
+            let asks = asked.map(|(at, Share { node, shards })| {
+                let (id, shards, round) = (first_id.after(at), &*shards, &round);
                 self.hedged(node, shards, move |errand: Arc<Errand>| async move {
-                    self.ask(&errand, self.order(shards, is_first), round.clone()).await
+                    self.ask(&errand, self.order(id, shards, is_first), round.clone()).await
                 })
             });
-            match gather.absorb(try_join_all(asks).await?)? {
+            let partials = try_join_all(asks).await?;
+            match gather.absorb(partials)? {
                 Step::Again(next) => (round, is_first) = (next, false),
                 Step::Done(answer) => return Ok(self.question.print(&answer)),
             }
@@ -255,16 +258,17 @@ impl Search<'_> {
 
     /// The whole answer, from a node that holds every shard.
     async fn answer(&self, errand: &Errand, shards: &[u16]) -> Result<Answered, Setback> {
+        let id = ShareId::random();
         if errand.node == self.crew.me {
             let question = self.question.clone();
-            let work = move |views: &[View], turn| question.answer(views, turn);
-            let order = self.order(shards, true);
+            let work = move |_, views: Vec<View>, turn| question.answer(&views, turn);
+            let order = self.order(id, shards, true);
             return self.crew.executor.run(&order, &errand.is_under_way, work).await;
         }
         let (mut gather, mut round) = self.gather(1);
         let mut is_first = true;
         loop {
-            let partial = self.ask(errand, self.order(shards, is_first), round).await?;
+            let partial = self.ask(errand, self.order(id, shards, is_first), round).await?;
             match gather.absorb(vec![partial])? {
                 Step::Again(next) => (round, is_first) = (next, false),
                 Step::Done(answer) => return Ok(self.question.print(&answer)),
@@ -276,8 +280,7 @@ impl Search<'_> {
         let Crew { me, network, executor, .. } = self.crew;
         if errand.node == *me {
             let question = self.question.clone();
-            let work = move |views: &[View], turn| question.execute(&round, views, turn);
-            return executor.run(&order, &errand.is_under_way, work).await;
+            return executor.reply(&order, &errand.is_under_way, round, || Ok(question)).await;
         }
         let share = SearchShare {
             errand: errand.id,
@@ -298,10 +301,10 @@ impl Search<'_> {
         Gather::new(&self.question.request, self.question.mapping(), shares)
     }
 
-    fn order(&self, shards: &[u16], is_first_round: bool) -> Order {
+    fn order(&self, share: ShareId, shards: &[u16], is_first_round: bool) -> Order {
         let (generation, snapshot) = (self.layout.generation, self.snapshot.clone());
         let age = self.question.deadline.age();
-        Order { generation, shards: shards.into(), snapshot, age, is_first_round }
+        Order { share, generation, shards: shards.into(), snapshot, age, is_first_round }
     }
 }
 

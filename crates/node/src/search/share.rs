@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Deadline;
 use super::cores::{Cores, Turn};
+use super::interlude::{Interlude, Progress, ShareId};
 use super::question::Question;
 use crate::shards::Shards;
 
@@ -34,6 +35,7 @@ pub struct ErrandId(pub u64);
 /// What a share is run over.
 #[derive(Serialize, Deserialize)]
 pub struct Order {
+    pub share: ShareId,
     pub generation: Generation,
     pub shards: Vec<u16>,
     pub snapshot: Arc<Snapshot>,
@@ -95,6 +97,7 @@ pub struct Executor {
     pub(super) cores: Cores,
     pub(super) caches: Arc<Caches>,
     pub(super) memo: Arc<Memo>,
+    pub(super) interlude: Arc<Interlude>,
     /// The shares that other nodes wait for.
     errands: Mutex<HashMap<ErrandId, Arc<Errand>>>,
 }
@@ -109,7 +112,8 @@ impl Executor {
     pub fn new(shards: Arc<Shards>, cores: usize) -> std::io::Result<Self> {
         let caches = Arc::new(Caches::new(CacheLimits::default()));
         let (memo, errands) = Default::default();
-        Ok(Executor { shards, cores: Cores::new(cores)?, caches, memo, errands })
+        let interlude = Arc::new(Interlude::new(cores));
+        Ok(Executor { shards, cores: Cores::new(cores)?, caches, memo, interlude, errands })
     }
 
     /// Whether this node's replica of `shard` is likely to answer promptly.
@@ -130,12 +134,11 @@ impl Executor {
         let running = async {
             let layout = layout.await.ok_or_else(behind)?;
             let (caches, memo) = (self.caches.clone(), self.memo.clone());
-            let work = move |views: &[View], turn| {
-                let body = memo.parse(&body)?;
-                Question::new(&body, layout, now_micros, deadline, caches)?
-                    .execute(&round, views, turn)
+            let question = move || {
+                Question::new(&memo.parse(&body)?, layout, now_micros, deadline, caches)
+                    .map(Arc::new)
             };
-            self.run(&order, &errand.is_under_way, work).await
+            self.reply(&order, &errand.is_under_way, round, question).await
         };
         let result = tokio::select! {
             biased;
@@ -154,29 +157,69 @@ impl Executor {
         self.errands.lock().get(&id).inspect(|errand| errand.called_off.notify_one());
     }
 
+    /// Replies to one round, going on from the last if this node still has what it found then.
+    pub(super) async fn reply(
+        &self,
+        order: &Order,
+        is_under_way: &AtomicBool,
+        round: Round,
+        question: impl FnOnce() -> Result<Arc<Question>> + Send + 'static,
+    ) -> Result<Partial, Setback> {
+        let (id, interlude) = (order.share, self.interlude.clone());
+        if let Some(Progress { question, states, views, findings }) = interlude.take(id) {
+            let work = move |turn| {
+                let mut share = question.share(&views, turn);
+                share.resume(findings);
+                share.reply(&round)
+            };
+            return self.run_over(order, &states, is_under_way, work).await;
+        }
+        let work = move |states, views: Vec<View>, turn| {
+            let question = question()?;
+            let mut share = question.share(&views, turn);
+            let partial = share.reply(&round)?;
+            if let Some(findings) = share.into_findings().filter(|_| partial.awaits_statistics()) {
+                interlude.keep(id, Progress { question, states, views, findings });
+            }
+            Ok(partial)
+        };
+        self.run(order, is_under_way, work).await
+    }
+
     /// Runs `work` over what the snapshot sees in all of the order's shards, or not at all.
     pub(super) async fn run<T: Send + 'static>(
         &self,
         order: &Order,
         is_under_way: &AtomicBool,
-        work: impl FnOnce(&[View], Turn) -> Result<T> + Send + 'static,
+        work: impl FnOnce(Arc<[State]>, Vec<View>, Turn) -> Result<T> + Send + 'static,
     ) -> Result<T, Setback> {
-        let states = Arc::new(self.prove(order).await?);
-        expect_sound(&order.shards, &states)?;
-        if order.is_first_round {
-            self.cores.admit()?;
-        }
-        is_under_way.store(true, Relaxed);
+        let states: Arc<[State]> = self.prove(order).await?.into();
         let (snapshot, read) = (order.snapshot.clone(), states.clone());
         let work = move |turn| {
             let mut views = Vec::new();
             for state in read.iter() {
                 views.extend(state.views(&snapshot).map_err(refusal)?);
             }
-            work(&views, turn)
+            work(read, views, turn)
         };
+        self.run_over(order, &states, is_under_way, work).await
+    }
+
+    /// Runs `work` that reads these proven states, when it has a core.
+    async fn run_over<T: Send + 'static>(
+        &self,
+        order: &Order,
+        states: &[State],
+        is_under_way: &AtomicBool,
+        work: impl FnOnce(Turn) -> Result<T> + Send + 'static,
+    ) -> Result<T, Setback> {
+        expect_sound(&order.shards, states)?;
+        if order.is_first_round {
+            self.cores.admit()?;
+        }
+        is_under_way.store(true, Relaxed);
         let result = self.cores.run(order.age, work).await;
-        expect_sound(&order.shards, &states)?;
+        expect_sound(&order.shards, states)?;
         Ok(result?)
     }
 

@@ -17,7 +17,7 @@ use clap::Parser;
 use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random, table};
 use snapdex_query::{Body, Request};
 use snapdex_schema::Mapping;
-use snapdex_search::{Answer, Cache, CacheLimits, Caches, Envelope, Gather, Step, answer, execute};
+use snapdex_search::{Answer, Cache, CacheLimits, Caches, Envelope, Gather, Share, Step, answer};
 use snapdex_segment::View;
 
 use self::index::Index;
@@ -168,10 +168,11 @@ impl Runner<'_> {
             return answer(request, self.mapping, views, self.cache, deadline).unwrap();
         }
         let (mut gather, mut round) = Gather::new(request, self.mapping, shares.len());
+        let share = |views| Share::new(request, self.mapping, views, self.cache, deadline);
+        let mut shares: Vec<_> = shares.iter().map(Vec::as_slice).map(share).collect();
         loop {
-            let partials = shares.iter().map(|views| {
-                let partial =
-                    execute(request, self.mapping, &round, views, self.cache, deadline).unwrap();
+            let partials = gather.asked().iter().map(|&at| {
+                let partial = shares[at].reply(&round).unwrap();
                 let bytes = postcard::to_stdvec(&partial).unwrap();
                 cost.bytes += bytes.len();
                 postcard::from_bytes(&bytes).unwrap()

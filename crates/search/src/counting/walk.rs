@@ -28,27 +28,41 @@ const KEPT_CUBES: usize = 4;
 pub(crate) struct Matches<'a> {
     request: &'a Request,
     rows: Rows<'a>,
-    memo: Option<Memo<'a>>,
+    /// It is opened when something is first counted.
+    memo: Option<Option<Memo<'a>>>,
     cubes: Cubes,
 }
 
 type Cubes = HashMap<*const Aggregation, Cube>;
 
 impl<'a> Matches<'a> {
-    pub fn new(request: &'a Request, rows: Rows<'a>, cache: Cache<'a>) -> Self {
-        let is_wanted = request.uses_cache && !request.aggregations.is_empty();
-        let memo = is_wanted.then(|| Memo::open(cache, &request.query, &rows)).flatten();
-        Matches { request, rows, memo, cubes: Cubes::default() }
+    pub fn new(request: &'a Request, rows: Rows<'a>) -> Self {
+        Matches { request, rows, memo: None, cubes: Cubes::default() }
+    }
+
+    pub fn rows(&self) -> &Rows<'a> {
+        &self.rows
+    }
+
+    pub fn into_rows(self) -> Rows<'a> {
+        self.rows
     }
 
     /// The share's replies to one round.
-    pub fn reply_to(&mut self, asks: &Asks, ground: Ground) -> Result<Vec<Reply>> {
+    pub fn reply_to(
+        &mut self,
+        asks: &Asks,
+        cache: Cache<'a>,
+        ground: Ground,
+    ) -> Result<Vec<Reply>> {
+        let Matches { request, ref rows, .. } = *self;
+        let open = || request.uses_cache.then(|| Memo::open(cache, &request.query, rows)).flatten();
         let mut walk = Walk {
             mapping: ground.mapping,
             deadline: ground.deadline,
             ground,
             matches: &self.rows,
-            memo: self.memo.as_ref(),
+            memo: self.memo.get_or_insert_with(open).as_ref(),
             cubes: &mut self.cubes,
             asks: asks.list.iter(),
             allowance: asks.allowance,

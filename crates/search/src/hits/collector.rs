@@ -53,7 +53,8 @@ struct Best<'a, Order> {
 }
 
 impl<'a> Collector<'a> {
-    pub fn new(request: &'a Request, mapping: &'a Mapping) -> Self {
+    /// A collector of the best `hits`.
+    pub fn new(request: &'a Request, mapping: &'a Mapping, hits: usize) -> Self {
         let ranking = Ranking::of(request);
         let after = request.search_after.as_ref().map(|values| {
             let mut label = Label::default();
@@ -62,7 +63,7 @@ impl<'a> Collector<'a> {
             }
             (ranking.of_scalar(values.first().and_then(Option::as_ref)), label)
         });
-        let (contenders, labelled) = (Best::new(wanted(request)), Best::new(wanted(request)));
+        let (contenders, labelled) = (Best::new(hits), Best::new(hits));
         let (total, max_score, ranks) = Default::default();
         Collector {
             request,
@@ -75,6 +76,11 @@ impl<'a> Collector<'a> {
             after,
             ranks,
         }
+    }
+
+    /// How many hits it collects.
+    pub fn wanted(&self) -> usize {
+        self.contenders.wanted
     }
 
     /// Counts matches towards the total.
@@ -191,7 +197,10 @@ impl<'a> Collector<'a> {
                 write_sources(fields, self.mapping, &reader, &docs, hits, deadline)?;
             }
         }
-        Ok(Hits { total: self.total, max_score: self.max_score, best })
+        let is_short = self.contenders.wanted < wanted(self.request);
+        let has_more =
+            is_short && (self.contenders.wanted..self.total as usize).contains(&best.len());
+        Ok(Hits { total: self.total, max_score: self.max_score, best, has_more })
     }
 }
 

@@ -9,7 +9,6 @@ use snapdex_segment::{Doc, Keywords, Numbers, Ordinal, View};
 use super::collector::Collector;
 use super::rank::{Ranking, has_one_score};
 use super::values::SortValues;
-use super::wanted;
 use crate::column::Column;
 use crate::deadline::Deadline;
 use crate::docs::{BLOCK_DOCS, DocSet};
@@ -44,7 +43,7 @@ pub(crate) fn offer_part<'a>(
         && ranking.of_zone(&values, 0).is_some()
         && offers.zones().len() as u64 <= count / MATCHES_A_ZONE
     {
-        offers.best_zones_first(wanted(request))?;
+        offers.best_zones_first(offers.hits.wanted())?;
     } else if count >= FEW_MATCHES
         && ranking.is_by_best_score()
         && let Some(prospects) = prospects()
@@ -56,7 +55,7 @@ pub(crate) fn offer_part<'a>(
         && let Some(Column::Keywords(column)) = ranking.column(&values)
         && let Some(ordinals) = column.sorted_ordinals()
     {
-        offers.best_ordinals(ordinals, wanted(request))?;
+        offers.best_ordinals(ordinals, offers.hits.wanted())?;
     } else {
         matches.each_block(deadline, |docs| offers.offer(docs))?;
     }

@@ -15,10 +15,18 @@ const AT_ONCE: usize = 32;
 pub(crate) struct Lexicon<'a> {
     /// Ascending.
     words: &'a [(FieldId, &'a str)],
-    ordinals: SmallVec<[Option<Ordinal>; 4]>,
+    pub ordinals: Ordinals,
 }
 
+/// A lexicon without its words, which may outlive them.
+pub(crate) type Ordinals = SmallVec<[Option<Ordinal>; 4]>;
+
 impl<'a> Lexicon<'a> {
+    /// The lexicon that had these words and ordinals.
+    pub fn again(words: &'a [(FieldId, &'a str)], ordinals: &Ordinals) -> Self {
+        Lexicon { words, ordinals: ordinals.clone() }
+    }
+
     /// The lexicons of some parts, in order. Looking in many at once overlaps the waits for memory.
     pub fn of_each<'p>(
         words: &'a [(FieldId, &'a str)],

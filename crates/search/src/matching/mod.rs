@@ -19,6 +19,6 @@ mod postings;
 pub(crate) use compile::Compiler;
 pub(crate) use filter::Filter;
 pub(crate) use lead::find;
-pub(crate) use lexicon::Lexicon;
+pub(crate) use lexicon::{Lexicon, Ordinals};
 pub(crate) use phrase::Phrase;
 pub(crate) use postings::Cursor;

@@ -74,12 +74,15 @@ impl<'a> Merger<'a> {
         replies.finish()
     }
 
-    /// The finished tallies, unless there is more to ask.
-    pub fn take_if_settled(&mut self) -> Option<Vec<Tally>> {
-        self.tallies.iter().all(Tally::is_settled).then(|| {
-            order::sort_all(&mut self.tallies, self.aggregations, self.context.mapping);
-            mem::take(&mut self.tallies)
-        })
+    /// Whether there is no more to ask.
+    pub fn is_settled(&self) -> bool {
+        self.tallies.iter().all(Tally::is_settled)
+    }
+
+    /// The tallies, once they are settled.
+    pub fn take(&mut self) -> Vec<Tally> {
+        order::sort_all(&mut self.tallies, self.aggregations, self.context.mapping);
+        mem::take(&mut self.tallies)
     }
 }
 

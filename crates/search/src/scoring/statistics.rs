@@ -8,7 +8,7 @@ use snapdex_schema::{FieldId, Result};
 use snapdex_segment::View;
 
 use super::bm25::Bm25;
-use crate::matching::{Compiler, Lexicon};
+use crate::matching::{Compiler, Lexicon, Ordinals};
 use crate::round::{WordStatistics, malformed};
 
 /// Whether the hits' order or their printing depends on scores.
@@ -58,6 +58,11 @@ impl<'a> Words<'a> {
     /// Looks the words up in the part of each view.
     pub fn lexicons<'v>(&self, views: impl Iterator<Item = &'v View>) -> Vec<Lexicon<'_>> {
         Lexicon::of_each(&self.0, views.map(View::part))
+    }
+
+    /// One of those lexicons, from what was kept of it.
+    pub fn lexicon(&self, ordinals: &Ordinals) -> Lexicon<'_> {
+        Lexicon::again(&self.0, ordinals)
     }
 
     /// Statistics of no docs.

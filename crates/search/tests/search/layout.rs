@@ -1,5 +1,6 @@
 //! Laying rows out over shares and parts, and searching them as a node would.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,9 +9,7 @@ use serde::de::DeserializeOwned;
 use snapdex_larkspur::Random;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result, Row};
-use snapdex_search::{
-    Answer, CacheLimits, Caches, Envelope, Gather, Partial, Step, answer, execute,
-};
+use snapdex_search::{Answer, CacheLimits, Caches, Envelope, Gather, Partial, Share, Step, answer};
 use snapdex_segment::{Doc, Part, Tail, View, write};
 
 use crate::rows::skewed;
@@ -36,6 +35,8 @@ pub struct Layout {
 pub struct Outcome {
     pub json: String,
     pub rounds: usize,
+    /// The shares that each was for.
+    pub asked: Vec<Vec<usize>>,
 }
 
 impl Layout {
@@ -94,25 +95,24 @@ impl Layout {
         mut carry: impl FnMut(usize, Partial) -> Option<Partial>,
     ) -> Result<Outcome> {
         let (mut gather, mut round) = Gather::new(request, &self.mapping, self.shares.len());
+        let (mut findings, mut asked) = (HashMap::new(), Vec::new());
         for rounds in 1..1000 {
             let (sent, mut partials) = (over_the_wire(&round), Vec::new());
-            for views in &self.shares {
-                partials.extend(carry(
-                    rounds,
-                    execute(
-                        request,
-                        &self.mapping,
-                        &sent,
-                        views,
-                        self.caches.of_index(0, true),
-                        far_off(),
-                    )?,
-                ));
+            for &at in gather.asked() {
+                let (views, cache) = (&self.shares[at], self.caches.of_index(0, true));
+                let mut share = Share::new(request, &self.mapping, views, cache, far_off());
+                // Every third share loses what it had found.
+                if let Some(findings) = findings.remove(&at).filter(|_| at % 3 != 1) {
+                    share.resume(findings);
+                }
+                partials.extend(carry(rounds, share.reply(&sent)?));
+                findings.extend(share.into_findings().map(|findings| (at, findings)));
             }
+            asked.push(gather.asked().to_vec());
             match gather.absorb(partials)? {
                 Step::Again(next) => round = next,
                 Step::Done(answer) => {
-                    return Ok(Outcome { json: self.print(&answer, request), rounds });
+                    return Ok(Outcome { json: self.print(&answer, request), rounds, asked });
                 }
             }
         }

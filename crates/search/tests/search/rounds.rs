@@ -135,6 +135,55 @@ fn statistics_take_a_round_only_if_words_are_scored_on_several_shares() {
 }
 
 #[test]
+fn only_shares_with_matches_are_asked_for_hits() {
+    let layout = layout("title", &[&[("red", 2)], &[("hat", 3)], &[("red coat", 1)]]);
+    let asked = |word: &str| {
+        let body = json!({"query": {"match": {"title": word}}}).to_string();
+        layout.gather(&layout.request(&body).unwrap()).unwrap().asked
+    };
+    assert_eq!(asked("red"), [vec![0, 1, 2], vec![0, 2]]);
+    assert_eq!(asked("blue"), [vec![0, 1, 2]]);
+}
+
+#[test]
+fn only_a_share_with_more_than_its_part_of_the_page_is_asked_again() {
+    let asked = |id: fn(i64, i64) -> i64| {
+        let rows = |share| (0..30).map(move |at| row_with(id(share, at), "count", Value::Int(at)));
+        let layout = of_rows((0..14).map(|share| rows(share).collect()).collect());
+        layout.gather(&layout.request(r#"{"size": 20}"#).unwrap()).unwrap().asked.split_off(1)
+    };
+    assert!(asked(|share, at| at * 14 + share).is_empty());
+    assert_eq!(asked(|share, at| if share == 5 { at } else { 100 + at * 14 + share }), [[5]]);
+}
+
+proptest! {
+    /// Shares are many, and some have far more than their part of the best.
+    #[test]
+    fn the_page_is_the_same_however_the_hits_are_spread(
+        shares in prop::collection::vec((0..4usize, prop::collection::vec(0..3usize, 0..30)), 2..16),
+        (from, size) in (0..10usize, 1..25usize),
+        order in select(vec![
+            json!({}),
+            json!({"sort": [{"_id": "desc"}], "track_scores": true}),
+            json!({"sort": ["_id"]}),
+            json!({"sort": ["_score", "_id"], "search_after": [0.01, "40"], "from": 0}),
+        ]),
+    ) {
+        let mut ids = 0..;
+        let mut row = |hats: usize| {
+            let title = if hats == 5 { "hat".into() } else { format!("red{}", " hat".repeat(hats)) };
+            row_with(ids.next().unwrap(), "title", Value::Text(title.as_str().into()))
+        };
+        let rows = shares.iter().map(|(least, more)| more.iter().map(|it| row(least + it)).collect());
+        let layout = of_rows(rows.collect());
+        let mut body = json!({"query": {"match": {"title": "red"}}, "from": from, "size": size});
+        body.as_object_mut().unwrap().extend(order.as_object().unwrap().clone());
+        let request = layout.request(&body.to_string()).unwrap();
+        prop_assert_eq!(layout.gather(&request).unwrap().json, layout.answer(&request).unwrap());
+    }
+}
+
+#[test]
 fn groups_that_outgrow_a_reply_are_read_in_pages() {
     // Forty shares and 250 aggregations leave each reply about a hundred groups.
     let row = |share: i64, at: i64| {

@@ -1,0 +1,136 @@
+//! The page of hits, out of each share's best.
+//!
+//! The whole page may lie on one share, but if rows are spread by chance, each of 14 has at most
+//! seven of the top twenty. So shares are first asked for only as many as they are likely to supply,
+//! which spares them most of the ranking and the `_source`s. Whatever a share left out comes after
+//! the last that it sent. If that one is not before the end of the page, the share is finished with.
+//! Otherwise it is asked again, for a whole page.
+
+use snapdex_query::Request;
+use snapdex_schema::Result;
+
+use super::wanted;
+use crate::label::Label;
+use crate::round::{Hit, Hits, Partial, Scoring, Task, WordStatistics, malformed};
+use crate::scoring::Words;
+
+/// A share is asked for this many standard deviations more than its part of the page.
+const MARGIN: f64 = 3.5;
+
+/// What the gatherer knows of the hits.
+pub(crate) struct Shortlist<'a> {
+    request: &'a Request,
+    /// The latest from each share.
+    shares: Vec<Hits>,
+    statistics: Vec<WordStatistics>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Counting,
+    /// Shares are asked for so many hits.
+    Ranking(usize),
+    Settled,
+}
+
+impl<'a> Shortlist<'a> {
+    pub fn new(request: &'a Request, shares: usize) -> Self {
+        let stage = match shares == 1 || Words::of(request).is_empty() {
+            true => Stage::Ranking(likely_hits(wanted(request), 1.0 / shares as f64)),
+            false => Stage::Counting,
+        };
+        Shortlist { request, shares: vec![Hits::default(); shares], statistics: Vec::new(), stage }
+    }
+
+    /// What the next round asks about hits.
+    pub fn task(&self) -> Task {
+        match self.stage {
+            Stage::Counting => Task::Count,
+            Stage::Ranking(hits) if self.shares.len() == 1 => Task::Rank(hits, Scoring::Own),
+            Stage::Ranking(hits) => Task::Rank(hits, Scoring::Given(self.statistics.clone())),
+            Stage::Settled => Task::None,
+        }
+    }
+
+    /// Takes the replies of the `asked` shares to that task.
+    pub fn absorb(&mut self, asked: &[usize], partials: &mut [Partial]) -> Result<()> {
+        if let Stage::Settled = self.stage {
+            return Ok(());
+        }
+        for (&share, partial) in asked.iter().zip(&mut *partials) {
+            self.shares[share] = partial.hits.take().ok_or_else(malformed)?;
+        }
+        let wanted = wanted(self.request);
+        self.stage = match self.stage {
+            _ if self.open_shares().is_empty() => Stage::Settled,
+            Stage::Counting => {
+                let shares = partials.iter_mut().map(|it| std::mem::take(&mut it.statistics));
+                self.statistics = Words::of(self.request).add_up(shares)?;
+                let most = self.shares.iter().map(|share| share.total).max().unwrap_or(0);
+                Stage::Ranking(likely_hits(wanted, most as f64 / self.total() as f64))
+            }
+            Stage::Ranking(hits) if hits < wanted => Stage::Ranking(wanted),
+            _ => return Err(malformed()),
+        };
+        Ok(())
+    }
+
+    /// The shares that may have left out a hit of the page.
+    pub fn open_shares(&self) -> Vec<usize> {
+        let mut open: Vec<_> =
+            (0..self.shares.len()).filter(|&at| self.shares[at].has_more).collect();
+        if !open.is_empty()
+            && let Some(end) = self.end_of_page()
+        {
+            open.retain(|&at| self.shares[at].best.iter().all(|hit| hit.label < *end));
+        }
+        open
+    }
+
+    /// The last hit of the page, if there are enough so far to fill it.
+    fn end_of_page(&self) -> Option<&Label> {
+        let hits = self.shares.iter().flat_map(|share| &share.best);
+        let mut labels: Vec<_> = hits.map(|hit| &hit.label).collect();
+        let last = wanted(self.request).checked_sub(1).filter(|&last| last < labels.len())?;
+        Some(*labels.select_nth_unstable(last).1)
+    }
+
+    /// The page, once no share is open.
+    pub fn take(&mut self) -> Result<Hits> {
+        let (Request { from, size, sort, .. }, total) = (self.request, self.total());
+        let max_score = self.shares.iter().flat_map(|share| share.max_score).reduce(f32::max);
+        let mut best: Vec<_> = self.shares.drain(..).flat_map(|share| share.best).collect();
+        // Labels tie only if the snapshot sees a key twice, and even then it has just one answer.
+        best.sort_unstable_by(|a, b| {
+            (&a.label, &a.source, a.score.to_bits()).cmp(&(&b.label, &b.source, b.score.to_bits()))
+        });
+        let best: Vec<Hit> = best.into_iter().skip(*from).take(*size).collect();
+        match best.iter().all(|hit| hit.label.has_values(sort.len() + 1)) {
+            true => Ok(Hits { total, max_score, best, has_more: false }),
+            false => Err(malformed()),
+        }
+    }
+
+    fn total(&self) -> u64 {
+        self.shares.iter().map(|share| share.total).fold(0, u64::saturating_add)
+    }
+}
+
+/// How many of `wanted` hits to ask of a share that has this `part` of the matches. One more than
+/// it supplies shows that it has no others.
+fn likely_hits(wanted: usize, part: f64) -> usize {
+    let mean = wanted as f64 * part;
+    wanted.min(((mean + MARGIN * (mean * (1.0 - part)).sqrt()).ceil() as usize).saturating_add(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_more_shares_there_are_the_fewer_hits_each_is_asked_for() {
+        assert_eq!([1.0, 2.0, 14.0, 300.0].map(|it| likely_hits(20, 1.0 / it)), [20, 19, 7, 2]);
+        assert_eq!([0, 1, 10_000].map(|wanted| likely_hits(wanted, 1.0 / 14.0)), [0, 1, 806]);
+    }
+}
