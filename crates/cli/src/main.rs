@@ -87,6 +87,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Node(node) => _ = builder.worker_threads(node.cores()),
         _ => {}
     }
+    builder.on_thread_start(|| snapdex_priority::Priority::Prompt.adopt());
     let runtime = snapdex_memory::runtime(builder.enable_all())?;
     let done = |()| ExitCode::SUCCESS;
     let outcome = runtime.block_on(async {

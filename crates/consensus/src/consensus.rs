@@ -13,6 +13,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use snapdex_priority::Priority;
 use snapdex_protocol::{MemberId, Network, Router};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
@@ -235,6 +236,7 @@ fn make_durably(dir: &Path) -> std::io::Result<()> {
 fn spawn(name: &'static str, disk: &Disk, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
     let disk = disk.clone();
     let guarded = move || {
+        Priority::Prompt.adopt();
         if std::panic::catch_unwind(AssertUnwindSafe(work)).is_err() && !disk.failure().is_set() {
             halt(&format!("the thread {name} failed as shown above"));
         }

@@ -217,6 +217,7 @@ struct Driver {
 /// Runs turns until told to stop.
 pub fn run(around: &Surroundings, inputs: &Receiver<Input>) {
     let mut driver = Driver::default();
+    let pause = PAUSE * snapdex_priority::trial("PAUSE", 250) as u32 / 250;
     let mut next_tick = Instant::now() + TICK;
     loop {
         let idle = driver.touched.is_empty();
@@ -239,8 +240,8 @@ pub fn run(around: &Surroundings, inputs: &Receiver<Input>) {
             next_tick = Instant::now() + TICK;
         }
         driver.flush(around);
-        if crowd >= CROWDED_TURN && driver.touched.is_empty() {
-            std::thread::sleep(PAUSE);
+        if crowd >= CROWDED_TURN && !pause.is_zero() && driver.touched.is_empty() {
+            std::thread::sleep(pause);
         }
     }
 }

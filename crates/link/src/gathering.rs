@@ -1,16 +1,14 @@
-//! A queue that waits for company, when company is likely.
+//! A queue whose items leave together, one batch behind another.
 //!
 //! A round of replication costs a dozen thread wake-ups and an fsync on every replica, whether it
-//! carries one commit or a hundred. On a fast disk a round is over before the next commit comes, so
-//! batches do not grow by themselves, and a few thousand commits a second keep every core busy.
+//! carries one commit or a hundred. If each commit began a round of its own, a few thousand a second
+//! would keep every core busy.
 //!
-//! So the first to arrive waits for others. How long depends on the *crowd*: the most callers that
-//! have lately been in progress at once.
+//! So a batch waits until the one before it has come back.
 //!
-//! - One or a few never wait, so a lone commit is as fast as it can be.
-//! - A larger crowd waits longer, up to a limit.
-//! - Nobody waits once the whole crowd has arrived. A fixed set of clients that each wait for their
-//!   last commit would otherwise stand idle, with nobody left to come.
+//! - A lone caller finds nothing ahead, and never waits. Nor do clients that have all come.
+//! - The busier the cluster, the longer a round takes, and the more the next one carries.
+//! - A batch that is slow, or stuck, is waited for only so long.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,71 +18,61 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-/// A crowd of this size does not wait, and each caller beyond it adds so much.
-const FEW: usize = 3;
-const WAIT_A_CALLER: Duration = Duration::from_micros(300);
-/// The crowd is remembered for between one and two such periods.
-const PERIOD: Duration = Duration::from_millis(50);
-
 /// Items from many callers, for one taker. Each caller waits for the outcome of its item, which is
 /// what bounds the queue.
 pub struct Gathering<T> {
     longest_wait: Duration,
     waiting: Mutex<Waiting<T>>,
-    /// Has a clone for each [`Presence`].
-    present: Arc<()>,
-    stirred: Notify,
+    stirred: Arc<Notify>,
 }
 
-/// Counts its holder among the crowd. Keep it until the item's outcome is known.
+/// Holds the next batch back. Keep it until the item's outcome is known.
 #[must_use]
 pub struct Presence {
-    _counted: Arc<()>,
+    _batch: Arc<Batch>,
 }
+
+/// Lives until all of a batch's callers have their outcomes.
+struct Batch(Arc<Notify>);
 
 struct Waiting<T> {
     items: VecDeque<T>,
-    /// When the items are to go, if there are any.
+    /// The batch that `items` will be, and the last that left.
+    next: Arc<Batch>,
+    ahead: std::sync::Weak<Batch>,
+    /// When `ahead` is no longer waited for.
     due: Instant,
-    crowd: Crowd,
+    earliest: Instant,
     is_closed: bool,
 }
 
-struct Crowd {
-    /// The most callers at once in the last period, and in this one.
-    most: [usize; 2],
-    period_began: Instant,
-}
-
 impl<T> Gathering<T> {
-    /// An empty queue, in which no item is held for longer than `longest_wait`.
+    /// An empty queue, in which no batch is waited for longer than `longest_wait` after it left.
     pub fn new(longest_wait: Duration) -> Self {
-        let now = Instant::now();
-        let crowd = Crowd { most: [0; 2], period_began: now };
-        let waiting = Waiting { items: VecDeque::new(), due: now, crowd, is_closed: false };
-        let (present, stirred) = Default::default();
-        Gathering { longest_wait, waiting: Mutex::new(waiting), present, stirred }
+        let stirred = Arc::new(Notify::new());
+        let waiting = Waiting {
+            items: VecDeque::new(),
+            next: Arc::new(Batch(stirred.clone())),
+            ahead: std::sync::Weak::new(),
+            due: Instant::now(),
+            earliest: Instant::now(),
+            is_closed: false,
+        };
+        Gathering { longest_wait, waiting: Mutex::new(waiting), stirred }
     }
 
     /// Queues `item`, or drops it if the queue is closed.
     pub fn push(&self, item: T) -> Presence {
-        let (presence, now) = (Presence { _counted: self.present.clone() }, Instant::now());
         let mut waiting = self.waiting.lock();
-        if waiting.is_closed {
-            return presence;
-        }
-        let crowd = waiting.crowd.note(Arc::strong_count(&self.present) - 1, now);
-        waiting.items.push_back(item);
-        if waiting.items.len() >= crowd {
-            waiting.due = now;
-        } else if waiting.items.len() == 1 {
-            let wait = WAIT_A_CALLER.saturating_mul(crowd.saturating_sub(FEW) as u32);
-            waiting.due = now + wait.min(self.longest_wait);
-        } else {
-            return presence;
+        let (presence, is_first) =
+            (Presence { _batch: waiting.next.clone() }, waiting.items.is_empty());
+        if !waiting.is_closed {
+            waiting.items.push_back(item);
         }
         drop(waiting);
-        self.stirred.notify_one();
+        if is_first {
+            self.stirred.notify_one();
+        }
         presence
     }
 
@@ -93,12 +81,22 @@ impl<T> Gathering<T> {
     pub async fn next(&self, mut fills: impl FnMut(&T) -> bool) -> Vec<T> {
         loop {
             let due = {
-                let Waiting { items, due, .. } = &mut *self.waiting.lock();
-                if !items.is_empty() && *due <= Instant::now() {
+                let (waiting, now) = (&mut *self.waiting.lock(), Instant::now());
+                let Waiting { items, ahead, due, earliest, .. } = waiting;
+                let due = if ahead.strong_count() == 0 { *earliest } else { *due };
+                if !items.is_empty() && due <= now {
                     let count = items.iter().position(&mut fills).map_or(items.len(), |at| at + 1);
-                    return items.drain(..count).collect();
+                    let batch: Vec<T> = items.drain(..count).collect();
+                    if items.is_empty() {
+                        let next = Arc::new(Batch(self.stirred.clone()));
+                        waiting.ahead = Arc::downgrade(&std::mem::replace(&mut waiting.next, next));
+                        waiting.due = now + self.longest_wait;
+                        waiting.earliest =
+                            now + (*SPACING * (count as u32 - 1)).min(self.longest_wait);
+                    }
+                    return batch;
                 }
-                (!items.is_empty()).then_some(*due)
+                (!items.is_empty()).then_some(due)
             };
             match due {
                 Some(due) => drop(timeout_at(due, self.stirred.notified()).await),
@@ -114,16 +112,12 @@ impl<T> Gathering<T> {
     }
 }
 
-impl Crowd {
-    /// Takes in that so many callers are `present`, and returns the crowd's size.
-    fn note(&mut self, present: usize, now: Instant) -> usize {
-        let age = now.saturating_duration_since(self.period_began);
-        if age >= PERIOD {
-            self.most = [if age < 2 * PERIOD { self.most[1] } else { 0 }, 0];
-            self.period_began = now;
-        }
-        self.most[1] = self.most[1].max(present);
-        self.most[0].max(self.most[1])
+static SPACING: std::sync::LazyLock<Duration> =
+    std::sync::LazyLock::new(|| Duration::from_micros(snapdex_priority::trial("SPACING", 0)));
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        self.0.notify_one();
     }
 }
 
@@ -139,46 +133,49 @@ mod tests {
         gathering.next(|_| false).now_or_never()
     }
 
-    /// A queue through which `callers` have just been together.
-    fn after_a_crowd(callers: usize) -> Gathering<usize> {
+    /// A queue from which a batch of two has just left.
+    fn behind_a_batch() -> (Gathering<usize>, [Presence; 2]) {
         let gathering = Gathering::new(LONGEST_WAIT);
-        let _present: Vec<_> = (0..callers).map(|item| gathering.push(item)).collect();
-        assert_eq!(at_once(&gathering), Some((0..callers).collect()));
-        gathering
+        let present = [0, 1].map(|item| gathering.push(item));
+        assert_eq!(at_once(&gathering), Some(vec![0, 1]));
+        (gathering, present)
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_few_callers_never_wait() {
-        let gathering = after_a_crowd(FEW);
-        let _present = gathering.push(7);
-        assert_eq!(at_once(&gathering), Some(vec![7]));
+    async fn a_lone_caller_never_waits() {
+        let gathering = Gathering::new(LONGEST_WAIT);
+        for item in 0..3 {
+            let _present = gathering.push(item);
+            assert_eq!(at_once(&gathering), Some(vec![item]));
+        }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn one_of_a_crowd_waits_for_others_but_not_for_long() {
-        let (gathering, began) = (after_a_crowd(1000), Instant::now());
-        let _first = gathering.push(1);
+    async fn a_batch_leaves_when_all_of_the_last_are_back() {
+        let ((gathering, [first, second]), began) = (behind_a_batch(), Instant::now());
+        let _present = [7, 8].map(|item| gathering.push(item));
+        drop(first);
         assert_eq!(at_once(&gathering), None);
-        let _second = gathering.push(2);
-        assert_eq!(gathering.next(|_| false).await, [1, 2]);
+        let (batch, ()) = tokio::join!(biased; gathering.next(|_| false), async { drop(second) });
+        assert_eq!((batch, began.elapsed()), (vec![7, 8], Duration::ZERO));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_that_is_stuck_holds_up_one_batch_and_not_for_long() {
+        let ((gathering, _stuck), began) = (behind_a_batch(), Instant::now());
+        let present = gathering.push(7);
+        assert_eq!(gathering.next(|_| false).await, [7]);
         assert_eq!(began.elapsed(), LONGEST_WAIT);
+        drop(present);
+        let _present = gathering.push(8);
+        assert_eq!(at_once(&gathering), Some(vec![8]));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn nobody_waits_once_the_whole_crowd_has_come() {
-        let gathering = after_a_crowd(20);
-        let mut present: Vec<_> = (0..19).map(|item| gathering.push(item)).collect();
-        assert_eq!(at_once(&gathering), None);
-        present.push(gathering.push(19));
+    async fn what_does_not_fit_follows_at_once() {
+        let gathering = Gathering::new(LONGEST_WAIT);
+        let _present: Vec<_> = (0..5).map(|item| gathering.push(item)).collect();
         assert_eq!(gathering.next(|item| *item == 2).now_or_never(), Some(vec![0, 1, 2]));
-        assert_eq!(at_once(&gathering), Some((3..20).collect()));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_crowd_is_soon_forgotten() {
-        let gathering = after_a_crowd(1000);
-        tokio::time::advance(2 * PERIOD).await;
-        let _present = gathering.push(7);
-        assert_eq!(at_once(&gathering), Some(vec![7]));
+        assert_eq!(at_once(&gathering), Some(vec![3, 4]));
     }
 }

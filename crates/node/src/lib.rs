@@ -29,6 +29,7 @@ use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use snapdex_consensus::Options;
 use snapdex_disk::Disk;
+use snapdex_priority::Priority;
 use snapdex_protocol::directory::Directory;
 use snapdex_protocol::map::Site;
 use snapdex_protocol::upkeep::Vouch;
@@ -163,5 +164,6 @@ async fn serve(
 fn replica_runtime(cores: usize) -> Result<&'static Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(cores.clamp(2, 8)).thread_name("replica").enable_time();
+    builder.on_thread_start(|| Priority::Ordinary.adopt());
     Ok(Box::leak(Box::new(snapdex_memory::runtime(&mut builder)?)))
 }

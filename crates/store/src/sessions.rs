@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use snapdex_priority::Priority;
 use snapdex_sql::Host;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -31,6 +32,7 @@ pub fn serve(
     host: Arc<dyn Host>,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
     let mut builder = Builder::new_multi_thread();
+    builder.on_thread_start(|| Priority::Ordinary.adopt());
     let runtime = snapdex_memory::runtime(builder.thread_name("session").enable_all())?;
     let serving = runtime.spawn(snapdex_sql::serve(listener, host));
     let threads = Threads(Some(runtime));

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use snapdex_priority::Priority;
 use snapdex_schema::{ErrorKind, Result};
 use snapdex_search::Pace;
 use snapdex_segment::Tail;
@@ -79,6 +80,7 @@ impl Cores {
         let max_asleep = ASLEEP_PER_CORE * cores;
         let mut builder = Builder::new_current_thread();
         builder.thread_name("search").thread_keep_alive(snapdex_memory::PERIOD);
+        builder.on_thread_start(|| Priority::Ordinary.adopt());
         builder.max_blocking_threads(max_asleep + (BENCH_PER_CORE + 2) * cores);
         let threads = Box::leak(Box::new(builder.build()?)).handle().clone();
         let state = Mutex::new(State { queue: Queue::new(cores, Instant::now()), asleep: 0 });

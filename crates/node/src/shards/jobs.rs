@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use snapdex_index::{Done, Job};
+use snapdex_priority::in_background;
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 const CORES_PER_MERGE: usize = 3;
@@ -44,7 +44,7 @@ impl Slots {
     pub async fn run(self, job: Job) -> Result<Done> {
         let slot = self.free.acquire_owned().await?;
         let began = Instant::now();
-        let done = spawn_blocking(|| job.run()).await?;
+        let done = in_background("job", || job.run()).await?;
         let rest = began.elapsed().mul_f64(self.rest).min(MAX_REST);
         tokio::spawn(async move {
             sleep(rest).await;

@@ -16,7 +16,7 @@ use crate::replica::{Operation, Replica};
 /// An entry ends with the operation that takes it past this size.
 const ENTRY_BYTES: usize = 512 << 10;
 const MAX_ENTRIES_IN_FLIGHT: usize = 4;
-/// Commits come in bursts, as the shards confirm a convoy. This is about as long as a burst lasts.
+/// An entry that takes longer than this has the next sent after it.
 const LONGEST_WAIT: Duration = Duration::from_millis(1);
 
 type Receipt = oneshot::Sender<()>;
@@ -30,7 +30,7 @@ pub struct Queue(Gathering<(Operation, Receipt)>);
 
 impl Queue {
     pub fn new() -> Queue {
-        Queue(Gathering::new(LONGEST_WAIT))
+        Queue(Gathering::new(LONGEST_WAIT * snapdex_priority::trial("LOG", 1) as u32))
     }
 
     /// Queues `operation` at once. The future resolves when this store has applied it.

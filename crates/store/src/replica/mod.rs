@@ -16,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, anyhow, bail};
 use snapdex_consensus::{Consensus, Entry, Event, Events, Group, GroupId, Import, Origin};
 use snapdex_disk::{Damage, Disk};
+use snapdex_priority::Priority;
 use snapdex_protocol::{Cluster, Member};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -90,6 +91,7 @@ impl Replica {
         };
         let (runtime, (mut report, failure)) = (Handle::current(), oneshot::channel());
         std::thread::Builder::new().name("apply".into()).spawn(move || {
+            Priority::Prompt.adopt();
             let result = runtime.block_on(async {
                 tokio::select! {
                     result = applier.run(events, askers) => result,

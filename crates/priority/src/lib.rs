@@ -1,0 +1,114 @@
+//! Which of a process's threads get a core first.
+//!
+//! A commit passes through a dozen threads, each of which works for microseconds. Linux lets a thread
+//! that wakes wait until the running one has had its slice, which it notices only at a tick. So on a
+//! node that is busy with searches and merges, a commit spends most of its time waiting for a core.
+//!
+//! Two things mend that, and neither needs a privilege. A thread that asks for short slices may
+//! interrupt one with longer ones (since Linux 6.12). And it may do so only while it has had less than
+//! its share, which is nearly always if the others are *nicer*.
+
+use std::io;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+
+/// What a thread is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// It passes things on, and many wait for it: the network, and Raft.
+    Prompt,
+    /// It works for somebody who waits: a search, a statement, a replica.
+    Ordinary,
+    /// Nobody waits for it yet: a seal, or a merge.
+    Background,
+}
+
+/// A setting that is being tried out, from the environment.
+pub fn trial(name: &str, usual: u64) -> u64 {
+    std::env::var(format!("SNAPDEX_TRIAL_{name}"))
+        .ok()
+        .and_then(|it| it.parse().ok())
+        .unwrap_or(usual)
+}
+
+impl Priority {
+    /// Gives this thread, and those that it starts, this priority. A thread cannot become less nice
+    /// again. If the system refuses, the thread goes on as it was.
+    pub fn adopt(self) {
+        let (niceness, slice) = match self {
+            Priority::Prompt => (0, Duration::from_micros(trial("SLICE", 300))),
+            Priority::Ordinary => (trial("ORDINARY", 0), Duration::ZERO),
+            Priority::Background => {
+                (trial("BACKGROUND", 3), Duration::from_millis(trial("LONG", 10)))
+            }
+        };
+        schedule(niceness as i32, slice);
+    }
+}
+
+/// Does `work` on a [`Priority::Background`] thread of its own, to its end, whether or not the caller
+/// waits. It fails if there is no thread to be had, or if `work` panics.
+pub async fn in_background<T: Send + 'static>(
+    name: &str,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    let (reply, result) = oneshot::channel();
+    std::thread::Builder::new().name(name.into()).spawn(move || {
+        Priority::Background.adopt();
+        let _ = reply.send(work());
+    })?;
+    result.await.map_err(|_| io::Error::other(format!("the thread {name} failed as shown above")))
+}
+
+/// `niceness` is beyond the process's own, which an operator may have set. A `slice` of zero is the
+/// system's usual one.
+#[cfg(target_os = "linux")]
+fn schedule(niceness: i32, slice: Duration) {
+    use nix::libc;
+
+    // The first thread to come here is still as the process began.
+    static OF_PROCESS: LazyLock<i32> = LazyLock::new(|| {
+        // SAFETY: it takes no pointer.
+        unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) }
+    });
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: if niceness == 20 { libc::SCHED_IDLE } else { libc::SCHED_OTHER } as u32,
+        sched_flags: 0,
+        sched_nice: *OF_PROCESS + niceness,
+        sched_priority: 0,
+        sched_runtime: slice.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads `attributes`, and no more of it than the size that it states.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn schedule(_niceness: i32, _slice: Duration) {}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    fn niceness() -> i32 {
+        let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        stat.rsplit(") ").next().unwrap().split(' ').nth(16).unwrap().parse().unwrap()
+    }
+
+    #[tokio::test]
+    async fn only_the_background_thread_is_nicer() {
+        let before = niceness();
+        let of_background = in_background("test", niceness).await.unwrap();
+        assert!(of_background > before || before == 19);
+        assert_eq!(niceness(), before);
+    }
+
+    #[tokio::test]
+    async fn a_panic_is_an_error() {
+        assert!(in_background("test", || panic!("on purpose")).await.is_err());
+    }
+}
