@@ -6,6 +6,9 @@
 //!
 //! A hold that breaks soon says so, while one that passes takes all its time. So holds begin at the
 //! edge and come down to the peak in small steps, which grow only if many are needed.
+//!
+//! Writes age a cluster, so trials beyond what it can hold would spoil the holds that follow. Where
+//! there is a target, it is therefore held first, and only holds climb from there.
 
 use std::time::Duration;
 
@@ -27,17 +30,25 @@ pub trait Attempt {
     fn passed(&self) -> bool;
 }
 
+/// The rate to try first.
+#[derive(Clone, Copy)]
+pub enum Start {
+    Guess(f64),
+    /// No trial goes higher.
+    Target(f64),
+}
+
 /// The highest hold that passed, or the last that broke if none did. A higher hold is tried after
 /// one that passed only if none has broken, and if it would end within `allowance`.
 pub async fn find<A: Attempt, F: Future<Output = Result<A>>>(
-    first_rate: f64,
+    start: Start,
     hold: Duration,
     allowance: Duration,
     attempt: impl Fn(f64, Duration) -> F,
 ) -> Result<A> {
     let deadline = Instant::now() + allowance;
     let trial = async |rate| anyhow::Ok(attempt(rate, hold / TRIALS_A_HOLD).await?.passed());
-    let mut rate = find_edge(first_rate, trial).await?;
+    let mut rate = find_edge(start, trial).await?;
 
     let mut held = attempt(rate, hold).await?;
     while held.passed() && Instant::now() + hold <= deadline {
@@ -59,7 +70,8 @@ pub async fn find<A: Attempt, F: Future<Output = Result<A>>>(
 }
 
 /// The highest rate at which a trial passed, or the lowest rate of all if none did.
-async fn find_edge(first_rate: f64, trial: impl AsyncFn(f64) -> Result<bool>) -> Result<f64> {
+async fn find_edge(start: Start, trial: impl AsyncFn(f64) -> Result<bool>) -> Result<f64> {
+    let (Start::Guess(first_rate) | Start::Target(first_rate)) = start;
     let (mut good, mut bad): (Option<f64>, Option<f64>) = (None, None);
     let (mut rate, mut stride) = (first_rate, FIRST_STRIDE);
     loop {
@@ -69,6 +81,7 @@ async fn find_edge(first_rate: f64, trial: impl AsyncFn(f64) -> Result<bool>) ->
         rate = match (good, bad) {
             (Some(good), Some(bad)) if bad / good <= CLOSE_ENOUGH => return Ok(good),
             (Some(good), Some(bad)) => (good * bad).sqrt(),
+            (Some(good), None) if matches!(start, Start::Target(_)) => return Ok(good),
             (Some(good), None) => good * stride,
             (None, _) if rate <= LOWEST_RATE => return Ok(LOWEST_RATE),
             (None, _) => (rate / stride).max(LOWEST_RATE),
@@ -91,11 +104,15 @@ mod tests {
 
     /// The peak of a system that manages one rate briefly and another for long.
     async fn peak(briefly: f64, for_long: f64) -> Option<f64> {
+        peak_from(Start::Guess(500.0), briefly, for_long).await
+    }
+
+    async fn peak_from(start: Start, briefly: f64, for_long: f64) -> Option<f64> {
         let attempt = |rate: f64, length| async move {
             tokio::time::sleep(length).await;
             Ok((rate <= if length == HOLD { for_long } else { briefly }).then_some(rate))
         };
-        find(500.0, HOLD, 5 * HOLD, attempt).await.unwrap()
+        find(start, HOLD, 5 * HOLD, attempt).await.unwrap()
     }
 
     #[tokio::test(start_paused = true)]
@@ -105,6 +122,14 @@ mod tests {
         assert!(matches!(peak(200.0, 200.0).await, Some(185.0..=200.0)));
         assert_eq!(peak(7_300.0, 0.0).await, None);
         assert_eq!(peak(0.0, 0.0).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_target_is_left_in_either_direction() {
+        let from_target = |briefly, for_long| peak_from(Start::Target(6_000.0), briefly, for_long);
+        assert_eq!(from_target(90_000.0, 6_100.0).await, Some(6_000.0));
+        assert!(matches!(from_target(7_300.0, 7_300.0).await, Some(6_750.0..=7_300.0)));
+        assert!(matches!(from_target(200.0, 200.0).await, Some(185.0..=200.0)));
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 pub use self::slice::Part;
 use crate::cores::Cores;
 use crate::options::Options;
-use crate::peak::{self, Attempt};
+use crate::peak::{self, Attempt, Start};
 use crate::report::Report;
 use crate::system::{Counters, Shape, System};
 use crate::traffic::{Goal, Rates, Step, Traffic};
@@ -121,7 +121,7 @@ impl Run {
     async fn peak(
         &self,
         goal: Goal,
-        first_rate: f64,
+        start: Start,
         holds: u32,
         rates: impl Fn(f64) -> Rates,
     ) -> Result<Step> {
@@ -130,7 +130,7 @@ impl Run {
             return Ok(step.judged_by(goal));
         }
         let attempt = |rate, length| self.traffic.step(rates(rate), length, goal);
-        peak::find(first_rate, self.hold, self.hold * holds, attempt).await
+        peak::find(start, self.hold, self.hold * holds, attempt).await
     }
 
     /// Takes the samples that would have disturbed a measurement, under the same load.
@@ -160,6 +160,7 @@ impl Run {
             "commits_per_second": commit_millis.len() as f64 / seconds,
             "commit_p50_ms": commit_millis.percentile(50),
             "commit_p99_ms": commit_millis.percentile(99),
+            "commit_p99_ms_each_second": step.commit_p99_millis_each_second,
             "failed_requests": step.failures,
             "matches_mean": matches.mean(),
             "matches_p99": matches.percentile(99),

@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 
 use super::{Run, Script, held_rate};
 use crate::options::Options;
+use crate::peak::Start;
 use crate::report::Report;
 use crate::series::{Series, millis};
 use crate::system::Shape;
@@ -128,7 +129,8 @@ pub async fn find_peak(
     for share in LIGHT_SHARES.into_iter().filter(|_| run.fixed_rate.is_none()) {
         run.traffic.step(rates(most * share), run.hold / 30, Goal::None).await?;
     }
-    let held = run.peak(Goal::Searches, most * FIRST_SHARE, HOLDS_A_PEAK, rates).await?;
+    let held =
+        run.peak(Goal::Searches, Start::Guess(most * FIRST_SHARE), HOLDS_A_PEAK, rates).await?;
 
     let headline = match part {
         "with_writes" => "searches_per_second_per_core".into(),

@@ -6,13 +6,19 @@ use serde_json::{Map, Value, json};
 
 use super::{Run, Script, held_rate};
 use crate::options::Options;
+use crate::peak::Start;
 use crate::report::Report;
 use crate::series::{Series, millis};
 use crate::system::Shape;
 use crate::traffic::{Goal, Rates, Step};
 
 const SEARCHES_PER_SECOND: f64 = 500.0;
-const FIRST_WRITES_PER_SECOND: f64 = 1_000.0;
+const WARMING_WRITES_PER_SECOND: f64 = 1_000.0;
+/// The target is 25,000 commits, and 2% of transactions roll back.
+const FIRST_WRITES_PER_SECOND: f64 = 26_000.0;
+/// A smaller table begins lower, or sellers would hold much of it.
+const MOST_WRITES_PER_ROW_SECOND: f64 = 0.02;
+const HOLDS_A_PEAK: u32 = 4;
 /// Five of them commit.
 const LARGE_EDITS: u32 = 7;
 /// The feed's cost is compared with and without many open writers, at a rate that leaves cores free.
@@ -31,10 +37,11 @@ impl Script for Writes {
     async fn play(&self, run: &Run, report: &mut Report) -> Result<()> {
         let Run { traffic, hold, .. } = run;
         let rates = |writes| Rates { searches: SEARCHES_PER_SECOND, writes };
-        run.warm_up(rates(FIRST_WRITES_PER_SECOND)).await?;
+        run.warm_up(rates(WARMING_WRITES_PER_SECOND)).await?;
 
         traffic.begin_part("commits");
-        let held = run.peak(Goal::Commits, FIRST_WRITES_PER_SECOND, 6, rates).await?;
+        let first = FIRST_WRITES_PER_SECOND.min(traffic.rows() as f64 * MOST_WRITES_PER_ROW_SECOND);
+        let held = run.peak(Goal::Commits, Start::Target(first), HOLDS_A_PEAK, rates).await?;
 
         traffic.begin_part("large_commits");
         let edits = traffic.time_edits(5_000, LARGE_EDITS, *hold / 6);

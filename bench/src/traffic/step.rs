@@ -70,6 +70,7 @@ pub struct Step {
     pub repeats: usize,
     /// Of the transactions that committed a change.
     pub commit_millis: Series,
+    pub commit_p99_millis_each_second: Vec<f64>,
     /// The longest time in which none did.
     pub commit_pause_millis: f64,
     pub failures: u64,
@@ -109,7 +110,8 @@ struct Tally {
     search_millis: Vec<f64>,
     matches: Vec<f64>,
     hashes: Vec<u64>,
-    commit_millis: Vec<f64>,
+    /// By the second in which they ended.
+    commit_millis: Vec<Vec<f64>>,
     /// When the last commit came, from the start, and the longest wait for one.
     last_commit: Duration,
     commit_pause: Duration,
@@ -129,6 +131,7 @@ pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goa
 
     let tally = std::mem::take(&mut *progress.tally.lock());
     let notes = &mut *market.notes.lock();
+    let p99 = |millis: &[f64]| Series::from_iter(millis.iter().copied()).percentile(99).round();
     let step = Step {
         rates,
         goal,
@@ -137,7 +140,8 @@ pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goa
         search_millis: Series::from_iter(tally.search_millis),
         matches: Series::from_iter(tally.matches),
         repeats: tally.hashes.into_iter().filter(|&hash| !notes.searches_sent.insert(hash)).count(),
-        commit_millis: Series::from_iter(tally.commit_millis),
+        commit_p99_millis_each_second: tally.commit_millis.iter().map(|it| p99(it)).collect(),
+        commit_millis: tally.commit_millis.into_iter().flatten().collect(),
         commit_pause_millis: millis(
             tally.commit_pause.max(length.saturating_sub(tally.last_commit)),
         ),
@@ -270,7 +274,9 @@ impl Progress {
             let now = self.began.elapsed();
             tally.commit_pause = tally.commit_pause.max(now - tally.last_commit);
             tally.last_commit = now;
-            tally.commit_millis.push(took);
+            let second = now.as_secs() as usize;
+            tally.commit_millis.resize_with(second + 1, Vec::new);
+            tally.commit_millis[second].push(took);
         }
         let is_slow = self.goal == Goal::Commits && counts && took > COMMIT_LIMIT_MILLIS;
         self.count(&mut tally, lateness, is_slow, outcome.is_none());

@@ -12,8 +12,11 @@ use tokio_postgres::{Client, Statement};
 use super::ranks::{Claim, Ranks, Use};
 use crate::system::System;
 
-/// Enough for 25,000 transactions a second that take 20 ms each.
-const SESSIONS: usize = 500;
+/// Enough for 40,000 transactions a second that each take as long as a commit may. The last to be
+/// freed is used first, so the rest cost nothing until they are needed.
+const SESSIONS: usize = 1_000;
+/// PostgreSQL has a process for each, and pays for those that are idle.
+const SESSIONS_OF_A_PEER: usize = 500;
 const ROLLBACK_PERCENT: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,9 +89,10 @@ pub struct Sessions {
 
 impl Sessions {
     pub async fn open(system: Arc<dyn System>) -> Result<Sessions> {
-        let opening = stream::iter(0..SESSIONS).map(|_| Session::open(&*system));
+        let count = if system.is_peer() { SESSIONS_OF_A_PEER } else { SESSIONS };
+        let opening = stream::iter(0..count).map(|_| Session::open(&*system));
         let idle = Mutex::new(opening.buffer_unordered(16).try_collect().await?);
-        Ok(Sessions { system, idle, places: Semaphore::new(SESSIONS) })
+        Ok(Sessions { system, idle, places: Semaphore::new(count) })
     }
 
     /// Runs a transaction as soon as a session is free. A session that fails is not used again.
