@@ -6,13 +6,14 @@ use snapdex_mvcc::{Change, Generation, ShardId, Snapshot};
 use snapdex_protocol::stable_hash;
 use snapdex_schema::{ErrorKind, IndexDefinition, Result, Row, Value};
 
+use crate::BaseSender;
 use crate::stream::Stream;
 
 /// The most that the mapped columns of one row may hold.
 pub const MAX_ROW_BYTES: usize = 4 << 20;
 
-/// What an index's queues may hold between them, unless it has very few or very many shards.
-const QUEUE_BYTES: usize = 64 << 20;
+/// What an index's streams may have in flight between them, unless it has very few or very many shards.
+const WINDOW_BYTES: usize = 64 << 20;
 
 /// A handle on one generation of an index.
 #[derive(Clone)]
@@ -25,7 +26,7 @@ pub struct Index {
 impl Index {
     pub(crate) fn new(generation: Generation, definition: Arc<IndexDefinition>) -> Self {
         let capacity_bytes =
-            (QUEUE_BYTES / usize::from(definition.shards)).clamp(256 << 10, 4 << 20);
+            (WINDOW_BYTES / usize::from(definition.shards)).clamp(256 << 10, 4 << 20);
         let stream = |number| {
             Arc::new(Stream::new(ShardId { generation, number }, &definition.name, capacity_bytes))
         };
@@ -42,11 +43,9 @@ impl Index {
         &self.definition
     }
 
-    /// Sends one row of the base, whose routing column holds `routing`. Many tasks may do so at
-    /// once.
-    pub async fn base_row(&self, routing: &Value, row: Row) -> Result<()> {
-        self.admit(&row)?;
-        self.route(routing).send(Change::Base(row)).await.map(drop)
+    /// A sender of rows of the base, for one task.
+    pub fn base(&self) -> BaseSender {
+        BaseSender::new(self.clone())
     }
 
     /// Says that the base was every row that `snapshot` sees, and waits until that is durable.

@@ -21,6 +21,7 @@
 //!
 //! Nodes ask for snapshots and read the feed through the [`Database`] trait: see [`routes`].
 
+mod base;
 mod convoy;
 mod database;
 mod deadlines;
@@ -35,6 +36,7 @@ mod stream;
 mod token;
 mod transaction;
 
+pub use base::BaseSender;
 pub use database::{Database, routes};
 pub use deadlines::Deadlines;
 pub use feed::{Feed, FeedImage, Trim};
@@ -42,6 +44,6 @@ pub use gathering::{Gathering, Presence};
 pub use index::{Index, MAX_ROW_BYTES};
 pub use leases::Leases;
 pub use link::Link;
-pub use stream::{Due, Queue, Receipt, Verdict, Window};
+pub use stream::{Due, Queue, Receipt, Run, Verdict, Window};
 pub use token::Token;
 pub use transaction::Transaction;

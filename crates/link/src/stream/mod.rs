@@ -10,6 +10,7 @@
 //! so one that is stuck holds up only the writers that touch it.
 
 mod queue;
+mod run;
 mod window;
 
 use std::time::Duration;
@@ -25,6 +26,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::queue::{Due, Queue};
+pub use self::run::Run;
 pub use self::window::{Receipt, Verdict, Window};
 use crate::nodes::{Leader, Nodes, PATIENCE};
 
@@ -33,6 +35,9 @@ use crate::nodes::{Leader, Nodes, PATIENCE};
 const LINGER: Duration = Duration::from_millis(20);
 /// When a leader has acknowledged nothing more for this long, its followers are told of the last.
 const QUIET: Duration = Duration::from_millis(50);
+
+/// A queue is much shorter than the window, since a commit waits for all that is ahead of it.
+const QUEUES_A_WINDOW: usize = 4;
 
 /// The stream from this incarnation to one shard.
 pub struct Stream {
@@ -64,7 +69,7 @@ impl Stream {
             shard,
             label: format!("shard {} of index [{index_name}]", shard.number),
             capacity_bytes,
-            queue: Mutex::new(Queue::new(capacity_bytes)),
+            queue: Mutex::new(Queue::new(capacity_bytes / QUEUES_A_WINDOW)),
             stirred: Notify::new(),
             state: watch::Sender::new(State::Durable(Serial(0))),
         }
@@ -76,16 +81,25 @@ impl Stream {
 
     /// Queues a change, once there is room.
     pub async fn send(&self, change: Change) -> Result<Serial> {
-        let has_room = || self.queue.lock().has_room();
-        if !has_room() {
-            self.wait_until(|_| has_room()).await?;
-        }
+        self.room().await?;
         Ok(self.push(change))
+    }
+
+    /// Empties `run` into the queue, once there is room.
+    pub async fn send_run(&self, run: &mut Run) -> Result<()> {
+        self.room().await?;
+        self.stir(|queue| queue.append(run));
+        Ok(())
+    }
+
+    async fn room(&self) -> Result<()> {
+        let has_room = || self.queue.lock().has_room();
+        if has_room() { Ok(()) } else { self.wait_until(|_| has_room()).await }
     }
 
     /// Queues a change, room or not.
     pub fn push(&self, change: Change) -> Serial {
-        self.stir(|queue| queue.push(change))
+        self.stir(|queue| queue.push(&change))
     }
 
     /// Has the changes up to `serial` sent without lingering.
@@ -222,7 +236,7 @@ impl Stream {
     }
 
     /// Waits until a batch is due, and takes it off the queue.
-    async fn next_changes(&self) -> Vec<Change> {
+    async fn next_changes(&self) -> Run {
         self.stirred_until(|due| due != Due::Never).await;
         let _ = timeout(LINGER, self.stirred_until(|due| due == Due::Now)).await;
         self.queue.lock().take()

@@ -7,17 +7,21 @@ use std::collections::VecDeque;
 
 use snapdex_mvcc::{Change, Serial};
 
-const MAX_BATCH_BYTES: usize = 1 << 20;
-/// An empty queue keeps no more room than this, however long it has been.
-const KEPT_ROOM_CHANGES: usize = 256;
+use super::Run;
+
+/// A replica takes several times this to decode a batch, and indexes it in one go.
+const MAX_BATCH_BYTES: usize = 256 << 10;
 
 /// Numbers changes, and holds them until they are taken.
 pub struct Queue {
     capacity_bytes: usize,
-    changes: VecDeque<Change>,
+    /// Each is a batch to be, and the last may still grow.
+    runs: VecDeque<Run>,
     bytes: usize,
     /// The last change numbered.
     last: Serial,
+    /// The last change taken.
+    taken: Serial,
     /// The last change that somebody is waiting for.
     wanted: Serial,
     is_closed: bool,
@@ -37,8 +41,8 @@ pub enum Due {
 impl Queue {
     /// An empty queue, whose first change will be number 1.
     pub fn new(capacity_bytes: usize) -> Queue {
-        let (changes, last, wanted) = Default::default();
-        Queue { capacity_bytes, changes, bytes: 0, last, wanted, is_closed: false }
+        let (runs, last, taken, wanted) = Default::default();
+        Queue { capacity_bytes, runs, bytes: 0, last, taken, wanted, is_closed: false }
     }
 
     /// Whether a writer that can wait should push now.
@@ -47,11 +51,24 @@ impl Queue {
     }
 
     /// Adds a change, room or not, and returns its number.
-    pub fn push(&mut self, change: Change) -> Serial {
-        self.last.0 += 1;
-        if !self.is_closed {
-            self.bytes += size_bytes(&change);
-            self.changes.push_back(change);
+    pub fn push(&mut self, change: &Change) -> Serial {
+        self.add(1, |last| last.push(change))
+    }
+
+    /// Likewise, for all the changes in `run`, which is left empty.
+    pub fn append(&mut self, run: &mut Run) -> Serial {
+        self.add(run.changes(), |last| last.append(run))
+    }
+
+    fn add(&mut self, changes: u64, add_to: impl FnOnce(&mut Run)) -> Serial {
+        self.last.0 += changes;
+        let growing = self.runs.pop_back_if(|last| last.size_bytes() < MAX_BATCH_BYTES);
+        let mut last = growing.unwrap_or_default();
+        let before = last.size_bytes();
+        add_to(&mut last);
+        if !self.is_closed && last.changes() > 0 {
+            self.bytes += last.size_bytes() - before;
+            self.runs.push_back(last);
         }
         self.last
     }
@@ -63,10 +80,11 @@ impl Queue {
 
     /// When to [`take`](Self::take).
     pub fn due(&self) -> Due {
-        let taken = Serial(self.last.0 - self.changes.len() as u64);
-        if self.changes.is_empty() {
+        if self.runs.is_empty() {
             Due::Never
-        } else if self.wanted > taken || self.bytes >= self.capacity_bytes / 4 {
+        } else if self.wanted > self.taken
+            || self.bytes >= MAX_BATCH_BYTES.min(self.capacity_bytes / 4)
+        {
             Due::Now
         } else {
             Due::Soon
@@ -74,32 +92,15 @@ impl Queue {
     }
 
     /// Takes the changes for one batch off the front.
-    pub fn take(&mut self) -> Vec<Change> {
-        let (mut changes, mut bytes) = (Vec::new(), 0);
-        while bytes < MAX_BATCH_BYTES
-            && let Some(change) = self.changes.pop_front()
-        {
-            bytes += size_bytes(&change);
-            changes.push(change);
-        }
-        self.bytes -= bytes;
-        if self.changes.is_empty() {
-            self.changes.shrink_to(KEPT_ROOM_CHANGES);
-        }
-        changes
+    pub fn take(&mut self) -> Run {
+        let run = self.runs.pop_front().unwrap_or_default();
+        self.bytes -= run.size_bytes();
+        self.taken.0 += run.changes();
+        run
     }
 
     /// Throws away what it holds, and whatever is pushed from now on.
     pub fn close(&mut self) {
-        (self.changes, self.bytes, self.is_closed) = (VecDeque::new(), 0, true);
+        (self.runs, self.bytes, self.is_closed) = (VecDeque::new(), 0, true);
     }
-}
-
-fn size_bytes(change: &Change) -> usize {
-    size_of::<Change>()
-        + match change {
-            Change::Version(_, row) | Change::Base(row) => row.size_bytes(),
-            Change::SideRecord(_, key) => key.size_bytes(),
-            Change::Abort(_) | Change::BaseComplete(_) => 0,
-        }
 }

@@ -18,13 +18,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use snapdex_mvcc::{Batch, Change, Incarnation, Serial};
+use snapdex_mvcc::{Incarnation, Serial};
 use snapdex_protocol::to_node::Applied;
+
+use super::Run;
 
 /// More would make batches smaller, and each costs every replica an entry in its log.
 const MAX_BATCHES: usize = 4;
-/// Room enough for a few rows.
-const USUAL_BYTES: usize = 512;
 
 /// The sending end of one incarnation's stream to one shard.
 pub struct Window {
@@ -74,7 +74,7 @@ impl Window {
     pub fn new(incarnation: Incarnation, capacity_bytes: usize) -> Window {
         let (batches, in_flight, last, durable) = Default::default();
         let mut window = Window { incarnation, capacity_bytes, batches, in_flight, last, durable };
-        window.add(Vec::new());
+        window.add(Run::default());
         window
     }
 
@@ -90,13 +90,10 @@ impl Window {
     }
 
     /// Makes a batch of the stream's next changes.
-    pub fn add(&mut self, changes: Vec<Change>) {
+    pub fn add(&mut self, run: Run) {
         let follows = self.last;
-        self.last.0 += changes.len() as u64;
-        let batch = Batch { incarnation: self.incarnation, first: Serial(follows.0 + 1), changes };
-        let encoded = postcard::to_extend(&batch, Vec::with_capacity(USUAL_BYTES))
-            .expect("plain data always encodes")
-            .into();
+        self.last.0 += run.changes();
+        let encoded = run.to_batch(self.incarnation, Serial(follows.0 + 1));
         self.batches.push_back(Made { encoded, follows, last: self.last });
     }
 
@@ -134,7 +131,7 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
-    use snapdex_mvcc::Writer;
+    use snapdex_mvcc::{Change, Writer};
 
     use super::*;
 
@@ -155,7 +152,7 @@ mod tests {
         let first = sent(&mut window)[0];
         assert_eq!(window.answered(first, at(0)), Verdict::Durable);
         while window.has_room() {
-            window.add(vec![Change::Abort(Writer { incarnation: INCARNATION, id: 1 })]);
+            window.add([Change::Abort(Writer { incarnation: INCARNATION, id: 1 })].into());
         }
         window
     }
@@ -177,7 +174,7 @@ mod tests {
         let batches = |window: &mut Window| Vec::from_iter(std::iter::from_fn(|| window.send()));
         let first = batches(&mut window);
         assert_eq!(window.answered(first[0].1, at(1)), Verdict::Durable);
-        window.add(vec![Change::Abort(Writer { incarnation: INCARNATION, id: 2 })]);
+        window.add([Change::Abort(Writer { incarnation: INCARNATION, id: 2 })].into());
         window.rewind();
         let again = batches(&mut window);
         assert_eq!(again.len(), MAX_BATCHES);

@@ -17,18 +17,21 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use snapdex_link::BaseSender;
 use snapdex_mvcc::Generation;
 use snapdex_rows::{Command, Position, Result, Rows, Snapshot, SqlState, Table, View};
 use snapdex_schema::IndexDefinition;
 use snapdex_sql::Notices;
-use tokio::task::{JoinError, JoinSet, spawn_blocking, yield_now};
+use tokio::runtime::Handle;
+use tokio::task::{JoinError, JoinSet, yield_now};
 
 use crate::descriptor::{Descriptor, Projection};
 use crate::leader::{Capture, Keeper, Leader};
 use crate::replica::Operation;
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_SENDERS: usize = 4;
+/// How many rows a scanner sends before it lets the other sessions of its thread go on.
+const ROWS_A_TURN: usize = 128;
 
 /// A generation whose base an open transaction has sent.
 pub struct Build {
@@ -67,7 +70,7 @@ impl Build {
         leader.queue.push(Operation::Commit { writer, last_piece, for_feed: None }).await?;
         let base = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
         let same_since = table.last_written().min(base.position());
-        claim.send_base(View::committed(table, &base), notices).await?;
+        claim.send_base(View::committed(table, &base), table.live_rows(), notices).await?;
         claim.capture.index.complete_base(&leader.sign(base.position(), None)).await?;
         Ok(Build { claim, command, base, same_since })
     }
@@ -83,18 +86,20 @@ impl Build {
 }
 
 impl Claim {
-    async fn send_base(&self, view: View, notices: &Notices) -> Result<()> {
+    async fn send_base(&self, view: View, rows: u64, notices: &Notices) -> Result<()> {
         let pieces = Arc::new(Mutex::new(view.split().into_iter()));
         let sent = Arc::new(AtomicUsize::new(0));
         let mut senders = JoinSet::new();
-        for _ in 0..MAX_SENDERS {
+        for _ in 0..Handle::current().metrics().num_workers() {
             let (capture, pieces, sent) = (self.capture.clone(), pieces.clone(), sent.clone());
             senders.spawn(async move {
                 let next_piece = || pieces.lock().next();
+                let mut sender = capture.index.base();
                 while let Some(piece) = next_piece() {
-                    sent.fetch_add(send_piece(&capture, piece).await?, Ordering::Relaxed);
+                    let count = send_piece(&mut sender, &capture.projection, piece).await?;
+                    sent.fetch_add(count, Ordering::Relaxed);
                 }
-                Ok(())
+                Ok(sender.finish().await?)
             });
         }
         let all_sent = async {
@@ -105,7 +110,7 @@ impl Claim {
         };
         tokio::select! {
             outcome = all_sent => outcome,
-            outcome = report_progress(view, &sent, notices) => outcome,
+            outcome = report_progress(&sent, rows, notices) => outcome,
         }
     }
 }
@@ -116,26 +121,27 @@ impl Drop for Claim {
     }
 }
 
-async fn send_piece(Capture { index, projection, .. }: &Capture, piece: Rows) -> Result<usize> {
+async fn send_piece(
+    sender: &mut BaseSender,
+    projection: &Projection,
+    piece: Rows,
+) -> Result<usize> {
     let mut count = 0;
     for version in piece {
-        index.base_row(&projection.routing(&version.row), projection.row(&version.row)).await?;
+        sender.send(&projection.routing(&version.row), projection.row(&version.row)).await?;
         count += 1;
-        if count % 256 == 0 {
+        if count % ROWS_A_TURN == 0 {
             yield_now().await;
         }
     }
     Ok(count)
 }
 
-/// Goes on until it is dropped. A short build says nothing, and does not pay for counting its rows.
-async fn report_progress(view: View, sent: &AtomicUsize, notices: &Notices) -> Result<()> {
-    tokio::time::sleep(NOTICE_INTERVAL).await;
-    let count = move || view.split().into_iter().flatten().count();
-    let total = spawn_blocking(count).await.or_else(crashed)?;
+/// Goes on until it is dropped. A short build says nothing.
+async fn report_progress(sent: &AtomicUsize, rows: u64, notices: &Notices) -> Result<()> {
     loop {
-        notices.send(format!("indexed {} of {total} rows", sent.load(Ordering::Relaxed)));
         tokio::time::sleep(NOTICE_INTERVAL).await;
+        notices.send(format!("indexed {} of {rows} rows", sent.load(Ordering::Relaxed)));
     }
 }
 

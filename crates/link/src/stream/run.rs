@@ -1,0 +1,88 @@
+//! Changes that have been encoded, and are not yet numbered.
+//!
+//! A batch is a short head and then its changes, one after another. So whoever makes a change can
+//! encode it, on its own thread, and all that the stream's one task does is to join bytes.
+
+use bytes::Bytes;
+use snapdex_mvcc::{Change, Incarnation, Serial};
+
+/// The most that a batch's head takes.
+const HEAD_BYTES: usize = 32;
+
+/// Consecutive changes of one stream.
+#[derive(Default)]
+pub struct Run {
+    encoded: Vec<u8>,
+    changes: u64,
+}
+
+impl Run {
+    /// Adds a change at the end.
+    pub fn push(&mut self, change: &Change) {
+        postcard::to_io(change, &mut self.encoded).expect("plain data always encodes");
+        self.changes += 1;
+    }
+
+    /// Moves all of `later` to the end.
+    pub fn append(&mut self, later: &mut Run) {
+        self.encoded.append(&mut later.encoded);
+        self.changes += std::mem::take(&mut later.changes);
+    }
+
+    /// How many changes it has.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// What they take.
+    pub fn size_bytes(&self) -> usize {
+        self.encoded.len()
+    }
+
+    /// The encoding of a [`snapdex_mvcc::Batch`] of these changes.
+    pub(super) fn to_batch(&self, incarnation: Incarnation, first: Serial) -> Bytes {
+        let room = Vec::with_capacity(HEAD_BYTES + self.encoded.len());
+        let mut batch = postcard::to_extend(&(incarnation, first, self.changes), room)
+            .expect("plain data always encodes");
+        batch.extend_from_slice(&self.encoded);
+        batch.into()
+    }
+}
+
+impl<const N: usize> From<[Change; N]> for Run {
+    fn from(changes: [Change; N]) -> Run {
+        let mut run = Run::default();
+        changes.iter().for_each(|change| run.push(change));
+        run
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use snapdex_mvcc::Batch;
+    use snapdex_schema::{Key, Row, Value};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn joined_runs_are_the_batch_of_their_changes(
+            runs in prop::collection::vec(prop::collection::vec(any::<(i64, String)>(), 0..100), 0..4),
+            incarnation in any::<u32>().prop_map(Incarnation),
+            first in any::<u64>().prop_map(Serial),
+        ) {
+            let (mut joined, mut changes) = (Run::default(), Vec::new());
+            for rows in runs {
+                let mut run = Run::default();
+                for (key, text) in rows {
+                    changes.push(Change::Base(Row { key: Key::Int(key), values: vec![Value::Text(text)] }));
+                    run.push(&changes[changes.len() - 1]);
+                }
+                joined.append(&mut run);
+            }
+            let plain = postcard::to_stdvec(&Batch { incarnation, first, changes }).unwrap();
+            prop_assert_eq!(joined.to_batch(incarnation, first), plain);
+        }
+    }
+}
