@@ -91,8 +91,14 @@ impl Table {
         self.heap.read().last_written
     }
 
+    /// How many committed rows it has now.
+    pub fn live_rows(&self) -> u64 {
+        self.heap.read().live()
+    }
+
     pub(crate) fn new(description: Description) -> Table {
-        Table { description: Arc::new(description), heap: Arc::default() }
+        let heap = Arc::new(RwLock::new(Heap::new(&description.schema)));
+        Table { description: Arc::new(description), heap }
     }
 
     /// Builds the indexes that the rows lack. Only the thread that applies commits may call it.

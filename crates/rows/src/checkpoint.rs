@@ -45,6 +45,8 @@ enum Frame<'a> {
     /// Slot after slot, oldest first. A deletion has no row, and the key of the version before it.
     Versions(#[serde(borrow)] Vec<(Position, Option<&'a [u8]>)>),
     End,
+    /// The slots of computed rows that have ended, and when. These come before a table's versions.
+    Ended(Vec<(u32, Position)>),
 }
 
 impl Checkpoint {
@@ -63,6 +65,7 @@ impl Checkpoint {
         }
         for table in self.catalogue.values() {
             write_frame(out, &Frame::Table(Box::new(Description::clone(&table.description))))?;
+            self.write_ended(table, out)?;
             self.write_versions(table, out)?;
         }
         write_frame(out, &Frame::End)
@@ -86,6 +89,14 @@ impl Checkpoint {
                     let table = tables.last().ok_or_else(|| invalid("rows precede their table"))?;
                     load(table, versions, &mut last_row);
                 }
+                Frame::Ended(ended) => {
+                    let table = tables.last().ok_or_else(|| invalid("rows precede their table"))?;
+                    let mut heap = table.heap.write();
+                    for (slot, at) in ended {
+                        heap.computed.end(Slot(slot), at);
+                        heap.last_written = heap.last_written.max(at);
+                    }
+                }
                 Frame::End => break,
             }
         }
@@ -93,6 +104,18 @@ impl Checkpoint {
         let named = tables.into_iter().map(|table| (table.schema().name.clone(), table));
         database.install(Arc::new(named.collect()), position);
         Ok((database, notes))
+    }
+
+    fn write_ended(&self, table: &Table, out: &mut impl Write) -> io::Result<()> {
+        let mut next = Slot(0);
+        loop {
+            let chunk =
+                Vec::from_iter(table.heap.read().computed.ended(next..).take(CHUNK as usize));
+            let Some((last, _)) = chunk.last() else { return Ok(()) };
+            next = Slot(last.0 + 1);
+            let ended = chunk.into_iter().filter(|(_, at)| *at <= self.snapshot.position());
+            write_frame(out, &Frame::Ended(ended.map(|(slot, at)| (slot.0, at)).collect()))?;
+        }
     }
 
     fn write_versions(&self, table: &Table, out: &mut impl Write) -> io::Result<()> {

@@ -39,7 +39,7 @@ pub use checkpoint::Checkpoint;
 pub use database::Database;
 pub use datum::{ColumnType, Datum, Digits};
 pub use error::{Error, Result, SqlState};
-pub use heap::Census;
+pub use heap::{Base, Census, install_base};
 pub use locks::Owner;
 pub use overlay::{Change, ChangeKind, Command};
 pub use record::Record;

@@ -91,33 +91,35 @@ impl View {
 
     /// The rows with this key: at most two.
     pub fn get(&self, key: &Key) -> impl Iterator<Item = Version> + use<> {
-        let committed = {
-            let heap = self.table.heap.read();
-            heap.slot(key).and_then(|slot| heap.visible(slot, self.snapshot.position()))
-        };
+        let committed = self.table.heap.read().find(key, self.snapshot.position());
         let own = self.own.as_ref().and_then(|(own, command)| own.read().get(key, *command));
         committed.filter(|version| !self.hides(version)).into_iter().chain(own)
     }
 
     /// The rows that `selection` picks.
     pub fn rows(&self, selection: Selection) -> Rows {
-        let (slots, own) = self.extent();
-        let all = Pass::Slots(0..slots);
+        let (slots, computed, own) = self.extent();
+        let is_all_stored = computed.is_empty();
+        let all = || vec![Pass::Own(0..own), Pass::Slots(0..slots), Pass::Slots(computed)];
         self.read(match selection {
-            Selection::All => vec![Pass::Own(0..own), all],
+            Selection::All => all(),
             Selection::Keys { low, high, descending } => vec![Pass::Keys { low, high, descending }],
             Selection::Values { column, low, high } => {
                 let indexed = self.index_pass(column, low.as_ref(), high.as_ref());
-                vec![Pass::Own(0..own), indexed.unwrap_or(all)]
+                let indexed = indexed.filter(|_| is_all_stored);
+                indexed.map_or_else(all, |indexed| vec![Pass::Own(0..own), indexed])
             }
         })
     }
 
     /// All rows, in pieces of some thousands that can be read in parallel.
     pub fn split(&self) -> Vec<Rows> {
-        let pieces = |len| (0..len).step_by(SPLIT).map(move |at| at..usize::min(at + SPLIT, len));
-        let (slots, own) = self.extent();
-        let passes = pieces(slots).map(Pass::Slots).chain(pieces(own).map(Pass::Own));
+        let pieces = |Range { start, end }| {
+            (start..end).step_by(SPLIT).map(move |at| at..usize::min(at + SPLIT, end))
+        };
+        let (slots, computed, own) = self.extent();
+        let committed = pieces(computed).chain(pieces(0..slots)).map(Pass::Slots);
+        let passes = committed.chain(pieces(0..own).map(Pass::Own));
         passes.map(|pass| self.read(vec![pass])).collect()
     }
 
@@ -125,10 +127,12 @@ impl View {
         Rows { view: self.clone(), passes, chunk: Vec::new().into_iter() }
     }
 
-    /// How many slots and own changes there are. Later ones hold nothing for this view.
-    fn extent(&self) -> (usize, usize) {
-        let slots = self.table.heap.read().slot_count() as usize;
-        (slots, self.own.as_ref().map_or(0, |(own, _)| own.read().len()))
+    /// How many stored slots there are, which are computed, and how many own changes there are.
+    /// Later ones hold nothing for this view.
+    fn extent(&self) -> (usize, Range<usize>, usize) {
+        let own = self.own.as_ref().map_or(0, |(own, _)| own.read().len());
+        let heap = self.table.heap.read();
+        (heap.slot_count() as usize, heap.computed.slots(), own)
     }
 
     fn index_pass(&self, column: usize, low: Option<&Datum>, high: Option<&Datum>) -> Option<Pass> {
@@ -185,8 +189,15 @@ impl View {
         }
         let mut keys =
             first(self.table.heap.read().keys(low, high).map(|(key, _)| key), descending);
+        let stored = keys.len();
+        keys.extend(first(
+            self.table.heap.read().computed.keys(low, high).map(Key::Int),
+            descending,
+        ));
         if let Some((own, _)) = &self.own {
             keys.extend(first(own.read().keys(low, high).cloned(), descending));
+        }
+        if keys.len() > stored {
             keys.sort_by(|a, b| if descending { b.cmp(a) } else { a.cmp(b) });
             keys.dedup();
             keys.truncate(CHUNK);

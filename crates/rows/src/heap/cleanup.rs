@@ -87,7 +87,7 @@ impl Heap {
     pub fn count(&self, kept: &Kept, census: &mut Census) {
         let held = self.chores.held.iter().filter(|(holder, _)| kept.includes(**holder));
         let pinned: usize = held.map(|(_, versions)| versions.len()).sum();
-        census.live += self.live;
+        census.live += self.live();
         census.pinned += pinned as u64;
         census.removable += (self.history.len() - pinned) as u64;
     }

@@ -9,6 +9,7 @@
 //! Each key has a slot. Old versions are kept apart, where a fresh snapshot never looks. Each knows
 //! its own beginning and end, so cleanup can take one from between two others.
 
+mod base;
 mod cleanup;
 
 use std::collections::BTreeMap;
@@ -17,11 +18,13 @@ use std::ops::{Bound, RangeBounds};
 
 use snapdex_schema::Key;
 
+use self::base::Computed;
+pub use self::base::{Base, install_base};
 pub use self::cleanup::Census;
 use self::cleanup::Chores;
 use crate::row::{Slot, Source};
 use crate::secondary::Secondary;
-use crate::{Position, Row, Version};
+use crate::{Position, Row, Schema, Version};
 
 const NEVER: Position = Position(u64::MAX);
 
@@ -61,14 +64,24 @@ pub(crate) struct Heap {
     chores: Chores,
     live: u64,
     pub last_written: Position,
+    pub computed: Computed,
 }
 
 impl Heap {
+    pub fn new(schema: &Schema) -> Heap {
+        Heap { computed: Computed::of(schema), ..Heap::default() }
+    }
+
+    /// How many rows there are now.
+    pub fn live(&self) -> u64 {
+        self.live + self.computed.live()
+    }
+
     pub fn slot_count(&self) -> u32 {
         self.slots.len() as u32
     }
 
-    pub fn slot(&self, key: &Key) -> Option<Slot> {
+    fn slot(&self, key: &Key) -> Option<Slot> {
         match key {
             Key::Int(key) => self.int_keys.get(key).copied(),
             Key::Text(key) => self.text_keys.get(key).copied(),
@@ -90,9 +103,17 @@ impl Heap {
         ints.chain(texts.into_iter().flatten().map(|(key, slot)| (Key::Text(key.clone()), *slot)))
     }
 
+    /// The version with `key` that a snapshot at `position` sees.
+    pub fn find(&self, key: &Key, position: Position) -> Option<Version> {
+        let mut slots = self.slot(key).into_iter().chain(self.computed.slot(key));
+        slots.find_map(|slot| self.visible(slot, position))
+    }
+
     /// The version in `slot` that a snapshot at `position` sees.
     pub fn visible(&self, slot: Slot, position: Position) -> Option<Version> {
-        let newest = self.slots.get(slot.0 as usize)?;
+        let Some(newest) = self.slots.get(slot.0 as usize) else {
+            return self.computed.visible(slot, position);
+        };
         let (since, row) = if newest.since <= position {
             (newest.since, newest.row.as_ref()?)
         } else {
@@ -152,6 +173,9 @@ impl Heap {
 
     /// Gives `key` a new version. Within a commit, removals come first.
     pub fn put(&mut self, key: Key, row: Row, since: Position) {
+        if let Some(slot) = self.end_computed(&key, since) {
+            self.depart(slot, since, Some(key.clone()));
+        }
         let slot = self.store(key, Newest { since, row: Some(row.clone()) });
         self.live += 1;
         for secondary in &mut self.secondaries {
@@ -161,10 +185,18 @@ impl Heap {
 
     /// Ends the row with this key, which lives on if it has `moved_to` another.
     pub fn remove(&mut self, key: Key, moved_to: Option<Key>, since: Position) {
-        let slot = self.store(key, Newest { since, row: None });
+        let computed = self.end_computed(&key, since);
+        let slot = computed.unwrap_or_else(|| self.store(key, Newest { since, row: None }));
         if moved_to.is_some() {
             self.depart(slot, since, moved_to);
         }
+    }
+
+    /// Ends the computed row with this key, if there still is one.
+    fn end_computed(&mut self, key: &Key, at: Position) -> Option<Slot> {
+        let slot = self.computed.slot(key).filter(|&slot| self.computed.end(slot, at))?;
+        self.last_written = self.last_written.max(at);
+        Some(slot)
     }
 
     fn store(&mut self, key: Key, newest: Newest) -> Slot {

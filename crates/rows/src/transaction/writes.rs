@@ -122,8 +122,7 @@ impl Transaction {
         let held = self.locks.count();
         self.locks.acquire(Name::Key(table.id(), key.clone()), Mode::Exclusive).await?;
         let rival = self.own_version(table, key, Command(u32::MAX)).or_else(|| {
-            let heap = table.heap.read();
-            let committed = heap.visible(heap.slot(key)?, self.database.position());
+            let committed = table.heap.read().find(key, self.database.position());
             committed.filter(|version| !self.has_ended(table, version))
         });
         if rival.is_some() {

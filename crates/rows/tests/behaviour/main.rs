@@ -1,5 +1,6 @@
 //! The row store, driven as a SQL layer would drive it.
 
+mod base;
 mod cleanup;
 mod concurrency;
 mod definitions;
