@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use snapdex_segment::{Doc, View, push_bits};
+use snapdex_segment::{Doc, View, push_bits, vectorised};
 
 /// Docs as bits. All before and after its words are absent.
 #[derive(Clone, Default)]
@@ -23,8 +23,8 @@ impl Bitmap {
     /// The docs of a range that a view shows.
     pub fn visible(view: &View, range: Range<Doc>) -> Self {
         let first = range.start.index() / 64;
-        let mut words: Vec<_> =
-            (first..range.end.index().div_ceil(64)).map(|at| view.word(at)).collect();
+        let mut words = vec![u64::MAX; range.end.index().div_ceil(64).saturating_sub(first)];
+        view.mask(first, &mut words);
         if let Some(word) = words.first_mut() {
             *word &= u64::MAX << (range.start.0 % 64);
         }
@@ -36,11 +36,14 @@ impl Bitmap {
 
     /// Takes out the docs that a view does not show.
     pub fn keep_visible(&mut self, view: &View) {
-        self.words.iter_mut().zip(self.first..).for_each(|(word, at)| *word &= view.word(at));
+        view.mask(self.first, &mut self.words);
     }
 
     pub fn len(&self) -> u64 {
-        self.words.iter().map(|word| u64::from(word.count_ones())).sum()
+        vectorised(
+            #[inline(always)]
+            || self.words.iter().map(|word| u64::from(word.count_ones())).sum(),
+        )
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -71,32 +74,54 @@ impl Bitmap {
 
     /// Adds docs, in any order.
     pub fn extend(&mut self, docs: &[Doc]) {
-        let (least, most) =
-            docs.iter().fold((u32::MAX, 0), |(a, b), doc| (a.min(doc.0), b.max(doc.0)));
+        let (least, most) = vectorised(
+            #[inline(always)]
+            || docs.iter().fold((u32::MAX, 0), |(a, b), doc| (a.min(doc.0), b.max(doc.0))),
+        );
         if least <= most {
-            let first = least as usize / 64;
-            let words = self.words_mut(first..most as usize / 64 + 1);
-            docs.iter().for_each(|doc| words[doc.index() / 64 - first] |= 1 << (doc.0 % 64));
+            self.extend_within(docs, Doc(least), Doc(most));
         }
+    }
+
+    /// Adds docs that lie from one doc to another.
+    #[inline]
+    pub fn extend_within(&mut self, docs: &[Doc], least: Doc, most: Doc) {
+        let first = least.index() / 64;
+        let words = self.words_mut(first..most.index() / 64 + 1);
+        let mut add = |doc: &Doc| words[doc.index() / 64 - first] |= 1 << (doc.0 % 64);
+        // Neighbours often share a word, and each would wait for the one before.
+        let (front, back) = docs.split_at(docs.len() / 2);
+        for (a, b) in front.iter().zip(back) {
+            add(a);
+            add(b);
+        }
+        back.last().into_iter().for_each(add);
     }
 
     /// Adds the docs of some words, whose first bit is `first`.
     #[inline]
-    pub fn add_words(&mut self, first: Doc, more: &[u64]) {
+    pub fn add_words(&mut self, first: Doc, more: &[[u8; 8]]) {
         let first = first.index() / 64;
         let words = self.words_mut(first..first + more.len());
-        words.iter_mut().zip(more).for_each(|(word, more)| *word |= more);
+        words.iter_mut().zip(more).for_each(|(word, &more)| *word |= u64::from_le_bytes(more));
     }
 
-    #[inline]
+    #[inline(always)]
     fn words_mut(&mut self, places: Range<usize>) -> &mut [u64] {
+        if places.start < self.first || self.span().end < places.end {
+            self.grow(places.clone());
+        }
+        &mut self.words[places.start - self.first..places.end - self.first]
+    }
+
+    #[cold]
+    fn grow(&mut self, places: Range<usize>) {
         if places.start < self.first {
             self.words.splice(0..0, std::iter::repeat_n(0, std::mem::take(&mut self.first)));
         }
         if self.span().end < places.end {
             self.words.resize(places.end - self.first, 0);
         }
-        &mut self.words[places.start - self.first..places.end - self.first]
     }
 
     /// The places of the words from the first that has a doc to the last.

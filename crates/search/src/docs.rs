@@ -32,13 +32,16 @@ impl DocSet {
         DocSet::Listed { docs: Vec::new(), most: BLOCK_DOCS.max(part_docs as usize / 16) }
     }
 
-    /// A set for about so many docs that will come out of order. Sorting a doc costs as much as
-    /// clearing and reading a hundred bits.
-    pub fn for_union(part_docs: u32, docs: u64) -> Self {
-        match docs > u64::from(part_docs) / 128 {
-            true => DocSet::Bits(Bitmap::with_room(part_docs)),
-            false => DocSet::new(part_docs),
+    /// A set for about so many docs that will come out of order, but for a `last_run`. Sorting a doc
+    /// costs as much as clearing and reading some hundred bits.
+    pub fn for_union(part_docs: u32, docs: u64, last_run: u64) -> Self {
+        let unsorted = docs.saturating_sub(last_run) + last_run / 8;
+        if unsorted > u64::from(part_docs) / 256 {
+            return DocSet::Bits(Bitmap::with_room(part_docs));
         }
+        let mut set = DocSet::new(part_docs);
+        set.reserve(docs as usize);
+        set
     }
 
     /// The same docs, as a list if they are too few to be worth a bitmap.
@@ -86,11 +89,15 @@ impl DocSet {
         deadline.spend(postings.len() as usize)?;
         let mut spelt = Vec::new();
         postings.each_piece(|piece| match (piece, &mut *self) {
+            (Piece::Docs(docs @ &[first, .., last]), DocSet::Bits(bits)) => {
+                bits.extend_within(docs, first, last);
+            }
             (Piece::Docs(docs), _) => self.extend(docs),
             (Piece::Bits { first, words }, DocSet::Bits(bits)) => bits.add_words(first, words),
             (Piece::Bits { first, words }, DocSet::Listed { .. }) => {
+                let words = words.iter().map(|&word| u64::from_le_bytes(word));
                 spelt.clear();
-                push_bits(&mut spelt, first, words);
+                push_bits(&mut spelt, first, &words.collect::<BlockWords>());
                 self.extend(&spelt);
             }
         });
@@ -99,9 +106,7 @@ impl DocSet {
 
     pub fn sort(&mut self) {
         if let DocSet::Listed { docs, .. } = self {
-            // The stable sort merges the runs that are already in order.
-            docs.sort();
-            docs.dedup();
+            sort_runs(docs);
         }
     }
 
@@ -211,6 +216,41 @@ impl DocSet {
     }
 }
 
+/// Sorts docs that are a few runs, and drops those that repeat.
+fn sort_runs(docs: &mut Vec<Doc>) {
+    const SKEW: usize = 4;
+    let first = docs.windows(2).rposition(|pair| pair[0] >= pair[1]).map_or(0, |at| at + 1);
+    if first > docs.len() / SKEW {
+        // The stable sort merges the runs that are already in order.
+        docs.sort();
+        return docs.dedup();
+    }
+    // The last run has most of the docs, so it is moved in long stretches, between the others.
+    let mut others = docs[..first].to_vec();
+    if others.len() > 1 {
+        sort_runs(&mut others);
+    }
+    let (mut from, mut to) = (first, 0);
+    for doc in others {
+        let before = count_before(&docs[from..], doc);
+        docs.copy_within(from..from + before, to);
+        (from, to) = (from + before, to + before);
+        from += usize::from(docs.get(from) == Some(&doc));
+        docs[to] = doc;
+        to += 1;
+    }
+    docs.drain(to..from);
+}
+
+/// How many of some ascending docs are before `target`, where that is expected to be few.
+#[inline]
+fn count_before(docs: &[Doc], target: Doc) -> usize {
+    const STEP: usize = 16;
+    let steps = docs.as_chunks::<STEP>().0.iter().take_while(|it| it[STEP - 1] < target).count();
+    let rest = docs[STEP * steps..].iter().take(STEP);
+    STEP * steps + rest.filter(|&&doc| doc < target).count()
+}
+
 /// Some visible docs of a share: the matches of a query, or the contents of a bucket.
 #[derive(Default)]
 pub(crate) struct Rows<'a> {
@@ -255,5 +295,28 @@ impl<'a> Rows<'a> {
 
     pub fn parts(&self) -> impl Iterator<Item = (&'a View, &DocSet)> {
         self.parts.iter().map(|(view, docs)| (*view, docs))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::{btree_set, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn runs_are_sorted_as_any_docs_would_be(
+            short in vec(btree_set((0..900u32).prop_map(Doc), 0..30), 0..4),
+            long in btree_set((0..900u32).prop_map(Doc), 0..400),
+        ) {
+            let mut docs: Vec<_> = short.into_iter().flatten().chain(long).collect();
+            let plain = Vec::from_iter(BTreeSet::from_iter(docs.clone()));
+            sort_runs(&mut docs);
+            prop_assert_eq!(docs, plain);
+        }
     }
 }

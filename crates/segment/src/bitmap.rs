@@ -17,7 +17,7 @@ pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
 }
 
 /// As [`push_bits`], into room for at most 128 docs. It says whether they filled it exactly.
-pub(crate) fn spell(docs: &mut [Doc], first: Doc, words: &[u64]) -> bool {
+pub(crate) fn spell(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() {
         // SAFETY: the processor has what the function needs.
@@ -47,8 +47,9 @@ mod plain {
         }
     }
 
-    pub fn spell(docs: &mut [Doc], first: Doc, words: &[u64]) -> bool {
-        let mut all = words.iter().zip(firsts(first)).flat_map(|(&word, at)| docs_of(at, word));
+    pub fn spell(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
+        let words = words.iter().map(|&word| u64::from_le_bytes(word));
+        let mut all = words.zip(firsts(first)).flat_map(|(word, at)| docs_of(at, word));
         docs.iter_mut().all(|doc| all.next().map(|next| *doc = next).is_some())
             && all.next().is_none()
     }
@@ -125,9 +126,10 @@ mod wide {
     }
 
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
-    pub fn spell(docs: &mut [Doc], first: Doc, words: &[u64]) -> bool {
+    pub fn spell(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
         let (mut buffer, mut len) = ([MaybeUninit::uninit(); 3 * 64], 0);
         for (&word, first) in words.iter().zip(plain::firsts(first)) {
+            let word = u64::from_le_bytes(word);
             let Some(room) = buffer.get_mut(len..).and_then(<[_]>::first_chunk_mut) else {
                 return false;
             };
@@ -189,7 +191,7 @@ mod tests {
                 push(&mut docs, Doc(first), &words);
                 prop_assert_eq!(&docs, &expected);
             }
-            let words = &words[..words.len().min(2)];
+            let words = &Vec::from_iter(words.iter().take(2).map(|word| word.to_le_bytes()));
             let expected = Vec::from_iter(expected[1..].iter().copied().filter(|doc| doc.0 < first + 128));
             for spell in [spell, plain::spell] {
                 let mut docs = vec![Doc(0); expected.len() + 1];

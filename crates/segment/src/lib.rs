@@ -40,6 +40,6 @@ pub use reader::Reader;
 pub use segment::{Segment, are_sound};
 pub use simd::vectorised;
 pub use tail::Tail;
-pub use terms::{Bands, Impact, Piece, Postings, Terms};
+pub use terms::{Bands, Impact, Piece, Positions, Postings, Terms};
 pub use view::{FieldTotals, View};
 pub use write::{DocMap, write};

@@ -33,6 +33,19 @@ impl Pages {
         self.get(index / PAGE_WORDS).map_or(0, |page| page[index % PAGE_WORDS])
     }
 
+    /// Clears the bits that it lacks, in some words of which the first has this index.
+    pub fn mask(&self, mut index: usize, mut words: &mut [u64]) {
+        while !words.is_empty() {
+            let (within, rest) =
+                words.split_at_mut(words.len().min(PAGE_WORDS - index % PAGE_WORDS));
+            match self.get(index / PAGE_WORDS).map(|page| &page[index % PAGE_WORDS..]) {
+                Some(own) => within.iter_mut().zip(own).for_each(|(word, own)| *word &= own),
+                None => within.fill(0),
+            }
+            (index, words) = (index + within.len(), rest);
+        }
+    }
+
     /// A word of a page that no clone shares.
     pub fn word_mut(&mut self, index: usize) -> &mut u64 {
         &mut self.page_mut(index / PAGE_WORDS)[index % PAGE_WORDS]
@@ -95,6 +108,9 @@ mod tests {
             }
             for (pages, plain) in clones {
                 prop_assert!(plain.iter().all(|(&index, &word)| pages.word(index) == word));
+                let (first, mut masked) = (len / 2, vec![u64::MAX << 1; len]);
+                pages.mask(first, &mut masked);
+                prop_assert!(masked.into_iter().eq((first..first + len).map(|at| pages.word(at) & !1)));
                 prop_assert!(pages.words().filter(|&(_, word)| word != 0).eq(plain));
             }
         }

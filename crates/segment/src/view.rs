@@ -104,6 +104,11 @@ impl View {
         docs.truncate(kept);
     }
 
+    /// The same for words of a bitmap, of which the first has this index.
+    pub fn mask(&self, index: usize, words: &mut [u64]) {
+        self.visible.pages.mask(index, words);
+    }
+
     /// How many of a term's docs are visible.
     pub fn count_among(&self, postings: Postings) -> u64 {
         let (mut count, mut buffer) = (0, [Doc(0); Postings::BLOCK_DOCS]);
@@ -113,8 +118,8 @@ impl View {
                 count += bitmap::sift(&self.visible.pages, &mut buffer[..docs.len()]) as u64;
             }
             Piece::Bits { first, words } => {
-                let visible =
-                    words.iter().zip(first.index() / 64..).map(|(it, at)| it & self.word(at));
+                let words = words.iter().map(|&word| u64::from_le_bytes(word));
+                let visible = words.zip(first.index() / 64..).map(|(it, at)| it & self.word(at));
                 count += visible.map(|word| u64::from(word.count_ones())).sum::<u64>();
             }
         });

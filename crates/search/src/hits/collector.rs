@@ -48,7 +48,7 @@ struct Best<'a, Order> {
     kept: Vec<(Order, Found<'a>)>,
     /// How many may be kept before the worst are dropped.
     room: usize,
-    /// Enough docs have been seen that are no worse than this.
+    /// There are enough docs that are no worse than this.
     worst: Option<Order>,
 }
 
@@ -100,6 +100,14 @@ impl<'a> Collector<'a> {
             self.contenders.drop_worst();
         }
         self.contenders.worst
+    }
+
+    /// Notes that docs will be offered with these scores, which are what ranks them.
+    pub(super) fn expect(&mut self, scores: &[f32]) {
+        let mut ranks: Vec<_> = scores.iter().map(|&score| self.ranking.of_score(score)).collect();
+        if let Some(last) = self.contenders.wanted.checked_sub(1).filter(|&at| at < ranks.len()) {
+            self.contenders.worst = Some(*ranks.select_nth_unstable(last).1);
+        }
     }
 
     /// Considers a block of one part's matches, with their scores.

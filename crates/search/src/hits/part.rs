@@ -46,8 +46,12 @@ pub(crate) fn offer_part<'a>(
         offers.best_zones_first(offers.hits.wanted())?;
     } else if count >= FEW_MATCHES
         && ranking.is_by_best_score()
-        && let Some(prospects) = prospects()
+        && let Some(mut prospects) = prospects()
     {
+        if offers.hits.worst_rank().is_none() && request.search_after.is_none() {
+            let scorer = || Scorer::new(scored, weights, part);
+            offers.set_bar(prospects.likeliest(), scorer)?;
+        }
         offers.only_prospects(prospects)?;
     } else if count >= FEW_MATCHES
         && request.search_after.is_none()
@@ -78,6 +82,23 @@ impl Offers<'_, '_, '_> {
     fn offer(&mut self, docs: &[Doc]) -> Result<()> {
         self.scorer.score(docs, &mut self.scores);
         self.hits.offer(self.view, self.values, docs, &self.scores);
+        Ok(())
+    }
+
+    /// Tells the collector what enough of some likely docs score, before any is offered.
+    fn set_bar<'s>(
+        &mut self,
+        mut docs: Vec<Doc>,
+        scorer: impl FnOnce() -> Result<Scorer<'s>>,
+    ) -> Result<()> {
+        let wanted = self.hits.wanted();
+        docs.retain(|&doc| self.matches.contains(doc));
+        docs.truncate(3 * wanted);
+        docs.sort_unstable();
+        if docs.len() >= wanted {
+            scorer()?.score(&docs, &mut self.scores);
+            self.hits.expect(&self.scores);
+        }
         Ok(())
     }
 

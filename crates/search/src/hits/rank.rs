@@ -105,7 +105,7 @@ impl<'a> Ranking<'a> {
     }
 
     #[inline]
-    fn of_score(self, score: f32) -> i64 {
+    pub fn of_score(self, score: f32) -> i64 {
         self.turn(number_of_double(score.into()) as i64)
     }
 

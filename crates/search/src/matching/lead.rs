@@ -85,12 +85,17 @@ impl Search<'_> {
             return Ok(self.matches);
         }
         let part_docs = self.view.part().len();
-        let mut candidates = DocSet::for_union(part_docs, filter.cost());
+        let mut candidates = DocSet::for_union(part_docs, filter.cost(), longest_list(&filter));
         add_candidates(&filter, &mut candidates, self.deadline)?;
         candidates.sort();
         let (mut rest, mut docs) = (left_to_check(filter), Vec::new());
+        let is_whole = self.reach == (Doc(0)..Doc(part_docs));
         match (candidates, &rest) {
-            (DocSet::Bits(mut bits), Filter::All) if self.reach == (Doc(0)..Doc(part_docs)) => {
+            (DocSet::Listed { mut docs, most }, Filter::All) if is_whole => {
+                self.view.retain(&mut docs);
+                Ok(DocSet::Listed { docs, most })
+            }
+            (DocSet::Bits(mut bits), Filter::All) if is_whole => {
                 bits.keep_visible(self.view);
                 Ok(DocSet::of_bits(bits))
             }
@@ -147,6 +152,14 @@ fn sole_leader<'a>(filter: &Filter<'a>) -> Option<Postings<'a>> {
     }
 }
 
+/// How many candidates the last of a filter's lists has, if that is a term's. It is the longest.
+fn longest_list(filter: &Filter) -> u64 {
+    match (filter, filter.leaders().last()) {
+        (Filter::Term(cursor), _) => cursor.len(),
+        (_, last) => last.map_or(0, longest_list),
+    }
+}
+
 /// Lets the numbers lead that at most so many docs have, where the part lists its docs by number.
 fn look_up_numbers<'a>(filter: Filter<'a>, most: u64, deadline: &Deadline) -> Result<Filter<'a>> {
     let in_each = |clauses: Vec<_>| -> Result<_> {
@@ -196,13 +209,6 @@ fn add_candidates(filter: &Filter, docs: &mut DocSet, deadline: &Deadline) -> Re
 fn left_to_check(filter: Filter) -> Filter {
     match filter {
         _ if all_candidates_match(&filter) => Filter::All,
-        // Few docs have all the words, and finding those is far cheaper than reading positions.
-        Filter::Phrase(phrase) => {
-            let others = phrase.words().skip(1).map(|cursor| Filter::Term(Box::new(cursor)));
-            let mut clauses: Vec<_> = others.collect();
-            clauses.push(Filter::Phrase(phrase));
-            Filter::And(clauses)
-        }
         Filter::And(mut clauses) => {
             let leader = left_to_check(clauses.remove(0));
             clauses.push(leader);

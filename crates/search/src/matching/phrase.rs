@@ -1,15 +1,21 @@
 //! Counting the places where some words stand side by side.
+//!
+//! Each occurrence of the rarest word is a place where the phrase might start. Every other word then
+//! thins those out in a pass of its own, so the commonest words are asked about the fewest docs.
 
 use snapdex_segment::Doc;
 
-use super::postings::Cursor;
+use super::postings::{Cursor, Occurrence};
+
+/// About how many starts are thinned out together.
+const STARTS_A_PASS: usize = 2048;
 
 /// A phrase in one part. The docs that it is asked about must ascend.
 pub(crate) struct Phrase<'a> {
     /// Each word with its place in the phrase, the rarest first.
     words: Vec<(Cursor<'a>, u32)>,
-    starts: Vec<u32>,
-    positions: Vec<u32>,
+    /// The rarest word's occurrences that may yet be in the phrase.
+    starts: Vec<Occurrence>,
 }
 
 impl<'a> Phrase<'a> {
@@ -18,7 +24,7 @@ impl<'a> Phrase<'a> {
         words.first()?;
         let mut words: Vec<_> = words.into_iter().zip(0..).collect();
         words.sort_by_key(|(cursor, _)| cursor.len());
-        Some(Phrase { words, starts: Vec::new(), positions: Vec::new() })
+        Some(Phrase { words, starts: Vec::new() })
     }
 
     pub fn rarest(&self) -> &Cursor<'a> {
@@ -27,27 +33,33 @@ impl<'a> Phrase<'a> {
 
     /// Keeps the docs that have the phrase.
     pub fn retain(&mut self, docs: &mut Vec<Doc>) {
-        docs.retain(|&doc| self.frequency(doc) > 0);
+        let mut kept = Vec::new();
+        self.each_start(docs, |doc| kept.push(doc));
+        kept.dedup();
+        docs.clone_from(&kept);
     }
 
-    /// Each word's postings from their start, the rarest first.
-    pub fn words(&self) -> impl Iterator<Item = Cursor<'a>> {
-        self.words.iter().map(|(cursor, _)| Cursor::new(cursor.restart()))
+    /// At how many positions of each doc the phrase starts.
+    pub fn frequencies(&mut self, docs: &[Doc]) -> Vec<u32> {
+        let (mut frequencies, mut at) = (vec![0; docs.len()], 0);
+        self.each_start(docs, |doc| {
+            while docs[at] < doc {
+                at += 1;
+            }
+            frequencies[at] += 1;
+        });
+        frequencies
     }
 
-    /// At how many positions of `doc` the phrase starts.
-    pub fn frequency(&mut self, doc: Doc) -> u32 {
-        if !self.words.iter_mut().rev().all(|(cursor, _)| cursor.has(doc)) {
-            return 0;
+    /// Visits each doc, in order, as often as the phrase starts in it.
+    fn each_start(&mut self, mut docs: &[Doc], mut each: impl FnMut(Doc)) {
+        let Some(((rarest, own), others)) = self.words.split_first_mut() else { return };
+        while !docs.is_empty() {
+            docs = rarest.occurrences(docs, STARTS_A_PASS, &mut self.starts);
+            for (cursor, place) in &mut *others {
+                cursor.retain_beside(&mut self.starts, place.wrapping_sub(*own));
+            }
+            self.starts.iter().for_each(|start| each(start.doc));
         }
-        let (rarest, place) = &mut self.words[0];
-        rarest.positions(doc, &mut self.positions);
-        self.starts.clear();
-        self.starts.extend(self.positions.iter().filter_map(|at| at.checked_sub(*place)));
-        for (cursor, place) in &mut self.words[1..] {
-            cursor.positions(doc, &mut self.positions);
-            self.starts.retain(|start| self.positions.binary_search(&(start + *place)).is_ok());
-        }
-        self.starts.len() as u32
     }
 }

@@ -9,12 +9,20 @@ use crate::docs::BlockWords;
 /// One term's postings. The docs that it is asked about must ascend from call to call.
 pub(crate) struct Cursor<'a> {
     postings: Postings<'a>,
+    places: Vec<u8>,
+}
+
+/// A doc, and a position in its text.
+#[derive(Clone, Copy)]
+pub(super) struct Occurrence {
+    pub doc: Doc,
+    at: u32,
 }
 
 impl<'a> Cursor<'a> {
     #[inline]
     pub fn new(postings: Postings<'a>) -> Self {
-        Cursor { postings }
+        Cursor { postings, places: Vec::new() }
     }
 
     /// How many docs have the term, visible or not.
@@ -73,28 +81,76 @@ impl<'a> Cursor<'a> {
             let (block, known) = self.postings.docs_and_frequencies();
             let within =
                 docs[frequencies.len()..].iter().take_while(|&doc| Some(doc) <= block.last());
-            // Where nearly every doc of the block is asked about, the next is the one to try first.
             let mut next = 0;
-            frequencies.extend(within.map(|&doc| {
-                let place =
-                    if block.get(next) == Some(&doc) { Some(next) } else { place_in(block, doc) };
-                next = place.map_or(next, |place| place + 1);
-                place.map_or(0, |place| known[place])
-            }));
+            let places = within.map(|&doc| place_near(block, doc, &mut next));
+            frequencies.extend(places.map(|place| place.map_or(0, |place| known[place])));
         }
         frequencies.resize(docs.len(), 0);
     }
 
-    /// Replaces `positions` with the term's in `doc`, which must [have](Self::has) it.
-    pub fn positions(&mut self, doc: Doc, positions: &mut Vec<u32>) {
-        if let Some(place) = self.postings.seek(doc) {
-            self.postings.positions(place, positions);
+    /// Replaces `found` with the term's occurrences in the first docs, and stops once it has about
+    /// `enough`. Returns the docs that are left.
+    pub(super) fn occurrences<'d>(
+        &mut self,
+        mut docs: &'d [Doc],
+        enough: usize,
+        found: &mut Vec<Occurrence>,
+    ) -> &'d [Doc] {
+        found.clear();
+        while let Some(&first) = docs.first().filter(|_| found.len() < enough) {
+            if !self.postings.reach(first) {
+                return &[];
+            }
+            let positions = self.postings.positions();
+            let (block, mut next) = (positions.docs(), 0);
+            while let Some(&doc) = docs.first().filter(|&doc| Some(doc) <= block.last())
+                && found.len() < enough
+            {
+                if let Some(place) = place_near(block, doc, &mut next) {
+                    positions.of(place).for_each(|at| found.push(Occurrence { doc, at }));
+                }
+                docs = &docs[1..];
+            }
         }
+        docs
     }
 
-    pub fn has(&mut self, doc: Doc) -> bool {
-        self.postings.seek(doc).is_some_and(|place| self.postings.docs()[place] == doc)
+    /// Keeps the occurrences of another word that have this one so many positions on, or back if that
+    /// wraps around.
+    pub(super) fn retain_beside(&mut self, others: &mut Vec<Occurrence>, distance: u32) {
+        let (mut at, mut kept) = (0, 0);
+        while others.get(at).is_some_and(|other| self.postings.reach(other.doc)) {
+            // First those whose docs have the word at all, which needs no positions.
+            let (block, first) = (self.postings.docs(), kept);
+            self.places.clear();
+            while let Some(&other) = others.get(at).filter(|it| Some(&it.doc) <= block.last()) {
+                let place = place_in(block, other.doc);
+                others[kept] = other;
+                self.places.push(place.unwrap_or(0) as u8);
+                kept += usize::from(place.is_some());
+                self.places.truncate(kept - first);
+                at += 1;
+            }
+            if kept > first {
+                let positions = self.postings.positions();
+                kept = first;
+                for (from, &place) in (first..).zip(&self.places) {
+                    let other = others[from];
+                    others[kept] = other;
+                    kept +=
+                        usize::from(positions.has(place.into(), other.at.wrapping_add(distance)));
+                }
+            }
+        }
+        others.truncate(kept);
     }
+}
+
+/// As [`place_in`]. Where nearly every doc of a block is asked about, the `next` is the one to try first.
+#[inline]
+fn place_near(block: &[Doc], doc: Doc, next: &mut usize) -> Option<usize> {
+    let place = if block.get(*next) == Some(&doc) { Some(*next) } else { place_in(block, doc) };
+    place.inspect(|place| *next = place + 1)
 }
 
 /// A search without branches, so that those for several docs overlap.

@@ -1,6 +1,6 @@
 //! Lucene's BM25. The order and the width of every operation are part of the specification.
 
-use snapdex_segment::{Doc, Lengths};
+use snapdex_segment::{Doc, Lengths, vectorised};
 
 use crate::round::WordStatistics;
 
@@ -33,9 +33,14 @@ impl Bm25 {
 
     #[inline]
     pub fn score(self, frequency: u32, length: u32) -> f32 {
-        let inverse = 1.0 / (K1 * (1.0 - B + B * stored(length) / self.mean_length));
+        let inverse = 1.0 / self.norm(length);
         let score = self.weight - self.weight / (1.0 + frequency as f32 * inverse);
         if frequency == 0 { 0.0 } else { score }
+    }
+
+    #[inline]
+    fn norm(self, length: u32) -> f32 {
+        K1 * (1.0 - B + B * stored(length) / self.mean_length)
     }
 }
 
@@ -51,11 +56,32 @@ impl<'a> Formula<'a> {
         Formula { bm25, column, lengths: Vec::new() }
     }
 
+    /// The same for a word of weight 1.
+    pub fn unweighted(self) -> Self {
+        Formula { bm25: Bm25 { weight: 1.0, ..self.bm25 }, ..self }
+    }
+
+    /// About how many times more a doc scores at this frequency than if it had the word once.
+    #[inline]
+    pub fn gain(&self, doc: Doc, frequency: u32) -> f32 {
+        let (norm, frequency) = (self.bm25.norm(self.column.get(doc)), frequency as f32);
+        frequency * (1.0 + norm) / (frequency + norm)
+    }
+
     /// Appends the scores of docs with these frequencies.
     pub fn apply(&mut self, docs: &[Doc], frequencies: &[u32], scores: &mut Vec<f32>) {
         self.column.gather(docs, &mut self.lengths);
         let (bm25, inputs) = (self.bm25, frequencies.iter().zip(&self.lengths));
-        scores.extend(inputs.map(|(&frequency, &length)| bm25.score(frequency, length)));
+        let start = scores.len();
+        scores.resize(start + docs.len(), 0.0);
+        vectorised(
+            #[inline(always)]
+            || {
+                for (score, (&frequency, &length)) in scores[start..].iter_mut().zip(inputs) {
+                    *score = bm25.score(frequency, length);
+                }
+            },
+        );
     }
 }
 

@@ -4,8 +4,12 @@
 //! about every match, where here each posting is read once.
 //!
 //! With one word, a posting's frequency and its block's [`Impact`] give a ceiling, so most lengths
-//! are never fetched, and whole blocks are passed over. With several, their scores are added up a
-//! window of docs at a time, and the words too common to matter are taken at their most, unread.
+//! are never fetched, and whole blocks are passed over. With several, a window of docs at a time goes
+//! through three ceilings, each dearer and lower than the last:
+//!
+//! 1. the sum of its words as if it were one word long;
+//! 2. the same at its real length;
+//! 3. the same with the real scores of the words too common to be read, which had counted at their most.
 
 use std::collections::BTreeMap;
 use std::slice::from_ref;
@@ -17,15 +21,22 @@ use snapdex_segment::{Doc, Impact, Postings};
 use super::bm25::{Bm25, Formula};
 use super::statistics::Weights;
 use crate::deadline::Deadline;
-use crate::matching::Compiler;
+use crate::matching::{Compiler, Cursor};
 
 /// Sums are rounded otherwise here than by the scorer, which this more than makes up for.
 const SLACK: f32 = 0.999;
-/// Words go unread for as long as, together, they could give no more than this share of a hit's score.
-const UNREAD_SHARE: f32 = 0.5;
+/// Words go unread for as long as, together, they could give no more than this share of a hit's score,
+const UNREAD_SHARE: f32 = 0.45;
+/// or this share, if a word has so many times the docs of those that are left.
+const COMMON_SHARE: (f32, u64) = (0.85, 3);
 /// Scoring one word of one match costs about as much as reading so many postings.
 const POSTINGS_A_SCORE: u64 = 3;
-const WINDOW_DOCS: usize = 8192;
+/// One in so many postings is read for a first look, and no more than this.
+const SCOUT_RATIO: usize = 32;
+const MOST_SCOUTED: usize = 2048;
+/// The most docs that a first look puts forward.
+const LIKELIEST: usize = 256;
+const WINDOW_DOCS: usize = 16384;
 /// Prospects are handed over in batches of about so many, so that the score to reach can rise.
 const BATCH_DOCS: usize = 32;
 
@@ -33,10 +44,16 @@ const BATCH_DOCS: usize = 32;
 pub(crate) struct Prospects<'a> {
     /// By descending weight.
     words: Vec<Word<'a>>,
-    /// The most that a doc can score by anything else.
+    /// By ascending weight. They are asked only about the docs that the others put forward.
+    unread: Vec<(Box<Cursor<'a>>, Formula<'a>)>,
+    /// A word of weight 1 in each field.
+    fields: Vec<Formula<'a>>,
+    /// The most that a doc can score by anything but words.
     rest: f32,
     sums: Vec<f32>,
-    touched: Vec<u32>,
+    touched: Vec<Doc>,
+    /// For each prospect, the most that it can score by words.
+    ceilings: Vec<f32>,
 }
 
 struct Word<'a> {
@@ -44,23 +61,26 @@ struct Word<'a> {
     /// The next doc's place in the present block.
     place: usize,
     formula: Formula<'a>,
-    /// Those of the present block, if they have been worked out.
-    scores: Vec<f32>,
 }
 
 impl<'a> Prospects<'a> {
     pub fn new(query: &Query, weights: &Weights, part: Compiler<'a>) -> Self {
         let (mut boosts, mut rest) = (BTreeMap::new(), 0.0);
         add_up(query, weights, &mut boosts, &mut rest);
-        let words = boosts.into_iter().filter_map(|((field, word), boost)| {
-            let postings = Box::new(part.postings(field, word)?);
-            let bm25 = weights.bm25(field, from_ref(word), boost);
-            let formula = Formula::new(bm25, part.reader.lengths(field));
-            Some(Word { postings, place: 0, formula, scores: Vec::new() })
-        });
-        let mut words: Vec<_> = words.collect();
+        let formula = |field, word, boost| {
+            Formula::new(weights.bm25(field, from_ref(word), boost), part.reader.lengths(field))
+        };
+        let (mut words, mut fields) = (Vec::new(), BTreeMap::new());
+        for ((field, word), boost) in boosts {
+            let Some(postings) = part.postings(field, word) else { continue };
+            fields.entry(field).or_insert_with(|| formula(field, word, 1.0).unweighted());
+            let formula = formula(field, word, boost);
+            words.push(Word { postings: Box::new(postings), place: 0, formula });
+        }
         words.sort_by(|a, b| b.most().total_cmp(&a.most()));
-        Prospects { words, rest, sums: Vec::new(), touched: Vec::new() }
+        let (unread, sums, touched, ceilings) = Default::default();
+        let fields = fields.into_values().collect();
+        Prospects { words, unread, fields, rest, sums, touched, ceilings }
     }
 
     /// Whether reading the postings is likely to cost less than scoring so many matches.
@@ -76,6 +96,34 @@ impl<'a> Prospects<'a> {
         cannot_overflow && least.is_normal() && self.rest < least * SLACK
     }
 
+    /// The docs that score most by the rarest words alone, best first. They are likely to be hits,
+    /// so their scores are a high bar to begin with. There are none if that would save little.
+    pub fn likeliest(&mut self) -> Vec<Doc> {
+        let postings: usize = self.words.iter().map(|word| word.postings.len() as usize).sum();
+        if self.words.len() < 2 || postings < SCOUT_RATIO * Postings::BLOCK_DOCS {
+            return Vec::new();
+        }
+        let (most, mut docs, mut scores) =
+            (MOST_SCOUTED.min(postings / SCOUT_RATIO), vec![], vec![]);
+        for word in &mut self.words {
+            let mut postings = word.postings.restart();
+            while docs.len() < most && postings.next_block() {
+                let (block, frequencies) = postings.docs_and_frequencies();
+                word.formula.apply(block, frequencies, &mut scores);
+                docs.extend_from_slice(block);
+            }
+        }
+        let mut sums: Vec<_> = docs.into_iter().zip(scores).collect();
+        sums.sort_by_key(|&(doc, _)| doc);
+        sums.dedup_by(|(doc, score), (same, sum)| (doc == same).then(|| *sum += *score).is_some());
+        if sums.len() > LIKELIEST {
+            sums.select_nth_unstable_by(LIKELIEST, |a, b| b.1.total_cmp(&a.1));
+            sums.truncate(LIKELIEST);
+        }
+        sums.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));
+        sums.into_iter().map(|(doc, _)| doc).collect()
+    }
+
     /// Passes over the docs before `first`.
     pub fn begin_at(&mut self, first: Doc) {
         self.words.retain_mut(|word| word.postings.seek(first).map(|at| word.place = at).is_some());
@@ -83,42 +131,103 @@ impl<'a> Prospects<'a> {
 
     /// Replaces `docs` with the next prospects of scoring `least`, or says that there are no more.
     pub fn next(&mut self, least: f32, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<bool> {
-        while let Some(word) =
-            self.words.pop_if(|word| self.rest + word.most() < least * UNREAD_SHARE)
-        {
-            self.rest += word.most();
-        }
-        let needed = least * SLACK - self.rest;
+        let by_words = least * SLACK - self.rest;
+        let unread = self.leave_unread(least);
         docs.clear();
-        while docs.len() < BATCH_DOCS && !self.words.is_empty() {
-            match &mut self.words[..] {
-                [only] => only.take_block(needed, docs),
-                _ => self.take_window(needed, docs),
+        while docs.is_empty() && !self.words.is_empty() {
+            self.ceilings.clear();
+            let is_alone = self.words.len() == 1 && self.unread.is_empty();
+            while docs.len() < BATCH_DOCS && !self.words.is_empty() {
+                match is_alone {
+                    true => self.words[0].take_block(by_words, docs),
+                    false => self.take_window(by_words - unread, docs),
+                }
+                deadline.spend(Postings::BLOCK_DOCS * self.words.len() + self.touched.len())?;
+                self.words.retain(|word| word.doc().is_some());
             }
-            deadline.spend(Postings::BLOCK_DOCS * self.words.len())?;
-            self.words.retain(|word| word.doc().is_some());
+            if !is_alone {
+                self.apply_lengths(docs);
+                self.ask_unread(by_words, unread, docs);
+            }
         }
         Ok(!docs.is_empty())
     }
 
+    /// Stops reading the words that matter too little, and gives the most that all such could score.
+    fn leave_unread(&mut self, least: f32) -> f32 {
+        let mut unread = self.unread.iter().map(|(_, formula)| formula.bm25.most()).sum();
+        while let Some((last, others)) = self.words.split_last() {
+            let others: u64 = others.iter().map(|word| u64::from(word.postings.len())).sum();
+            let is_common = u64::from(last.postings.len()) > COMMON_SHARE.1 * others;
+            let most = least * if is_common { COMMON_SHARE.0 } else { UNREAD_SHARE };
+            let Some(word) = self.words.pop_if(|it| self.rest + unread + it.most() < most) else {
+                break;
+            };
+            unread += word.most();
+            self.unread.push((Box::new(Cursor::new(*word.postings)), word.formula));
+        }
+        unread
+    }
+
+    /// Appends the docs of the next window whose first ceilings are enough, and those ceilings.
     fn take_window(&mut self, needed: f32, docs: &mut Vec<Doc>) {
         let first = self.words.iter().filter_map(Word::doc).min().unwrap_or_default();
+        let end = Doc(first.0.saturating_add(WINDOW_DOCS as u32));
         self.sums.resize(WINDOW_DOCS, 0.0);
-        for word in &mut self.words {
-            word.each_before(Doc(first.0.saturating_add(WINDOW_DOCS as u32)), |doc, score| {
-                let slot = doc.0.wrapping_sub(first.0) % WINDOW_DOCS as u32;
-                self.sums[slot as usize] += score;
-                self.touched.push(slot);
-            });
-        }
-        let start = docs.len();
-        for slot in self.touched.drain(..) {
-            if std::mem::take(&mut self.sums[slot as usize]) >= needed {
-                docs.push(Doc(first.0 + slot));
+        let sums = &mut self.sums[..WINDOW_DOCS];
+        self.touched.clear();
+        self.words.iter_mut().for_each(|word| word.add_before(end, sums, &mut self.touched));
+        // Few are enough, so a branch for each is well predicted.
+        let mut found = Vec::new();
+        for &doc in &self.touched {
+            let sum = std::mem::take(&mut sums[doc.index() % WINDOW_DOCS]);
+            if sum >= needed {
+                found.push((doc, sum));
             }
         }
-        docs[start..].sort_unstable();
+        found.sort_by_key(|&(doc, _)| doc);
+        docs.extend(found.iter().map(|&(doc, _)| doc));
+        self.ceilings.extend(found.iter().map(|&(_, sum)| sum));
     }
+
+    /// Lowers the ceilings by what a word loses at each doc's length, in the field where that is least.
+    fn apply_lengths(&mut self, docs: &[Doc]) {
+        let (once, mut shares, mut scores) = (vec![1; docs.len()], vec![0f32; docs.len()], vec![]);
+        for formula in &mut self.fields {
+            scores.clear();
+            formula.apply(docs, &once, &mut scores);
+            let scale = 1.0 / formula.bm25.score(1, 1);
+            shares.iter_mut().zip(&scores).for_each(|(it, score)| *it = it.max(score * scale));
+        }
+        self.ceilings.iter_mut().zip(shares).for_each(|(ceiling, share)| *ceiling *= share);
+    }
+
+    /// Keeps the docs that still have what is `needed`, as the words that were not read are asked.
+    fn ask_unread(&mut self, needed: f32, mut unread: f32, docs: &mut Vec<Doc>) {
+        let (mut frequencies, mut scores) = (Vec::new(), Vec::new());
+        keep_reaching(needed - unread, docs, &mut self.ceilings);
+        for (cursor, formula) in self.unread.iter_mut().rev() {
+            if docs.is_empty() {
+                return;
+            }
+            cursor.frequencies(docs, &mut frequencies);
+            scores.clear();
+            formula.apply(docs, &frequencies, &mut scores);
+            self.ceilings.iter_mut().zip(&scores).for_each(|(ceiling, score)| *ceiling += score);
+            unread -= formula.bm25.most();
+            keep_reaching(needed - unread, docs, &mut self.ceilings);
+        }
+    }
+}
+
+fn keep_reaching(needed: f32, docs: &mut Vec<Doc>, ceilings: &mut Vec<f32>) {
+    let mut kept = 0;
+    for at in 0..docs.len() {
+        (docs[kept], ceilings[kept]) = (docs[at], ceilings[at]);
+        kept += usize::from(ceilings[kept] >= needed);
+    }
+    docs.truncate(kept);
+    ceilings.truncate(kept);
 }
 
 /// Adds up the boosts of each word of a query, and the most that all else in it could score.
@@ -175,22 +284,30 @@ impl Word<'_> {
         self.place = 0;
     }
 
-    /// Visits the docs before `end`, with their scores.
-    fn each_before(&mut self, end: Doc, mut each: impl FnMut(Doc, f32)) {
+    /// Adds its first ceiling to the sum of each doc before `end`, and notes the doc as touched.
+    #[inline]
+    fn add_before(&mut self, end: Doc, sums: &mut [f32], touched: &mut Vec<Doc>) {
+        let (once, sums) = (self.formula.bm25.score(1, 1), &mut sums[..WINDOW_DOCS]);
         while self.doc().is_some_and(|doc| doc < end) {
             let (docs, frequencies) = self.postings.docs_and_frequencies();
-            if self.scores.is_empty() {
-                self.formula.apply(docs, frequencies, &mut self.scores);
+            let is_whole = docs.last() < Some(&end);
+            let stop = if is_whole { docs.len() } else { docs.partition_point(|&doc| doc < end) };
+            let (docs, frequencies) = (&docs[self.place..stop], &frequencies[self.place..stop]);
+            let (mut repeating, mut len) = ([0; Postings::BLOCK_DOCS], 0);
+            for (place, (doc, &frequency)) in docs.iter().zip(frequencies).enumerate() {
+                sums[doc.index() % WINDOW_DOCS] += once;
+                repeating[len % Postings::BLOCK_DOCS] = place as u8;
+                len += usize::from(frequency > 1);
             }
-            let left = docs[self.place..].iter().zip(&self.scores[self.place..]);
-            self.place += left
-                .take_while(|&(&doc, _)| doc < end)
-                .map(|(&doc, &score)| each(doc, score))
-                .count();
-            if self.place == docs.len() {
+            for place in repeating[..len].iter().map(|&place| usize::from(place)) {
+                let gain = self.formula.gain(docs[place], frequencies[place]);
+                sums[docs[place].index() % WINDOW_DOCS] += once * (gain - 1.0);
+            }
+            touched.extend_from_slice(docs);
+            self.place = stop;
+            if is_whole {
                 self.postings.next_block();
                 self.place = 0;
-                self.scores.clear();
             }
         }
     }

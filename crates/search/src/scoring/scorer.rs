@@ -79,8 +79,7 @@ impl<'a> Scorer<'a> {
                 formula.apply(docs, frequencies, scores);
             }
             Scorer::Phrase(phrase, formula) => {
-                let frequencies: Vec<_> = docs.iter().map(|&doc| phrase.frequency(doc)).collect();
-                formula.apply(docs, &frequencies, scores);
+                formula.apply(docs, &phrase.frequencies(docs), scores);
             }
             Scorer::Sum(clauses) => sum(clauses, docs, scores),
             Scorer::Best(clauses, tie_breaker) => best(clauses, *tie_breaker, docs, scores),

@@ -33,10 +33,18 @@ fn words(count: u64, random: &mut Random) -> String {
     (0..count).map(word).collect::<Vec<_>>().join(" ")
 }
 
+fn rare_word(random: &mut Random) -> String {
+    format!("r{}", Zipf::new(VOCABULARY, 1).draw(random))
+}
+
 fn row(table: &Table, id: i64, random: &mut Random) -> Row {
     let mut row = table.row(id, random);
     let longest = pick(random, &[6, 12, 40]);
-    row.values[0] = Value::Text(words(3 + skewed(random, longest), random));
+    let mut title = words(3 + skewed(random, longest), random);
+    if random.percent(30) {
+        title = format!("{title} {}", rare_word(random));
+    }
+    row.values[0] = Value::Text(title);
     row.values[1] = Value::Text(words(1 + skewed(random, 5), random));
     if row.values[5] != Value::Null {
         // Some values are common enough to be a band by themselves, and some rise with the key.
@@ -58,6 +66,10 @@ fn body(random: &mut Random) -> Json {
         word.clone(),
         word.clone(),
         json!({"match": {"title": some}}),
+        json!({"match": {"title": format!("{some} {}", rare_word(random))}}),
+        json!({"match": {"title": format!("{one} {}", rare_word(random))}}),
+        json!({"match_phrase": {"title": words(random.within(2..=4), random)}}),
+        json!({"multi_match": {"query": some, "fields": ["title", "body^3"], "type": "most_fields"}}),
         json!({"match": {"title": {"query": two, "operator": "and"}}}),
         json!({"multi_match": {"query": two, "fields": ["title^2", "body"], "tie_breaker": 0.3}}),
         json!({"bool": {"should": [word, bonus, {"match_phrase": {"title": two}}]}}),
@@ -103,7 +115,7 @@ proptest! {
         let rows = Rows((0..ROWS).map(|id| row(&table, id, random)).collect());
         let hidden: Vec<_> = (0..ROWS / 10).map(|id| row(&table, id, random)).collect();
         let layout = Layout::random(&mapping, &rows.0, &hidden, random);
-        for _ in 0..120 {
+        for _ in 0..150 {
             let body = body(random).to_string();
             let request = layout.request(&body).unwrap();
             let scanned = snapdex_scan::scan(&request, &mapping, "things", &rows).unwrap();

@@ -23,7 +23,7 @@ use crate::ids::Doc;
 
 pub(super) const BLOCK_DOCS: usize = BitPacker4x::BLOCK_LEN;
 /// The most words that a block takes as a bitmap.
-pub(super) const MOST_WORDS: usize = 24;
+const MOST_WORDS: usize = 24;
 
 /// Most terms have fewer docs than this, and patching theirs would save a byte at best.
 const LEAST_PATCHED_DOCS: usize = 6;
@@ -131,8 +131,7 @@ impl Gaps {
                 return Some(rest);
             }
             Gaps::Bitmap => {
-                let mut buffer = [0; MOST_WORDS];
-                let (first, words, rest) = read_bitmap(bytes, after, &mut buffer)?;
+                let (first, words, rest) = read_bitmap(bytes, after)?;
                 return spell(cast_slice_mut(docs), first, words).then_some(rest);
             }
             Gaps::Even { bits } => read_block(bytes, bits, docs)?,
@@ -161,19 +160,10 @@ fn first_word(after: Option<u32>) -> Doc {
 
 /// The doc of a bitmap's first bit, its words, and what follows it.
 #[inline]
-pub(super) fn read_bitmap<'a, 'b>(
-    bytes: &'a [u8],
-    after: Option<u32>,
-    buffer: &'b mut [u64; MOST_WORDS],
-) -> Option<(Doc, &'b [u64], &'a [u8])> {
-    let (&len, bytes) = bytes.split_first()?;
+pub(super) fn read_bitmap(bytes: &[u8], after: Option<u32>) -> Option<(Doc, &[[u8; 8]], &[u8])> {
+    let (&len, bytes) = bytes.split_first().filter(|it| usize::from(*it.0) <= MOST_WORDS)?;
     let (bytes, rest) = bytes.split_at_checked(8 * usize::from(len))?;
-    let words = buffer.get_mut(..len.into())?;
-    words
-        .iter_mut()
-        .zip(bytes.as_chunks().0)
-        .for_each(|(word, &it)| *word = u64::from_le_bytes(it));
-    Some((first_word(after), words, rest))
+    Some((first_word(after), bytes.as_chunks().0, rest))
 }
 
 /// Adds the high bits to the gaps that have any.

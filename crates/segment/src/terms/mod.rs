@@ -6,6 +6,7 @@ mod gaps;
 mod growing;
 mod impact;
 mod packed;
+mod positions;
 mod postings;
 mod table;
 
@@ -14,5 +15,6 @@ pub use dictionary::Terms;
 pub(crate) use growing::{GrowingTerms, Occurrence};
 pub use impact::Impact;
 pub(crate) use packed::{ListWriter, Occurrences};
+pub use positions::Positions;
 pub use postings::{Piece, Postings};
 pub(crate) use table::TermTable;

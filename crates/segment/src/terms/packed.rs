@@ -11,17 +11,20 @@
 //! table, since most terms are that rare. Only text has [impacts](Impact).
 
 use super::gaps::{
-    BLOCK_DOCS, Gaps, MOST_WORDS, push_block, push_run, read_bitmap, read_block, run_bytes, widest,
+    BLOCK_DOCS, Gaps, push_block, push_run, read_bitmap, read_block, run_bytes, widest,
 };
 use super::growing::Occurrence;
 use super::impact::Impact;
 use crate::column::{BitWriter, Lane, partition_point};
 use crate::ids::Doc;
+use crate::simd::prefetch;
 
 const LAST_DOC_BITS: u8 = 32;
 const BLOCK_END_BITS: u8 = 40;
 /// The size of an entry of the table, without an impact.
 const ENTRY_BYTES: usize = (LAST_DOC_BITS + BLOCK_END_BITS) as usize / 8;
+/// How far ahead of a reader a block is asked for.
+const BLOCKS_AHEAD: usize = 6;
 
 /// Encodes lists, and keeps its buffers from one to the next.
 #[derive(Default)]
@@ -238,15 +241,18 @@ impl<'a> ListReader<'a> {
         let start = before.map_or(0, |block| self.end(block));
         let (header, bytes) = skip(self.blocks, start).split_first_chunk()?;
         let widths = Widths::from_header(u16::from_le_bytes(*header));
+        // Positions lie between the blocks' docs, and the processor does not guess its way past them.
+        if self.next + BLOCKS_AHEAD < self.entries() {
+            prefetch::<3>(skip(self.blocks, self.end(self.next + BLOCKS_AHEAD - 1)));
+        }
         Some((widths, bytes, before.map(|block| self.last_doc(block))))
     }
 
     /// Passes over the next blocks for as long as they are bitmaps, and visits those.
     #[inline]
-    pub fn each_bitmap(&mut self, mut each: impl FnMut(Doc, &[u64])) {
-        let mut buffer = [0; MOST_WORDS];
+    pub fn each_bitmap(&mut self, mut each: impl FnMut(Doc, &[[u8; 8]])) {
         while let Some((Widths { gaps: Gaps::Bitmap, .. }, bytes, after)) = self.next_block()
-            && let Some((first, words, _)) = read_bitmap(bytes, after, &mut buffer)
+            && let Some((first, words, _)) = read_bitmap(bytes, after)
         {
             each(first, words);
             self.next += 1;

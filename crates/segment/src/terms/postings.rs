@@ -7,6 +7,7 @@ use super::gaps::BLOCK_DOCS;
 use super::growing::{List, Occurrence};
 use super::impact::Impact;
 use super::packed::ListReader;
+use super::positions::{Kept, Positions};
 use crate::ids::Doc;
 
 /// A cursor over one term's docs, visible or not, in ascending order. It only moves forwards, and
@@ -19,8 +20,6 @@ pub struct Postings<'a> {
     docs: [u32; BLOCK_DOCS],
     frequencies: [u32; BLOCK_DOCS],
     has_frequencies: bool,
-    /// A place in the block, and how many positions come before that doc's.
-    counted: (usize, usize),
 }
 
 /// Some docs of a list.
@@ -31,8 +30,8 @@ pub enum Piece<'a> {
     Bits {
         /// The doc of the first bit, which is a multiple of 64.
         first: Doc,
-        /// The bits. The first and the last word may be shared with other pieces.
-        words: &'a [u64],
+        /// The bits, little-endian. The first and the last word may be shared with other pieces.
+        words: &'a [[u8; 8]],
     },
 }
 
@@ -58,8 +57,7 @@ impl<'a> Postings<'a> {
     #[inline]
     fn new(len: u32, source: Source<'a>) -> Self {
         let [docs, frequencies] = [[0; BLOCK_DOCS]; 2];
-        let (has_frequencies, counted) = (false, (0, 0));
-        Postings { len, source, block_len: 0, docs, frequencies, has_frequencies, counted }
+        Postings { len, source, block_len: 0, docs, frequencies, has_frequencies: false }
     }
 
     /// A new cursor over the same docs.
@@ -84,7 +82,6 @@ impl<'a> Postings<'a> {
 
     /// Moves to the next block. After the last it returns false, and [`docs`](Self::docs) is empty.
     pub fn next_block(&mut self) -> bool {
-        self.counted = (0, 0);
         self.has_frequencies = matches!(self.source, Source::Growing { .. });
         match &mut self.source {
             Source::Sealed(list) => self.block_len = list.read_block(&mut self.docs),
@@ -174,20 +171,15 @@ impl<'a> Postings<'a> {
         if let Source::Sealed(list) = &self.source { list.last() } else { None }
     }
 
-    /// Replaces `positions` with the term's, ascending, in the doc at `place` in this block.
-    pub fn positions(&mut self, place: usize, positions: &mut Vec<u32>) {
-        let (from, before) = if self.counted.0 <= place { self.counted } else { (0, 0) };
-        let frequencies = self.frequencies();
-        let start = before + frequencies[from..place].iter().map(|&n| n as usize).sum::<usize>();
-        let span = start..start + frequencies[place] as usize;
-        self.counted = (place, start);
-        positions.clear();
-        match &self.source {
-            Source::Sealed(list) => positions.extend(span.map(|at| list.positions.get(at) as u32)),
-            Source::Growing { block, .. } => {
-                positions.extend(block[span].iter().map(|occurrence| occurrence.position));
-            }
-        }
+    /// Where the term stands in the docs of the present block.
+    #[inline]
+    pub fn positions(&mut self) -> Positions<'_> {
+        self.frequencies();
+        let kept = match &self.source {
+            Source::Sealed(list) => Kept::Packed(list.positions),
+            Source::Growing { block, .. } => Kept::Growing(block),
+        };
+        Positions::new(self.docs(), &self.frequencies[..self.block_len], kept)
     }
 
     /// Visits the docs of all the blocks that are to come, in whichever form is at hand.

@@ -207,9 +207,12 @@ fn check_blocks(mut postings: Postings<'_>, list: &List, lengths: Lengths<'_>) {
         }
         found.extend(docs.iter().zip(frequencies).map(|(&doc, &n)| (doc, n as usize)));
         for place in (0..docs.len()).rev() {
-            let mut positions = Vec::new();
-            postings.positions(place, &mut positions);
-            assert_eq!(positions, list[&postings.docs()[place]]);
+            let positions = postings.positions();
+            let expected = &list[&positions.docs()[place]];
+            assert_eq!(&Vec::from_iter(positions.of(place)), expected);
+            for near in expected.iter().flat_map(|at| [at.wrapping_sub(1), *at, at + 1]) {
+                assert_eq!(positions.has(place, near), expected.binary_search(&near).is_ok());
+            }
         }
     }
     assert!(postings.docs().is_empty() && !postings.next_block());
@@ -217,10 +220,10 @@ fn check_blocks(mut postings: Postings<'_>, list: &List, lengths: Lengths<'_>) {
 }
 
 fn check_seeks(mut postings: Postings<'_>, list: &List, stride: u32) {
-    let (mut target, mut positions) = (Doc(stride - 1), Vec::new());
+    let mut target = Doc(stride - 1);
     while let Some((&doc, expected)) = list.range(target..).next() {
         let place = postings.seek(target).expect("a doc at or after the target");
-        postings.positions(place, &mut positions);
+        let positions = Vec::from_iter(postings.positions().of(place));
         assert_eq!((postings.docs()[place], &positions), (doc, expected));
         target = Doc(doc.0 + stride);
     }
