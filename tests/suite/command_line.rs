@@ -14,13 +14,13 @@ fn snapdex(arguments: &[&str]) -> Result<Output> {
 }
 
 /// What a command that must succeed prints.
-fn printed(output: Output) -> Result<String> {
+pub fn printed(output: Output) -> Result<String> {
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?)
 }
 
 #[track_caller]
-fn assert_refused(output: Output, advice: &str) {
+pub fn assert_refused(output: Output, advice: &str) {
     let complaint = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() == Some(2) && complaint.contains(advice), "{complaint}");
 }
@@ -30,7 +30,7 @@ fn text(path: &Path) -> &str {
 }
 
 /// Runs each `$` command of the welcome, and returns what they print.
-fn try_everything(cluster: &Cluster) -> Result<Vec<String>> {
+pub fn try_everything(cluster: &Cluster) -> Result<Vec<String>> {
     let welcome = wait_for("the welcome", || {
         let log = fs::read_to_string(cluster.dir().join("logs/dev.log"))?;
         ensure!(log.contains("Ctrl-C"), "{log}");
@@ -131,8 +131,6 @@ fn dev_leaves_a_running_cluster_alone() -> Result<()> {
 fn dev_says_why_it_cannot_start_and_leaves_no_process() -> Result<()> {
     let (dir, ports) = (tempfile::tempdir()?, Ports::reserve()?);
     let dev = ["dev", "--dir", text(dir.path()), "--port", &ports.first().to_string()];
-    assert_refused(snapdex(&[&dev[..], &["--postgres"]].concat())?, "not available yet");
-
     let squatter = TcpListener::bind(("127.0.0.1", ports.first() + 1))?;
     assert_refused(snapdex(&dev)?, "choose others with --port");
     drop(squatter);

@@ -30,6 +30,8 @@ pub struct Client {
     pub nodes: Vec<String>,
     /// Where the stores take sessions.
     pub stores: Vec<String>,
+    /// Who opens a session, and in which database.
+    login: tokio_postgres::Config,
     /// The node that last answered, which is asked first.
     favourite: AtomicUsize,
 }
@@ -42,7 +44,11 @@ impl Client {
             .timeout(RESPONSE_TIMEOUT)
             .build()?;
         let bare = |node: &String| node.trim_start_matches("http://").trim_end_matches('/').into();
+        let mut login = tokio_postgres::Config::new();
+        login.user("postgres").dbname("postgres").application_name("snapdex");
+        login.keepalives_idle(PROBE_INTERVAL).keepalives_interval(PROBE_INTERVAL);
         Ok(Client {
+            login,
             http,
             nodes: nodes.iter().map(bare).collect(),
             stores,
@@ -59,6 +65,15 @@ impl Client {
             }
         }
         Client::new(nodes, stores)
+    }
+
+    /// Logs in to the database as `psql` would, by `PGUSER`, `PGPASSWORD` and `PGDATABASE`.
+    pub fn logging_in_by_environment(mut self) -> Client {
+        let variable = |name| std::env::var(name).ok();
+        variable("PGUSER").map(|user| self.login.user(user));
+        variable("PGPASSWORD").map(|password| self.login.password(password));
+        variable("PGDATABASE").map(|database| self.login.dbname(database));
+        self
     }
 
     pub async fn get(&self, path: &str) -> Result<Value> {
@@ -80,7 +95,8 @@ impl Client {
     /// A session on the leading store.
     pub async fn session(&self) -> Result<tokio_postgres::Client> {
         ensure!(!self.stores.is_empty(), "no store's address is known; give --sql");
-        let session = first_success(&self.stores, 0, connect).await;
+        let session =
+            first_success(&self.stores, 0, |store| connect(self.login.clone(), store)).await;
         Ok(session.context("no store takes a session")?.1)
     }
 
@@ -118,11 +134,12 @@ impl Client {
     }
 }
 
-async fn connect(store: &str) -> Result<tokio_postgres::Client> {
+async fn connect(
+    mut config: tokio_postgres::Config,
+    store: &str,
+) -> Result<tokio_postgres::Client> {
     let (host, port) = split_address(store)?;
-    let mut config = tokio_postgres::Config::new();
-    config.host(host).port(port).user("postgres").dbname("postgres").application_name("snapdex");
-    config.keepalives_idle(PROBE_INTERVAL).keepalives_interval(PROBE_INTERVAL);
+    config.host(host).port(port);
     let (session, connection) = timeout(CONNECT_TIMEOUT, config.connect(NoTls)).await??;
     tokio::spawn(connection);
     Ok(session)

@@ -30,16 +30,17 @@ pub struct Location {
 
 impl Location {
     pub fn client(self) -> Result<Client> {
-        if let Some(path) = self.config {
+        let client = if let Some(path) = self.config {
             let config = Config::read(&path)?;
             let addresses = |entries: BTreeMap<String, Entry>| {
                 entries.into_values().filter_map(|entry| entry.clients).collect()
             };
             Client::new(addresses(config.nodes), addresses(config.stores))
         } else if self.http.is_empty() {
-            Client::of(&Manifest::read(&self.dir)?)
+            return Client::of(&Manifest::read(&self.dir)?);
         } else {
             Client::new(self.http, self.sql)
-        }
+        };
+        client.map(Client::logging_in_by_environment)
     }
 }

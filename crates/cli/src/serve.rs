@@ -9,6 +9,7 @@ use snapdex_disk::Restart;
 use snapdex_protocol::{Cluster, Member};
 
 use crate::config::{Config, Entry};
+use crate::postgres;
 
 /// Run one search node
 ///
@@ -61,6 +62,10 @@ pub struct StoreArguments {
     /// The memory that open transactions' changes may take [default: a quarter of the machine's]
     #[arg(long, value_name = "MIB")]
     max_changes: Option<u32>,
+    /// Run a PostgreSQL with the extension instead, as `snapdex dev --postgres` does. It asks for
+    /// no password, so it is only for trying things out
+    #[arg(long, conflicts_with = "max_changes")]
+    postgres: bool,
     #[command(flatten)]
     member: MemberArguments,
 }
@@ -137,6 +142,9 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
 pub async fn store(arguments: StoreArguments) -> Result<()> {
     let Settings { cluster, name, dir, clients: sql, listen, .. } =
         arguments.member.settle(Role::Store, arguments.sql)?;
+    if arguments.postgres {
+        match postgres::run(postgres::Config { cluster, dir, sql, listen }).await? {}
+    }
     let max_changes_bytes = arguments.max_changes.map(|mebibytes| u64::from(mebibytes) << 20);
     let config = snapdex_store::Config { cluster, name, dir, sql, listen, max_changes_bytes };
     serve(snapdex_store::run(config)).await

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::Arguments;
-use super::retry::retry;
+use crate::retry::retry;
 
 const SHAPE: &str = "dev.json";
 
@@ -32,6 +32,18 @@ pub struct Shape {
     pub zones: Option<u16>,
     pub port: u16,
     pub demo: Option<Demo>,
+    #[serde(default)]
+    pub database: Database,
+}
+
+/// What the stores are.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Database {
+    #[default]
+    StandIn,
+    /// There is one, however many were asked for.
+    Postgres,
 }
 
 /// How far the demo has got.
@@ -87,13 +99,18 @@ impl Home {
 
 impl Shape {
     fn new(arguments: &Arguments) -> Shape {
+        let (database, stores) = match arguments.postgres {
+            true => (Database::Postgres, 1),
+            false => (Database::StandIn, arguments.stores.unwrap_or(3)),
+        };
         Shape {
             cluster: format!("dev-{:08x}", rand::random::<u32>()),
             nodes: arguments.nodes.unwrap_or(3),
-            stores: arguments.stores.unwrap_or(3),
+            stores,
             zones: arguments.zones,
             port: arguments.port.unwrap_or(9200),
             demo: None,
+            database,
         }
     }
 
@@ -101,9 +118,14 @@ impl Shape {
     fn resume(saved: &[u8], arguments: &Arguments) -> Result<Shape> {
         let shape: Shape = serde_json::from_slice(saved)
             .with_context(|| format!("its {SHAPE} is damaged, or of another release"))?;
-        let Shape { nodes, stores, .. } = shape;
+        let Shape { nodes, stores, database, .. } = shape;
         ensure!(
-            arguments.stores.is_none_or(|asked| asked == stores),
+            database == Database::Postgres || !arguments.postgres,
+            "its cluster was made without --postgres, which cannot change; \
+             leave out --postgres to resume it, or give another --dir"
+        );
+        ensure!(
+            database == Database::Postgres || arguments.stores.is_none_or(|asked| asked == stores),
             "its cluster was made with --stores {stores}, which cannot change; \
              leave out --stores to resume it, or give another --dir"
         );

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 
-use super::home::{Home, Shape};
-use super::retry::retry;
+use super::home::{Database, Home, Shape};
 use crate::manifest::{Manifest, Process, Role};
+use crate::retry::retry;
 
 pub const NODES: RangeInclusive<i64> = 1..=200;
 pub const STORES: RangeInclusive<i64> = 1..=50;
@@ -53,7 +53,10 @@ pub fn plan(home: &Home) -> Result<Manifest> {
         let own =
             [&binary, verb, "--name", &place.name, "--dir", &text(&dir)?, clients, &place.clients];
         let zone = place.zone.iter().flat_map(|zone| ["--zone", zone]);
-        let command = own.into_iter().chain(zone).chain(cluster).map(String::from).collect();
+        let kind =
+            (verb == "store" && shape.database == Database::Postgres).then_some("--postgres");
+        let command = own.into_iter().chain(zone).chain(kind).chain(cluster);
+        let command = command.map(String::from).collect();
         Ok(Process { name: place.name.clone(), role, pid: 0, dir, command })
     };
     let stores = stores.iter().map(|at| process(at, Role::Store { sql: at.clients.clone() }));

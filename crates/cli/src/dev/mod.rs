@@ -14,7 +14,6 @@ mod demo;
 mod home;
 mod layout;
 mod processes;
-mod retry;
 mod welcome;
 
 use std::path::PathBuf;
@@ -25,11 +24,12 @@ use clap::{Args, value_parser};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
-use self::home::{Demo, Home};
+use self::home::{Database, Demo, Home};
 use self::processes::Children;
-use self::retry::POLL_INTERVAL;
 use crate::client::Client;
 use crate::manifest::{DEFAULT_DIR, Manifest};
+use crate::postgres::Installation;
+use crate::retry::POLL_INTERVAL;
 use crate::terminal::{say, spinner, warn};
 use crate::upkeep::set_cleanup;
 
@@ -63,17 +63,13 @@ pub struct Arguments {
     /// Turn cleanup off, as `snapdex cleanup --off` does, before loading anything
     #[arg(long)]
     no_cleanup: bool,
-    /// Use PostgreSQL in place of the stand-in database (not available yet)
+    /// Use a real PostgreSQL as the one store. postgres/install installs it and the extension
+    /// [default: the stand-in database, or as before]
     #[arg(long)]
     postgres: bool,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    ensure!(
-        !arguments.postgres,
-        "--postgres is not available yet, as this release has no PostgreSQL extension; \
-         leave it out to use the stand-in database"
-    );
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut home = Home::open(&arguments).await?;
@@ -95,6 +91,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 /// Brings the cluster up, and then watches it for ever.
 async fn serve(home: &mut Home, children: &mut Children, arguments: &Arguments) -> Result<()> {
     let mut manifest = layout::plan(home)?;
+    if home.shape().database == Database::Postgres {
+        Installation::find()?;
+    }
     // An earlier run that was killed may have left its processes behind.
     children.stop_all().await?;
     layout::expect_free_ports(home.shape()).await?;

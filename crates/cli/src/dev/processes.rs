@@ -17,8 +17,9 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, Signal, System, UpdateKind}
 use tokio::time::sleep;
 
 use super::home::Home;
-use super::retry::{POLL_INTERVAL, retry};
 use crate::manifest::Process;
+use crate::postgres;
+use crate::retry::{POLL_INTERVAL, retry};
 
 const TERMINATE_PATIENCE: Duration = Duration::from_secs(3);
 const KILL_PATIENCE: Duration = Duration::from_secs(60);
@@ -99,7 +100,10 @@ impl Children {
         let mut left: Vec<_> = self.started.iter().map(|(_, child)| child.id()).collect();
         for (pid, process) in system.processes() {
             if left.contains(&pid.as_u32()) || self.owns(process.cmd()) {
-                signals.iter().for_each(|&signal| _ = process.kill_with(signal));
+                let is_postgres = self.is_postmaster(process.cmd());
+                for &signal in signals {
+                    process.kill_with(if is_postgres { for_postmaster(signal) } else { signal });
+                }
                 left.push(pid.as_u32());
             }
         }
@@ -110,9 +114,14 @@ impl Children {
     fn owns(&self, command: &[OsString]) -> bool {
         let flag =
             |name: &str| command.windows(2).find(|pair| pair[0] == name).map(|pair| &*pair[1]);
-        command.get(1).is_some_and(|verb| verb == "node" || verb == "store")
+        let is_member = command.get(1).is_some_and(|verb| verb == "node" || verb == "store")
             && flag("--cluster") == Some(OsStr::new(&self.cluster))
-            && flag("--dir").and_then(|dir| Path::new(dir).parent()) == Some(&self.home)
+            && flag("--dir").and_then(|dir| Path::new(dir).parent()) == Some(&self.home);
+        is_member || self.is_postmaster(command)
+    }
+
+    fn is_postmaster(&self, command: &[OsString]) -> bool {
+        matches!(command, [_, label] if *label == postgres::label(&self.cluster, &self.home.join("store-1")))
     }
 
     fn reap(&mut self) -> Option<Death> {
@@ -125,6 +134,15 @@ impl Children {
 
     fn log(&self, name: &str) -> PathBuf {
         self.home.join("logs").join(format!("{name}.log"))
+    }
+}
+
+/// SIGTERM would have it wait for its clients to leave, and SIGKILL would leave its backends behind.
+fn for_postmaster(signal: Signal) -> Signal {
+    match signal {
+        Signal::Term => Signal::Interrupt,
+        Signal::Kill => Signal::Quit,
+        other => other,
     }
 }
 
@@ -156,6 +174,8 @@ mod tests {
         assert!(owns("snapdex node --dir /data/node-1 --cluster dev-1"));
         assert!(!owns("snapdex node --dir /copy/node-1 --cluster dev-1"));
         assert!(!owns("snapdex node --dir /data/node-1 --cluster dev-2"));
+        assert!(owns("postgres --dev.store=dev-1:/data/store-1"));
+        assert!(!owns("postgres --dev.store=dev-1:/copy/store-1"));
         assert!(!owns("grep -- --dir /data/node-1 --cluster dev-1"));
     }
 }

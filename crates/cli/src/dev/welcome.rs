@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use super::home::Home;
+use super::home::{Database, Home};
 use crate::client::{Client, split_address};
 use crate::terminal::count;
 
@@ -14,8 +14,11 @@ const FIND_UNICORN: &str = r#"{"query": {"match": {"title": "unicorn"}}}"#;
 
 pub fn text(home: &Home, client: &Client, has_demo: bool) -> String {
     let (shape, dir, node) = (home.shape(), home.path().display(), &client.nodes[0]);
-    let (nodes, stores) = (count(shape.nodes, "search node"), count(shape.stores, "store"));
-    let psql = psql(&client.stores);
+    let nodes = count(shape.nodes, "search node");
+    let (stores, psql) = match shape.database {
+        Database::StandIn => (count(shape.stores, "store"), psql(&client.stores)),
+        Database::Postgres => ("PostgreSQL".into(), psql(&client.stores) + " -U postgres"),
+    };
     let (first_steps, verify) = match has_demo {
         true => (with_demo(&psql, node), "listings"),
         false => (without_demo(&psql, node), "notes"),

@@ -70,15 +70,21 @@ async fn compare(sides: &Sides<'_>) -> Result<Findings> {
     let index_rows = sides.count_index().await?;
     let bar = row_bar("Comparing", index_rows);
     let (mut findings, mut after) = (Findings::default(), None);
+    let mut rows = Vec::new();
     loop {
-        let (rows, hits) =
-            tokio::try_join!(sides.table_page(after.as_ref()), sides.index_page(after.as_ref()))?;
+        let refill = async {
+            if rows.is_empty() {
+                rows = sides.table_page(after.as_ref()).await?;
+            }
+            Ok(())
+        };
+        let ((), hits) = tokio::try_join!(refill, sides.index_page(after.as_ref()))?;
         // Beyond the end of either page, nothing is known of that side yet.
         let ends = [rows.last().map(|row| &row.key), hits.last().map(|hit| &hit.key)];
         let Some(end) = ends.into_iter().flatten().min().cloned() else { break };
         findings.merge(
             sides.columns(),
-            rows.into_iter().filter(|row| row.key <= end),
+            rows.extract_if(.., |row| row.key <= end),
             hits.into_iter().filter(|hit| hit.key <= end).collect(),
         );
         bar.set_position(findings.table_rows);

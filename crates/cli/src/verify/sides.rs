@@ -19,8 +19,15 @@ pub struct Sides<'a> {
     /// Its transaction holds the snapshot, and so keeps `token` open.
     session: tokio_postgres::Client,
     token: String,
-    first_page: Statement,
-    later_page: Statement,
+    pages: Pages,
+}
+
+/// How the table is read in the index's order of keys, which for text is bytewise.
+enum Pages {
+    /// Along the primary key.
+    Keyed { first: Statement, later: Statement },
+    /// From one sort. PostgreSQL's index on a text key may have any order.
+    Cursor,
 }
 
 /// A row of the table, with a cell for each of [`Sides::columns`].
@@ -46,6 +53,7 @@ impl<'a> Sides<'a> {
         let columns: Vec<_> = properties.into_iter().flat_map(|all| all.keys().cloned()).collect();
 
         let session = client.session().await?;
+        let has_collations = session.batch_execute("SELECT 1 FROM pg_collation").await.is_ok();
         session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
         let token = session.query_one("SELECT snapdex.snapshot()", &[]).await?.try_get(0)?;
 
@@ -53,21 +61,17 @@ impl<'a> Sides<'a> {
         let others: String = columns.iter().map(|name| format!(", {}", identifier(name))).collect();
         let select = format!("SELECT {key}{others} FROM {}", identifier(table));
         let order = format!("ORDER BY {key} LIMIT {PAGE_ROWS}");
-        let first_page = session.prepare(&format!("{select} {order}")).await?;
-        let later_page = session.prepare(&format!("{select} WHERE {key} > $1 {order}")).await?;
-        let is_text = first_page.columns().first().is_some_and(|key| *key.type_() == Type::TEXT);
+        let first = session.prepare(&format!("{select} {order}")).await?;
+        let is_text = first.columns().first().is_some_and(|key| *key.type_() == Type::TEXT);
+        let pages = if is_text && has_collations {
+            let cursor = format!(r#"DECLARE pages CURSOR FOR {select} ORDER BY {key} COLLATE "C""#);
+            session.batch_execute(&cursor).await.map(|()| Pages::Cursor)?
+        } else {
+            let later = session.prepare(&format!("{select} WHERE {key} > $1 {order}")).await?;
+            Pages::Keyed { first, later }
+        };
         let key_type = if is_text { KeyType::Text } else { KeyType::Int };
-        Ok(Sides {
-            client,
-            index_path,
-            has_source,
-            columns,
-            key_type,
-            session,
-            token,
-            first_page,
-            later_page,
-        })
+        Ok(Sides { client, index_path, has_source, columns, key_type, session, token, pages })
     }
 
     pub fn has_source(&self) -> bool {
@@ -79,11 +83,18 @@ impl<'a> Sides<'a> {
         &self.columns
     }
 
+    /// The next page, given the last key of the one before.
     pub async fn table_page(&self, after: Option<&Key>) -> Result<Vec<TableRow>> {
-        let rows = match after {
-            None => self.session.query(&self.first_page, &[]).await?,
-            Some(Key::Int(key)) => self.session.query(&self.later_page, &[key]).await?,
-            Some(Key::Text(key)) => self.session.query(&self.later_page, &[key]).await?,
+        let session = &self.session;
+        let rows = match (&self.pages, after) {
+            (Pages::Cursor, _) => session.query(&format!("FETCH {PAGE_ROWS} pages"), &[]).await?,
+            (Pages::Keyed { first, .. }, None) => session.query(first, &[]).await?,
+            (Pages::Keyed { later, .. }, Some(Key::Int(key))) => {
+                session.query(later, &[key]).await?
+            }
+            (Pages::Keyed { later, .. }, Some(Key::Text(key))) => {
+                session.query(later, &[key]).await?
+            }
         };
         rows.iter().map(|row| self.table_row(row)).collect()
     }

@@ -1,0 +1,80 @@
+//! Finding PostgreSQL's programs, and the extension that they are to load.
+//!
+//! A checkout's own build comes before the system's copy, so that several checkouts can each run
+//! their own. Debian's PostgreSQL can load an extension from anywhere. Any other must have it
+//! installed.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+const DEBIAN_PG_CONFIG: &str = "/usr/lib/postgresql/15/bin/pg_config";
+const REMEDY: &str = "run postgres/install in Snapdex's source folder, which installs both \
+                      PostgreSQL 15 and the extension";
+
+pub const LIBRARY: &str = "snapdex.so";
+const CONTROL: &str = "snapdex.control";
+
+/// One installation of PostgreSQL, which can load the extension.
+pub struct Installation {
+    programs: PathBuf,
+    /// Where it looks for libraries.
+    pub libraries: PathBuf,
+    /// Where it looks for extensions' control files and scripts.
+    pub scripts: PathBuf,
+    /// The folder that `postgres/build` made, if that is to be loaded and not the system's copy.
+    pub build: Option<PathBuf>,
+}
+
+impl Installation {
+    /// The one that `PG_CONFIG` names, or else Debian's, or else the first on the path.
+    pub fn find() -> Result<Installation> {
+        let usual =
+            || if Path::new(DEBIAN_PG_CONFIG).exists() { DEBIAN_PG_CONFIG } else { "pg_config" };
+        let pg_config = std::env::var_os("PG_CONFIG").unwrap_or_else(|| usual().into());
+        let folders =
+            printed(Command::new(pg_config).args(["--bindir", "--pkglibdir", "--sharedir"]));
+        let folders: Vec<_> = folders.lines().map(PathBuf::from).collect();
+        let [programs, libraries, shared] = <[PathBuf; 3]>::try_from(folders)
+            .ok()
+            .filter(|[programs, ..]| programs.join("initdb").exists())
+            .with_context(|| format!("PostgreSQL is not installed; {REMEDY}"))?;
+
+        let scripts = shared.join("extension");
+        let mut found = Installation { programs, libraries, scripts, build: None };
+        found.build = own_build().filter(|_| found.loads_from_anywhere());
+        let is_installed =
+            found.libraries.join(LIBRARY).exists() && found.scripts.join(CONTROL).exists();
+        ensure!(
+            is_installed || found.build.is_some(),
+            "the snapdex extension is not installed in {}; {REMEDY}",
+            found.libraries.display()
+        );
+        Ok(found)
+    }
+
+    pub fn program(&self, name: &str) -> PathBuf {
+        self.programs.join(name)
+    }
+
+    fn loads_from_anywhere(&self) -> bool {
+        let mut settings = Command::new(self.program("postgres"));
+        printed(settings.arg("--describe-config")).contains("extension_destdir")
+    }
+}
+
+/// What `SNAPDEX_EXTENSION` names, or `target/extension` if this is `target/release/snapdex`.
+fn own_build() -> Option<PathBuf> {
+    let beside = || Some(std::env::current_exe().ok()?.parent()?.parent()?.join("extension"));
+    let folder = std::env::var_os("SNAPDEX_EXTENSION").map(PathBuf::from).or_else(beside)?;
+    [LIBRARY, CONTROL].iter().all(|file| folder.join(file).exists()).then_some(folder)
+}
+
+/// What a command prints, which is nothing if it cannot be run.
+fn printed(command: &mut Command) -> String {
+    command
+        .output()
+        .map(|output| String::from_utf8_lossy(&output.stdout).into())
+        .unwrap_or_default()
+}

@@ -1,0 +1,218 @@
+//! `snapdex store --postgres`: a PostgreSQL to try the extension on, as a cluster's one store.
+//!
+//! ```text
+//!   DIR/pid          the postmaster's
+//!   DIR/data/        PostgreSQL's own folder, made by initdb if there is none
+//!   DIR/store.conf   settings, written at each start; ALTER SYSTEM overrules them
+//!   DIR/extension/   a copy of a checkout's build, if that is what it loads
+//! ```
+//!
+//! This process prepares the folder and then becomes the postmaster, so a signal to its pid is a
+//! signal to PostgreSQL. The folder stays open and locked in every process of the server, which
+//! serves two ends. A new server can wait for the last backend of one that was killed. And root,
+//! who must run PostgreSQL as another user, can give it the folder through `/proc/self/fd` even
+//! where that user may not pass through the folders above it.
+
+mod installation;
+
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{Seek, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use nix::fcntl::{FcntlArg, FdFlag, fcntl};
+use nix::sys::stat::{Mode, umask};
+use nix::unistd::{Uid, User};
+use snapdex_protocol::{Cluster, Member, write_atomically};
+
+pub use self::installation::Installation;
+use self::installation::LIBRARY;
+use crate::client::split_address;
+use crate::retry::retry;
+
+/// The backends of a postmaster that was killed end when they next have to wait.
+const LOCK_PATIENCE: Duration = Duration::from_secs(30);
+
+const SETTINGS: [(&str, &str); 8] = [
+    ("shared_preload_libraries", "snapdex"),
+    ("max_connections", "600"),
+    ("max_prepared_transactions", "100"),
+    ("unix_socket_directories", ""),
+    ("timezone", "UTC"),
+    // The other kinds are left behind by a server that is killed.
+    ("dynamic_shared_memory_type", "mmap"),
+    ("log_checkpoints", "off"),
+    ("log_line_prefix", "%m [%p] %b: "),
+];
+
+/// What the server is to be.
+pub struct Config {
+    pub cluster: Cluster,
+    pub dir: PathBuf,
+    /// Where it takes sessions.
+    pub sql: String,
+    /// What it binds for the nodes, if not the address that they are given.
+    pub listen: Option<String>,
+}
+
+struct Server {
+    installation: Installation,
+    dir: PathBuf,
+    /// The same folder, locked.
+    handle: File,
+    /// Who runs it, if we are root.
+    user: Option<User>,
+}
+
+/// Becomes the postmaster.
+pub async fn run(config: Config) -> Result<Infallible> {
+    ensure!(config.cluster.stores.len() == 1, "PostgreSQL must be its cluster's only store");
+    let server = Server::claim(&config.dir).await;
+    let server = server.with_context(|| format!("cannot use {}", config.dir.display()))?;
+    server.copy_extension().context("cannot copy the extension")?;
+    server.write_settings(&config)?;
+    if !server.dir.join("data/PG_VERSION").exists() {
+        server.initialise()?;
+    }
+    server.hand_over("data")?;
+    // We hold the lock, so this is stale, even if its pid is now a zombie's or a stranger's.
+    _ = fs::remove_file(server.dir.join("data/postmaster.pid"));
+    let mut postmaster = server.command("postgres", "data");
+    Err(postmaster.arg(label(&config.cluster.name, &config.dir)).exec())
+        .context("cannot start PostgreSQL")
+}
+
+/// The last word of the postmaster's command line, by which `dev` knows it.
+pub fn label(cluster: &str, dir: &Path) -> OsString {
+    format!("--dev.store={cluster}:{}", dir.display()).into()
+}
+
+impl Server {
+    async fn claim(dir: &Path) -> Result<Server> {
+        let (installation, user) = (Installation::find()?, unprivileged_user()?);
+        // The server's user must be able to read what we write.
+        umask(Mode::from_bits_truncate(0o022));
+        fs::create_dir_all(dir)?;
+        let handle = File::open(dir)?;
+        retry(LOCK_PATIENCE, || handle.try_lock()).await.map_err(|_| {
+            anyhow!("another process is using it; stop that one, or give another --dir")
+        })?;
+        ensure!(!dir.join("identity.json").exists(), "it is not PostgreSQL's; give another --dir");
+        if user.is_some() {
+            nix::sys::stat::fchmod(&handle, Mode::from_bits_truncate(0o755))?;
+        }
+        fcntl(&handle, FcntlArg::F_SETFD(FdFlag::empty()))?;
+        write_atomically(&dir.join("pid"), format!("{}\n", std::process::id()).as_bytes())?;
+        Ok(Server { installation, dir: dir.into(), handle, user })
+    }
+
+    /// The build itself may be out of the server's reach, or be replaced while it runs.
+    fn copy_extension(&self) -> Result<()> {
+        let Installation { libraries, scripts, build, .. } = &self.installation;
+        _ = fs::remove_dir_all(self.dir.join("extension"));
+        let Some(build) = build else { return Ok(()) };
+        for file in fs::read_dir(build)? {
+            let name = file?.file_name();
+            let usual = if name == LIBRARY { libraries } else { scripts };
+            let folder = self.dir.join("extension").join(usual.strip_prefix("/")?);
+            fs::create_dir_all(&folder)?;
+            fs::copy(build.join(&name), folder.join(&name))?;
+        }
+        Ok(())
+    }
+
+    fn write_settings(&self, config: &Config) -> Result<()> {
+        let Config { cluster, sql, listen, .. } = config;
+        let (host, port) = split_address(sql)?;
+        let member = |member: &Member| format!("{}={}", member.name, member.address);
+        let nodes: Vec<_> = cluster.nodes.iter().map(member).collect();
+        let mut settings = vec![
+            ("listen_addresses", host.to_owned()),
+            ("port", port.to_string()),
+            ("snapdex.cluster", cluster.name.clone()),
+            ("snapdex.nodes", nodes.join(",")),
+            ("snapdex.store", member(&cluster.stores[0])),
+        ];
+        settings.extend(listen.clone().map(|listen| ("snapdex.listen", listen)));
+        settings.extend(SETTINGS.map(|(name, value)| (name, value.into())));
+        if self.installation.build.is_some() {
+            let root = self.path("extension");
+            let libraries = format!("{root}{}:$libdir", self.installation.libraries.display());
+            settings.extend([("extension_destdir", root), ("dynamic_library_path", libraries)]);
+        }
+        let line =
+            |(name, value): &(_, String)| format!("{name} = '{}'\n", value.replace('\'', "''"));
+        let text: String = settings.iter().map(line).collect();
+        write_atomically(&self.dir.join("store.conf"), text.as_bytes())
+            .context("cannot write store.conf")
+    }
+
+    /// Makes the database under another name, so that one which is half made is never started.
+    fn initialise(&self) -> Result<()> {
+        let draft = self.dir.join("data.new");
+        _ = fs::remove_dir_all(&draft);
+        fs::create_dir(&draft)?;
+        self.hand_over("data.new")?;
+        let options = ["--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C"];
+        finish(self.command("initdb", "data.new").args(options))?;
+        let mut settings = File::options().append(true).open(draft.join("postgresql.conf"))?;
+        settings.write_all(b"include '../store.conf'\n")?;
+        settings.sync_all()?;
+
+        let mut statement = tempfile::tempfile_in(&self.dir)?;
+        statement.write_all(b"CREATE EXTENSION snapdex\n")?;
+        statement.rewind()?;
+        let mut alone = self.command("postgres", "data.new");
+        finish(alone.args(["--single", "--exit_on_error=on", "postgres"]).stdin(statement))?;
+        fs::rename(draft, self.dir.join("data"))?;
+        Ok(self.handle.sync_all()?)
+    }
+
+    /// Gives a folder to the server's user. One that was put back from a copy may be root's.
+    fn hand_over(&self, folder: &str) -> Result<()> {
+        let Some(User { uid, gid, .. }) = &self.user else { return Ok(()) };
+        finish(
+            Command::new("chown").arg("-hR").arg(format!("{uid}:{gid}")).arg(self.dir.join(folder)),
+        )
+    }
+
+    /// One of PostgreSQL's programs, to work on the folder `data`.
+    fn command(&self, program: &str, data: &str) -> Command {
+        let mut command = Command::new(self.installation.program(program));
+        command.current_dir("/").env("PGDATA", self.path(data)).env("LC_ALL", "C");
+        if let Some(user) = &self.user {
+            command.uid(user.uid.as_raw()).gid(user.gid.as_raw());
+        }
+        command
+    }
+
+    /// How the server reaches something in its folder.
+    fn path(&self, name: &str) -> String {
+        format!("/proc/self/fd/{}/{name}", self.handle.as_raw_fd())
+    }
+}
+
+/// Who runs PostgreSQL in our place, if we are root. Its superuser needs no password, so it is not
+/// the user who owns the machine's real databases.
+fn unprivileged_user() -> Result<Option<User>> {
+    if !Uid::effective().is_root() {
+        return Ok(None);
+    }
+    let user = User::from_name("nobody")?;
+    user.map(Some).context("PostgreSQL cannot run as root, and there is no user called nobody")
+}
+
+/// Runs a command to its end, and fails with what it said unless it succeeds.
+fn finish(command: &mut Command) -> Result<()> {
+    let program = command.get_program().display().to_string();
+    let output = command.output().with_context(|| format!("cannot run {program}"))?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{program} failed: {}", said.trim());
+    Ok(())
+}
