@@ -1,5 +1,5 @@
-//! Runs each script in `scenarios/` on a cluster of its own. `scenarios/README.md` describes the
-//! language.
+//! Runs each script in `scenarios/` on a cluster of its own, once for each database that it is for.
+//! `scenarios/README.md` describes the language.
 
 mod command;
 mod requests;
@@ -14,6 +14,7 @@ use std::{fs, io, thread};
 
 use anyhow::{Result, bail};
 use libtest_mimic::{Arguments, Trial};
+use snapdex_tests::Database;
 
 use crate::scenario::Scenario;
 
@@ -27,30 +28,47 @@ fn main() -> Result<ExitCode> {
 
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("scenarios");
     let mut trials = Vec::new();
-    for folder in entries(&root)?.iter().filter(|entry| entry.is_dir()) {
-        for script in entries(folder)? {
-            let name = script.strip_prefix(&root)?.display().to_string();
-            let test = move || run(&script).map_err(|error| format!("{error:#}").into());
-            trials.push(Trial::test(name, test));
+    for script in scripts(&root)? {
+        let (name, text) = (script.strip_prefix(&root)?, fs::read_to_string(&script)?);
+        for database in databases(name, &text) {
+            let text = text.clone();
+            let test = move || run(&text, database).map_err(|error| format!("{error:#}").into());
+            let trial = Trial::test(format!("{}@{database}", name.display()), test);
+            trials.push(trial.with_ignored_flag(database != Database::StandIn));
         }
     }
     Ok(libtest_mimic::run(&arguments, trials).exit_code())
 }
 
-fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let entries = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
-    let mut entries: Vec<_> = entries.collect::<io::Result<_>>()?;
-    entries.sort();
-    Ok(entries)
+fn scripts(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        match entry?.path() {
+            path if path.is_dir() => found.extend(scripts(&path)?),
+            path if path.extension().is_none() => found.push(path),
+            _ => {}
+        }
+    }
+    found.sort();
+    Ok(found)
+}
+
+fn databases(name: &Path, text: &str) -> Vec<Database> {
+    if name.starts_with("postgres") {
+        Database::POSTGRES[..2].into()
+    } else if text.contains("\n# Not on PostgreSQL: ") {
+        vec![Database::StandIn]
+    } else {
+        [Database::StandIn].into_iter().chain(Database::POSTGRES).collect()
+    }
 }
 
 /// There is no way to record a script's output: what it expects must be worked out.
-fn run(script: &Path) -> Result<()> {
-    let expected = fs::read_to_string(script)?;
-    let mut scenario = Scenario::start()?;
-    let failure = match goldenscript::generate(&mut scenario, &expected) {
+fn run(expected: &str, database: Database) -> Result<()> {
+    let mut scenario = Scenario::start(database)?;
+    let failure = match goldenscript::generate(&mut scenario, expected) {
         Ok(found) if found == expected => return Ok(()),
-        Ok(found) => first_difference(&expected, &found),
+        Ok(found) => first_difference(expected, &found),
         Err(error) => error.to_string(),
     };
     bail!("{failure}\n\n{}", scenario.logs())

@@ -83,9 +83,15 @@ impl Stage {
     }
 
     pub fn await_lock_waits(&self, expected: usize) -> Result<()> {
+        let mut sql = self.cluster.is_postgres().then(|| self.cluster.sql()).transpose()?;
         wait_for("the statement to wait for a lock", || {
-            let waits = &self.nodes()[0].get("/_status")?.ok()?["lock_waits"];
-            ensure!(*waits == expected, "{waits} transactions wait, and not {expected}");
+            let waits: Value = match &mut sql {
+                Some(sql) => {
+                    sql.value("SELECT count(*) FROM pg_locks WHERE NOT granted")?.parse()?
+                }
+                None => self.nodes()[0].get("/_status")?.ok()?["lock_waits"].take(),
+            };
+            ensure!(waits == expected, "{waits} transactions wait, and not {expected}");
             Ok(())
         })
     }

@@ -5,10 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 
-use anyhow::{Context as _, Result, anyhow, bail};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use goldenscript::{Argument, Context};
 use serde_json::Value;
-use snapdex_tests::{Sql, sqlstate};
+use snapdex_tests::{Database, Sql, sqlstate, wait_for};
 
 use crate::command::{Command, Fault, TABLE, index_body};
 use crate::requests::Token;
@@ -24,6 +24,8 @@ pub struct Scenario {
     tokens: BTreeMap<String, Token>,
     indexed_tables: BTreeSet<String>,
     stage: Stage,
+    /// All that the database said with its last error.
+    last_error: String,
 }
 
 impl goldenscript::Runner for Scenario {
@@ -31,16 +33,25 @@ impl goldenscript::Runner for Scenario {
 
     fn run(&mut self, command: &Command, context: &Context) -> Result<String, Box<dyn Error>> {
         self.execute(command, context).or_else(|error| match sqlstate(&error) {
-            Some(code) if !context.silent => Ok(format!("ERROR {code}")),
+            Some(code) if !context.silent => {
+                self.last_error = format!("{:?}", error.root_cause());
+                Ok(format!("ERROR {code}"))
+            }
             _ => Err(format!("{error:#}").into()),
         })
     }
 }
 
 impl Scenario {
-    pub fn start() -> Result<Scenario> {
+    pub fn start(database: Database) -> Result<Scenario> {
         let (sessions, tokens, indexed_tables) = Default::default();
-        Ok(Scenario { sessions, tokens, indexed_tables, stage: Stage::start()? })
+        Ok(Scenario {
+            sessions,
+            tokens,
+            indexed_tables,
+            stage: Stage::start(database)?,
+            last_error: String::new(),
+        })
     }
 
     pub fn logs(&self) -> String {
@@ -59,6 +70,28 @@ impl Scenario {
                 return self.search(who, table, body.unwrap_or("{}"), at.as_deref(), tags);
             }
             Command::Count => return self.stage.count(),
+            Command::Verify(table) => {
+                self.stage.cluster.verify(table.as_deref().unwrap_or(TABLE))?
+            }
+            Command::Status(path) => {
+                let status = self.stage.cluster.status()?;
+                return Ok(status.pointer(path).unwrap_or(&Value::Null).to_string());
+            }
+            Command::Says(words) => ensure!(self.last_error.contains(words), "{}", self.last_error),
+            Command::KillBackend => {
+                let pid = self.session(who)?.backend;
+                self.stage.cluster.kill_child(pid.context("only PostgreSQL has backends")?)?;
+                self.sessions.clear();
+            }
+            Command::Cleanup => {
+                let output = self.stage.cluster.command(&["cleanup"])?;
+                ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+            }
+            Command::Export(name) => {
+                let export = |sql: &mut Sql| sql.value("SELECT pg_export_snapshot()");
+                let text = self.session(who)?.run(export)?;
+                self.keep(name, Token { text, scans: None });
+            }
             Command::Release(name) => return self.stage.release(self.token(name)?),
             Command::Pin(name, keep_alive) => {
                 match self.stage.pin(keep_alive.as_deref().unwrap_or("1h"))? {
@@ -84,7 +117,12 @@ impl Scenario {
 
     fn session(&mut self, who: &str) -> Result<&mut Session> {
         if !self.sessions.contains_key(who) {
-            self.sessions.insert(who.into(), Session::new(self.stage.cluster.sql()?));
+            let (mut sql, mut backend) = (self.stage.cluster.sql()?, None);
+            if self.stage.cluster.is_postgres() {
+                let name = format!("SET application_name = '{who}'; SELECT pg_backend_pid()");
+                backend = Some(sql.value(&name)?.parse()?);
+            }
+            self.sessions.insert(who.into(), Session::new(sql, backend));
         }
         self.sessions.get_mut(who).context("no such session")
     }
@@ -111,8 +149,23 @@ impl Scenario {
     }
 
     fn sql(&mut self, who: &str, statement: String, tags: &BTreeSet<String>) -> Result<String> {
+        if tags.contains("until") {
+            let holds = move |sql: &mut Sql| {
+                wait_for(&statement, || {
+                    (sql.value(&statement)? == "t").then_some(()).context("it is false")
+                })
+            };
+            return self.session(who)?.run(holds).map(|()| String::new());
+        }
         let job = move |sql: &mut Sql| summary::rows(&sql.run(&statement)?);
+        if tags.contains("starts") {
+            return self.session(who)?.start(job).map(|()| String::new());
+        }
         if tags.contains("waits") {
+            if self.stage.cluster.is_postgres() {
+                // A deadlock's victim is then whoever closes the circle, as in the stand-in.
+                self.session(who)?.run(|sql: &mut Sql| sql.run("SET deadlock_timeout = '1h'"))?;
+            }
             self.session(who)?.start(job)?;
             // Only once it is in the queue is the order of events fixed.
             let busy = self.sessions.values().filter(|session| session.is_busy()).count();

@@ -14,15 +14,17 @@ impl<T, F: FnOnce(&mut Sql) -> Result<T> + Send + 'static> Job<T> for F {}
 
 /// Dropping it closes the connection, whatever transaction is open.
 pub struct Session {
+    /// The pid of the process that serves it, in PostgreSQL.
+    pub backend: Option<i32>,
     jobs: Sender<Box<dyn Job<()>>>,
     unfinished: Option<Receiver<Result<String>>>,
 }
 
 impl Session {
-    pub fn new(mut sql: Sql) -> Session {
+    pub fn new(mut sql: Sql, backend: Option<i32>) -> Session {
         let (jobs, inbox) = mpsc::channel::<Box<dyn Job<()>>>();
         thread::spawn(move || inbox.iter().try_for_each(|job| job(&mut sql)));
-        Session { jobs, unfinished: None }
+        Session { backend, jobs, unfinished: None }
     }
 
     pub fn run<T: Send + 'static>(&self, job: impl Job<T>) -> Result<T> {

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::path::Path;
+use std::process::Command;
 
-use anyhow::{Context, Result};
-use snapdex_tests::{Cluster, Http};
+use anyhow::{Context, Result, ensure};
+use snapdex_tests::{Cluster, Database, Http, PATIENCE};
 
 use crate::command::Fault;
 
@@ -17,9 +19,9 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn start() -> Result<Stage> {
+    pub fn start(database: Database) -> Result<Stage> {
         let (killed, paused) = Default::default();
-        Ok(Stage { cluster: Cluster::start()?, killed, paused, leader: None })
+        Ok(Stage { cluster: database.start(Cluster::options())?, killed, paused, leader: None })
     }
 
     /// The nodes that are up.
@@ -31,6 +33,9 @@ impl Stage {
 
     pub fn inflict(&mut self, fault: &Fault) -> Result<()> {
         match fault {
+            Fault::Kill(victim) if victim == "relay" => {
+                self.cluster.kill_child(self.cluster.relay_pid()?)
+            }
             Fault::Kill(victims) => self.victims(victims)?.into_iter().try_for_each(|name| {
                 self.killed.insert(name.clone());
                 self.cluster.kill(&name)
@@ -41,6 +46,21 @@ impl Stage {
             }),
             Fault::Wipe(victims) => {
                 self.victims(victims)?.iter().try_for_each(|name| self.cluster.wipe(name))
+            }
+            Fault::Save(victims) => self.victims(victims)?.iter().try_for_each(|name| {
+                let dir = &self.cluster.process(name)?.dir;
+                copy_folder(dir, &dir.with_extension("saved"))
+            }),
+            Fault::Restore(victims) => self.victims(victims)?.iter().try_for_each(|name| {
+                self.cluster.wipe(name)?;
+                let dir = &self.cluster.process(name)?.dir;
+                copy_folder(&dir.with_extension("saved"), dir)
+            }),
+            Fault::StopRelay => {
+                let (pid, patience) = (self.cluster.relay_pid()?, PATIENCE.as_millis());
+                let stop = format!("SELECT pg_terminate_backend({pid}, {patience})");
+                ensure!(self.cluster.sql()?.value(&stop)? == "t", "the relay does not stop");
+                self.cluster.relay_pid().map(drop)
             }
             Fault::Revive => {
                 take(&mut self.paused).iter().try_for_each(|name| self.cluster.resume(name))?;
@@ -65,6 +85,7 @@ impl Stage {
         Ok(match word {
             "leader" => vec![leader],
             "followers" => stores.filter(|name| *name != leader).collect(),
+            "nodes" => self.cluster.nodes().into_iter().map(|node| node.name.clone()).collect(),
             "bystander" => vec![self.bystander()?],
             name => vec![name.into()],
         })
@@ -83,4 +104,11 @@ impl Stage {
         let node = versions.into_iter().find_map(|(node, held)| node.filter(|_| held == 0));
         Ok(node.context("every node holds a version")?.into())
     }
+}
+
+/// The copy belongs to whoever makes it, as a careless backup would.
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    let status = Command::new("cp").args(["-R", "--preserve=mode"]).args([from, to]).status()?;
+    ensure!(status.success(), "cannot copy {}", from.display());
+    Ok(())
 }

@@ -17,6 +17,23 @@ pub fn binary() -> &'static Path {
     &BINARY
 }
 
+/// The folder of PostgreSQL's extension: `$SNAPDEX_EXTENSION`, or else this workspace's, brought up
+/// to date.
+pub fn extension() -> &'static str {
+    static FOLDER: LazyLock<String> = LazyLock::new(|| {
+        std::env::var("SNAPDEX_EXTENSION")
+            .unwrap_or_else(|_| build_extension().expect("cannot build the extension"))
+    });
+    &FOLDER
+}
+
+fn build_extension() -> Result<String> {
+    let mut build = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../postgres/build"));
+    let output = build.arg("--quiet").stderr(Stdio::inherit()).output()?;
+    ensure!(output.status.success(), "postgres/build failed");
+    Ok(String::from_utf8(output.stdout)?.trim().into())
+}
+
 fn build() -> Result<PathBuf> {
     let output = Command::new(env!("CARGO"))
         .current_dir(env!("CARGO_MANIFEST_DIR"))

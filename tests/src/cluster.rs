@@ -13,7 +13,9 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::wait::POLL_INTERVAL;
-use crate::{Http, PATIENCE, Ports, ProcessGroup, Sql, binary, wait_for};
+use crate::{
+    Http, PATIENCE, Ports, ProcessGroup, Signal, Sql, binary, extension, oracle, wait_for,
+};
 
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -80,6 +82,11 @@ impl Options {
         Options { stores, ..self }
     }
 
+    /// With PostgreSQL as its one store, `store-1`, given the tests' own `snapdex.scan`.
+    pub fn postgres(self) -> Self {
+        self.stores(1).flag("--postgres").env("SNAPDEX_EXTENSION", extension())
+    }
+
     /// With a Larkspur catalogue of this many rows, indexed.
     pub fn demo(self, rows: u64) -> Self {
         Options { demo_rows: Some(rows), ..self }
@@ -110,6 +117,9 @@ impl Options {
         let ports = Ports::reserve()?;
         let mut cluster = Cluster { options: self, processes: Vec::new(), running, dir, ports };
         cluster.processes = cluster.run_dev()?;
+        if cluster.is_postgres() {
+            cluster.sql()?.run(oracle::FUNCTION)?;
+        }
         Ok(cluster)
     }
 }
@@ -304,6 +314,7 @@ impl Running {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        self.processes.iter().for_each(|process| _ = process.signal_children(Signal::SIGKILL));
         self.running().kill();
         // A test that returns an error does not panic. But it has a thread named after it, whose
         // output is shown only if it fails.
@@ -313,6 +324,7 @@ impl Drop for Cluster {
         }
         // A process that is still dying could add a file to the folder as it is being deleted.
         self.processes.iter().for_each(|process| _ = process.wait_until_gone());
+        self.processes.iter().for_each(Process::free_shared_memory);
     }
 }
 

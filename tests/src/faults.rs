@@ -38,9 +38,11 @@ impl Process {
 }
 
 impl Cluster {
-    /// Kills a process with SIGKILL, and waits until it has gone.
+    /// Kills a process with SIGKILL, and waits until it has gone. Of PostgreSQL it kills only the
+    /// postmaster, and waits for the rest to notice.
     pub fn kill(&self, name: &str) -> Result<()> {
         let process = self.process(name)?;
+        process.signal_children(Signal::SIGCONT);
         process.signal(Signal::SIGKILL)?;
         process.wait_until_gone()?;
         let child = self.running().children.remove(name);
@@ -48,24 +50,19 @@ impl Cluster {
         Ok(())
     }
 
-    /// Freezes a process. Its connections stay open.
+    /// Freezes a process, with its children. Its connections stay open.
     pub fn pause(&self, name: &str) -> Result<()> {
         let process = self.process(name)?;
         process.signal(Signal::SIGSTOP)?;
-        // On a busy machine its other threads run on until the one that got the signal has a turn.
-        let threads = format!("/proc/{}/task", process.pid()?);
-        wait_for("every thread to stop", || {
-            for thread in fs::read_dir(&threads).into_iter().flatten() {
-                let status = fs::read_to_string(thread?.path().join("status"))?;
-                ensure!(status.contains("(stopped)"), "{name} is still running");
-            }
-            Ok(())
-        })
+        wait_until_stopped(process.pid()?)?;
+        process.signal_children(Signal::SIGSTOP).into_iter().try_for_each(wait_until_stopped)
     }
 
     /// Lets a paused process go on.
     pub fn resume(&self, name: &str) -> Result<()> {
-        self.process(name)?.signal(Signal::SIGCONT)
+        let process = self.process(name)?;
+        process.signal_children(Signal::SIGCONT);
+        process.signal(Signal::SIGCONT)
     }
 
     /// Deletes the folder of a process that has been killed.
@@ -92,6 +89,11 @@ impl Cluster {
 
     /// Kills every process at the same instant, `dev` among them.
     pub fn kill_all(&self) -> Result<()> {
+        // Stopped first, so that a postmaster neither starts nor mourns a child meanwhile.
+        for store in self.stores().into_iter().filter(|store| store.is_postgres()) {
+            _ = store.signal(Signal::SIGSTOP);
+            store.signal_children(Signal::SIGKILL);
+        }
         {
             let mut running = self.running();
             running.kill();
@@ -111,4 +113,15 @@ impl Cluster {
     pub fn restart_all(&self) -> Result<()> {
         self.run_dev().map(drop)
     }
+}
+
+/// On a busy machine its other threads run on until the one that got the signal has a turn.
+fn wait_until_stopped(pid: i32) -> Result<()> {
+    wait_for("every thread to stop", || {
+        for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten() {
+            let status = fs::read_to_string(thread?.path().join("status"))?;
+            ensure!(status.contains("(stopped)") || status.contains("(zombie)"), "{pid} runs on");
+        }
+        Ok(())
+    })
 }

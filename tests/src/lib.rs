@@ -16,29 +16,34 @@
 //! faults included. A test that panics prints the end of every log. Whatever happens to the test,
 //! even `kill -9`, no process outlives it.
 //!
-//! `SNAPDEX_BINARY` names a binary to test in place of this workspace's, and `SNAPDEX_KEEP=1` keeps
-//! each cluster's folder.
+//! `SNAPDEX_BINARY` names a binary to test in place of this workspace's, `SNAPDEX_EXTENSION` a build
+//! of the extension, and `SNAPDEX_KEEP=1` keeps each cluster's folder.
 
 mod binary;
 mod cluster;
+mod database;
 mod faults;
 mod group;
 mod growth;
 pub mod hosts;
 mod http;
 mod machines;
+mod oracle;
 mod ports;
+mod postgres;
 pub mod promises;
 pub mod random;
 mod sql;
 mod wait;
 
-pub use binary::binary;
+pub use binary::{binary, extension};
 pub use cluster::{Cluster, Options, Process, Role, ends_of_logs};
+pub use database::Database;
 pub use group::ProcessGroup;
 pub use http::{Http, Response};
 pub use machines::{Disk, Machines};
 pub use nix::sys::signal::Signal;
+pub use oracle::{finish_scan, scan_rows};
 pub use ports::Ports;
 pub use sql::{Rows, Sql, expect_same_answer, sqlstate};
 pub use wait::{PATIENCE, wait_for};

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, ensure};
 use postgres::{Client, NoTls, SimpleQueryMessage};
 use serde_json::Value;
 
+use crate::finish_scan;
+
 /// Rows in PostgreSQL's text form. NULL is `None`.
 pub type Rows = Vec<Vec<Option<String>>>;
 
@@ -24,11 +26,11 @@ impl Sql {
         let messages = self.simple_query(statements).with_context(|| excerpt(statements))?;
         let rows = messages.iter().filter_map(|message| match message {
             SimpleQueryMessage::Row(row) => {
-                Some((0..row.len()).map(|at| row.get(at).map(String::from)).collect())
+                Some((0..row.len()).map(|at| row.get(at).map(finish_scan).transpose()).collect())
             }
             _ => None,
         });
-        Ok(rows.collect())
+        rows.collect()
     }
 
     /// The first column of a query's first row.
@@ -75,8 +77,11 @@ impl DerefMut for Sql {
     }
 }
 
-/// The SQLSTATE behind `error`, if it came from the database.
+/// The SQLSTATE behind `error`, if it came from the database or from a scan of its rows.
 pub fn sqlstate(error: &anyhow::Error) -> Option<&str> {
+    if let Some(refusal) = error.downcast_ref::<snapdex_schema::Error>() {
+        return Some(refusal.kind.sqlstate());
+    }
     Some(error.downcast_ref::<postgres::Error>()?.code()?.code())
 }
 

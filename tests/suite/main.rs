@@ -17,6 +17,7 @@ mod lost_disks;
 mod majorities;
 mod nodes;
 mod overload;
+mod postgres;
 mod rebuild;
 mod shop;
 mod status;

@@ -1,10 +1,11 @@
 //! The table and its index, and rows as SQL.
 
 use serde_json::json;
-use snapdex_query::{Column, ColumnType, iso_8601, parse_definition};
+use snapdex_query::{Column, iso_8601, parse_definition};
 use snapdex_schema::{Key, KeyType, Mapping, Row, Value};
 
 use super::Random;
+use crate::oracle::column_type;
 
 /// The columns after the key `id`, in the order of a row's values: name, SQL type and field type.
 pub const COLUMNS: [(&str, &str, &str); 11] = [
@@ -73,19 +74,6 @@ impl Random {
 
     fn key_sql_type(&self) -> &'static str {
         if self.key_type == KeyType::Int { "bigint" } else { "text" }
-    }
-}
-
-fn column_type(sql_type: &str) -> ColumnType {
-    match sql_type {
-        "text" => ColumnType::Text,
-        "text[]" => ColumnType::TextArray,
-        "bigint" => ColumnType::BigInt,
-        "integer" => ColumnType::Integer,
-        "double precision" => ColumnType::Double,
-        "boolean" => ColumnType::Boolean,
-        "timestamptz" => ColumnType::Timestamptz,
-        _ => ColumnType::Numeric { precision: 38, scale: 2 },
     }
 }
 

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use snapdex_schema::KeyType;
 use snapdex_tests::random::Random;
-use snapdex_tests::{Cluster, wait_for};
+use snapdex_tests::{Cluster, Database, wait_for};
 
 use self::reader::Reader;
 use self::run::{Event, Run, TABLE};
@@ -56,6 +56,7 @@ const QUOTAS: [(Event, u64); 18] = [
 /// What one run is made of.
 #[derive(Clone, Copy, Debug)]
 struct Shape {
+    database: Database,
     seed: u64,
     nodes: usize,
     shards: u16,
@@ -69,6 +70,7 @@ struct Shape {
 }
 
 const PLAIN: Shape = Shape {
+    database: Database::StandIn,
     seed: 0,
     nodes: 3,
     shards: 1,
@@ -101,13 +103,33 @@ fn sixty_shards_on_seven_nodes() -> Result<()> {
     check(Shape { seed: 4, nodes: 7, shards: 60, routing_column, builds: 2, ..PLAIN })
 }
 
+#[test]
+#[ignore = "the extension is not finished"]
+fn postgres_one_shard() -> Result<()> {
+    check(Shape { database: Database::POSTGRES[0], seed: 5, key_count: 150, ..PLAIN })
+}
+
+#[test]
+#[ignore = "the extension is not finished"]
+fn postgres_asynchronous_six_shards_rebuilt_under_writers() -> Result<()> {
+    let (database, keys, routing_column) = (Database::POSTGRES[3], KeyType::Text, "brand");
+    check(Shape { database, seed: 6, shards: 6, keys, routing_column, builds: 12, ..PLAIN })
+}
+
+#[test]
+#[ignore = "the extension is not finished"]
+fn postgres_asynchronous_repeatable_read_without_copies() -> Result<()> {
+    let (database, routing_column) = (Database::POSTGRES[1], "views");
+    check(Shape { database, seed: 7, nodes: 4, shards: 6, replicas: 0, routing_column, ..PLAIN })
+}
+
 fn check(mut shape: Shape) -> Result<()> {
     if let Ok(seed) = std::env::var("SNAPDEX_SEED") {
         shape.seed += 10 * seed.parse::<u64>().context("SNAPDEX_SEED must be a number")?;
     }
     println!("SNAPDEX_SEED={}: {shape:?}", shape.seed / 10);
     let mut random = Random::new(shape.seed).with_keys(shape.keys);
-    let run = Run::new(Cluster::options().nodes(shape.nodes).start()?, shape);
+    let run = Run::new(shape.database.start(Cluster::options().nodes(shape.nodes))?, shape);
     let mut sql = run.cluster.sql()?;
     sql.run(&random.create_table(TABLE))?;
     sql.run(&statements::fill(&mut random, &shape))?;

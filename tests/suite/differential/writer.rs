@@ -5,7 +5,7 @@ use std::io::Write as _;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use snapdex_tests::random::{Random, next_page};
-use snapdex_tests::{Sql, sqlstate, wait_for};
+use snapdex_tests::{Sql, finish_scan, sqlstate, wait_for};
 
 use super::run::{Era, Event, Outcome, Run, TABLE};
 use super::statements;
@@ -140,7 +140,7 @@ impl<'a> Writer<'a> {
         let body = self.random.search();
         let both = "SELECT snapdex.snapshot(), snapdex.scan($1, $2)::text";
         let row = self.sql.query_one(both, &[&TABLE, &body.to_string()])?;
-        let (id, scan) = (row.get(0), Outcome::Answer(row.get::<_, &str>(1).parse()?));
+        let (id, scan) = (row.get(0), Outcome::Answer(finish_scan(row.get(1))?.parse()?));
         self.open.story.push(format!("-- token {id}"));
         self.open.tokens.push(Token { id, writes: self.open.writes.len(), body, scan });
         Ok(())

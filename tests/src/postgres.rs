@@ -1,0 +1,78 @@
+//! What is different about a cluster whose store is PostgreSQL: it is a family of processes, any of
+//! which can be killed.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::{Cluster, Process, wait_for};
+
+impl Process {
+    /// Whether it is a real PostgreSQL.
+    pub fn is_postgres(&self) -> bool {
+        self.command.iter().any(|word| word == "--postgres")
+    }
+
+    /// The pids of its children, which only PostgreSQL has.
+    pub fn children(&self) -> Result<Vec<i32>> {
+        let parent = format!("PPid:\t{}", self.pid()?);
+        let is_child = |pid: &i32| {
+            let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+            status.lines().any(|line| line == parent)
+        };
+        let names = fs::read_dir("/proc")?.flatten().map(|entry| entry.file_name());
+        Ok(names.filter_map(|name| name.to_str()?.parse().ok()).filter(is_child).collect())
+    }
+
+    /// Signals the children of a PostgreSQL that is alive, and returns them. Each leads a session of
+    /// its own, so no signal to a group reaches them.
+    pub(crate) fn signal_children(&self, signal: Signal) -> Vec<i32> {
+        let is_running = self.is_postgres() && self.is_alive();
+        let children = if is_running { self.children().unwrap_or_default() } else { Vec::new() };
+        children.iter().for_each(|&child| _ = kill(Pid::from_raw(child), signal));
+        children
+    }
+
+    /// Removes the System V memory of a PostgreSQL that was killed. It is a few bytes, but the
+    /// machine has room for only some thousands of such segments.
+    pub(crate) fn free_shared_memory(&self) {
+        let lock = fs::read_to_string(self.dir.join("data/postmaster.pid")).unwrap_or_default();
+        if let Some(id) = lock.lines().nth(6).and_then(|line| line.split_whitespace().nth(1)) {
+            _ = std::process::Command::new("ipcrm").args(["-m", id]).output();
+        }
+    }
+}
+
+impl Cluster {
+    /// Whether its store is PostgreSQL.
+    pub fn is_postgres(&self) -> bool {
+        self.processes().iter().any(Process::is_postgres)
+    }
+
+    /// The pid of the extension's relay, once it runs.
+    pub fn relay_pid(&self) -> Result<i32> {
+        let is_relay = |pid: &i32| {
+            fs::read_to_string(format!("/proc/{pid}/cmdline"))
+                .is_ok_and(|title| title.contains("snapdex relay"))
+        };
+        wait_for("the relay to start", || {
+            self.stores()[0].children()?.into_iter().find(is_relay).context("there is none")
+        })
+    }
+
+    /// Kills a backend or the relay with SIGKILL. The postmaster then ends all its other children,
+    /// and this returns once they have gone. It recovers by itself.
+    pub fn kill_child(&self, pid: i32) -> Result<()> {
+        let postmaster = self.stores()[0];
+        let before = postmaster.children()?;
+        ensure!(before.contains(&pid), "{pid} is no child of the postmaster");
+        kill(Pid::from_raw(pid), Signal::SIGKILL)?;
+        wait_for("the postmaster to end its children", || {
+            let now = postmaster.children()?;
+            ensure!(!now.iter().any(|child| before.contains(child)), "some are left: {now:?}");
+            Ok(())
+        })
+    }
+}

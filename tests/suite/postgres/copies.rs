@@ -1,0 +1,86 @@
+//! Copies of the database: a standby, a standby that is promoted, and a dump that is restored. Each
+//! has the catalogue's word that there is an index, and none may trust it.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::Result;
+use snapdex_tests::{Cluster, Sql};
+
+use super::{assert_fails, create_index, with_items};
+use crate::command_line::printed;
+
+/// Puts a standby in the server's place, which lacks the server's last commit.
+fn fail_over_to_a_standby(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
+    let dir = &cluster.process("store-1")?.dir;
+    let mut copy = Command::new("pg_basebackup");
+    copy.args(["--checkpoint=fast", "--no-sync", "--dbname", &cluster.connection_string()]);
+    printed(copy.arg("--pgdata").arg(dir.join("standby")).output()?)?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    assert_eq!(cluster.http(0).get("/items/_count")?.ok()?["count"], 9);
+
+    cluster.kill("store-1")?;
+    fs::remove_dir_all(dir.join("data"))?;
+    fs::rename(dir.join("standby"), dir.join("data"))?;
+    fs::write(dir.join("data/standby.signal"), "")?;
+    cluster.restart("store-1")
+}
+
+#[test]
+#[ignore = "the extension is not finished"]
+fn a_standby_refuses_until_it_is_promoted_and_the_index_is_built_again() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    fail_over_to_a_standby(&cluster, &mut sql)?;
+
+    let mut sql = cluster.sql()?;
+    assert_eq!(sql.value("SELECT count(*) FROM items")?, "10");
+    assert_fails(sql.search("items", "{}"), "0A000", "primary");
+    assert_fails(sql.run("SELECT snapdex.snapshot()"), "0A000", "primary");
+
+    assert_eq!(sql.value("SELECT pg_promote()")?, "t");
+    sql.run("DELETE FROM items WHERE id IN (2, 3)")?;
+    assert_fails(sql.search("items", "{}"), "55000", "rebuild_index");
+    let fresh = cluster.http(0).get("/items/_count?timeout=2s")?;
+    assert_ne!(fresh.status, 200, "{}", fresh.text);
+
+    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    sql.run("DELETE FROM items WHERE id = 4")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 7);
+    cluster.verify("items")
+}
+
+#[test]
+#[ignore = "the extension is not finished"]
+fn a_restored_dump_takes_writes_and_can_be_indexed() -> Result<()> {
+    let (source, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run("DROP FUNCTION snapdex.scan")?;
+    let cluster = Cluster::options().postgres().start()?;
+    let (from, to) = (source.connection_string(), cluster.connection_string());
+    let restore = format!("pg_dump '{from}' | psql -X --set=ON_ERROR_STOP=1 '{to}'");
+    printed(Command::new("bash").args(["-o", "pipefail", "-c", &restore]).output()?)?;
+
+    let mut sql = cluster.sql()?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    assert_fails(sql.search("items", "{}"), "42P01", "create_index");
+    create_index(&mut sql)?;
+    sql.run("DELETE FROM items WHERE id = 2")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 8);
+    Ok(())
+}
+
+#[test]
+#[ignore = "the extension is not finished"]
+fn another_database_of_the_server_is_refused() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run("CREATE DATABASE other")?;
+
+    let mut other = Sql::connect(&format!("{} dbname=other", cluster.connection_string()))?;
+    other.run("CREATE TABLE items (id bigint PRIMARY KEY); INSERT INTO items VALUES (1)")?;
+    let search = other.run("CREATE EXTENSION snapdex").and_then(|_| other.search("items", "{}"));
+    assert_fails(search, "0A000", "snapdex.database");
+    other.run("TRUNCATE items; DROP TABLE items")?;
+    cluster.verify("items")
+}

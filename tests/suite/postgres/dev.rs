@@ -1,0 +1,89 @@
+//! `dev --postgres`, and the other commands beside it.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use anyhow::Result;
+use snapdex_tests::{Cluster, Signal, binary};
+
+use super::{create_index, with_items};
+use crate::command_line::{assert_refused, printed, try_everything};
+
+#[test]
+#[ignore = "the extension is not finished"]
+fn what_the_demo_suggests_works_in_a_private_folder() -> Result<()> {
+    let parent = tempfile::tempdir()?;
+    fs::set_permissions(&parent, fs::Permissions::from_mode(0o700))?;
+    let cluster = Cluster::options().postgres().under(parent.path()).demo(12_345).start()?;
+    let [search, edit, status, verify] = &try_everything(&cluster)?[..] else { panic!() };
+    assert!(search.contains("boots") && search.contains("doc_count"), "{search}");
+    assert!(edit.contains("hand-knitted unicorn") && edit.contains(r#""count":0"#), "{edit}");
+    assert!(status.contains("6 shards, 12,345 live versions"), "{status}");
+    assert!(verify.contains("equal: 12,345 rows"), "{verify}");
+
+    let [store] = cluster.stores()[..] else { panic!("there should be one store") };
+    assert!(store.children()?.contains(&cluster.relay_pid()?));
+    Ok(())
+}
+
+#[test]
+#[ignore = "the extension is not finished"]
+fn dev_stops_postgres_under_its_clients_and_resumes_with_its_data() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    create_index(&mut sql)?;
+    cluster.kill("store-1")?;
+    cluster.restart("store-1")?;
+    let mut client = cluster.sql()?;
+    client.run("DELETE FROM items WHERE id <= 10; COMMIT; BEGIN; DELETE FROM items")?;
+
+    assert!(cluster.signal_dev(Signal::SIGTERM)?.success());
+    assert!(cluster.processes().iter().all(|process| !process.is_alive()));
+    assert!(!cluster.dir().join("cluster.json").exists());
+    assert!(cluster.logs().contains("database system is shut down"));
+    cluster.restart_all()?;
+    assert_eq!(cluster.http(0).get("/items/_count")?.ok()?["count"], 90);
+
+    cluster.signal_dev(Signal::SIGKILL)?;
+    cluster.restart_all()?;
+    cluster.verify("items")
+}
+
+#[test]
+#[ignore = "the extension is not finished"]
+fn dev_says_what_is_missing() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let dev = |pg_config: &std::path::Path| {
+        let mut dev = Command::new(binary());
+        dev.args(["dev", "--postgres", "--dir"]).arg(dir.path().join("data"));
+        dev.env("PG_CONFIG", pg_config).env("SNAPDEX_EXTENSION", dir.path()).output()
+    };
+    let pg_config = dir.path().join("pg_config");
+    assert_refused(dev(&pg_config)?, "PostgreSQL is not installed; run postgres/install");
+
+    // Written by another process, or a fork of ours could hold it open as it is run.
+    let write = r"printf '#!/bin/sh\npwd; pwd; pwd\n' | sed 's|pwd|echo '$PWD'|g' >pg_config";
+    let script = format!("{write}; chmod +x pg_config; touch initdb");
+    printed(Command::new("sh").args(["-c", &script]).current_dir(&dir).output()?)?;
+    assert_refused(dev(&pg_config)?, "the snapdex extension is not installed");
+
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    cluster.signal_dev(Signal::SIGTERM)?;
+    assert_refused(cluster.command(&["dev", "--postgres"])?, "made without --postgres");
+    Ok(())
+}
+
+#[test]
+#[ignore = "the extension is not finished"]
+fn verify_reads_keys_bytewise_whatever_their_collation() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        r#"CREATE TABLE items (id text COLLATE "en-x-icu" PRIMARY KEY, name text, price bigint);
+           INSERT INTO items SELECT chr(65 + n % 58) || n, 'a', n FROM generate_series(1, 25000) n"#,
+    )?;
+    create_index(&mut sql)?;
+    assert!(printed(cluster.command(&["verify", "items"])?)?.contains("equal: 25,000 rows"));
+    printed(cluster.command(&["rebuild", "items"])?)?;
+    cluster.verify("items")
+}
