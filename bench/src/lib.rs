@@ -64,6 +64,14 @@ fn run_through(
     "source": !options.no_source,
        }));
 
+    if options.postgres {
+        let is_ready = matches!(options.scenario, Scenario::Slice | Scenario::Writes);
+        ensure!(is_ready, "--postgres is only for slice and writes");
+        // Built now, while this process still has every core.
+        snapdex_tests::extension();
+        report.add(json!({"database": "postgres"}));
+    }
+
     rlimit::increase_nofile_limit(u64::MAX)?;
     match (options.scenario, options.system) {
         (Scenario::Dead, SystemName::Snapdex) => cleanup::dead::run(options, seed, &mut report)?,
@@ -99,7 +107,8 @@ fn run_script(
 
 /// Shares the cores out, and starts the system that the options name.
 fn start(options: &Options, shape: Shape, report: &mut Report) -> Result<(Arc<dyn System>, Cores)> {
-    let shape = Shape { shards: options.shards.unwrap_or(shape.shards), ..shape };
+    let stores = if options.postgres { 1 } else { shape.stores };
+    let shape = Shape { shards: options.shards.unwrap_or(shape.shards), stores, ..shape };
     let cores = match options.scenario {
         Scenario::Wide => Cores::in_common(&cores::allowed()?, shape.nodes),
         _ => Cores::share_out(&cores::allowed()?, shape.nodes),

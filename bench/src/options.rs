@@ -19,6 +19,9 @@ pub struct Options {
     /// What to measure
     #[arg(long, default_value = "snapdex")]
     pub(crate) system: SystemName,
+    /// Give Snapdex PostgreSQL with the extension as its database, in slice or writes
+    #[arg(long, conflicts_with_all = ["system", "store_dir"])]
+    pub(crate) postgres: bool,
     /// How many listings to load. For dead it is 33000000 unless given, for text and wide 2000000, and for report 200000
     #[arg(long, value_name = "N", default_value_t = 10_000_000)]
     #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000"), ("scenario", "wide", "2000000"), ("scenario", "text", "2000000")])]

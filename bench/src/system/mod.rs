@@ -2,6 +2,7 @@
 //! writes, and something that answers searches in OpenSearch's JSON.
 
 mod balancer;
+mod beside_postgres;
 mod fallible;
 mod host;
 mod http;
@@ -146,6 +147,14 @@ impl Pin {
     /// Pins a fresh snapshot of an index.
     async fn take(http: &Http, index: &str) -> Result<Pin> {
         Pin::from_response(&http.post(&Pin::path(index), String::new()).await?)
+    }
+
+    /// A session whose open transaction has this snapshot.
+    async fn import(&self, system: &dyn System) -> Result<Client> {
+        let session = system.session().await?;
+        session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+        session.batch_execute(&format!("SET TRANSACTION SNAPSHOT '{}'", self.0)).await?;
+        Ok(session)
     }
 
     fn path(index: &str) -> String {

@@ -1,4 +1,4 @@
-//! Snapdex beside its stand-in database, as `snapdex dev` runs them.
+//! Snapdex beside its stand-in database or PostgreSQL, as `snapdex dev` runs them.
 
 use std::os::unix::fs::symlink;
 use std::path::Path;
@@ -18,7 +18,7 @@ use tokio_postgres::Client;
 
 use super::http::Http;
 use super::table::{Indexing, Table, connect, first_row};
-use super::{Counters, Pin, Processes, Shape, System};
+use super::{Counters, Pin, Processes, Shape, System, beside_postgres};
 use crate::cores::{Cores, pin_process, pin_this_thread};
 use crate::options::Options;
 
@@ -47,7 +47,11 @@ impl Snapdex {
     ) -> Result<Self> {
         pin_this_thread(&cores.stores)?;
         let cluster = Cluster::options().nodes(shape.nodes).stores(shape.stores);
+        let cluster = if options.postgres { cluster.postgres() } else { cluster };
         let mut cluster = cluster.under(&options.dir).start()?;
+        if options.postgres {
+            beside_postgres::tune(&cluster)?;
+        }
         prepare(&mut cluster)?;
         let store_dir =
             options.store_dir.as_ref().map(|to| move_stores(&cluster, to)).transpose()?;
@@ -133,6 +137,11 @@ impl System for Snapdex {
         let began = Instant::now();
         self.session().await?.batch_execute(table.create).await?;
         table.copy_to(&self.cluster.connection_string()).await?;
+        if self.cluster.is_postgres() {
+            let session = self.session().await?;
+            session.batch_execute("VACUUM (FREEZE, ANALYZE)").await?;
+            session.batch_execute("CHECKPOINT").await?;
+        }
         let load_seconds = began.elapsed().as_secs_f64();
         println!("loaded the table in {load_seconds:.1} s");
 
@@ -163,15 +172,18 @@ impl System for Snapdex {
         Pin::take(&self.http, self.index).await
     }
 
-    async fn scan(&self, Pin(token): &Pin, body: &str) -> Result<Bytes> {
-        let session = self.session().await?;
-        session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
-        session.batch_execute(&format!("SET TRANSACTION SNAPSHOT '{token}'")).await?;
-        let [answer] = self.call(&session, ["scan"], body).await?;
+    async fn scan(&self, pin: &Pin, body: &str) -> Result<Bytes> {
+        if self.cluster.is_postgres() {
+            return beside_postgres::scan(self, pin, body).await;
+        }
+        let [answer] = self.call(&pin.import(self).await?, ["scan"], body).await?;
         Ok(answer)
     }
 
     async fn search_and_scan_within(&self, session: &Client, body: &str) -> Result<[Bytes; 2]> {
+        if self.cluster.is_postgres() {
+            return beside_postgres::search_and_scan(session, body).await;
+        }
         self.call(session, ["search", "scan"], body).await
     }
 

@@ -20,6 +20,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio_postgres::Client;
 
 pub use self::server::{Server, search};
+pub use self::translation::matching;
 use super::host::Host;
 use super::table::{Table, first_row};
 use super::{Counters, Pin, Processes, System};

@@ -60,6 +60,11 @@ pub fn statement(search: &Value) -> Result<String> {
     ))
 }
 
+/// The condition that the rows which match `query` meet.
+pub fn matching(query: &Value) -> Result<String> {
+    condition(query, &mut Needs::default())
+}
+
 fn condition(query: &Value, needs: &mut Needs) -> Result<String> {
     let (kind, inner) = only(query)?;
     if kind == "bool" {
