@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use snapdex_tests::expect_same_answer;
 
@@ -23,7 +24,7 @@ const WRONG_ANSWERS_SHOWN: u64 = 5;
 const FEWEST_TURNS: u32 = 3;
 
 /// The ways in which an answer comes to be checked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
     /// A search with no token, sent while no commit was under way, against a scan.
     Fresh,
@@ -61,11 +62,13 @@ pub struct Evidence {
     /// A peer is wrong only if it differs from its database when it has caught up.
     is_of_peer: bool,
     waiting: Mutex<BTreeMap<Kind, Vec<Sample>>>,
-    verdicts: Mutex<BTreeMap<Kind, Verdicts>>,
+    verdicts: Mutex<Verdicts>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Verdicts {
+pub type Verdicts = BTreeMap<Kind, Score>;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Score {
     checked: u64,
     wrong: u64,
 }
@@ -120,10 +123,23 @@ impl Evidence {
         Ok(self.figures())
     }
 
+    pub fn verdicts(&self) -> Verdicts {
+        self.verdicts.lock().clone()
+    }
+
+    /// Counts verdicts that were reached elsewhere.
+    pub fn add(&self, more: &Verdicts) {
+        let mut verdicts = self.verdicts.lock();
+        for (&kind, Score { checked, wrong }) in more {
+            let score = verdicts.entry(kind).or_default();
+            *score = Score { checked: score.checked + checked, wrong: score.wrong + wrong };
+        }
+    }
+
     /// The verdicts so far.
     pub fn figures(&self) -> Value {
         let verdicts = self.verdicts.lock();
-        let each = |figure: fn(&Verdicts) -> u64| -> Value {
+        let each = |figure: fn(&Score) -> u64| -> Value {
             verdicts.iter().map(|(kind, verdicts)| (kind.name(), figure(verdicts))).collect()
         };
         let scanned = verdicts.iter().filter(|(kind, _)| kind.is_scanned());

@@ -14,6 +14,7 @@
 mod check;
 mod cleanup;
 mod cores;
+mod full;
 mod options;
 mod peak;
 mod report;
@@ -78,6 +79,7 @@ fn run_through(
         (Scenario::Report, SystemName::Snapdex) => {
             cleanup::report::run(options, seed, &mut report)?
         }
+        (Scenario::Full, SystemName::Snapdex) => full::run(options, seed, &mut report)?,
         (Scenario::Text, _) => text::run(options, seed, &mut report)?,
         _ => run_script(options, seed, wrap, &mut report)?,
     }

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use clap::{Parser, ValueEnum, value_parser};
 
+use crate::full::FullOptions;
 use crate::scenarios::{Part, Scenario};
 
-/// Run one scenario of the Larkspur benchmark on this machine
+/// Run one scenario of the Larkspur benchmark
 ///
 /// The last line of output is one JSON object. The exit code is 1 if any answer was wrong, and 2 if
 /// the scenario could not be run.
 #[derive(Debug, Parser)]
-#[command(name = "bench/run", bin_name = "bench/run")]
+#[command(name = "bench/run", bin_name = "bench/run", args_override_self = true)]
 pub struct Options {
     pub(crate) scenario: Scenario,
     /// What to measure
@@ -71,6 +72,8 @@ pub struct Options {
     /// Keep the stores' folders here instead, such as on a RAM disk if the disk is too small
     #[arg(long, value_name = "PATH")]
     pub(crate) store_dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) full: FullOptions,
 }
 
 /// The systems that the benchmark compares.

@@ -21,7 +21,7 @@ const CHECKS: [&str; 7] = [
 ];
 
 fn options(arguments: &str) -> Options {
-    Options::parse_from(format!("run {arguments} --rows 20000 --hold-seconds 3").split(' '))
+    Options::parse_from(format!("run --rows 20000 --hold-seconds 3 {arguments}").split(' '))
 }
 
 fn last_line(report: &Report) -> Value {
@@ -97,8 +97,28 @@ fn a_report_outlasts_cleanup_and_a_restart() {
 }
 
 #[test]
-fn what_is_not_there_yet_is_refused() {
-    assert!(run(&options("full")).unwrap_err().to_string().contains("yet"));
+fn full_runs_and_its_judge_notices_a_commit_that_was_not_recorded() {
+    let records = tempfile::tempdir().unwrap();
+    let full = |more: &str| {
+        let arguments = format!("full --seed 5 --records {} {more}", records.path().display());
+        last_line(&run(&options(&arguments)).unwrap())
+    };
+    let figures = full("--shards 3");
+    assert!(figures["wrong"] == 0 && figures["failed_searches"] == 0, "{figures}");
+    let kinds = ["fresh_searches", "pinned_searches", "reports", "seller_totals"];
+    assert!(kinds.iter().all(|kind| figures["checks"][kind].as_u64() > Some(0)), "{figures}");
+    assert!(figures["faults"].as_array().is_some_and(|faults| !faults.is_empty()), "{figures}");
+
+    // Without the first round, the second's answers hold changes that nobody made.
+    let mut files = Vec::from_iter(records.path().read_dir().unwrap().map(|it| it.unwrap().path()));
+    files.retain(|path| path.extension().is_some_and(|extension| extension == "record"));
+    files.sort();
+    files[..2].iter().try_for_each(std::fs::remove_file).unwrap();
+    let failed = &full("--stage judge")["checks_failed"];
+    assert!(failed["fresh_searches"].as_u64() > Some(0) && failed["reports"] == 0, "{failed}");
+    // With one row more, no report is right.
+    let failed = &full("--stage judge --rows 20001")["checks_failed"];
+    assert!(failed["reports"].as_u64() > Some(0), "{failed}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use nix::time::{ClockId, clock_getcpuclockid};
 use nix::unistd::{Pid, SysconfVar, sysconf};
 
@@ -15,6 +15,21 @@ pub fn family_cpu_seconds(parents: &[u32]) -> Result<f64> {
     let children = others.filter(|(parent, _)| parents.contains(parent)).map(Ok);
     let family = parents.iter().copied().map(stat).chain(children);
     let ticks: u64 = family.map(|stat| Ok(stat?.1)).sum::<Result<_>>()?;
+    seconds(ticks)
+}
+
+/// The time that this machine's processors have spent on anything, the kernel's work included.
+pub fn machine_cpu_seconds() -> Result<f64> {
+    let stat = fs::read_to_string("/proc/stat")?;
+    let ticks = stat.split_whitespace().skip(1).map_while(|field| field.parse::<u64>().ok());
+    let [user, nice, system, _idle, _waiting, irq, soft_irq, ..] = ticks.collect::<Vec<_>>()[..]
+    else {
+        bail!("/proc/stat has too few fields");
+    };
+    seconds(user + nice + system + irq + soft_irq)
+}
+
+fn seconds(ticks: u64) -> Result<f64> {
     let ticks_a_second = sysconf(SysconfVar::CLK_TCK)?.context("the clock has no ticks")?;
     Ok(ticks as f64 / ticks_a_second as f64)
 }

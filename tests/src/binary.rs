@@ -12,7 +12,7 @@ use serde_json::Value;
 pub fn binary() -> &'static Path {
     static BINARY: LazyLock<PathBuf> = LazyLock::new(|| match std::env::var_os("SNAPDEX_BINARY") {
         Some(path) => path.into(),
-        None => build().expect("cannot build snapdex"),
+        None => built_binary("snapdex").expect("cannot build snapdex"),
     });
     &BINARY
 }
@@ -34,10 +34,17 @@ fn build_extension() -> Result<String> {
     Ok(String::from_utf8(output.stdout)?.trim().into())
 }
 
-fn build() -> Result<PathBuf> {
+/// Brings the binary of one of this workspace's packages up to date, and returns its path.
+pub fn built_binary(package: &str) -> Result<PathBuf> {
     let output = Command::new(env!("CARGO"))
         .current_dir(env!("CARGO_MANIFEST_DIR"))
-        .args(["build", "--quiet", "--package=snapdex", "--message-format=json-render-diagnostics"])
+        .args([
+            "build",
+            "--quiet",
+            "--package",
+            package,
+            "--message-format=json-render-diagnostics",
+        ])
         .args((!cfg!(debug_assertions)).then_some("--release"))
         .stderr(Stdio::inherit())
         .output()?;

@@ -36,7 +36,7 @@ pub mod random;
 mod sql;
 mod wait;
 
-pub use binary::{binary, extension};
+pub use binary::{binary, built_binary, extension};
 pub use cluster::{Cluster, Options, Process, Role, ends_of_logs};
 pub use database::Database;
 pub use group::ProcessGroup;

@@ -15,7 +15,7 @@ use async_trait::async_trait;
 use clap::ValueEnum;
 use serde_json::{Value, json};
 
-pub use self::slice::Part;
+pub use self::slice::{FIRST_SHARE, Part, shards_for};
 use crate::cores::Cores;
 use crate::options::Options;
 use crate::peak::{self, Attempt, Start};
@@ -50,7 +50,7 @@ pub enum Scenario {
     Failover,
     /// Many small nodes on one machine: what each costs when idle, under load, and when one fails
     Wide,
-    /// Not yet
+    /// The target itself, in stages on a list of hosts, or else small on this machine
     Full,
 }
 
@@ -94,8 +94,7 @@ impl Scenario {
             Scenario::Failover => Ok(&failover::Failover),
             Scenario::Writes => Ok(&writes::Writes),
             Scenario::Wide => Ok(&wide::Wide),
-            Scenario::Dead | Scenario::Report => bail!("{self} runs only with --system snapdex"),
-            other => bail!("the driver cannot run {other} yet"),
+            _ => bail!("{self} runs only with --system snapdex"),
         }
     }
 }

@@ -24,10 +24,10 @@ use crate::system::Shape;
 use crate::traffic::{Goal, Rates, Step};
 
 /// The target has 2 billion rows in 60 shards.
-const ROWS_A_SHARD: u64 = 2_000_000_000 / 60;
+const ROWS_A_SHARD: u64 = 2_000_000_000_u64.div_ceil(60);
 pub const WRITES_PER_SECOND: f64 = 1_875.0;
 /// Trials begin at this share of the rate flat out.
-const FIRST_SHARE: f64 = 0.8;
+pub const FIRST_SHARE: f64 = 0.8;
 /// Steps at these shares of it serve only to plot latency against load.
 const LIGHT_SHARES: [f64; 2] = [0.2, 0.5];
 /// A peer's ways are tried at this share of its rate flat out, which is near where it peaks.
@@ -58,7 +58,7 @@ pub struct Slice;
 #[async_trait(?Send)]
 impl Script for Slice {
     fn shape(&self, &Options { rows, .. }: &Options) -> Shape {
-        Shape { nodes: 3, stores: 3, shards: rows.div_ceil(ROWS_A_SHARD) as u16, copies: 3 }
+        Shape { nodes: 3, stores: 3, shards: shards_for(rows), copies: 3 }
     }
 
     async fn play(&self, run: &Run, report: &mut Report) -> Result<()> {
@@ -88,6 +88,11 @@ impl Script for Slice {
         }
         run.sample(last).await
     }
+}
+
+/// As many shards as make none larger than the target's.
+pub fn shards_for(rows: u64) -> u16 {
+    rows.div_ceil(ROWS_A_SHARD) as u16
 }
 
 /// Searches flat out in each of a peer's ways, since a JVM is slow to compile its searches. Then

@@ -59,13 +59,22 @@ impl Balancer {
     /// Likewise, takes nodes out and puts them back.
     pub fn watch_nodes(self: &Arc<Self>, index: &str) {
         let (this, path) = (self.clone(), format!("/{index}/_count"));
-        tokio::spawn(async move { this.probe_nodes(&path).await });
+        // Each probe is a search of the whole cluster.
+        let interval =
+            PROBE_INTERVAL * self.is_in.borrow().len().div_ceil(NODES_AN_INTERVAL) as u32;
+        tokio::spawn(async move { this.probe_nodes((Method::POST, &path, PROBE), interval).await });
     }
 
-    async fn probe_nodes(&self, path: &str) {
+    /// The same by a greeting, which costs a large cluster far less, but shows only that a node is up.
+    pub fn greet_nodes(self: &Arc<Self>) {
+        let this = self.clone();
+        tokio::spawn(async move { this.probe_nodes((Method::GET, "/", ""), PROBE_INTERVAL).await });
+    }
+
+    async fn probe_nodes(&self, (method, path, body): (Method, &str, &str), interval: Duration) {
         let probe = async |node| {
             let began = Instant::now();
-            let search = self.probing.send_to(node, Method::POST, path, PROBE.into());
+            let search = self.probing.send_to(node, method.clone(), path, body.into());
             timeout(PROBE_PATIENCE, search).await.ok()?.ok().map(|_| began.elapsed())
         };
         loop {
@@ -76,8 +85,7 @@ impl Balancer {
                 let now: Vec<bool> = times.iter().map(Option::is_some).collect();
                 self.is_in.send_if_modified(|is_in| std::mem::replace(is_in, now.clone()) != now);
             }
-            // Each probe is a search of the whole cluster.
-            sleep(PROBE_INTERVAL * nodes.div_ceil(NODES_AN_INTERVAL) as u32).await;
+            sleep(interval).await;
         }
     }
 
@@ -95,17 +103,22 @@ impl Balancer {
 
     /// The body of a successful response, at the first try or the second.
     pub async fn post(&self, path: &str, body: String) -> Result<Bytes> {
+        self.send(Method::POST, path, body).await
+    }
+
+    /// The same by any method.
+    pub async fn send(&self, method: Method, path: &str, body: String) -> Result<Bytes> {
         let (first, mut is_in) = (self.next_node(None), self.is_in.subscribe());
         let taken_out = async move { drop(is_in.wait_for(|is_in| !is_in[first]).await) };
         tokio::select! {
-            answer = self.http.send_to(first, Method::POST, path, body.clone()) => {
+            answer = self.http.send_to(first, method.clone(), path, body.clone()) => {
                 if answer.is_ok() {
                     return answer;
                 }
             }
             () = taken_out => {}
         }
-        self.http.send_to(self.next_node(Some(first)), Method::POST, path, body).await
+        self.http.send_to(self.next_node(Some(first)), method, path, body).await
     }
 
     fn next_node(&self, except: Option<usize>) -> usize {

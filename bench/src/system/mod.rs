@@ -5,6 +5,7 @@ mod balancer;
 mod beside_postgres;
 mod fallible;
 mod host;
+mod hosts;
 mod http;
 mod opensearch;
 mod postgres;
@@ -24,11 +25,12 @@ use tokio_postgres::Client;
 
 pub use self::fallible::{Fallible, Fault};
 pub use self::host::Host;
+pub use self::hosts::Hosts;
 use self::http::Http;
 pub use self::opensearch::OpenSearch;
 pub use self::postgres::{Postgres, search as search_by_sql};
 pub use self::snapdex::Snapdex;
-pub use self::table::Table;
+pub use self::table::{Indexing, Table};
 pub use self::upkeep::{Holdings, Reading};
 
 /// The set-up that a scenario asks for.

@@ -108,26 +108,7 @@ impl Snapdex {
 
     async fn create_index(&self, table: &Table) -> Result<()> {
         let body = self.indexing.apply_to(table.index.clone()).to_string();
-        self.call(&self.session().await?, ["create_index"], &body).await.map(drop)
-    }
-
-    /// Calls `snapdex.*` functions in one statement, and so at one snapshot.
-    async fn call<const N: usize>(
-        &self,
-        session: &Client,
-        functions: [&str; N],
-        body: &str,
-    ) -> Result<[Bytes; N]> {
-        let body = body.replace('\'', "''");
-        let calls = functions.map(|name| format!("snapdex.{name}('{}', '{body}')", self.index));
-        let mut row =
-            first_row(session, &format!("SELECT {}", calls.join(", "))).await?.into_iter();
-        Ok(functions.map(|_| row.next().unwrap_or_default().into()))
-    }
-
-    async fn wait_for_green(&self) -> Result<()> {
-        let path = "/_cluster/health?wait_for_status=green&timeout=10m";
-        self.http.send_to(0, Method::GET, path, String::new()).await.map(drop)
+        call(&self.session().await?, self.index, ["create_index"], &body).await.map(drop)
     }
 }
 
@@ -146,7 +127,7 @@ impl System for Snapdex {
         println!("loaded the table in {load_seconds:.1} s");
 
         self.create_index(table).await?;
-        self.wait_for_green().await?;
+        wait_for_green(&self.http).await?;
         let build_seconds = began.elapsed().as_secs_f64() - load_seconds;
         println!("built the index in {build_seconds:.1} s");
         Ok(json!({
@@ -164,7 +145,7 @@ impl System for Snapdex {
     }
 
     async fn search_within(&self, session: &Client, body: &str) -> Result<Bytes> {
-        let [answer] = self.call(session, ["search"], body).await?;
+        let [answer] = call(session, self.index, ["search"], body).await?;
         Ok(answer)
     }
 
@@ -176,7 +157,7 @@ impl System for Snapdex {
         if self.cluster.is_postgres() {
             return beside_postgres::scan(self, pin, body).await;
         }
-        let [answer] = self.call(&pin.import(self).await?, ["scan"], body).await?;
+        let [answer] = call(&pin.import(self).await?, self.index, ["scan"], body).await?;
         Ok(answer)
     }
 
@@ -184,7 +165,7 @@ impl System for Snapdex {
         if self.cluster.is_postgres() {
             return beside_postgres::search_and_scan(session, body).await;
         }
-        self.call(session, ["search", "scan"], body).await
+        call(session, self.index, ["search", "scan"], body).await
     }
 
     fn use_result_cache(&self, is_on: bool) {
@@ -192,27 +173,7 @@ impl System for Snapdex {
     }
 
     async fn counters(&self) -> Result<Counters> {
-        let text = String::from_utf8(self.http.get_from_all("/metrics").await?.concat())?;
-        let sum = |name: &str| {
-            let lines = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
-            let values = lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
-            values.reduce(|a, b| a + b).with_context(|| format!("/metrics has no {name}"))
-        };
-        Ok(Counters {
-            feed_messages: sum("snapdex_feed_batches_total")?,
-            feed_seconds: sum("snapdex_feed_seconds_total")?,
-            feed_bytes: sum("snapdex_feed_bytes_total")?,
-            peer_messages: sum("snapdex_peer_messages_total")?,
-            peer_bytes: sum("snapdex_peer_bytes_total")?,
-            rounds: sum("snapdex_search_rounds_total")?,
-            shares: sum("snapdex_search_shares_total")?,
-            hedges: sum("snapdex_search_hedges_total")?,
-            cache_hits: sum("snapdex_cache_hits_total")?,
-            cache_misses: sum("snapdex_cache_misses_total")?,
-            index_bytes: sum("snapdex_disk_bytes")?,
-            live_versions: sum("snapdex_live_versions")?,
-            dead_versions: sum("snapdex_dead_versions")?,
-        })
+        read_counters(&self.http).await
     }
 
     fn processes(&self) -> Result<Processes> {
@@ -225,6 +186,49 @@ impl System for Snapdex {
     fn logs(&self) -> String {
         self.cluster.logs()
     }
+}
+
+/// Calls `snapdex.*` functions in one statement, and so at one snapshot.
+pub async fn call<const N: usize>(
+    session: &Client,
+    index: &str,
+    functions: [&str; N],
+    body: &str,
+) -> Result<[Bytes; N]> {
+    let body = body.replace('\'', "''");
+    let calls = functions.map(|name| format!("snapdex.{name}('{index}', '{body}')"));
+    let mut row = first_row(session, &format!("SELECT {}", calls.join(", "))).await?.into_iter();
+    Ok(functions.map(|_| row.next().unwrap_or_default().into()))
+}
+
+pub async fn wait_for_green(http: &Http) -> Result<()> {
+    let path = "/_cluster/health?wait_for_status=green&timeout=10m";
+    http.send_to(0, Method::GET, path, String::new()).await.map(drop)
+}
+
+/// What all the nodes say of themselves.
+pub async fn read_counters(http: &Http) -> Result<Counters> {
+    let text = String::from_utf8(http.get_from_all("/metrics").await?.concat())?;
+    let sum = |name: &str| {
+        let lines = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+        let values = lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
+        values.reduce(|a, b| a + b).with_context(|| format!("/metrics has no {name}"))
+    };
+    Ok(Counters {
+        feed_messages: sum("snapdex_feed_batches_total")?,
+        feed_seconds: sum("snapdex_feed_seconds_total")?,
+        feed_bytes: sum("snapdex_feed_bytes_total")?,
+        peer_messages: sum("snapdex_peer_messages_total")?,
+        peer_bytes: sum("snapdex_peer_bytes_total")?,
+        rounds: sum("snapdex_search_rounds_total")?,
+        shares: sum("snapdex_search_shares_total")?,
+        hedges: sum("snapdex_search_hedges_total")?,
+        cache_hits: sum("snapdex_cache_hits_total")?,
+        cache_misses: sum("snapdex_cache_misses_total")?,
+        index_bytes: sum("snapdex_disk_bytes")?,
+        live_versions: sum("snapdex_live_versions")?,
+        dead_versions: sum("snapdex_dead_versions")?,
+    })
 }
 
 /// Moves each store's folder to a new one under `parent`, and leaves a link in its place.

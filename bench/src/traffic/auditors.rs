@@ -26,16 +26,23 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const STILL_MOMENTS: u32 = 6;
 const SEARCHES_A_STILL_MOMENT: usize = 28;
 const WHOLE_ANSWERS_A_STILL_MOMENT: usize = 4;
-/// No rank leads to this row, so only probes write to it.
-const PROBE_ID: i64 = 0;
 
 /// Starts the probes, which go on for the whole run.
 pub async fn start_probing(market: &Arc<Market>) -> Result<()> {
-    let row = market.catalogue.listing(PROBE_ID).sql_values();
+    let id = probe_id(market);
+    let row = market.catalogue.listing(id).sql_values();
     let session = market.system.session().await?;
-    session.batch_execute(&format!("INSERT INTO listings VALUES {row}")).await?;
+    session
+        .batch_execute(&format!("INSERT INTO listings VALUES {row} ON CONFLICT DO NOTHING"))
+        .await?;
+    market.record(|ledger| ledger.epoch.doubts.insert(id));
     market.tasks.spawn(keep_probing(market.clone(), session));
     Ok(())
+}
+
+/// No rank leads to this row, so only this driver's probes write to it.
+fn probe_id(market: &Market) -> i64 {
+    -(market.ranks.lock().seat.number as i64)
 }
 
 /// Starts the report and the sampling of pins, which do too.
@@ -118,12 +125,13 @@ async fn probe(market: &Market, session: &mut Client, price: i64) -> Result<()> 
     if session.is_closed() {
         *session = market.system.session().await?;
     }
-    let update = format!("UPDATE listings SET price = {price} WHERE id = {PROBE_ID}");
+    let id = probe_id(market);
+    let update = format!("UPDATE listings SET price = {price} WHERE id = {id}");
     let gate = market.gate.read().await;
+    market.record(|ledger| ledger.epoch.doubts.insert(id));
     session.batch_execute(&update).await?;
     drop(gate);
-    let body =
-        format!(r#"{{"query":{{"ids":{{"values":["{PROBE_ID}"]}}}},"sort":[{{"price":"asc"}}]}}"#);
+    let body = format!(r#"{{"query":{{"ids":{{"values":["{id}"]}}}},"sort":[{{"price":"asc"}}]}}"#);
     let answer = market.system.search(&body, None).await?;
     market.evidence.record(Kind::Probe, expect_price(&answer, price));
     Ok(())

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::ledger::Ledger;
 use super::ranks::Ranks;
 use super::writes::Sessions;
 use crate::check::Evidence;
@@ -29,6 +30,7 @@ pub struct Market {
     /// How long a seller takes.
     pub minute: Duration,
     pub ranks: Mutex<Ranks>,
+    pub ledger: Option<Mutex<Ledger>>,
     pub sessions: Sessions,
     /// Whoever may commit holds this shared, so the table stands still for one who holds it alone.
     pub gate: RwLock<()>,
@@ -62,10 +64,12 @@ impl Market {
         catalogue: Catalogue,
         seed: u64,
         minute: Duration,
+        ranks: Ranks,
     ) -> Result<Market> {
         Ok(Market {
-            sessions: Sessions::open(system.clone()).await?,
-            ranks: Mutex::new(Ranks::new(catalogue.clone())),
+            sessions: Sessions::open(system.clone(), ranks.seat).await?,
+            ranks: Mutex::new(ranks),
+            ledger: None,
             evidence: Evidence::new(system.is_peer()),
             system,
             catalogue,
@@ -79,6 +83,11 @@ impl Market {
             root: Random::new(!seed),
             forks: AtomicU64::new(0),
         })
+    }
+
+    /// Writes in the ledger, if one is kept.
+    pub fn record<T>(&self, write: impl FnOnce(&mut Ledger) -> T) -> Option<T> {
+        Some(write(&mut self.ledger.as_ref()?.lock()))
     }
 
     /// A random sequence that nobody else has had.

@@ -6,11 +6,13 @@
 
 mod arrivals;
 mod auditors;
+mod ledger;
 mod market;
 mod ranks;
 mod referee;
 mod sellers;
 mod step;
+mod timeline;
 mod writes;
 
 use std::sync::Arc;
@@ -20,9 +22,12 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use snapdex_larkspur::Catalogue;
 
+pub use self::ledger::{Edit, Epoch, Found};
 use self::market::Market;
+pub use self::ranks::{Ranks, Seat, Turnover};
 pub use self::sellers::Timing;
-pub use self::step::{Goal, Rates, Step};
+pub use self::step::{COMMIT_LIMIT_MILLIS, Goal, Rates, SEARCH_LIMIT_MILLIS, Step};
+pub use self::timeline::{Histogram, Second, Timeline};
 use crate::check::{Evidence, Kind};
 use crate::series::Series;
 use crate::system::System;
@@ -32,7 +37,15 @@ const MOMENTS_UNDER_LOAD: u32 = 8;
 const MOMENTS_AT_REST: u32 = 4;
 
 /// The traffic of one run.
+#[derive(Clone)]
 pub struct Traffic(Arc<Market>);
+
+/// A time in which the traffic committed nothing, and what it had committed since the last.
+pub struct Still {
+    pub from: f64,
+    pub to: f64,
+    pub epoch: Epoch,
+}
 
 impl Traffic {
     /// Opens the sessions and pins the report's snapshot. `minute` is how long a seller takes.
@@ -54,7 +67,25 @@ impl Traffic {
         seed: u64,
         minute: Duration,
     ) -> Result<Traffic> {
-        let market = Arc::new(Market::open(system, catalogue, seed, minute).await?);
+        let ranks = Ranks::new(catalogue.clone());
+        Traffic::open(Market::open(system, catalogue, seed, minute, ranks).await?).await
+    }
+
+    /// The same for one driver of several, who writes to its own `ranks` and keeps a ledger.
+    pub async fn start_recorded(
+        system: Arc<dyn System>,
+        catalogue: Catalogue,
+        seed: u64,
+        minute: Duration,
+        ranks: Ranks,
+    ) -> Result<Traffic> {
+        let mut market = Market::open(system, catalogue, seed, minute, ranks).await?;
+        market.ledger = Some(Default::default());
+        Traffic::open(market).await
+    }
+
+    async fn open(market: Market) -> Result<Traffic> {
+        let market = Arc::new(market);
         auditors::start_probing(&market).await?;
         market.tasks.spawn(sellers::follow_the_write_rate(market.clone()));
         Ok(Traffic(market))
@@ -118,6 +149,41 @@ impl Traffic {
         }
         self.system().catch_up().await?;
         referee::compare(&self.0, Kind::AtRest, MOMENTS_AT_REST).await
+    }
+
+    /// Holds commits up until `work` is done, and closes the ledger. Times are by `clock`.
+    pub async fn stand_still<T>(
+        &self,
+        clock: fn() -> f64,
+        work: impl Future<Output = T>,
+    ) -> (Still, T) {
+        let market = &self.0;
+        let (_still, from) = (market.gate.write().await, clock());
+        let mut epoch =
+            market.record(|ledger| std::mem::take(&mut ledger.epoch)).unwrap_or_default();
+        let reading = async {
+            while market
+                .attempt(async { epoch.read_back(&market.system.session().await?).await })
+                .await
+                .is_none()
+            {}
+        };
+        let ((), done) = tokio::join!(reading, work);
+        (Still { from, to: clock(), epoch }, done)
+    }
+
+    /// What `request` returns, unless it fails or hangs.
+    pub async fn attempt<T>(&self, request: impl Future<Output = Result<T>>) -> Option<T> {
+        self.0.attempt(request).await
+    }
+
+    /// What later traffic needs in order to go on from this.
+    pub fn turnover(&self) -> Turnover {
+        self.0.ranks.lock().turnover.clone()
+    }
+
+    pub fn seller_search_millis(&self) -> Vec<f64> {
+        self.0.notes.lock().seller_search_millis.clone()
     }
 
     /// Ends the sellers and the report, and returns their figures for the whole run.

@@ -3,10 +3,13 @@
 //! Writes are drawn by rank, and the busiest rows are the first to be deleted. So an insert takes
 //! over the rank of a deleted row, and the skew lasts. A seller holds rows for a minute, and a
 //! short write that waited for one would measure only that, so the two keep off each other's rows.
-//! Short writes do meet one another.
+//! Short writes do meet one another. Several drivers deal the ranks and the new ids out among them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::str::FromStr;
 
+use anyhow::{Context, Error, Result, ensure};
+use serde::{Deserialize, Serialize};
 use snapdex_larkspur::{Catalogue, Random};
 
 /// Only in a tiny table, most of which sellers hold, are this many draws not enough.
@@ -26,30 +29,67 @@ pub enum Use {
     Sole,
 }
 
-/// The ranks that differ from how the catalogue began. The maps are trees, since a hash table that
-/// grew would stop all writers for a moment.
+/// Which driver this is, from 0, and of how many.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Seat {
+    pub number: u64,
+    pub of: u64,
+}
+
+/// One driver's ranks. The maps are trees, since a hash table that grew would stop all writers for
+/// a moment.
 pub struct Ranks {
     catalogue: Catalogue,
-    taken_over: BTreeMap<u64, i64>,
+    pub seat: Seat,
+    pub turnover: Turnover,
     /// How a rank is being used, and by how many. A vacant rank stays claimed by its deleter.
     claimed: BTreeMap<u64, (Use, u32)>,
+}
+
+/// How the ranks differ from those that the catalogue began with.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Turnover {
+    taken_over: BTreeMap<u64, i64>,
     vacant: VecDeque<u64>,
-    next_id: i64,
+    new_ids: u64,
+}
+
+impl FromStr for Seat {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Seat> {
+        let (place, of) = text.split_once('/').context("expected N/N")?;
+        let (place, of): (u64, u64) = (place.parse()?, of.parse()?);
+        ensure!((1..=of).contains(&place), "drivers are numbered from 1 to {of}");
+        Ok(Seat { number: place - 1, of })
+    }
 }
 
 impl Ranks {
+    /// All of them.
     pub fn new(catalogue: Catalogue) -> Self {
-        let next_id = catalogue.ids().end;
-        let (taken_over, claimed, vacant) = Default::default();
-        Ranks { catalogue, taken_over, claimed, vacant, next_id }
+        Ranks::for_seat(catalogue, Seat { number: 0, of: 1 })
+    }
+
+    pub fn for_seat(catalogue: Catalogue, seat: Seat) -> Self {
+        Ranks { catalogue, seat, turnover: Turnover::default(), claimed: BTreeMap::new() }
+    }
+
+    /// Goes on from where earlier traffic ended.
+    pub fn resume(&mut self, turnover: Turnover) {
+        self.claimed = turnover.vacant.iter().map(|&rank| (rank, (Use::Sole, 1))).collect();
+        self.turnover = turnover;
     }
 
     /// Draws `count` different rows, in the order of their ids, so that writers cannot deadlock.
     pub fn claim(&mut self, count: u64, wanted: Use, random: &mut Random) -> Vec<Claim> {
         let mut claims = BTreeMap::new();
-        for _ in 0..count * DRAWS_A_ROW {
+        for _ in 0..count * DRAWS_A_ROW * self.seat.of {
             let rank = self.catalogue.written_rank(random);
-            let id = self.taken_over.get(&rank).copied();
+            if rank % self.seat.of != self.seat.number {
+                continue;
+            }
+            let id = self.turnover.taken_over.get(&rank).copied();
             let id = id.unwrap_or_else(|| self.catalogue.id_of_rank(rank));
             let (used, users) = self.claimed.entry(rank).or_insert((wanted, 0));
             let is_free = *users == 0 || (*used, wanted) == (Use::Shared, Use::Shared);
@@ -75,19 +115,20 @@ impl Ranks {
 
     /// Gives up a row that has been deleted.
     pub fn vacate(&mut self, claim: Claim) {
-        self.vacant.push_back(claim.rank);
+        self.turnover.vacant.push_back(claim.rank);
     }
 
     /// An id for a new row.
     pub fn new_id(&mut self) -> i64 {
-        self.next_id += 1;
-        self.next_id - 1
+        let place = self.turnover.new_ids * self.seat.of + self.seat.number;
+        self.turnover.new_ids += 1;
+        self.catalogue.ids().end + place as i64
     }
 
     /// Gives a row that has been inserted the rank that has been vacant longest, if any is.
     pub fn take_over(&mut self, id: i64) {
-        if let Some(rank) = self.vacant.pop_front() {
-            self.taken_over.insert(rank, id);
+        if let Some(rank) = self.turnover.vacant.pop_front() {
+            self.turnover.taken_over.insert(rank, id);
             self.claimed.remove(&rank);
         }
     }

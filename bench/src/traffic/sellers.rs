@@ -180,8 +180,15 @@ impl<'a> Sale<'a> {
     async fn end(self, rolls_back: bool) -> Result<Duration> {
         let _gate = self.market.gate.read().await;
         let began = Instant::now();
-        self.session.batch_execute(if rolls_back { "ROLLBACK" } else { "COMMIT" }).await?;
-        Ok(began.elapsed())
+        let ended =
+            self.session.batch_execute(if rolls_back { "ROLLBACK" } else { "COMMIT" }).await;
+        let took = began.elapsed();
+        self.market.record(|ledger| {
+            let edit = ledger.sale(&self.tag);
+            let edits = self.claims.iter().map(|claim| (claim.id, edit.clone())).collect();
+            ledger.finish(edits, ended.is_ok().then_some(!rolls_back));
+        });
+        Ok(ended.map(|()| took)?)
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use snapdex_larkspur::Random;
 use tokio::runtime::Handle;
@@ -16,15 +17,17 @@ use tokio_util::task::TaskTracker;
 
 use super::arrivals;
 use super::market::Market;
+use super::timeline::{Second, Timeline};
 use super::writes::{Outcome, Write};
 use crate::peak::Attempt;
 use crate::series::{Series, millis};
 use crate::system::{Counters, System};
 use crate::{check, usage};
 
-const SEARCH_LIMIT_MILLIS: f64 = 100.0;
-const COMMIT_LIMIT_MILLIS: f64 = 25.0;
-/// A step is given up once this many seconds of its arrivals are unanswered.
+pub const SEARCH_LIMIT_MILLIS: f64 = 100.0;
+pub const COMMIT_LIMIT_MILLIS: f64 = 25.0;
+/// A step is given up once this many seconds of its arrivals are unanswered. But one that other
+/// drivers share must last its time, so its further arrivals fail at once.
 const BACKLOG_SECONDS: f64 = 5.0;
 
 /// A step that cannot pass still runs for this share of its length, or one stall could break a
@@ -35,7 +38,7 @@ const LEAST_SHARE: u32 = 6;
 const CROWD: usize = 192;
 
 /// Arrivals a second.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Rates {
     pub searches: f64,
     pub writes: f64,
@@ -76,6 +79,7 @@ pub struct Step {
     pub failures: u64,
     /// How long after they were due the driver got round to requests.
     pub lateness_millis: Series,
+    pub timeline: Timeline,
     pub used: Meters,
 }
 
@@ -116,6 +120,7 @@ struct Tally {
     last_commit: Duration,
     commit_pause: Duration,
     lateness_millis: Vec<f64>,
+    timeline: Timeline,
     slow: u64,
     failures: u64,
 }
@@ -147,6 +152,7 @@ pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goa
         ),
         failures: tally.failures,
         lateness_millis: Series::from_iter(tally.lateness_millis),
+        timeline: tally.timeline,
         used,
     };
     println!("{step}");
@@ -199,10 +205,16 @@ impl Progress {
                     self.let_crowd_in(length);
                     Ok(())
                 }
-                rate => self.pace(rate, length, Self::search).await,
+                rate => {
+                    self.pace(rate, length, Self::search, |second| &mut second.failed_searches)
+                        .await
+                }
             }
         };
-        tokio::try_join!(searches, self.pace(self.rates.writes, length, Self::write),)?;
+        tokio::try_join!(
+            searches,
+            self.pace(self.rates.writes, length, Self::write, |second| &mut second.failed_writes)
+        )?;
         self.requests.close();
         self.requests.wait().await;
         interrupted.disarm();
@@ -225,15 +237,21 @@ impl Progress {
         rate: f64,
         length: Duration,
         request: fn(Arc<Self>, Instant, Random) -> F,
+        failures: fn(&mut Second) -> &mut u64,
     ) -> Result<()> {
         let (this, runtime) = (self.clone(), Handle::current());
         let times = arrivals::times(rate, self.market.random()).take_while(move |&at| at < length);
         let most_waiting = (self.rates.searches + self.rates.writes) * BACKLOG_SECONDS;
         let mut random = self.market.random();
         let arrive = move |due| {
-            let request = request(this.clone(), due, Random::new(random.bits()));
-            this.requests.spawn_on(request, &runtime);
-            if this.requests.len() as f64 > most_waiting {
+            if this.requests.len() as f64 <= most_waiting {
+                let request = request(this.clone(), due, Random::new(random.bits()));
+                this.requests.spawn_on(request, &runtime);
+            } else if this.goal == Goal::None && this.market.ledger.is_some() {
+                let mut tally = this.tally.lock();
+                tally.failures += 1;
+                *failures(tally.timeline.at(due - this.began)) += 1;
+            } else {
                 this.given_up.cancel();
             }
             !this.given_up.is_cancelled()
@@ -247,11 +265,16 @@ impl Progress {
         let lateness = due.elapsed();
         let search = async { check::total(&market.system.search(&body, None).await?) };
         let total = market.attempt(search).await;
-        let took = millis(due.elapsed());
+        let elapsed = due.elapsed();
+        let took = millis(elapsed);
 
         let mut tally = self.tally.lock();
         tally.hashes.push(foldhash::quality::FixedState::default().hash_one(&body));
+        let second = tally.timeline.at(due - self.began);
+        second.lateness.count(lateness);
+        second.failed_searches += u64::from(total.is_none());
         if let Some(total) = total {
+            second.searches.count(elapsed);
             tally.search_millis.push(took);
             tally.matches.push(total as f64);
         }
@@ -264,13 +287,20 @@ impl Progress {
         let write = Write::draw(catalogue, &mut ranks.lock(), &mut random);
         let lateness = due.elapsed();
         let _gate = gate.read().await;
+        let edits =
+            self.market.ledger.iter().flat_map(|_| write.edits(catalogue)).collect::<Vec<_>>();
+        self.market.record(|ledger| ledger.begin(&edits));
         let outcome = self.market.attempt(sessions.run(&write, catalogue)).await;
-        let took = millis(due.elapsed());
+        let elapsed = due.elapsed();
+        let took = millis(elapsed);
+        self.market.record(|ledger| ledger.finish(edits, outcome.map(|it| it == Outcome::Changed)));
         write.finish(&mut ranks.lock(), outcome.unwrap_or(Outcome::Unchanged));
 
         let mut tally = self.tally.lock();
         let counts = outcome == Some(Outcome::Changed);
+        tally.timeline.at(due - self.began).failed_writes += u64::from(outcome.is_none());
         if counts {
+            tally.timeline.count_commit(due - self.began, elapsed);
             let now = self.began.elapsed();
             tally.commit_pause = tally.commit_pause.max(now - tally.last_commit);
             tally.last_commit = now;

@@ -9,7 +9,8 @@ use snapdex_larkspur::{Catalogue, Random};
 use tokio::sync::Semaphore;
 use tokio_postgres::{Client, Statement};
 
-use super::ranks::{Claim, Ranks, Use};
+use super::ledger::Edit;
+use super::ranks::{Claim, Ranks, Seat, Use};
 use crate::system::System;
 
 /// Enough for 40,000 transactions a second that each take as long as a commit may. The last to be
@@ -18,6 +19,8 @@ const SESSIONS: usize = 1_000;
 /// PostgreSQL has a process for each, and pays for those that are idle.
 const SESSIONS_OF_A_PEER: usize = 500;
 const ROLLBACK_PERCENT: u64 = 2;
+/// Stock wraps round at ten.
+const ONE_LESS: i32 = 9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
@@ -70,6 +73,19 @@ impl Write {
         }
     }
 
+    /// What it does to each of its rows, if it commits.
+    pub fn edits(&self, catalogue: &Catalogue) -> Vec<(i64, Edit)> {
+        let edit = match self.kind {
+            Kind::Insert => return vec![(self.source_id, Edit::Inserted)],
+            Kind::Stock => Edit::Restocked(self.stock_change as u8),
+            Kind::Checkout => Edit::Restocked(ONE_LESS as u8),
+            Kind::Price => Edit::Priced(catalogue.listing(self.source_id).price_cents),
+            Kind::Title => Edit::Retitled(self.source_id),
+            Kind::Delete => Edit::Deleted,
+        };
+        self.claims.iter().map(|claim| (claim.id, edit.clone())).collect()
+    }
+
     /// Tells `ranks` what became of the rows. A transaction that failed counts as unchanged.
     pub fn finish(self, ranks: &mut Ranks, outcome: Outcome) {
         match (self.kind, outcome) {
@@ -88,8 +104,8 @@ pub struct Sessions {
 }
 
 impl Sessions {
-    pub async fn open(system: Arc<dyn System>) -> Result<Sessions> {
-        let count = if system.is_peer() { SESSIONS_OF_A_PEER } else { SESSIONS };
+    pub async fn open(system: Arc<dyn System>, seat: Seat) -> Result<Sessions> {
+        let count = if system.is_peer() { SESSIONS_OF_A_PEER } else { SESSIONS } / seat.of as usize;
         let opening = stream::iter(0..count).map(|_| Session::open(&*system));
         let idle = Mutex::new(opening.buffer_unordered(16).try_collect().await?);
         Ok(Sessions { system, idle, places: Semaphore::new(count) })
@@ -154,7 +170,7 @@ impl Session {
         for Claim { id, .. } in &write.claims {
             changed += match write.kind {
                 Kind::Stock => client.execute(stock, &[id, &write.stock_change]).await?,
-                Kind::Checkout => client.execute(stock, &[id, &9i32]).await?,
+                Kind::Checkout => client.execute(stock, &[id, &ONE_LESS]).await?,
                 Kind::Price => client.execute(price, &[id, &source().price_cents]).await?,
                 Kind::Title => client.execute(title, &[id, &source().title()]).await?,
                 Kind::Delete => client.execute(delete, &[id]).await?,

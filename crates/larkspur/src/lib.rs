@@ -17,6 +17,7 @@
 
 #[cfg(feature = "copy")]
 mod copy;
+mod criteria;
 mod listing;
 pub mod names;
 mod random;
@@ -25,6 +26,7 @@ pub mod table;
 
 #[cfg(feature = "copy")]
 pub use copy::Rows;
+pub use criteria::{Criteria, Order, Wording};
 pub use listing::{Catalogue, Listing};
 pub use random::{Random, Zipf};
 pub use searches::{FINANCE_REPORT, Search, SearchKind, sale_search};

@@ -91,13 +91,26 @@ enum Form {
     Invented([u8; 7]),
 }
 
+impl Name {
+    /// Its text, in pieces.
+    pub(crate) fn pieces(&self) -> [&str; 3] {
+        match &self.0 {
+            Form::Real(name) => [name, "", ""],
+            Form::Nested(outer, inner) => [outer, "/", inner],
+            Form::Invented(letters) => [str::from_utf8(letters).unwrap_or_default(), "", ""],
+        }
+    }
+}
+
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.0 {
-            Form::Real(name) => f.write_str(name),
-            Form::Nested(outer, inner) => write!(f, "{outer}/{inner}"),
-            Form::Invented(letters) => f.write_str(str::from_utf8(letters).or(Err(fmt::Error))?),
-        }
+        self.pieces().into_iter().try_for_each(|piece| f.write_str(piece))
+    }
+}
+
+impl From<Name> for String {
+    fn from(name: Name) -> String {
+        name.pieces().concat()
     }
 }
 

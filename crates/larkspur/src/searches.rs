@@ -3,9 +3,9 @@
 //! Each search takes its words and values from one random listing, so common values are asked for
 //! more often, and nearly every search finds something.
 
+use crate::criteria::NEWEST;
 use crate::listing::Purpose;
-use crate::table::joined;
-use crate::{Catalogue, Listing, Random, Zipf, names};
+use crate::{Catalogue, Criteria, Listing, Order, Random, Wording, Zipf};
 
 /// The sum of prices by category and month.
 pub const FINANCE_REPORT: &str = concat!(
@@ -29,10 +29,6 @@ const TWO_MORE_FACETS: &str = concat!(
     r#""sellers":{"terms":{"field":"seller_id","size":10}}"#,
 );
 
-const IN_STOCK: &str = r#"{"range":{"stock":{"gt":0}}}"#;
-const CHEAPEST: &str = r#""sort":[{"price":"asc"}]"#;
-const NEWEST: &str = r#""sort":[{"listed_at":"desc"}]"#;
-
 /// What a seller asks after an edit: the listings with this tag, newest first, with five facets.
 pub fn sale_search(tag: &str) -> String {
     let query = format!(r#""query":{{"term":{{"tags":"{tag}"}}}}"#);
@@ -44,6 +40,10 @@ pub fn sale_search(tag: &str) -> String {
 pub struct Search {
     /// What it asks for.
     pub kind: SearchKind,
+    /// What it wants of a listing.
+    pub criteria: Criteria,
+    /// How many facets it has: none, five or seven.
+    pub facets: usize,
     /// Its place in the pool, unless it was made fresh.
     pub pooled: Option<u64>,
     /// The `_search` body: a JSON object on one line.
@@ -102,65 +102,58 @@ impl Catalogue {
     pub fn fresh_search(&self, random: &mut Random) -> Search {
         let listing = self.listing(random.below(self.rows()) as i64 + 1);
         let kind = SearchKind::draw(random);
-        let clauses = self.clauses(kind, &listing, random);
-        let aggs = match random.below(1000) {
-            0..765 => format!(r#","aggs":{{{FIVE_FACETS}}}"#),
-            765..850 => format!(r#","aggs":{{{FIVE_FACETS},{TWO_MORE_FACETS}}}"#),
-            _ => String::new(),
+        let criteria = self.criteria(kind, &listing, random);
+        let (facets, aggs) = match random.below(1000) {
+            0..765 => (5, format!(r#","aggs":{{{FIVE_FACETS}}}"#)),
+            765..850 => (7, format!(r#","aggs":{{{FIVE_FACETS},{TWO_MORE_FACETS}}}"#)),
+            _ => (0, String::new()),
         };
-        let body = format!(r#"{{"size":20,"track_total_hits":true,{clauses}{aggs}}}"#);
-        Search { kind, pooled: None, body }
+        let body = format!(r#"{{"size":20,"track_total_hits":true,{}{aggs}}}"#, criteria.clauses());
+        Search { kind, criteria, facets, pooled: None, body }
     }
 
-    /// The members of the body that say what matches, and in which order.
-    fn clauses(&self, kind: SearchKind, listing: &Listing, random: &mut Random) -> String {
-        let category =
-            format!(r#"{{"term":{{"category":"{}"}}}}"#, names::category(listing.category));
+    fn criteria(&self, kind: SearchKind, listing: &Listing, random: &mut Random) -> Criteria {
+        let title = |words, wording| Criteria { words, wording, ..Criteria::default() };
+        let (category, rest) = (Some(listing.category), Criteria::default());
         match kind {
-            SearchKind::OneWord => format!(r#""query":{}"#, words(listing, 1, "or", random)),
-            SearchKind::BothWords => format!(r#""query":{}"#, words(listing, 2, "and", random)),
+            SearchKind::OneWord => title(words(listing, 1, random), Wording::Any),
+            SearchKind::BothWords => title(words(listing, 2, random), Wording::All),
             SearchKind::AnyWord => {
-                format!(r#""query":{}"#, words(listing, random.within(2..=3), "or", random))
+                title(words(listing, random.within(2..=3), random), Wording::Any)
             }
             SearchKind::Phrase => {
                 let at = random.below(listing.words.len() as u64 - 1) as usize;
-                let phrase = joined(&listing.words[at..at + 2], names::word, " ");
-                format!(r#""query":{{"match_phrase":{{"title":"{phrase}"}}}}"#)
+                title(listing.words[at..at + 2].into(), Wording::Phrase)
             }
-            SearchKind::Filtered => {
-                let word = words(listing, 1, "or", random);
-                let (low, high) = (listing.price_cents / 2, listing.price_cents * 2);
-                let price = format!(r#"{{"range":{{"price":{{"gte":{low},"lte":{high}}}}}}}"#);
-                let filters =
-                    format!(r#""must":[{word}],"filter":[{category},{price},{IN_STOCK}]"#);
-                let ticked = self.ticked_brands(listing, random);
-                format!(r#""query":{{"bool":{{{filters}}}}},"post_filter":{ticked}"#)
-            }
+            SearchKind::Filtered => Criteria {
+                words: words(listing, 1, random),
+                category,
+                price_cents: Some(listing.price_cents / 2..=listing.price_cents * 2),
+                ticked_brands: self.ticked_brands(listing, random),
+                ..rest
+            },
             SearchKind::Browse => {
-                let order = if random.percent(50) { CHEAPEST } else { NEWEST };
-                format!(r#""query":{{"bool":{{"filter":[{category},{IN_STOCK}]}}}},{order}"#)
+                let order = if random.percent(50) { Order::Cheapest } else { Order::Newest };
+                Criteria { category, order, ..rest }
             }
             SearchKind::Seller => {
-                format!(r#""query":{{"term":{{"seller_id":{}}}}},{NEWEST}"#, listing.seller_id)
+                Criteria { seller_id: Some(listing.seller_id), order: Order::Newest, ..rest }
             }
         }
     }
 
-    /// A query for the listing's brand, and up to two more that its category is likely to have.
-    fn ticked_brands(&self, listing: &Listing, random: &mut Random) -> String {
+    /// The listing's brand, and up to two more that its category is likely to have.
+    fn ticked_brands(&self, listing: &Listing, random: &mut Random) -> Vec<u32> {
         let mut brands = vec![listing.brand];
         brands.extend((0..random.below(3)).map(|_| self.brand(listing.category, random)));
-        format!(r#"{{"terms":{{"brand":["{}"]}}}}"#, joined(&brands, names::brand, r#"",""#))
+        brands
     }
 }
 
-/// A query for the words at `count` different places in the listing's title.
-fn words(listing: &Listing, count: u64, operator: &str, random: &mut Random) -> String {
+/// The words at `count` different places in the listing's title.
+fn words(listing: &Listing, count: u64, random: &mut Random) -> Vec<u32> {
     let mut left = listing.words.clone();
-    let chosen: Vec<_> =
-        (0..count).map(|_| left.swap_remove(random.below(left.len() as u64) as usize)).collect();
-    let text = joined(&chosen, names::word, " ");
-    format!(r#"{{"match":{{"title":{{"query":"{text}","operator":"{operator}"}}}}}}"#)
+    (0..count).map(|_| left.swap_remove(random.below(left.len() as u64) as usize)).collect()
 }
 
 #[cfg(test)]

@@ -75,7 +75,13 @@ impl Catalogue {
 impl Listing {
     /// The title, spelt out.
     pub fn title(&self) -> String {
-        joined(&self.words, names::word, " ").to_string()
+        let mut title = String::with_capacity(self.words.len() * 10);
+        for &word in &self.words {
+            title.push_str(names::word(word).pieces()[0]);
+            title.push(' ');
+        }
+        title.pop();
+        title
     }
 
     /// The listing as a parenthesised list for `INSERT INTO listings VALUES`.

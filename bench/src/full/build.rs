@@ -1,0 +1,93 @@
+//! The stage that builds the index, and times it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use snapdex_larkspur::Catalogue;
+use tokio::time::sleep;
+
+use super::record::{Built, Records};
+use crate::options::Options;
+use crate::scenarios::shards_for;
+use crate::system::{Hosts, Indexing, Shape, System, Table};
+
+const COPIES: u16 = 3;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+pub async fn run(
+    options: &Options,
+    hosts: &Hosts,
+    nodes: usize,
+    catalogue: &Catalogue,
+    records: &Records,
+) -> Result<Value> {
+    let (table, shards) = (Table::listings(catalogue), shards_for(catalogue.rows()));
+    let shape =
+        Shape { nodes, stores: 3, shards: options.shards.unwrap_or(shards), copies: COPIES };
+    hosts.wait_for_green().await?;
+    create_table(hosts, &table, catalogue).await?;
+
+    let (began, body) = (Instant::now(), Indexing::new(options, shape).apply_to(table.index));
+    tokio::select! {
+        created = hosts.create_index(&body) => created?,
+        () = show_progress(hosts, began) => {}
+    }
+    hosts.wait_for_green().await?;
+    let build_seconds = began.elapsed().as_secs_f64();
+    println!("built the index in {build_seconds:.1} s");
+
+    let (merged, index_bytes) = wait_for_merges(hosts, options.hold() / 4).await?;
+    let built = Built {
+        nodes,
+        shards: shape.shards,
+        has_source: !options.no_source,
+        build_seconds,
+        merge_seconds: (merged - began).as_secs_f64() - build_seconds,
+        disk_bytes_per_row: index_bytes / f64::from(COPIES) / catalogue.rows() as f64,
+        pin: hosts.pin().await?.0,
+    };
+    records.write("built", &built)?;
+    let mut figures = built.figures();
+    figures["wrong"] = json!(0);
+    Ok(figures)
+}
+
+/// It would be hours before the judge found that the stores had been given another catalogue.
+async fn create_table(hosts: &Hosts, table: &Table, catalogue: &Catalogue) -> Result<()> {
+    const LAST: &str = "SELECT id, title FROM listings ORDER BY id DESC LIMIT 1";
+    let session = hosts.session().await?;
+    session.batch_execute(&format!("DROP TABLE IF EXISTS {}", table.name)).await?;
+    session.batch_execute(table.create).await?;
+    let found = session.query_opt(LAST, &[]).await?.map(|row| (row.get(0), row.get(1)));
+    let id = catalogue.rows() as i64;
+    ensure!(
+        found == Some((id, catalogue.listing(id).title())),
+        "the stores have other rows; start each as larkspur-store, with this --rows and --seed"
+    );
+    Ok(())
+}
+
+async fn show_progress(hosts: &Hosts, began: Instant) {
+    loop {
+        sleep(PROGRESS_INTERVAL).await;
+        if let Ok(counters) = hosts.read_counters().await {
+            let millions = counters.live_versions / f64::from(COPIES) / 1e6;
+            println!("{:4} s: {millions:.1} M rows", began.elapsed().as_secs());
+        }
+    }
+}
+
+/// When the index last changed its size before it stayed the same for `quiet`, and that size.
+async fn wait_for_merges(hosts: &Hosts, quiet: Duration) -> Result<(Instant, f64)> {
+    let (mut changed, mut index_bytes) = (Instant::now(), 0.0);
+    while changed.elapsed() < quiet {
+        let now = hosts.read_counters().await?.index_bytes;
+        // Manifests change by a few bytes all the time.
+        if (now - index_bytes).abs() > now / 1e5 {
+            (changed, index_bytes) = (Instant::now(), now);
+        }
+        sleep(quiet / 8).await;
+    }
+    Ok((changed, index_bytes))
+}

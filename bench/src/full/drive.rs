@@ -1,0 +1,225 @@
+//! The stage that sends traffic: one driver's part in one round.
+//!
+//! ```text
+//!   step ─► still moment ─► step ─► still moment ─► … ─► step ─► sellers end ─► still moment
+//! ```
+//!
+//! All drivers keep one timetable, so between two steps there is a moment in which nobody commits.
+//! Each then closes its ledger, and samples fresh searches, for which only one snapshot is correct.
+//! It writes down when it did all that, and the judge passes over the samples that another driver's
+//! commits may have overlapped. Meanwhile the first driver reads the pinned report, and the health.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde_json::Value;
+use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::options::{Order, Round};
+use super::record::{Audit, Moment, Record, Records, Sample, StepRecord, now};
+use crate::check::Kind;
+use crate::peak::{self, Start};
+use crate::scenarios::FIRST_SHARE;
+use crate::series::millis;
+use crate::system::{Hosts, Pin, System};
+use crate::traffic::{Goal, Ranks, Rates, Step, Still, Traffic};
+
+/// The time between two steps, and how far into it commits stop and samples are taken.
+const GAP_SECONDS: f64 = 4.0;
+const STILL_AFTER_SECONDS: f64 = 0.1;
+const SAMPLES_AFTER_SECONDS: f64 = 1.8;
+const SAMPLES_A_MOMENT: usize = 24;
+const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
+const HEALTH_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+struct Driver {
+    hosts: Arc<Hosts>,
+    traffic: Traffic,
+    catalogue: Catalogue,
+    minute: Duration,
+    steps: Arc<Mutex<Vec<StepRecord>>>,
+}
+
+pub async fn run(
+    hosts: Arc<Hosts>,
+    catalogue: &Catalogue,
+    seed: u64,
+    round: &Round,
+    records: &Records,
+) -> Result<Value> {
+    let &Round { start_seconds, seat, minute, .. } = round;
+    let ranks_name = format!("{}.ranks", seat.number);
+    let mut ranks = Ranks::for_seat(catalogue.clone(), seat);
+    if records.0.join(&ranks_name).exists() {
+        ranks.resume(records.read(&ranks_name)?);
+    }
+    let pin = (seat.number == 0).then(|| records.built()).transpose()?.map(|built| Pin(built.pin));
+    let seed = Random::new(seed).fork(start_seconds).fork(seat.number).bits();
+    let traffic =
+        Traffic::start_recorded(hosts.clone(), catalogue.clone(), seed, minute, ranks).await?;
+    let driver =
+        Driver { hosts, traffic, catalogue: catalogue.clone(), minute, steps: Arc::default() };
+
+    sleep_to(start_seconds as f64).await;
+    let ended = CancellationToken::new();
+    let auditing = pin.map(|pin| tokio::spawn(driver.clone().audit(pin, ended.clone())));
+    let stills = driver.play(round).await?;
+    ended.cancel();
+    let record = Record {
+        start_seconds,
+        seat,
+        audit: match auditing {
+            Some(auditing) => auditing.await?,
+            None => Audit::default(),
+        },
+        steps: std::mem::take(&mut driver.steps.lock()),
+        moments: stills.into_iter().map(|(still, samples)| Moment::new(still, samples)).collect(),
+        verdicts: driver.traffic.evidence().verdicts(),
+        seller_search_millis: driver.traffic.seller_search_millis(),
+    };
+    records.write(&format!("{start_seconds}-{}.record", seat.number), &record)?;
+    records.write(&ranks_name, &driver.traffic.turnover())?;
+    Ok(driver.traffic.evidence().figures())
+}
+
+impl Driver {
+    async fn play(&self, round: &Round) -> Result<Vec<(Still, Vec<Sample>)>> {
+        let (mut stills, mut start) = (Vec::new(), round.start_seconds as f64);
+        let share = 1.0 / round.seat.of as f64;
+        for (place, &Order { searches, writes, length }) in round.orders.iter().enumerate() {
+            let (is_last, mut end) =
+                (place + 1 == round.orders.len(), start + length.as_secs_f64());
+            if searches.is_none() {
+                self.find_peak(writes, length).await?;
+                end = now();
+            }
+            // A long step takes a second or two to sum itself up, which the moment cannot wait for.
+            let moment = (!is_last).then(|| tokio::spawn(self.clone().stand_still(end)));
+            if let Some(searches) = searches {
+                let rates = Rates { searches: searches * share, writes: writes * share };
+                self.step(rates, length, Goal::None).await?;
+            }
+            if let Some(moment) = moment {
+                stills.push(moment.await?);
+            }
+            start = end + GAP_SECONDS;
+        }
+        self.traffic.stop().await;
+        let (last, samples) = self.clone().stand_still(now()).await;
+        stills.push((Still { to: f64::INFINITY, ..last }, samples));
+        Ok(stills)
+    }
+
+    async fn step(&self, rates: Rates, length: Duration, goal: Goal) -> Result<Step> {
+        let began = now();
+        let mut step = self.traffic.step(rates, length, goal).await?;
+        self.steps.lock().push(StepRecord {
+            began,
+            seconds: if step.is_whole { length.as_secs_f64() } else { step.seconds },
+            rates,
+            timeline: std::mem::take(&mut step.timeline),
+            matches: step.matches.sum(),
+            repeats: step.repeats,
+            driver_cpu_seconds: step.used.driver_cpu_seconds,
+        });
+        Ok(step)
+    }
+
+    /// As `slice` does.
+    async fn find_peak(&self, writes: f64, hold: Duration) -> Result<()> {
+        let most = self.step(Rates::flat_out(writes), hold / 12, Goal::None).await?;
+        let attempt =
+            |searches, length| self.step(Rates { searches, writes }, length, Goal::Searches);
+        let first = Start::Guess(most.searches_per_second() * FIRST_SHARE);
+        peak::find(first, hold, hold * 2, attempt).await.map(drop)
+    }
+
+    /// The moment after the step that ends at `end`.
+    async fn stand_still(self, end: f64) -> (Still, Vec<Sample>) {
+        sleep_to(end + STILL_AFTER_SECONDS).await;
+        let sampling = async {
+            sleep_to(end + SAMPLES_AFTER_SECONDS).await;
+            let samples = join_all([(); SAMPLES_A_MOMENT].map(|()| self.sample(None))).await;
+            sleep_to(end + GAP_SECONDS).await;
+            samples.into_iter().flatten().collect()
+        };
+        self.traffic.stand_still(now, sampling).await
+    }
+
+    async fn sample(&self, pin: Option<&Pin>) -> Option<Sample> {
+        let (seed, asked) = (rand::random(), now());
+        let body = self.catalogue.search(&mut Random::new(seed)).body;
+        let answer = self.traffic.attempt(self.hosts.search(&body, pin)).await?;
+        Some(Sample { seed, asked, answered: now(), answer })
+    }
+
+    async fn audit(self, pin: Pin, ended: CancellationToken) -> Audit {
+        let audit = Mutex::new(Audit::default());
+        let report = || async {
+            let (began, asked) = (Instant::now(), now());
+            match self.traffic.attempt(self.hosts.search(FINANCE_REPORT, Some(&pin))).await {
+                Some(answer) => self.note_report(&mut audit.lock(), answer, began.elapsed()),
+                None => audit.lock().failures.push(asked),
+            }
+        };
+        let sample = || async {
+            match (now(), self.sample(Some(&pin)).await) {
+                (_, Some(sample)) => audit.lock().samples.push(sample),
+                (asked, None) => audit.lock().failures.push(asked),
+            }
+        };
+        let health = || async {
+            let (asked, health) = (now(), timeout(HEALTH_PATIENCE, self.hosts.health()).await);
+            let health = health.ok().and_then(Result::ok).unwrap_or("unknown".into());
+            let changes = &mut audit.lock().health;
+            if changes.last().is_none_or(|(_, last)| *last != health) {
+                println!("health is {health} at {asked:.0}");
+                changes.push((asked, health));
+            }
+        };
+        tokio::join!(
+            repeat(self.minute / 6, &ended, report),
+            repeat(self.minute / 12, &ended, sample),
+            repeat(HEALTH_INTERVAL, &ended, health),
+        );
+        audit.into_inner()
+    }
+
+    /// A report is megabytes, so it is compared as it stands, from its hits on.
+    fn note_report(&self, audit: &mut Audit, answer: Bytes, took: Duration) {
+        audit.report_millis.push(millis(took));
+        let Some(first) = &audit.report else { return audit.report = Some(answer) };
+        let [first, answer] = [first, &answer].map(|json| {
+            const HITS: &[u8] = br#""hits":"#;
+            &json[json.windows(HITS.len()).position(|window| window == HITS).unwrap_or(0)..]
+        });
+        let verdict = (|| {
+            ensure!(first == answer, "the report has changed");
+            Ok(())
+        })();
+        self.traffic.evidence().record(Kind::Report, verdict);
+    }
+}
+
+/// Does `work` at this interval, and once more when the round has `ended`.
+async fn repeat<F: Future<Output = ()>>(
+    interval: Duration,
+    ended: &CancellationToken,
+    work: impl Fn() -> F,
+) {
+    while !ended.is_cancelled() {
+        tokio::join!(work(), ended.run_until_cancelled(sleep(interval)));
+    }
+    work().await;
+}
+
+pub async fn sleep_to(time: f64) {
+    sleep(Duration::from_secs_f64((time - now()).max(0.0))).await;
+}

@@ -1,0 +1,108 @@
+//! Every stage at once, against a small cluster on this machine.
+//!
+//! Two drivers play two rounds. In the second a node loses its disk, and then the leading store is
+//! killed. This shows that the stages work, and says nothing of speed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use snapdex_larkspur::Catalogue;
+use snapdex_tests::{Cluster, Process, Role, built_binary};
+use tempfile::TempDir;
+use tokio::task::spawn_blocking;
+
+use super::options::{Order, Round};
+use super::record::{Records, now};
+use super::{build, drive, watch};
+use crate::options::Options;
+use crate::report::Report;
+use crate::system::Hosts;
+use crate::traffic::Seat;
+
+const NODES: usize = 4;
+const DRIVERS: u64 = 2;
+/// Time for the drivers to open their sessions.
+const LEAD_SECONDS: u64 = 2;
+/// Long enough for health to show it.
+const OUTAGE: Duration = Duration::from_secs(2);
+
+pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
+    let cluster = Arc::new(start(options, seed)?);
+    let scratch = TempDir::with_prefix_in("snapdex-records-", &options.dir)?;
+    let records = Records(options.full.records.clone().unwrap_or(scratch.path().into()));
+    std::fs::create_dir_all(&records.0)?;
+    let folders: Vec<_> = cluster.processes().iter().map(|each| each.dir.clone()).collect();
+    let catalogue = Catalogue::new(seed, options.rows);
+    crate::drive(&crate::cores::allowed()?, || cluster.logs(), async {
+        tokio::select! {
+            watched = watch::run(&folders, &records) => watched,
+            played = play(options, &cluster, &catalogue, seed, &records) => played,
+        }
+    })?;
+    drop(cluster);
+    super::judge(options, &catalogue, &records, report)
+}
+
+/// Starts a cluster, and then starts its stores again as the benchmark's own.
+fn start(options: &Options, seed: u64) -> Result<Cluster> {
+    let store = std::env::var("LARKSPUR_STORE")
+        .or_else(|_| built_binary("larkspur-store").map(|path| path.display().to_string()))?;
+    let mut cluster = Cluster::options().nodes(NODES).under(&options.dir).start()?;
+    cluster.kill_all()?;
+    for process in cluster.processes_mut().iter_mut().filter(|each| each.role == Role::Store) {
+        let own = [store.clone(), format!("--rows={}", options.rows), format!("--seed={seed}")];
+        process.command.splice(..2, own);
+    }
+    cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
+    cluster.wait_for_green()?;
+    Ok(cluster)
+}
+
+async fn play(
+    options: &Options,
+    cluster: &Arc<Cluster>,
+    catalogue: &Catalogue,
+    seed: u64,
+    records: &Records,
+) -> Result<()> {
+    let addresses = |all: Vec<&Process>| Vec::from_iter(all.iter().map(|it| it.address.clone()));
+    let hosts = Hosts::connect(&addresses(cluster.nodes()), &addresses(cluster.stores()));
+    build::run(options, &hosts, NODES, catalogue, records).await?;
+
+    let (minute, searches) = (options.hold(), Some(options.rate.unwrap_or(200).into()));
+    let steady = Order { searches, writes: 1_000.0, length: minute };
+    let round = async |orders: Vec<Order>| {
+        let start_seconds = now() as u64 + LEAD_SECONDS;
+        let one = async |number| {
+            let (seat, orders) = (Seat { number, of: DRIVERS }, orders.clone());
+            let round = Round { start_seconds, seat, orders, minute };
+            drive::run(hosts.clone(), catalogue, seed, &round, records).await
+        };
+        try_join_all((0..DRIVERS).map(one)).await
+    };
+    let given = options.full.steps.clone();
+    round(if given.is_empty() { vec![steady; 2] } else { given }).await?;
+
+    let cluster = cluster.clone();
+    let hurting = async { spawn_blocking(move || hurt(&cluster)).await? };
+    let length = minute.max(OUTAGE * 5);
+    tokio::try_join!(round(vec![Order { length, ..steady }]), hurting).map(drop)
+}
+
+fn hurt(cluster: &Cluster) -> Result<()> {
+    std::thread::sleep(Duration::from_secs(LEAD_SECONDS + 1));
+    for (victim, loses_disk) in
+        [(cluster.nodes()[0].name.clone(), true), (cluster.store_leader()?, false)]
+    {
+        cluster.kill(&victim)?;
+        if loses_disk {
+            cluster.wipe(&victim)?;
+        }
+        std::thread::sleep(OUTAGE);
+        cluster.restart(&victim)?;
+        cluster.wait_for_green()?;
+    }
+    Ok(())
+}

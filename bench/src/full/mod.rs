@@ -1,0 +1,77 @@
+//! `full`: the target itself, on a list of hosts.
+//!
+//! ```text
+//!   larkspur-store × 3, snapdex node × N ◄── build ──► the report's pin ─┐
+//!          ▲                   ▲                                         ▼
+//!        watch                 └─────────── drive × D, in rounds ──► records ──► judge
+//!          └──────────────────────────────────────────────────────────►┘
+//! ```
+//!
+//! Whoever has the machines starts each stage on them, and gathers their files. Stages say nothing
+//! to one another: drivers agree by a start time and their arguments, and each writes to rows of its
+//! own. So a round can be chosen in the light of the last, faults can come from outside, and the
+//! answers can be judged when the machines have been given back.
+
+mod build;
+mod drive;
+mod local;
+mod options;
+mod oracle;
+mod record;
+mod summary;
+mod watch;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use snapdex_larkspur::Catalogue;
+
+pub use self::options::FullOptions;
+use self::options::Stage;
+use self::record::Records;
+use crate::options::Options;
+use crate::report::Report;
+use crate::system::Hosts;
+
+/// Runs one stage, or else all of them on a small cluster on this machine.
+pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
+    let (full, catalogue) = (&options.full, Catalogue::new(seed, options.rows));
+    let Some(stage) = full.stage else { return local::run(options, seed, report) };
+    let records = Records(full.records.clone().context("a stage needs --records")?);
+    std::fs::create_dir_all(&records.0)?;
+    ensure!(stage == Stage::Watch || options.seed.is_some(), "give the stores' --rows and --seed");
+    if stage == Stage::Judge {
+        return judge(options, &catalogue, &records, report);
+    }
+    crate::drive(&crate::cores::allowed()?, String::new, async {
+        let hosts = || {
+            ensure!(!full.http.is_empty() && !full.sql.is_empty(), "give --http and --sql");
+            Ok(Hosts::connect(&full.http, &full.sql))
+        };
+        report.add(match stage {
+            Stage::Watch => return watch::run(&full.folders, &records).await,
+            Stage::Build => {
+                build::run(options, &*hosts()?, full.http.len(), &catalogue, &records).await?
+            }
+            _ => {
+                let round = full.round(options.hold())?;
+                drive::run(hosts()?, &catalogue, seed, &round, &records).await?
+            }
+        });
+        Ok(())
+    })
+}
+
+/// Merges the records, and holds their answers against the catalogue and the ledgers.
+fn judge(
+    options: &Options,
+    catalogue: &Catalogue,
+    records: &Records,
+    report: &mut Report,
+) -> Result<()> {
+    let rounds = records.rounds()?;
+    report.add(records.built()?.figures());
+    report.add(summary::of(&rounds, &records.usage()?, options.hold(), records)?);
+    report.add(json!({"computed_base": true}));
+    report.add(oracle::judge(catalogue, rounds, options.full.most_samples)?);
+    Ok(())
+}

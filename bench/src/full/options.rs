@@ -1,0 +1,99 @@
+//! What a stage of `full` is asked to do.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, bail, ensure};
+use clap::{Args, ValueEnum};
+
+use crate::traffic::Seat;
+
+#[derive(Debug, Args)]
+#[command(next_help_heading = "For full")]
+pub struct FullOptions {
+    /// The one stage to run here [default: all, with a small cluster on this machine]
+    #[arg(long)]
+    pub(super) stage: Option<Stage>,
+    /// Where stages leave their files, and find those of earlier ones
+    #[arg(long, value_name = "PATH")]
+    pub(super) records: Option<PathBuf>,
+    /// Where the nodes serve searches
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
+    pub(super) http: Vec<String>,
+    /// Where the stores take sessions
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
+    pub(super) sql: Vec<String>,
+    /// The folders of the processes to watch
+    #[arg(long, value_name = "PATH,…", value_delimiter = ',')]
+    pub(super) folders: Vec<PathBuf>,
+    /// Which driver this is, from 1, and of how many. The first must be where the build was run
+    #[arg(long, value_name = "N/N", default_value = "1/1")]
+    driver: Seat,
+    /// When every driver begins this round, in seconds since 1970
+    #[arg(long, value_name = "SECONDS")]
+    start_at: Option<u64>,
+    /// Rates a second for all drivers together. SEARCHES may be `most`, or `peak` with one driver
+    #[arg(long, value_name = "SEARCHES/WRITES/SECONDS,…", value_delimiter = ',')]
+    pub(super) steps: Vec<Order>,
+    /// The most sampled searches to judge
+    #[arg(long, value_name = "N", default_value_t = 600)]
+    pub(super) most_samples: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Stage {
+    /// Record what some processes on this machine use, until stopped
+    Watch,
+    /// Create the table, build its index, and pin the report's snapshot
+    Build,
+    /// Send one driver's part of a round of steps
+    Drive,
+    /// Merge all records, and check their answers
+    Judge,
+}
+
+/// One step of a round.
+#[derive(Clone, Copy, Debug)]
+pub struct Order {
+    /// Infinite for as many as are answered, and absent for the highest rate that can be held.
+    pub searches: Option<f64>,
+    pub writes: f64,
+    pub length: Duration,
+}
+
+/// One driver's part in a round.
+pub struct Round {
+    pub start_seconds: u64,
+    pub seat: Seat,
+    pub orders: Vec<Order>,
+    /// How long a seller takes.
+    pub minute: Duration,
+}
+
+impl FullOptions {
+    pub(super) fn round(&self, minute: Duration) -> Result<Round> {
+        let (seat, orders) = (self.driver, self.steps.clone());
+        ensure!(!orders.is_empty(), "give --steps");
+        let seeks_peak = orders.iter().any(|order| order.searches.is_none());
+        ensure!(seat.of == 1 || !seeks_peak, "drivers cannot agree on a peak; give them rates");
+        Ok(Round { start_seconds: self.start_at.context("give --start-at")?, seat, orders, minute })
+    }
+}
+
+impl FromStr for Order {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Order> {
+        let [searches, writes, seconds] = text.split('/').collect::<Vec<_>>()[..] else {
+            bail!("expected SEARCHES/WRITES/SECONDS");
+        };
+        let searches = match searches {
+            "peak" => None,
+            "most" => Some(f64::INFINITY),
+            rate => Some(rate.parse::<u32>()?.into()),
+        };
+        let length = Duration::from_secs(seconds.parse()?);
+        Ok(Order { searches, writes: writes.parse::<u32>()?.into(), length })
+    }
+}

@@ -1,0 +1,190 @@
+//! Whether the answers were right, when the table is too large to be scanned even once for each.
+//!
+//! One pass makes every listing from the catalogue, plays its recorded edits over it, and offers each
+//! state that it had to the searches that were asked while it had it. Rows stay in ranks throughout,
+//! and a row goes only to the searches that name one of its words, its category or its seller. So the
+//! pass costs little more than making the rows, however many searches there are.
+//!
+//! Moments are numbered from 0, which is the report's pin, before any write. None of this shares any
+//! code with the index, or with the database.
+
+mod expected;
+mod finance;
+mod history;
+mod tally;
+
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use foldhash::HashMap;
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use snapdex_larkspur::{Catalogue, Listing, Random, Search};
+
+use self::finance::Finance;
+use self::history::History;
+use self::tally::{Tally, Titles};
+use super::record::{Record, Sample};
+use crate::check::{Evidence, Kind};
+
+/// The most by which two drivers' clocks are taken to differ.
+const SKEW_SECONDS: f64 = 0.25;
+
+/// A sampled search.
+struct Question {
+    moment: usize,
+    search: Search,
+    answer: Bytes,
+}
+
+/// What a listing must have for a question to hear of it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Cue {
+    Word(u32),
+    Category(u32),
+    Seller(i64),
+}
+
+/// What has been counted of some of the rows.
+struct Pass {
+    tallies: Vec<Tally>,
+    /// For each moment, the titles that were new in it, less those that had gone.
+    titles: Vec<Titles>,
+    finance: Finance,
+    cued: Vec<usize>,
+}
+
+/// The verdicts on at most so many samples, on every report, and the drivers' own.
+pub fn judge(catalogue: &Catalogue, mut rounds: Vec<Vec<Record>>, most: usize) -> Result<Value> {
+    let (began, evidence) = (Instant::now(), Evidence::new(false));
+    let history = History::new(catalogue, &mut rounds);
+    let (questions, unsure) = questions(catalogue, &rounds, most);
+    if most > 0 {
+        println!("checking {} searches against {} rows", questions.len(), catalogue.rows());
+        let pass = Pass::over(&history, &questions);
+        for (question, tally) in questions.iter().zip(&pass.tallies) {
+            let titles = pass.titles[..=question.moment].iter().copied().sum();
+            let verdict = expected::compare(question, tally, titles, &history);
+            let kind = if question.moment == 0 { Kind::Pinned } else { Kind::Fresh };
+            evidence.record(kind, verdict.with_context(|| question.search.body.clone()));
+        }
+        for report in rounds.iter().flatten().filter_map(|record| record.audit.report.as_ref()) {
+            evidence.record(Kind::Report, pass.finance.compare(report));
+        }
+    }
+    rounds.iter().flatten().for_each(|record| evidence.add(&record.verdicts));
+
+    let moments = rounds.iter().flatten().flat_map(|record| &record.moments);
+    let mut figures = evidence.figures();
+    figures["oracle"] = json!({
+        "recorded_edits": history.len(),
+        "rows_read_back": moments.map(|moment| moment.rows_read_back).sum::<usize>(),
+        "samples_outside_a_still_moment": unsure,
+        "seconds": began.elapsed().as_secs_f64(),
+    });
+    Ok(figures)
+}
+
+/// An even choice of the samples whose snapshot is sure, and how many others there were.
+fn questions(catalogue: &Catalogue, rounds: &[Vec<Record>], most: usize) -> (Vec<Question>, usize) {
+    let pinned = rounds.iter().flatten().flat_map(|record| &record.audit.samples);
+    let mut sure: Vec<(usize, &Sample)> = pinned.map(|sample| (0, sample)).collect();
+    let (mut moment, mut unsure) = (0, 0);
+    for round in rounds {
+        let skew = if round.len() > 1 { SKEW_SECONDS } else { 0.0 };
+        for place in 0..round[0].moments.len() {
+            moment += 1;
+            let all = || round.iter().map(|record| &record.moments[place]);
+            for sample in all().flat_map(|each| &each.samples) {
+                match all()
+                    .all(|it| it.from + skew <= sample.asked && sample.answered + skew <= it.to)
+                {
+                    true => sure.push((moment, sample)),
+                    false => unsure += 1,
+                }
+            }
+        }
+    }
+    let count = most.min(sure.len());
+    let question = |place: usize| {
+        let (moment, Sample { seed, answer, .. }) = sure[place * sure.len() / count];
+        Question {
+            moment,
+            search: catalogue.search(&mut Random::new(*seed)),
+            answer: answer.clone(),
+        }
+    };
+    ((0..count).map(question).collect(), unsure)
+}
+
+impl Question {
+    /// A word's frequency counts every row that has it, so words come before any filter.
+    fn cues(&self) -> Vec<Cue> {
+        let criteria = &self.search.criteria;
+        let other = criteria.category.map(Cue::Category).or(criteria.seller_id.map(Cue::Seller));
+        let words = criteria.words.iter().copied().map(Cue::Word);
+        words.chain(other.filter(|_| criteria.words.is_empty())).collect()
+    }
+}
+
+impl Pass {
+    fn over(history: &History, questions: &[Question]) -> Pass {
+        let mut cues = HashMap::<Cue, Vec<usize>>::default();
+        for (place, question) in questions.iter().enumerate() {
+            question.cues().into_iter().for_each(|cue| cues.entry(cue).or_default().push(place));
+        }
+        let empty = || Pass {
+            tallies: questions.iter().map(|_| Tally::default()).collect(),
+            titles: vec![Titles::default(); history.moments() + 1],
+            finance: Finance::default(),
+            cued: Vec::new(),
+        };
+        let part = |ids| {
+            let mut pass = empty();
+            history.visit(ids, |listing, moments| pass.add(listing, moments, questions, &cues));
+            pass
+        };
+        history
+            .split(rayon::current_num_threads())
+            .into_par_iter()
+            .map(part)
+            .reduce(empty, Pass::merge)
+    }
+
+    fn add(
+        &mut self,
+        listing: &Listing,
+        moments: Range<usize>,
+        questions: &[Question],
+        cues: &HashMap<Cue, Vec<usize>>,
+    ) {
+        self.titles[moments.start].count(listing, 1);
+        self.titles[moments.end].count(listing, -1);
+        if moments.start == 0 {
+            self.finance.add(listing);
+        }
+        let words = listing.words.iter().copied().map(Cue::Word);
+        let all = words.chain([Cue::Category(listing.category), Cue::Seller(listing.seller_id)]);
+        let cued = all.filter_map(|cue| cues.get(&cue)).flatten().copied();
+        self.cued.extend(cued.filter(|&place| moments.contains(&questions[place].moment)));
+        self.cued.sort_unstable();
+        self.cued.dedup();
+        for place in self.cued.drain(..) {
+            self.tallies[place].add(&questions[place].search, listing);
+        }
+    }
+
+    fn merge(mut self, other: Pass) -> Pass {
+        self.tallies
+            .par_iter_mut()
+            .zip(other.tallies)
+            .for_each(|(ours, theirs)| ours.merge(theirs));
+        for (ours, theirs) in self.titles.iter_mut().zip(other.titles) {
+            *ours = [*ours, theirs].into_iter().sum();
+        }
+        self.finance.merge(other.finance);
+        self
+    }
+}

@@ -1,0 +1,90 @@
+//! `snapdex store`, for a catalogue that no machine could hold.
+//!
+//! Here the table `listings` is born with every row of one catalogue, and a row takes no memory
+//! until it is changed. All else is the real store: its SQL, locks, log and link.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::{Parser, value_parser};
+use snapdex_larkspur::{Catalogue, names, table};
+use snapdex_protocol::{Cluster, Member};
+use snapdex_rows::{Base, Datum, Schema};
+
+#[global_allocator]
+static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;
+
+/// Run one store, whose table of listings begins with rows that are computed
+///
+/// Every store needs the same --rows and --seed at every start. The rest is as for `snapdex store`.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, value_parser = value_parser!(u32).range(1..1 << 31))]
+    rows: u32,
+    #[arg(long)]
+    seed: u64,
+    #[arg(long)]
+    name: String,
+    #[arg(long, value_name = "PATH")]
+    dir: PathBuf,
+    #[arg(long, value_name = "HOST:PORT")]
+    sql: String,
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    #[arg(long, value_name = "NAME")]
+    cluster: String,
+    #[arg(long, value_name = "NAME=HOST:PORT,…", value_delimiter = ',', value_parser = member)]
+    nodes: Vec<Member>,
+    #[arg(long, value_name = "NAME=HOST:PORT,…", value_delimiter = ',', value_parser = member)]
+    stores: Vec<Member>,
+}
+
+struct Listings(Catalogue);
+
+impl Base for Listings {
+    fn rows(&self, schema: &Schema) -> u32 {
+        if schema.name == table::NAME { self.0.rows() as u32 } else { 0 }
+    }
+
+    fn values(&self, key: i64) -> Vec<Datum> {
+        let (listing, text) = (self.0.listing(key), |name: names::Name| Datum::Text(name.into()));
+        vec![
+            Datum::Int(key),
+            Datum::Int(listing.seller_id),
+            Datum::Text(listing.title()),
+            text(names::category(listing.category)),
+            text(names::brand(listing.brand)),
+            text(names::condition(listing.condition)),
+            text(names::origin(listing.origin)),
+            Datum::TextArray(
+                listing.tags.iter().map(|&tag| Some(names::tag(tag).into())).collect(),
+            ),
+            Datum::Int(listing.price_cents),
+            Datum::Int(listing.stock.into()),
+            Datum::Timestamp(listing.listed_at_seconds * 1_000_000),
+        ]
+    }
+}
+
+fn member(text: &str) -> Result<Member> {
+    let (name, address) = text.split_once('=').context("expected NAME=HOST:PORT")?;
+    Ok(Member { name: name.into(), address: address.into() })
+}
+
+fn main() -> Result<()> {
+    let Arguments { rows, seed, name, dir, sql, listen, cluster, nodes, stores } = Parser::parse();
+    let log = tracing_subscriber::fmt().with_env_filter("info,raft_engine=error");
+    log.with_ansi(false).with_writer(std::io::stderr).init();
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    snapdex_rows::install_base(Box::leak(Box::new(Listings(Catalogue::new(seed, rows.into())))));
+
+    let cluster = Cluster { name: cluster, nodes, stores };
+    let config = snapdex_store::Config { cluster, name, dir, sql, listen, max_changes_bytes: None };
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.on_thread_start(|| snapdex_priority::Priority::Prompt.adopt());
+    let runtime =
+        snapdex_memory::runtime(builder.worker_threads(snapdex_store::workers()).enable_all())?;
+    let outcome = runtime.block_on(snapdex_store::run(config));
+    runtime.shutdown_background();
+    outcome
+}

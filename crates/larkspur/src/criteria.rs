@@ -1,0 +1,96 @@
+//! What a shopper asks for, in ranks, and its spelling in OpenSearch's JSON.
+
+use std::ops::RangeInclusive;
+
+use crate::names;
+use crate::table::joined;
+
+const IN_STOCK: &str = r#"{"range":{"stock":{"gt":0}}}"#;
+pub(crate) const NEWEST: &str = r#""sort":[{"listed_at":"desc"}]"#;
+
+/// What must hold of a listing for it to match, and in which order matches come.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Criteria {
+    /// Words of the title, which may repeat.
+    pub words: Vec<u32>,
+    /// How they must occur.
+    pub wording: Wording,
+    /// Its category. A search of one also wants the listing to be in stock.
+    pub category: Option<u32>,
+    /// Its price, in a search of a word and a category.
+    pub price_cents: Option<RangeInclusive<i64>>,
+    /// Its seller, in a search of nothing else.
+    pub seller_id: Option<i64>,
+    /// If there are any, a hit has one of these brands. Facets count the other matches too.
+    pub ticked_brands: Vec<u32>,
+    /// The order of hits.
+    pub order: Order,
+}
+
+/// How the words of a search must occur in a title.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Wording {
+    /// At least one.
+    #[default]
+    Any,
+    /// All, anywhere.
+    All,
+    /// All, side by side and in order.
+    Phrase,
+}
+
+/// The order of hits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Order {
+    /// By falling score.
+    #[default]
+    Best,
+    /// By rising price.
+    Cheapest,
+    /// By falling time of listing.
+    Newest,
+}
+
+impl Criteria {
+    /// The members of a body that say all this.
+    pub(crate) fn clauses(&self) -> String {
+        let mut clauses = format!(r#""query":{}"#, self.query());
+        if !self.ticked_brands.is_empty() {
+            let brands = joined(&self.ticked_brands, names::brand, r#"",""#);
+            clauses += &format!(r#","post_filter":{{"terms":{{"brand":["{brands}"]}}}}"#);
+        }
+        match self.order {
+            Order::Best => clauses,
+            Order::Cheapest => clauses + r#","sort":[{"price":"asc"}]"#,
+            Order::Newest => clauses + "," + NEWEST,
+        }
+    }
+
+    fn query(&self) -> String {
+        let category = |rank| format!(r#"{{"term":{{"category":"{}"}}}}"#, names::category(rank));
+        match (self.seller_id, self.category.map(category), &self.price_cents) {
+            (Some(seller_id), ..) => format!(r#"{{"term":{{"seller_id":{seller_id}}}}}"#),
+            (None, None, _) => self.title(),
+            (None, Some(category), None) => {
+                format!(r#"{{"bool":{{"filter":[{category},{IN_STOCK}]}}}}"#)
+            }
+            (None, Some(category), Some(cents)) => {
+                let (title, low, high) = (self.title(), cents.start(), cents.end());
+                let price = format!(r#"{{"range":{{"price":{{"gte":{low},"lte":{high}}}}}}}"#);
+                format!(
+                    r#"{{"bool":{{"must":[{title}],"filter":[{category},{price},{IN_STOCK}]}}}}"#
+                )
+            }
+        }
+    }
+
+    fn title(&self) -> String {
+        let text = joined(&self.words, names::word, " ");
+        let operator = match self.wording {
+            Wording::Any => "or",
+            Wording::All => "and",
+            Wording::Phrase => return format!(r#"{{"match_phrase":{{"title":"{text}"}}}}"#),
+        };
+        format!(r#"{{"match":{{"title":{{"query":"{text}","operator":"{operator}"}}}}}}"#)
+    }
+}
