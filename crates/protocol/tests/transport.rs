@@ -97,6 +97,17 @@ async fn a_silent_peer_fails_its_calls_and_is_reached_again() {
 }
 
 #[tokio::test]
+async fn a_peer_that_is_only_slow_is_waited_for() {
+    let (listener, cluster) = listen().await;
+    let slowly = |Echo(text)| async {
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        text
+    };
+    tokio::spawn(Router::default().request(slowly).serve(listener, &cluster));
+    assert_eq!(echo(&Network::new(&cluster), "hello").await.unwrap(), "hello");
+}
+
+#[tokio::test]
 async fn a_peer_is_found_at_its_new_address_though_another_has_the_old() {
     let ((old, cluster), (new, moved)) = (listen().await, listen().await);
     let answering = |name: &'static str| {

@@ -14,10 +14,11 @@ use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::frame::{self, Frame, Kind};
 use super::outbox::Outbox;
+use super::pulse::Caller;
 use super::{Message, Request};
 use crate::{Cluster, Member, MemberId};
 
@@ -39,6 +40,7 @@ pub struct CallError {
 pub struct Network {
     cluster: Arc<Cluster>,
     runtime: Handle,
+    epoch: Instant,
     peers: Arc<RwLock<HashMap<MemberId, Peer>>>,
 }
 
@@ -52,6 +54,7 @@ struct Connection {
     addresses: Mutex<VecDeque<String>>,
     cluster: String,
     runtime: Handle,
+    epoch: Instant,
     started: Once,
     down: AtomicBool,
     outbox: Arc<Outbox>,
@@ -62,8 +65,8 @@ struct Connection {
 impl Network {
     /// Prepares connections, which will run on the current Tokio runtime.
     pub fn new(cluster: &Cluster) -> Self {
-        let (runtime, peers) = (Handle::current(), Arc::default());
-        let network = Network { cluster: Arc::new(cluster.clone()), runtime, peers };
+        let (runtime, epoch, peers) = (Handle::current(), Instant::now(), Arc::default());
+        let network = Network { cluster: Arc::new(cluster.clone()), runtime, epoch, peers };
         cluster.members().for_each(|member| network.learn(member));
         network
     }
@@ -119,6 +122,7 @@ impl Network {
                 addresses: Mutex::new([member.address.clone()].into()),
                 cluster: self.cluster.name.clone(),
                 runtime: self.runtime.clone(),
+                epoch: self.epoch,
                 started: Once::new(),
                 down: AtomicBool::new(false),
                 outbox: Arc::default(),
@@ -157,7 +161,8 @@ impl Network {
             reply = postcard::from_bytes(&frame.body).ok().filter(|_| frame.kind == Kind::Reply);
             Err(io::Error::other("it gave no answer that could be read"))
         };
-        let error = frame::converse(stream, &outbox, receive).await;
+        let pulse = Caller::new(Instant::now(), &outbox, || true);
+        let error = frame::converse(stream, &outbox, pulse, receive).await;
         reply.ok_or(error)
     }
 
@@ -226,7 +231,7 @@ impl Drop for Call<'_> {
 /// Runs a peer's connection until the peer is dropped.
 fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
     let weak = Arc::downgrade(&peer.0);
-    let outbox = peer.0.outbox.clone();
+    let (outbox, epoch) = (peer.0.outbox.clone(), peer.0.epoch);
     async move {
         loop {
             let connected = weak.upgrade()?.connect().await;
@@ -236,7 +241,9 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
                         Some(connection) => connection.receive(frame),
                         None => Err(io::ErrorKind::NotConnected.into()),
                     };
-                    frame::converse(stream, &outbox, receive).await
+                    let has_calls = || weak.upgrade().is_some_and(|it| !it.calls.lock().is_empty());
+                    let pulse = Caller::new(epoch, &outbox, has_calls);
+                    frame::converse(stream, &outbox, pulse, receive).await
                 }
                 Err(error) => error,
             };

@@ -7,30 +7,24 @@
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::outbox::Outbox;
+use super::pulse::{PATIENCE, Pulse};
 use crate::{MemberId, stable_hash};
 
 const MAGIC: &[u8; 8] = b"SNAPDEX\n";
-const VERSION: u16 = 3;
+const VERSION: u16 = 4;
 const PREFIX_BYTES: usize = 8;
 const HEADER_BYTES: usize = 11;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 64 << 10;
-
-/// Each side sends something at least this often, an empty frame if need be.
-const BEAT: Duration = Duration::from_millis(250);
-/// A peer that misses this many beats in a row is given up. Counting beats rather than time
-/// means that a process which was itself paused does not blame its peers.
-const MISSED_BEATS: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -119,7 +113,7 @@ pub async fn greet(
     let mut theirs = vec![0; ours.len()];
     stream.set_nodelay(true)?;
     stream.write_all(&ours).await?;
-    timeout(BEAT * MISSED_BEATS, stream.read_exact(&mut theirs)).await??;
+    timeout(PATIENCE, stream.read_exact(&mut theirs)).await??;
     let problem = match ours.iter().zip(&theirs).position(|(ours, theirs)| ours != theirs) {
         None => return Ok(()),
         Some(0..8) => "it does not speak Snapdex's peer protocol; check the port",
@@ -135,11 +129,12 @@ pub async fn greet(
 pub async fn converse(
     stream: TcpStream,
     outbox: &Outbox,
+    pulse: impl Pulse,
     receive: impl FnMut(Frame) -> io::Result<()>,
 ) -> io::Error {
     let (reader, writer) = stream.into_split();
     let Err(error) = tokio::select! {
-        end = read_frames(reader, outbox, receive) => end,
+        end = read_frames(reader, outbox, pulse, receive) => end,
         end = outbox.drain_into(writer) => end,
     };
     error
@@ -150,42 +145,50 @@ type Ended = io::Result<std::convert::Infallible>;
 async fn read_frames(
     mut reader: OwnedReadHalf,
     outbox: &Outbox,
+    mut pulse: impl Pulse,
     mut receive: impl FnMut(Frame) -> io::Result<()>,
 ) -> Ended {
     let beat = encode(Kind::Beat, 0, 0, &()).unwrap_or_default();
-    let mut next_beat = std::pin::pin!(tokio::time::sleep(BEAT));
-    let mut missed = 0;
-    let mut buffer = BytesMut::new();
+    let (mut ticks, mut buffer, mut is_used) = (pulse.ticks(), BytesMut::new(), false);
     loop {
         // The buffer grows with what arrives, not with what a frame claims.
         if buffer.capacity() - buffer.len() < READ_BYTES / 4 {
             buffer.reserve(READ_BYTES);
         }
-        tokio::select! {
+        let beats = tokio::select! {
             read = reader.read_buf(&mut buffer) => {
                 if read? == 0 {
                     return Err(io::ErrorKind::ConnectionReset.into());
                 }
-                missed = 0;
-                while let Some(frame) = decode(&mut buffer)? {
-                    RECEIVED.count(&frame);
-                    if frame.kind != Kind::Beat {
-                        receive(frame)?;
-                    }
-                }
+                is_used = true;
+                pulse.hear(hand_over(&mut buffer, &mut receive)?)
             }
-            () = &mut next_beat => {
-                missed += 1;
-                if missed > MISSED_BEATS {
-                    return Err(io::ErrorKind::TimedOut.into());
-                }
+            _ = ticks.tick() => {
                 // Or it would stay as large as the largest frame ever was.
-                if buffer.is_empty() {
+                if buffer.is_empty() && std::mem::take(&mut is_used) {
                     buffer = BytesMut::new();
                 }
-                outbox.push(&beat);
-                next_beat.as_mut().reset(Instant::now() + BEAT);
+                pulse.tick()?
             }
+        };
+        if beats {
+            outbox.push(&beat);
         }
     }
+}
+
+/// Has the whole frames of `buffer` received, and says whether any was a beat.
+fn hand_over(
+    buffer: &mut BytesMut,
+    mut receive: impl FnMut(Frame) -> io::Result<()>,
+) -> io::Result<bool> {
+    let mut has_beat = false;
+    while let Some(frame) = decode(buffer)? {
+        RECEIVED.count(&frame);
+        match frame.kind {
+            Kind::Beat => has_beat = true,
+            _ => receive(frame)?,
+        }
+    }
+    Ok(has_beat)
 }

@@ -8,6 +8,7 @@
 mod client;
 mod frame;
 mod outbox;
+mod pulse;
 mod server;
 
 use serde::Serialize;

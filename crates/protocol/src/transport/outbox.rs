@@ -29,6 +29,7 @@ struct Queue {
     bytes: Vec<u8>,
     /// The connection, while nothing waits and nothing is being written.
     idle: Option<Arc<OwnedWriteHalf>>,
+    has_sent: bool,
 }
 
 /// Keeps senders off a connection that has ended, and the rest of a frame off the next.
@@ -43,6 +44,7 @@ impl Outbox {
     /// As [`Outbox::push`], but writes what the connection will take at once.
     pub fn write(&self, frame: &[u8]) -> bool {
         let mut queue = self.queue.lock();
+        queue.has_sent = true;
         let idle = queue.idle.as_ref().filter(|_| frame.len() <= MAX_DIRECT_BYTES);
         // The task will meet any error too.
         let written = idle.and_then(|writer| writer.try_write(frame).ok()).unwrap_or(0);
@@ -57,7 +59,13 @@ impl Outbox {
             self.filled.notify_one();
         }
         queue.bytes.extend_from_slice(bytes);
+        queue.has_sent = true;
         true
+    }
+
+    /// Whether it has been given anything since this was last asked.
+    pub fn take_has_sent(&self) -> bool {
+        std::mem::take(&mut self.queue.lock().has_sent)
     }
 
     pub fn clear(&self) {

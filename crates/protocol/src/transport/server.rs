@@ -13,6 +13,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use super::frame::{self, Frame, Kind};
 use super::outbox::Outbox;
+use super::pulse::Callee;
 use super::{Message, Request};
 use crate::{Cluster, MemberId};
 
@@ -156,7 +157,7 @@ impl Router {
             Ok(())
         };
         tokio::select! {
-            error = frame::converse(stream, &replies.outbox, receive) => error,
+            error = frame::converse(stream, &replies.outbox, Callee::new(), receive) => error,
             () = replies.overflowed.notified() => io::Error::other("it does not read its replies"),
         }
     }
