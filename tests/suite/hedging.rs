@@ -1,10 +1,15 @@
 //! A search does not wait for a node that has stopped, whether or not one other holds its shards.
 
 use anyhow::{Result, ensure};
+use serde_json::json;
 use snapdex_tests::{Cluster, expect_same_answer, wait_for};
 
-const BODY: &str =
-    r#"{"query": {"match": {"title": "lamp"}}, "aggs": {"n": {"terms": {"field": "n"}}}}"#;
+/// All of these have the same answer, but they are different queries, and so have different covers.
+fn body(number: usize) -> String {
+    let absent = json!({"term": {"n": 1000 + number}});
+    let query = json!({"bool": {"must": {"match": {"title": "lamp"}}, "must_not": absent}});
+    json!({"query": query, "aggs": {"n": {"terms": {"field": "n"}}}}).to_string()
+}
 
 /// With five nodes, no two hold the same shards. With six, they come in threes.
 #[test]
@@ -22,18 +27,18 @@ fn search_past_a_paused_node(nodes: usize) -> Result<()> {
         r#"SELECT snapdex.create_index('t', '{"settings": {"number_of_shards": 10}, "mappings":
            {"properties": {"title": {"type": "text"}, "n": {"type": "long"}}}}')"#,
     )?;
-    let scan = sql.scan("t", BODY)?;
+    let scan = sql.scan("t", &body(0))?;
 
-    // Covers are drawn at random, and the node is left out of them once it is known to be down.
+    // The node is left out of covers once it is known to be down.
     wait_for("a hedge", || {
         cluster.wait_for_green()?;
         let before = hedges(&cluster)?;
         cluster.pause("node-1")?;
         for search in 0..8 * (nodes - 1) {
-            let answer = cluster.http(1 + search % (nodes - 1)).search("t", BODY).unwrap();
+            let answer = cluster.http(1 + search % (nodes - 1)).search("t", &body(search)).unwrap();
             expect_same_answer(&answer, &scan).unwrap();
         }
-        expect_same_answer(&sql.search("t", BODY).unwrap(), &scan).unwrap();
+        expect_same_answer(&sql.search("t", &body(0)).unwrap(), &scan).unwrap();
         cluster.resume("node-1")?;
         ensure!(hedges(&cluster)? > before, "no share was hedged");
         Ok(())

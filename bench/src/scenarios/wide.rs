@@ -34,6 +34,7 @@ struct Reading {
     at: Instant,
     counters: Counters,
     node_cpu_seconds: f64,
+    cpu_seconds_by_node: Vec<f64>,
     store_cpu_seconds: f64,
 }
 
@@ -90,10 +91,15 @@ async fn measure(run: &Run, part: &'static str, rates: Rates) -> Result<(Period,
 impl Reading {
     async fn of(system: &dyn System) -> Result<Reading> {
         let (counters, processes) = (system.counters().await?, system.processes()?);
-        let cpu =
-            |pids: Vec<u32>| pids.into_iter().map(usage::exact_cpu_seconds).sum::<Result<_>>();
-        let (node_cpu_seconds, store_cpu_seconds) = (cpu(processes.nodes)?, cpu(processes.stores)?);
-        Ok(Reading { at: Instant::now(), counters, node_cpu_seconds, store_cpu_seconds })
+        let cpu = |pids: Vec<u32>| pids.into_iter().map(usage::exact_cpu_seconds);
+        let cpu_seconds_by_node = cpu(processes.nodes).collect::<Result<Vec<_>>>()?;
+        Ok(Reading {
+            at: Instant::now(),
+            counters,
+            node_cpu_seconds: cpu_seconds_by_node.iter().sum(),
+            cpu_seconds_by_node,
+            store_cpu_seconds: cpu(processes.stores).sum::<Result<_>>()?,
+        })
     }
 }
 
@@ -117,6 +123,13 @@ impl Period {
         (self.rate(total) - quiet.rate(total)) * self.seconds() / millis.len() as f64
     }
 
+    /// How many times the mean the busiest node used.
+    fn unevenness(&self) -> f64 {
+        let [before, after] = [0, 1].map(|end| &self.0[end].cpu_seconds_by_node);
+        let used = || after.iter().zip(before).map(|(after, before)| after - before);
+        used().fold(0.0, f64::max) * after.len() as f64 / used().sum::<f64>()
+    }
+
     /// What the whole cluster spent on each request.
     fn costs(&self, millis: &Series, quiet: &Period) -> Value {
         let each = |total| self.each(total, millis, quiet);
@@ -125,6 +138,7 @@ impl Period {
             "store_cpu_ms": 1000.0 * each(|it| it.store_cpu_seconds),
             "messages": each(|it| it.counters.peer_messages),
             "bytes": each(|it| it.counters.peer_bytes),
+            "busiest_node_over_mean": self.unevenness(),
             "p50_ms": millis.percentile(50),
             "p99_ms": millis.percentile(99),
         })

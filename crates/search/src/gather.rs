@@ -22,7 +22,7 @@ use crate::merging::Merger;
 use crate::round::{Asks, Partial, Round, malformed};
 use crate::share::Share;
 
-/// One search over a fixed list of shares.
+/// One search over a list of shares.
 pub struct Gather<'a> {
     /// The shares that the round under way is for. There are none once the search is over.
     asked: Vec<usize>,
@@ -56,6 +56,14 @@ impl<'a> Gather<'a> {
     /// The places of the shares that the latest round is for, in ascending order.
     pub fn asked(&self) -> &[usize] {
         &self.asked
+    }
+
+    /// Notes that one of them has handed some of its rows to a new share, which is asked too. A
+    /// search that began with only one share cannot do that.
+    pub fn add_share(&mut self) {
+        self.asked.push(self.shares);
+        self.shares += 1;
+        self.shortlist.add_share();
     }
 
     /// Takes their replies, in that order. After an error or an answer, the search is over.

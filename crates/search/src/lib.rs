@@ -36,7 +36,7 @@ mod steps;
 mod sum;
 mod text;
 
-pub use cache::{Cache, CacheLimits, CacheReport, Caches};
+pub use cache::{Cache, CacheLimits, CacheReport, Caches, query_key};
 pub use deadline::Pace;
 pub use gather::{Gather, Step, answer};
 pub use json::{Answer, Envelope};

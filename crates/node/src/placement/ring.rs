@@ -1,10 +1,18 @@
 //! The first places of a generation's shards.
 //!
-//! They are dealt round a ring of nodes, each taking the next few in a row. With three copies the nodes
-//! fall into threes that hold the same shards, so one node from each three covers the whole index, and
-//! a search need not talk to more. Neighbours in the ring are in different zones as far as they can be.
-//! Nodes that would break the threes are left out, and given their share by the planner, at once, while
-//! there is nothing to copy.
+//! They are laid out in order round a ring of nodes, each on a few in a row. With three copies, every
+//! third node covers the whole index, so a search need not talk to more. The rows overlap like tiles,
+//! which lets searches even out their work, and share that of a lost node among many:
+//!
+//! ```text
+//!   shard 0   a b c
+//!   shard 1   a b c
+//!   shard 2     b c d
+//!   shard 3       c d e
+//! ```
+//!
+//! Where the shards divide evenly among threes of nodes they do not overlap, since a node then has
+//! only two others to send its logs to. Neighbours are in different zones as far as they can be.
 
 use snapdex_mvcc::{Generation, ShardId};
 use snapdex_protocol::MemberId;
@@ -25,11 +33,10 @@ pub fn place_generation(
     let mut board = Board::new(map, survey);
     board.racks.iter_mut().flat_map(|rack| &mut rack.rows).for_each(|row| row.is_free = false);
     let (rack, wanted) = (board.racks.len(), usize::from(definition.replicas) + 1);
-    let mut ring = ring(&board, wanted);
+    let ring = ring(&board, wanted);
     let copies = wanted.min(ring.len());
-    ring.truncate(ring.len() - ring.len() % copies);
     let row = |number: u16| {
-        let first = usize::from(number) * copies;
+        let first = first_seat(number.into(), definition.shards.into(), copies, ring.len());
         let mut holders: Vec<_> = (first..first + copies).map(|at| ring[at % ring.len()]).collect();
         holders.sort_by_key(|&seat| board.seats[seat].condition);
         Row { subject: Subject::Shard(ShardId { generation, number }), holders, is_free: true }
@@ -52,6 +59,12 @@ pub fn place_keepers(map: &ClusterMap) -> Vec<MemberId> {
         board.take(step);
     }
     board.nodes(&board.racks[0].rows[0])
+}
+
+/// Where in a ring of so many `seats` a shard's row begins.
+fn first_seat(shard: usize, shards: usize, copies: usize, seats: usize) -> usize {
+    let is_even = seats.is_multiple_of(copies) && (shards * copies).is_multiple_of(seats);
+    if is_even || shards * copies <= seats { shard * copies } else { shard * seats / shards }
 }
 
 /// The seats to deal to. The emptiest come first, since they get what is left over.

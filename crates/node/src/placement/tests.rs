@@ -169,20 +169,9 @@ impl World {
         nodes.iter().map(|node| &self.map.roster[node].site.zone).collect::<BTreeSet<_>>().len()
     }
 
-    /// How many nodes a search of the first index asks on average, each node coordinating in turn.
-    fn cover(&self) -> f64 {
-        let shards = &self.map.layouts[&Generation(1)].shards;
-        let size = |first: MemberId| {
-            let (mut left, mut next, mut size) = (shards.clone(), Some(first), 0);
-            while let Some(taken) = next.filter(|_| !left.is_empty()) {
-                left.retain(|holders| !holders.contains(&taken));
-                let offer =
-                    |node: &MemberId| left.iter().filter(|held| held.contains(node)).count();
-                (next, size) = (self.serving().into_iter().max_by_key(offer), size + 1);
-            }
-            f64::from(size)
-        };
-        self.serving().into_iter().map(size).sum::<f64>() / self.serving().len() as f64
+    /// How many nodes a search of the first index asks, and how much more than the mean the busiest does.
+    fn cover(&self, down: Option<MemberId>) -> (f32, f32) {
+        crate::search::spread(&self.map.layouts[&Generation(1)].shards, down)
     }
 
     fn expect_balance(&self) {
@@ -385,14 +374,28 @@ fn about_a_third_of_the_nodes_cover_an_index_however_the_cluster_came_to_be() {
             (0..step).for_each(|_| world.add_node());
             copied += world.settle();
         }
-        let grown = world.cover();
+        let grown = world.cover(None);
         for node in [3, 11, 19, 27, 35] {
             world.lose(node);
             world.add_node();
             world.settle();
         }
-        println!("from {first} by {step}: {copied} copied, cover {grown}, then {}", world.cover());
+        let mended = world.cover(None);
+        println!("from {first} by {step}: {copied} copied, cover {grown:?}, then {mended:?}");
         world.expect_balance();
-        assert!(grown.max(world.cover()) <= 17.0);
+        assert!(grown.0.max(mended.0) <= 17.0);
+    }
+}
+
+#[test]
+fn the_nodes_of_a_new_index_are_equally_busy_and_share_the_work_of_one_that_is_down() {
+    for (nodes, zones) in [(5, 0), (10, 0), (20, 0), (40, 0), (40, 3)] {
+        let mut world = World::new(nodes, zones);
+        world.add_index((nodes as u16 * 3).div_ceil(2), 2);
+        let (asked, busiest) = world.cover(None);
+        let without = |&node: &MemberId| world.cover(Some(node)).1;
+        let worst = world.serving().iter().take(4).map(without).fold(0.0, f32::max);
+        println!("{nodes} nodes, {zones} zones: {asked} asked, busiest {busiest}, or {worst}");
+        assert!(asked < nodes as f32 / 3.0 + 1.0 && busiest < 1.1 && worst < 1.45);
     }
 }

@@ -11,6 +11,7 @@ use snapdex_protocol::to_database::Grant;
 use snapdex_protocol::{MemberId, Network, Router};
 use snapdex_query::Body;
 use snapdex_schema::{Error, ErrorKind, Result};
+use snapdex_search::Partial;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, timeout_at};
 
@@ -18,7 +19,7 @@ use super::Deadline;
 use super::crew::{Busy, Crew};
 use super::question::{Answered, Question};
 use super::rounds::Search;
-use super::share::{CallOff, Executor, IsUnderWay, SearchShare};
+use super::share::{CallOff, Executor, IsUnderWay, SearchShare, Setback};
 use crate::database::Database;
 use crate::lease::InFlight;
 use crate::metrics::Metrics;
@@ -78,15 +79,18 @@ impl Coordinator {
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
         let (called_off, told) = (self.clone(), self.clone());
         router
-            .request_with(self, async |this, share: SearchShare| {
-                let layout =
-                    this.layout(share.order.generation, Deadline::after(Some(MAP_PATIENCE)));
-                let _room = this.make_room(share.body.len())?;
-                this.crew.executor.serve(share, async { layout.await.ok() }).await
+            .request_with(self, async |this, share| {
+                (this.serve(share).await, this.crew.executor.cores.news())
             })
             .request_with(self, async |this, IsUnderWay(id)| this.crew.executor.is_under_way(id))
             .message(move |CallOff(id)| called_off.crew.executor.call_off(id))
-            .message(move |Busy { node, wait }| told.crew.outlook.note_wait(node, wait))
+            .message(move |Busy { node, news }| told.crew.outlook.note(node, news))
+    }
+
+    async fn serve(&self, share: SearchShare) -> Result<Partial, Setback> {
+        let layout = self.layout(share.order.generation, Deadline::after(Some(MAP_PATIENCE)));
+        let _room = self.make_room(share.body.len())?;
+        self.crew.executor.serve(share, async { layout.await.ok() }).await
     }
 
     /// How this node's caches are doing.

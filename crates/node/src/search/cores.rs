@@ -19,6 +19,7 @@ use snapdex_segment::Tail;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use super::outlook::News;
 use super::queue::{Account, BENCH_PER_CORE, Queue, Ticket, Verdict};
 
 const SLICE: Duration = Duration::from_millis(2);
@@ -87,9 +88,10 @@ impl Cores {
         Ok(Cores(Arc::new(Shared { state, max_asleep, threads })))
     }
 
-    /// How long a search that came now would wait for a core.
-    pub fn expected_wait(&self) -> Duration {
-        self.0.state.lock().queue.expected_wait(Instant::now())
+    /// How they are doing.
+    pub fn news(&self) -> News {
+        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        News { wait: state.queue.expected_wait(now), load: state.queue.load(now) }
     }
 
     /// Fails if no more searches should begin.

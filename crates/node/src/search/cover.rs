@@ -1,14 +1,34 @@
 //! Choosing the replicas that answer a search.
+//!
+//! Three things are wanted. Few nodes should be asked, since each costs messages and may be the slow
+//! one. All should be equally busy, since a search waits for the busiest. And a query should go where
+//! it went before, since its counts are kept there. So each node has a *price*, which is its load and a
+//! little more that is drawn from the query. The shards are taken in turn, from one that the query
+//! picks. For each that is not yet covered, a holder is added that is cheap and has much of what is left:
+//!
+//! ```text
+//!   shards   0 1 2 3 4 5 6 7 8
+//!   node a   ━━━━━━━                 of those with shard 0, a has most
+//!   node b     ─────────
+//!   node c         ───────
+//!   node d           ━━━━━━━━━       and of those with shard 4, d has, unless it is dear
+//! ```
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use rand::seq::SliceRandom;
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
 use snapdex_protocol::MemberId;
 
 /// A replica is passed over if it would wait this much longer than another, and twice as long.
 const TOLERANCE: Duration = Duration::from_millis(10);
 /// Or this much longer, whatever the ratio.
 const MAX_TOLERANCE: Duration = Duration::from_millis(200);
+/// The price of a node whose cores are all busy. Asking a node for only half of its shards costs 1.
+const FULL_PRICE: f32 = 8.0;
+/// The most that a query adds to a price.
+const WHIM: f32 = 0.5;
 
 /// The shards that one node answers for.
 #[derive(Debug, PartialEq, Eq)]
@@ -17,110 +37,172 @@ pub struct Share {
     pub shards: Vec<u16>,
 }
 
-/// Picks one replica of each shard, given the nodes that hold each: this node's own first, and
-/// then, again and again, the node that can take most of what is left. Ties fall at random, which
-/// spreads the load. A replica whose `wait` is far longer than another's is left out.
+/// What a cover is chosen by.
+pub trait Prospects {
+    /// How long a replica would keep the search waiting.
+    fn wait(&self, node: MemberId, shard: u16) -> Duration;
+
+    /// How many searches a node has had for each of its cores, lately.
+    fn load(&self, node: MemberId) -> f32;
+}
+
+/// What one node could do. Shards are known by their places among those to be covered.
+struct Offer {
+    node: MemberId,
+    price: f32,
+    places: Vec<usize>,
+    is_taken: bool,
+}
+
+/// Picks one replica of each of `shards`, given the nodes that hold each. A replica whose wait is far
+/// longer than another's is left out. If this node has all of them even so, it asks nobody else.
 pub fn choose(
     holders: &[Vec<MemberId>],
+    shards: &[u16],
     me: MemberId,
-    wait: impl Fn(MemberId, u16) -> Duration,
+    query: u64,
+    prospects: &impl Prospects,
 ) -> Vec<Share> {
-    let (mut offers, mut waits) = (Vec::<Share>::new(), Vec::new());
-    for (shard, nodes) in (0..).zip(holders) {
+    let mut offers = offers(holders, shards, query, prospects);
+    if offers.iter().any(|offer| offer.node == me && offer.places.len() == shards.len()) {
+        return vec![Share { node: me, shards: shards.into() }];
+    }
+    take_enough(&mut offers, shards.len(), query as usize % shards.len().max(1));
+
+    // A shard that several of those nodes have goes to the cheapest.
+    offers.retain(|offer| offer.is_taken);
+    offers.sort_by(|a, b| a.price.total_cmp(&b.price));
+    let mut left: Vec<_> = shards.iter().copied().map(Some).collect();
+    let shares = offers.into_iter().map(|Offer { node, places, .. }| Share {
+        node,
+        shards: places.into_iter().filter_map(|place| left[place].take()).collect(),
+    });
+    shares.filter(|share| !share.shards.is_empty()).collect()
+}
+
+fn offers(
+    holders: &[Vec<MemberId>],
+    shards: &[u16],
+    query: u64,
+    prospects: &impl Prospects,
+) -> Vec<Offer> {
+    let (mut offers, mut by_node, mut waits) = (Vec::new(), HashMap::default(), Vec::new());
+    for (place, &shard) in shards.iter().enumerate() {
+        let nodes = &holders[usize::from(shard)];
         waits.clear();
-        waits.extend(nodes.iter().map(|&node| wait(node, shard)));
+        waits.extend(nodes.iter().map(|&node| prospects.wait(node, shard)));
         let least = waits.iter().min().copied().unwrap_or_default();
         let bearable = least + (least + TOLERANCE).min(MAX_TOLERANCE);
         for (&node, _) in nodes.iter().zip(&waits).filter(|(_, wait)| **wait <= bearable) {
-            match offers.iter_mut().find(|offer| offer.node == node) {
-                Some(offer) => offer.shards.push(shard),
-                None => offers.push(Share { node, shards: vec![shard] }),
-            }
+            let at = *by_node.entry(node).or_insert_with(|| {
+                let whim = FixedState::default().hash_one((query, node)) as f32 / u64::MAX as f32;
+                let price = FULL_PRICE * prospects.load(node) + WHIM * whim;
+                offers.push(Offer { node, price, places: Vec::new(), is_taken: false });
+                offers.len() - 1
+            });
+            offers[at].places.push(place);
         }
     }
-    offers.shuffle(&mut rand::rng());
-
-    let mut cover = Vec::new();
-    let merit = |offer: &Share| (offer.node == me, offer.shards.len());
-    while let Some(best) = (0..offers.len()).max_by_key(|&at| merit(&offers[at])) {
-        let taken = offers.swap_remove(best);
-        offers.retain_mut(|offer| {
-            offer.shards.retain(|shard| taken.shards.binary_search(shard).is_err());
-            !offer.shards.is_empty()
-        });
-        cover.push(taken);
-    }
-    cover
+    offers
 }
 
-/// The best of the nodes that hold all of `shards` and have not been `asked`, and its wait.
-pub fn stand_in(
-    holders: &[Vec<MemberId>],
-    shards: &[u16],
-    asked: &[MemberId],
-    wait: impl Fn(MemberId, u16) -> Duration,
-) -> Option<(MemberId, Duration)> {
-    let holders_of = |shard: &u16| &holders[usize::from(*shard)];
-    let mut nodes = holders_of(shards.first()?).clone();
-    nodes.retain(|node| {
-        !asked.contains(node) && shards.iter().all(|s| holders_of(s).contains(node))
-    });
-    nodes.shuffle(&mut rand::rng());
-    let longest = |node| Some((node, shards.iter().map(|&shard| wait(node, shard)).max()?));
-    nodes.into_iter().filter_map(longest).min_by_key(|(_, wait)| *wait)
+/// Takes offers until they have every place between them, beginning with the `first`.
+fn take_enough(offers: &mut [Offer], places: usize, first: usize) {
+    let mut bidders = vec![Vec::new(); places];
+    for (at, offer) in offers.iter().enumerate() {
+        offer.places.iter().for_each(|&place| bidders[place].push(at));
+    }
+    let most = offers.iter().map(|offer| offer.places.len()).max().unwrap_or(0);
+    for place in (first..places).chain(0..first) {
+        let cost = |offer: &Offer| {
+            let left = offer.places.iter().filter(|&&place| !bidders[place].is_empty());
+            offer.price + most as f32 / left.count() as f32
+        };
+        let costs = bidders[place].iter().map(|&at| (at, cost(&offers[at])));
+        if let Some((cheapest, _)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) {
+            offers[cheapest].is_taken = true;
+            offers[cheapest].places.iter().for_each(|&place| bidders[place].clear());
+        }
+    }
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use super::*;
 
-    /// Sixty shards on twelve nodes, in threes.
-    fn holders() -> Vec<Vec<MemberId>> {
-        (0..60)
-            .map(|shard| (0..3).map(|copy| MemberId((3 * shard + copy) % 12)).collect())
-            .collect()
+    /// The loads of some nodes, and a rule for waits.
+    struct Given<F>(HashMap<MemberId, f32>, F);
+
+    impl<F: Fn(u64, u16) -> u64> Prospects for Given<F> {
+        fn wait(&self, node: MemberId, shard: u16) -> Duration {
+            Duration::from_millis(self.1(node.0, shard))
+        }
+
+        fn load(&self, node: MemberId) -> f32 {
+            self.0.get(&node).copied().unwrap_or_default()
+        }
     }
 
-    fn covered(cover: &[Share]) -> Vec<u16> {
-        let mut shards: Vec<u16> = cover.iter().flat_map(|share| share.shards.clone()).collect();
-        shards.sort();
-        shards
+    /// Chooses for node 7, and checks that every shard is answered for once, by a holder.
+    fn cover(holders: &[Vec<MemberId>], query: u64, prospects: &impl Prospects) -> Vec<Share> {
+        let all: Vec<_> = (0..holders.len() as u16).collect();
+        let (cover, mut covered) = (choose(holders, &all, MemberId(7), query, prospects), vec![]);
+        for Share { node, shards } in &cover {
+            assert!(shards.iter().all(|&shard| holders[usize::from(shard)].contains(node)));
+            covered.extend_from_slice(shards);
+        }
+        covered.sort();
+        assert_eq!(covered, all);
+        cover
+    }
+
+    /// With nodes 80% busy on the whole, and loads that are told: how many nodes a search asks, and
+    /// how much more than the mean the busiest does. The node that is `down` counts in that mean.
+    pub fn spread(holders: &[Vec<MemberId>], down: Option<MemberId>) -> (f32, f32) {
+        let loads = holders.iter().flatten().map(|&node| (node, 0.8)).collect();
+        let mut given = Given(loads, |node, _| 1000 * u64::from(down == Some(MemberId(node))));
+        let mean = holders.len() as f32 / given.0.len() as f32;
+        let (mut asked, mut work) = (0, HashMap::<_, usize>::default());
+        for query in 0..3000 {
+            given.0.values_mut().for_each(|load| *load -= *load / 300.0);
+            for Share { node, shards } in cover(holders, query, &given) {
+                *given.0.entry(node).or_default() += 0.8 * shards.len() as f32 / mean / 300.0;
+                *work.entry(node).or_default() += shards.len();
+                asked += 1;
+            }
+        }
+        (asked as f32 / 3000.0, work.into_values().max().unwrap() as f32 / 3000.0 / mean)
+    }
+
+    /// Sixty shards on twelve nodes, in threes.
+    fn threes() -> Vec<Vec<MemberId>> {
+        (0..60).map(|at| (0..3).map(|copy| MemberId((3 * at + copy) % 12)).collect()).collect()
     }
 
     #[test]
-    fn a_third_of_the_nodes_answer_for_each_shard_once() {
-        let cover = choose(&holders(), MemberId(7), |_, _| Duration::ZERO);
-        assert!(covered(&cover).into_iter().eq(0..60));
-        assert_eq!((cover.len(), cover[0].node), (4, MemberId(7)));
+    fn a_query_keeps_to_its_nodes_and_others_go_elsewhere() {
+        let ask = |query| cover(&threes(), query, &Given(HashMap::default(), |_, _| 0));
+        assert_eq!((ask(1).len(), ask(1)), (4, ask(1)));
+        assert!((2..10).any(|query| ask(query) != ask(1)));
     }
 
     #[test]
     fn no_shard_is_left_out_however_poor_its_replicas() {
-        let wait = |node: MemberId, shard| {
-            Duration::from_secs(u64::from(node.0 == 7) + u64::from(shard == 5))
-        };
-        let cover = choose(&holders(), MemberId(7), wait);
-        assert!(covered(&cover).into_iter().eq(0..60));
-        assert!(cover.iter().all(|share| share.node != MemberId(7)));
+        let wait = |node, shard| 1000 * (u64::from(node == 7) + u64::from(shard == 5));
+        for query in 0..20 {
+            let cover = cover(&threes(), query, &Given(HashMap::default(), wait));
+            assert!(cover.iter().all(|share| share.node != MemberId(7)));
+        }
     }
 
     #[test]
-    fn work_leaves_this_node_only_for_a_much_shorter_queue() {
-        let first = |here_ms, elsewhere_ms| {
-            let wait = |node: MemberId, _| {
-                Duration::from_millis(if node.0 == 7 { here_ms } else { elsewhere_ms })
-            };
-            choose(&holders(), MemberId(7), wait)[0].node == MemberId(7)
+    fn work_leaves_a_node_that_has_it_all_only_for_a_much_shorter_queue() {
+        let stays = |here_ms, elsewhere_ms| {
+            let wait = |node, _| if node == 7 { here_ms } else { elsewhere_ms };
+            let loads = [(MemberId(7), 0.9)].into_iter().collect();
+            let holders = vec![[6, 7, 8].map(MemberId).to_vec(); 5];
+            cover(&holders, 0, &Given(loads, wait))[0].node == MemberId(7)
         };
-        assert_eq!([first(5, 0), first(20, 0), first(80, 50)], [true, false, true]);
-    }
-
-    #[test]
-    fn a_stand_in_holds_every_shard() {
-        let best = |shards: &[u16]| {
-            let wait = |node: MemberId, _| Duration::from_secs(node.0);
-            stand_in(&holders(), shards, &[MemberId(0)], wait).map(|(node, _)| node.0)
-        };
-        assert_eq!([best(&[0, 4, 8]), best(&[0, 1])], [Some(1), None]);
+        assert_eq!([stays(5, 0), stays(20, 0), stays(80, 50)], [true, false, true]);
     }
 }

@@ -2,23 +2,27 @@
 
 use std::time::Duration;
 
+use foldhash::HashMap;
 use prometheus_client::metrics::counter::Counter;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{MemberId, Message, Network};
 use tokio::time::sleep;
 
-use super::outlook::Outlook;
+use super::outlook::{News, Outlook};
 use super::share::Executor;
 
 const NEWS_INTERVAL: Duration = Duration::from_millis(25);
 /// A shorter wait is not worth telling of.
 const NOTABLE_WAIT: Duration = Duration::from_millis(3);
+/// A larger cluster is always asking a node for shares, and hears the news with the replies.
+const MOST_TOLD: usize = 4;
 
-/// Says how long a share would wait for one of a node's cores.
+/// Says that a node has a queue.
 #[derive(Serialize, Deserialize)]
 pub struct Busy {
     pub node: MemberId,
-    pub wait: Duration,
+    pub news: News,
 }
 
 impl Message for Busy {
@@ -38,21 +42,24 @@ pub struct Crew {
 }
 
 impl Crew {
-    /// How long nodes are expected to keep a share waiting. Some are left out, or listed twice.
-    pub fn waits(&self) -> Vec<(MemberId, Duration)> {
-        let mut waits = self.outlook.waits();
-        waits.push((self.me, self.executor.cores.expected_wait()));
-        waits
+    /// What is expected of each node that has been heard of lately, and of this one.
+    pub fn news(&self) -> HashMap<MemberId, News> {
+        let (mut news, own) = (self.outlook.news(), self.executor.cores.news());
+        let noted = news.entry(self.me).or_default();
+        *noted = News { wait: noted.wait.max(own.wait), ..own };
+        news
     }
 
-    /// Tells the other nodes whenever this one has a queue. It never ends.
+    /// Tells some other nodes whenever this one has a queue. It never ends.
     pub async fn tell_when_busy(&self) {
         loop {
             sleep(NEWS_INTERVAL).await;
-            let news = Busy { node: self.me, wait: self.executor.cores.expected_wait() };
-            if news.wait >= NOTABLE_WAIT {
-                let peers = self.others().into_iter().filter_map(|node| self.network.peer(node));
-                peers.for_each(|peer| peer.send(&news));
+            let busy = Busy { node: self.me, news: self.executor.cores.news() };
+            if busy.news.wait >= NOTABLE_WAIT {
+                let mut others = self.others();
+                others.shuffle(&mut rand::rng());
+                let peers = others.into_iter().filter_map(|node| self.network.peer(node));
+                peers.take(MOST_TOLD).for_each(|peer| peer.send(&busy));
             }
         }
     }

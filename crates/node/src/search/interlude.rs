@@ -51,11 +51,6 @@ impl ShareId {
     pub fn random() -> ShareId {
         ShareId(rand::random())
     }
-
-    /// The id of the share that comes so many places after this one.
-    pub fn after(self, places: usize) -> ShareId {
-        ShareId(u128::from_le_bytes(self.0).wrapping_add(places as u128).to_le_bytes())
-    }
 }
 
 impl Interlude {
@@ -118,12 +113,11 @@ mod tests {
 
     #[test]
     fn the_room_is_bounded_and_comes_back() {
-        let (mut shelf, id) = (Shelf::new(100), ShareId::random());
-        let refused = [0, 1, 2].map(|at| shelf.put(id.after(at), at, 40));
-        assert_eq!(refused, [None, None, Some(2)]);
+        let (mut shelf, ids) = (Shelf::new(100), [(); 3].map(|()| ShareId::random()));
+        assert_eq!([0, 1, 2].map(|at| shelf.put(ids[at], at, 40)), [None, None, Some(2)]);
         assert!(shelf.sweep().is_empty());
-        assert_eq!([shelf.take(id), shelf.take(id)], [Some(0), None]);
-        assert_eq!((shelf.sweep().len(), shelf.take(id.after(1))), (1, None));
+        assert_eq!([shelf.take(ids[0]), shelf.take(ids[0])], [Some(0), None]);
+        assert_eq!((shelf.sweep().len(), shelf.take(ids[1])), (1, None));
         assert_eq!(shelf.room_bytes, 100);
     }
 }

@@ -15,6 +15,7 @@ mod cores;
 mod cover;
 mod crew;
 mod deadline;
+mod errands;
 mod interlude;
 mod outlook;
 mod question;
@@ -23,4 +24,6 @@ mod rounds;
 mod share;
 
 pub use coordinator::Coordinator;
+#[cfg(test)]
+pub use cover::tests::spread;
 pub use deadline::Deadline;

@@ -1,7 +1,7 @@
 //! What a coordinator expects of each node. It only steers: no answer depends on it.
 //!
-//! A node with a queue tells the others how long it is, and one that keeps a share waiting is noted
-//! for that too. Either fades within a second, so a node that was slow is soon tried again.
+//! With every reply a node says how busy it has been and how long its queue is, and one that keeps a
+//! share waiting is noted for that too. Both fade, so a node that was slow is soon tried again.
 //!
 //! A share is *late* when it has taken well over the usual time, reckoned as TCP does for its
 //! timeouts. Hedges are paid for out of a budget that finished shares refill, so at worst they add a
@@ -11,10 +11,16 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use snapdex_protocol::MemberId;
 use tokio::time::Instant;
 
-const HALF_LIFE: Duration = Duration::from_millis(100);
+const WAIT_HALF_LIFE: Duration = Duration::from_millis(100);
+/// A load is a mean over about this long.
+pub const LOAD_HALF_LIFE: Duration = Duration::from_millis(350);
+/// Until a node has been silent for this long, its load is taken to be as it said.
+const LOAD_GRACE: Duration = Duration::from_millis(100);
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(2);
 const MAX_WAIT: Duration = Duration::from_secs(5);
 const MIN_LATENESS: Duration = Duration::from_millis(10);
 const MAX_LATENESS: Duration = Duration::from_millis(100);
@@ -24,13 +30,22 @@ const SHARES_A_HEDGE: u32 = 10;
 /// Enough for all that are in flight to a node at the moment that it stops.
 const MAX_SAVED_HEDGES: u32 = 1000;
 
+/// How a node's cores are doing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct News {
+    /// How long a share would wait for one.
+    pub wait: Duration,
+    /// How many searches there have been for each, lately.
+    pub load: f32,
+}
+
 /// What has been seen lately.
 #[derive(Default)]
 pub struct Outlook(Mutex<Seen>);
 
 #[derive(Default)]
 struct Seen {
-    waits: HashMap<MemberId, (Duration, Instant)>,
+    nodes: HashMap<MemberId, (News, Instant)>,
     usual: Duration,
     deviation: Duration,
     /// The shares that must finish before the budget is full again.
@@ -38,18 +53,28 @@ struct Seen {
 }
 
 impl Outlook {
-    /// Notes that `node` keeps shares waiting for this long.
-    pub fn note_wait(&self, node: MemberId, wait: Duration) {
-        let (now, waits) = (Instant::now(), &mut self.0.lock().waits);
-        let known = waits.entry(node).or_insert((Duration::ZERO, now));
-        *known = (faded(*known, now).max(wait.min(MAX_WAIT)), now);
+    /// Notes what `node` says of itself.
+    pub fn note(&self, node: MemberId, news: News) {
+        self.revise(node, |known| News { wait: known.wait.max(news.wait), ..news });
     }
 
-    /// Each node that is expected to keep a share waiting, and for how long.
-    pub fn waits(&self) -> Vec<(MemberId, Duration)> {
-        let (now, waits) = (Instant::now(), &mut self.0.lock().waits);
-        waits.retain(|_, known| now - known.1 < 10 * HALF_LIFE);
-        waits.iter().map(|(&node, &known)| (node, faded(known, now))).collect()
+    /// Notes that `node` keeps shares waiting for this long.
+    pub fn note_wait(&self, node: MemberId, wait: Duration) {
+        self.revise(node, |known| News { wait: known.wait.max(wait), ..known });
+    }
+
+    fn revise(&self, node: MemberId, revise: impl FnOnce(News) -> News) {
+        let (now, nodes) = (Instant::now(), &mut self.0.lock().nodes);
+        let known = nodes.entry(node).or_insert((News::default(), now));
+        let news = revise(faded(*known, now));
+        *known = (News { wait: news.wait.min(MAX_WAIT), ..news }, now);
+    }
+
+    /// What is expected of each node that has been heard of lately.
+    pub fn news(&self) -> HashMap<MemberId, News> {
+        let (now, nodes) = (Instant::now(), &mut self.0.lock().nodes);
+        nodes.retain(|_, known| now - known.1 < FORGOTTEN_AFTER);
+        nodes.iter().map(|(&node, &known)| (node, faded(known, now))).collect()
     }
 
     pub fn note_finished(&self, took: Duration) {
@@ -75,8 +100,14 @@ impl Outlook {
     }
 }
 
-fn faded((wait, since): (Duration, Instant), now: Instant) -> Duration {
-    wait.mul_f32((-(now - since).div_duration_f32(HALF_LIFE)).exp2())
+fn faded((News { wait, load }, since): (News, Instant), now: Instant) -> News {
+    let wait = wait.mul_f32(left_after(now - since, WAIT_HALF_LIFE));
+    News { wait, load: load * left_after((now - since).saturating_sub(LOAD_GRACE), LOAD_HALF_LIFE) }
+}
+
+/// How much is left of something that fades.
+pub fn left_after(time: Duration, half_life: Duration) -> f32 {
+    (-time.div_duration_f32(half_life)).exp2()
 }
 
 #[cfg(test)]
@@ -107,11 +138,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slow_node_is_forgiven() {
         let (outlook, node) = (Outlook::default(), MemberId(1));
-        outlook.note_wait(node, Duration::from_millis(400));
-        tokio::time::sleep(2 * HALF_LIFE).await;
+        outlook.note(node, News { wait: Duration::from_millis(400), load: 1.0 });
+        tokio::time::sleep(2 * WAIT_HALF_LIFE).await;
         outlook.note_wait(node, Duration::from_millis(10));
-        assert!(matches!(outlook.waits()[0].1.as_millis(), 99..=100));
-        tokio::time::sleep(10 * HALF_LIFE).await;
-        assert_eq!(outlook.waits(), []);
+        let News { wait, load } = outlook.news()[&node];
+        assert!(matches!((wait.as_millis(), load), (99..=100, 0.8..0.85)));
+        tokio::time::sleep(FORGOTTEN_AFTER).await;
+        assert!(outlook.news().is_empty());
     }
 }

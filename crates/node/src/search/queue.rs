@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 
 use snapdex_schema::{ErrorKind, Result};
 
+use super::outlook::{LOAD_HALF_LIFE, left_after};
+
 const SHORT: Duration = Duration::from_millis(10);
 pub const LONG: Duration = Duration::from_millis(100);
 const LONG_CHARGE: u32 = 4;
@@ -29,6 +31,7 @@ const IN_A_BURST: Limit = Limit { wait: Duration::from_secs(2), searches_per_cor
 const STANDING: Limit = Limit { wait: Duration::from_millis(500), searches_per_core: 512 };
 /// The mean cost is over about this many searches.
 const COST_MEMORY: u32 = 256;
+const MOST_LOAD: f32 = 1.25;
 
 /// A queue that reaches either of these takes no more.
 struct Limit {
@@ -48,6 +51,8 @@ pub struct Queue<T> {
     /// When nobody was last waiting.
     drained: Instant,
     mean_cost: Duration,
+    /// The load, and when it was worked out.
+    load: (f32, Instant),
     /// Searches that are past [`SHORT`], and have not finished.
     heavy: usize,
     places_taken: usize,
@@ -93,6 +98,7 @@ impl<T> Queue<T> {
             last_number: 0,
             drained: now,
             mean_cost: Duration::ZERO,
+            load: (0.0, now),
             heavy: 0,
             places_taken: 0,
             bench: VecDeque::new(),
@@ -103,6 +109,16 @@ impl<T> Queue<T> {
     /// is taken to be no less than the first of them has waited.
     pub fn expected_wait(&self, now: Instant) -> Duration {
         self.work_ahead().max(self.wait_of_first(now))
+    }
+
+    /// How many searches there have been for each core, lately. A queue counts only up to a point,
+    /// since it comes and goes by chance. This must be asked before that number changes.
+    pub fn load(&mut self, now: Instant) -> f32 {
+        let (before, since) = self.load;
+        let present = (self.running + self.waiting.len()) as f32 / self.cores as f32;
+        let left = left_after(now.saturating_duration_since(since), LOAD_HALF_LIFE);
+        self.load = (before * left + present.min(MOST_LOAD) * (1.0 - left), now.max(since));
+        self.load.0
     }
 
     /// Whether a search that has not begun should be refused. The first one's wait is only a last
@@ -125,6 +141,7 @@ impl<T> Queue<T> {
     }
 
     pub fn join(&mut self, due: Instant, search: T, now: Instant) -> Ticket {
+        self.load(now);
         if self.waiting.is_empty() {
             self.drained = now;
         }
@@ -203,6 +220,7 @@ impl<T> Queue<T> {
 
     /// Frees the core, and any place, of a search that has ended with `last_slice`.
     pub fn finish(&mut self, account: &Account, last_slice: Duration, now: Instant) {
+        self.load(now);
         self.running -= 1;
         self.heavy -= usize::from(account.worked >= SHORT);
         let cost = (account.worked + last_slice).min(LONG);
@@ -299,6 +317,18 @@ mod tests {
         assert!(outcome.latencies(1).all(|latency| latency <= 50));
         assert_eq!((outcome.latencies(2000).count(), outcome.most_places), (12, 4));
         assert_eq!(outcome.refused, 0);
+    }
+
+    #[test]
+    fn the_load_is_the_share_of_the_time_that_cores_are_busy() {
+        let start = Instant::now();
+        let mut queue = Queue::new(2, start);
+        for now in (0..1000).map(|at| start + STEP * 4 * at) {
+            queue.join(now, (), now);
+            queue.next();
+            queue.finish(&Account::new(now), 3 * STEP, now + 3 * STEP);
+        }
+        assert!(matches!(queue.load(start + STEP * 4000), 0.37..0.38));
     }
 
     #[test]

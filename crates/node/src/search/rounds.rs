@@ -1,38 +1,33 @@
-//! One search in progress: its cover, its rounds, and what it does when a node lets it down.
+//! One search in progress: its cover, its rounds, and what it expects of each replica.
 //!
-//! A share that is late is hedged only if its node is silent, or is still waiting for a proof. One
-//! that is under way is late because it is heavy, and would be no lighter elsewhere. The hedge goes
-//! to a node that holds all the same shards, so the other shares' work stands, and whichever of the
-//! two loses is called off. If no node holds them all, the search starts again with a new cover.
+//! A share that others took over stays with them for the later rounds. If nobody can take it over, the
+//! search starts again with a new cover.
 
-use std::future::poll_fn;
-use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use snapdex_mvcc::{ShardId, Snapshot};
 use snapdex_protocol::map::Layout;
 use snapdex_protocol::{MemberId, Network};
 use snapdex_query::Body;
-use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{Gather, Partial, Round, Step};
+use snapdex_schema::{Error, Result};
+use snapdex_search::{Gather, Partial, Round, Step, query_key};
 use snapdex_segment::View;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use super::cover::{self, Share};
+use super::cover::{self, Prospects, Share};
 use super::crew::Crew;
-use super::interlude::ShareId;
+use super::errands::{Errand, Errands, Post};
+use super::outlook::News;
 use super::question::{Answered, Question};
-use super::share::{CallOff, ErrandId, IsUnderWay, Order, SearchShare, Setback};
+use super::share::{CallOff, Order, SearchShare, Setback};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-const MAX_ENQUIRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The wait that is expected of a replica that is down or far behind.
-const UNPROMISING: Duration = Duration::from_secs(60);
+pub const UNPROMISING: Duration = Duration::from_secs(60);
 /// The same for each time that it has let this search down, so that they take turns.
 const DISAPPOINTING: Duration = Duration::from_secs(3600);
 
@@ -56,13 +51,13 @@ pub struct Notes {
     broken: Mutex<Vec<(MemberId, u16)>>,
 }
 
-/// One giving of a share to a node.
-struct Errand {
-    node: MemberId,
-    id: ErrandId,
-    given: Instant,
-    /// Set only by this node. Others must be asked.
-    is_under_way: AtomicBool,
+/// What a search expects of the replicas, at one moment.
+struct Expectations<'a> {
+    search: &'a Search<'a>,
+    news: HashMap<MemberId, News>,
+    failed: Vec<(MemberId, u16)>,
+    /// Nodes that are not to be asked again.
+    asked: &'a [MemberId],
 }
 
 /// Calls an errand off, unless it is disarmed first.
@@ -72,8 +67,9 @@ impl Search<'_> {
     /// Goes on until there is an answer or an error. After a setback it stops with neither if its
     /// layout `is_outdated`. It does not watch the time.
     pub async fn run(&self, is_outdated: impl Fn() -> bool) -> Result<Option<Answered>> {
+        let shards: Vec<_> = (0..self.layout.shards.len() as u16).collect();
         for attempts in 1.. {
-            let cover = cover::choose(&self.layout.shards, self.crew.me, self.expected_waits());
+            let cover = self.expectations(&[]).cover(&shards);
             match self.attempt(cover).await {
                 Ok(answer) => return Ok(Some(answer)),
                 Err(Setback::Failed(error)) => return Err(error),
@@ -98,41 +94,31 @@ impl Search<'_> {
         }
     }
 
-    /// How long each replica would keep this search waiting, as things stand.
-    fn expected_waits(&self) -> impl Fn(MemberId, u16) -> Duration {
-        let Crew { me, network, executor, .. } = self.crew;
-        let (waits, failed) = (self.crew.waits(), self.notes.failed.lock().clone());
-        move |node, number| {
-            let shard = ShardId { generation: self.layout.generation, number };
-            let is_promising =
-                if node == *me { executor.seems_current(shard) } else { !network.is_down(node) };
-            let failures = failed.iter().filter(|&&failure| failure == (node, number)).count();
-            let noted = waits.iter().filter(|(other, _)| *other == node).map(|(_, wait)| *wait);
-            noted.max().unwrap_or_default()
-                + UNPROMISING * u32::from(!is_promising)
-                + DISAPPOINTING * failures as u32
-        }
+    /// A cover of `shards` by others than the `asked`, unless some would keep it waiting this `long`.
+    pub fn relief(&self, shards: &[u16], asked: &[MemberId], long: Duration) -> Option<Vec<Share>> {
+        let expected = self.expectations(asked);
+        let is_prompt = |Share { node, shards }: &Share| {
+            shards.iter().all(|&shard| expected.wait(*node, shard) < long.min(DISAPPOINTING))
+        };
+        Some(expected.cover(shards)).filter(|relief| relief.iter().all(is_prompt))
     }
 
-    async fn attempt(&self, mut cover: Vec<Share>) -> Result<Answered, Setback> {
-        if let [Share { node, shards }] = &mut cover[..] {
-            let shards = &*shards;
-            let answer = |errand: Arc<Errand>| async move { self.answer(&errand, shards).await };
-            return self.hedged(node, shards, answer).await;
+    fn expectations<'a>(&'a self, asked: &'a [MemberId]) -> Expectations<'a> {
+        let (news, failed) = (self.crew.news(), self.notes.failed.lock().clone());
+        Expectations { search: self, news, failed, asked }
+    }
+
+    async fn attempt(&self, cover: Vec<Share>) -> Result<Answered, Setback> {
+        let mut posts: Vec<_> = cover.into_iter().map(Post::new).collect();
+        if let [only] = &posts[..] {
+            let errands = Errands::indivisible(self, |errand| self.answer(errand));
+            let mut answers = errands.run(only.clone(), &[]).await?;
+            return Ok(answers.swap_remove(0).1);
         }
-        let (mut gather, mut round) = self.gather(cover.len());
-        let (first_id, mut is_first) = (ShareId::random(), true);
+        let (mut gather, mut round) = self.gather(posts.len());
+        let mut is_first = true;
         loop {
-            self.crew.rounds.inc();
-            self.crew.shares.inc_by(gather.asked().len() as u64);
-            let asked = cover.iter_mut().enumerate().filter(|(at, _)| gather.asked().contains(at));
-            let asks = asked.map(|(at, Share { node, shards })| {
-                let (id, shards, round) = (first_id.after(at), &*shards, &round);
-                self.hedged(node, shards, move |errand: Arc<Errand>| async move {
-                    self.ask(&errand, self.order(id, shards, is_first), round.clone()).await
-                })
-            });
-            let partials = try_join_all(asks).await?;
+            let partials = self.ask_all(&mut gather, &mut posts, &round, is_first).await?;
             match gather.absorb(partials)? {
                 Step::Again(next) => (round, is_first) = (next, false),
                 Step::Done(answer) => return Ok(self.question.print(&answer)),
@@ -140,106 +126,39 @@ impl Search<'_> {
         }
     }
 
-    /// Has `node` carry out a share, or any node that stands in for it, and leaves the one that did.
-    async fn hedged<T, F: Future<Output = Result<T, Setback>>>(
+    /// One round. Where a share had to be divided, the gatherer is told of its further parts.
+    async fn ask_all(
         &self,
-        node: &mut MemberId,
-        shards: &[u16],
-        carry_out: impl Fn(Arc<Errand>) -> F,
-    ) -> Result<T, Setback> {
-        let give = |errand: &Arc<Errand>| {
-            let (errand, outcome) = (errand.clone(), carry_out(errand.clone()));
-            Box::pin(async move { (errand, outcome.await) })
-        };
-        let mut latest = Errand::new(*node);
-        let (mut asked, mut errands) = (vec![*node], vec![give(&latest)]);
-        loop {
-            let stand_in = tokio::select! {
-                biased;
-                (errand, outcome) = first_to_end(&mut errands) => match outcome {
-                    Ok(result) => {
-                        self.crew.outlook.note_finished(errand.given.elapsed());
-                        *node = errand.node;
-                        return Ok(result);
-                    }
-                    Err(setback) => {
-                        let setback = self.blame(errand.node, setback);
-                        if setback.is_final() {
-                            return Err(setback);
-                        } else if !errands.is_empty() {
-                            continue;
-                        }
-                        self.replacement(shards, &asked, &setback).ok_or(setback)?
-                    }
-                },
-                () = self.stalls(&latest) => match self.hedge(&latest, shards, &asked)? {
-                    Some(stand_in) => stand_in,
-                    None => continue,
-                },
-            };
-            asked.push(stand_in);
-            latest = Errand::new(stand_in);
-            errands.push(give(&latest));
-        }
-    }
-
-    /// Ends when an errand is late, and its node does not say that it is under way.
-    async fn stalls(&self, errand: &Errand) {
-        let Crew { me, network, outlook, .. } = self.crew;
-        if errand.node == *me && errand.is_under_way.load(Relaxed) {
-            return std::future::pending().await;
-        }
-        let mut interval = outlook.lateness();
-        loop {
-            sleep(interval).await;
-            if errand.node != *me {
-                let enquiry = IsUnderWay(errand.id);
-                let reply = timeout(interval, network.call(errand.node, &enquiry)).await;
-                errand.is_under_way.store(matches!(reply, Ok(Ok(true))), Relaxed);
+        gather: &mut Gather<'_>,
+        posts: &mut Vec<Arc<Post>>,
+        round: &Round,
+        is_first: bool,
+    ) -> Result<Vec<Partial>, Setback> {
+        let asked = gather.asked().to_vec();
+        self.crew.rounds.inc();
+        self.crew.shares.inc_by(asked.len() as u64);
+        let ask = |errand| self.ask(errand, round.clone(), is_first);
+        let errands = Errands::new(self, asked.len(), ask);
+        let running = asked.iter().map(|&at| errands.run(posts[at].clone(), &[]));
+        let (mut partials, mut further) = (Vec::new(), Vec::new());
+        for (parts, &at) in try_join_all(running).await?.into_iter().zip(&asked) {
+            for (number, (post, partial)) in parts.into_iter().enumerate() {
+                if number == 0 {
+                    posts[at] = post;
+                    partials.push(partial);
+                } else {
+                    gather.add_share();
+                    posts.push(post);
+                    further.push(partial);
+                }
             }
-            if !errand.is_under_way.load(Relaxed) {
-                return;
-            }
-            interval = (2 * interval).min(MAX_ENQUIRY_INTERVAL);
         }
-    }
-
-    /// A node to race against one that has stalled, or a setback if only a new cover can help.
-    fn hedge(
-        &self,
-        stalled: &Errand,
-        shards: &[u16],
-        asked: &[MemberId],
-    ) -> Result<Option<MemberId>, Setback> {
-        let (waited, holders) = (stalled.given.elapsed(), &self.layout.shards);
-        self.crew.outlook.note_wait(stalled.node, 2 * waited);
-        let wait = self.expected_waits();
-        let stand_in = |shards: &[u16]| {
-            cover::stand_in(holders, shards, asked, &wait).filter(|(_, wait)| *wait < waited)
-        };
-        let whole = stand_in(shards);
-        let can_help = whole.is_some() || shards.chunks(1).all(|one| stand_in(one).is_some());
-        if !can_help || !self.crew.outlook.buy_hedge() {
-            return Ok(None);
-        }
-        self.crew.hedges.inc();
-        let (node, _) =
-            whole.ok_or_else(|| self.blame(stalled.node, Setback::Behind(shards.into())))?;
-        Ok(Some(node))
-    }
-
-    /// A node to take over after a setback, unless a new cover would do better.
-    fn replacement(&self, shards: &[u16], asked: &[MemberId], after: &Setback) -> Option<MemberId> {
-        if let Setback::Failed(_) = after {
-            return None;
-        }
-        self.crew.retries.inc();
-        let best = cover::stand_in(&self.layout.shards, shards, asked, self.expected_waits());
-        best.filter(|(_, wait)| *wait < UNPROMISING).map(|(node, _)| node)
+        partials.append(&mut further);
+        Ok(partials)
     }
 
     /// Remembers a setback, which is the search's failure if a shard has no replica left.
-    fn blame(&self, node: MemberId, setback: Setback) -> Setback {
+    pub fn blame(&self, node: MemberId, setback: Setback) -> Setback {
         let (mut failed, mut broken) = (self.notes.failed.lock(), self.notes.broken.lock());
         match setback {
             Setback::Behind(ref shards) => failed.extend(shards.iter().map(|&shard| (node, shard))),
@@ -257,18 +176,17 @@ impl Search<'_> {
     }
 
     /// The whole answer, from a node that holds every shard.
-    async fn answer(&self, errand: &Errand, shards: &[u16]) -> Result<Answered, Setback> {
-        let id = ShareId::random();
-        if errand.node == self.crew.me {
+    async fn answer(&self, errand: Arc<Errand>) -> Result<Answered, Setback> {
+        if errand.post.share.node == self.crew.me {
             let question = self.question.clone();
             let work = move |_, views: Vec<View>, turn| question.answer(&views, turn);
-            let order = self.order(id, shards, true);
+            let order = self.order(&errand.post, true);
             return self.crew.executor.run(&order, &errand.is_under_way, work).await;
         }
         let (mut gather, mut round) = self.gather(1);
         let mut is_first = true;
         loop {
-            let partial = self.ask(errand, self.order(id, shards, is_first), round).await?;
+            let partial = self.ask(errand.clone(), round, is_first).await?;
             match gather.absorb(vec![partial])? {
                 Step::Again(next) => (round, is_first) = (next, false),
                 Step::Done(answer) => return Ok(self.question.print(&answer)),
@@ -276,9 +194,15 @@ impl Search<'_> {
         }
     }
 
-    async fn ask(&self, errand: &Errand, order: Order, round: Round) -> Result<Partial, Setback> {
-        let Crew { me, network, executor, .. } = self.crew;
-        if errand.node == *me {
+    async fn ask(
+        &self,
+        errand: Arc<Errand>,
+        round: Round,
+        is_first: bool,
+    ) -> Result<Partial, Setback> {
+        let Crew { me, network, executor, outlook, .. } = self.crew;
+        let (node, order) = (errand.post.share.node, self.order(&errand.post, is_first));
+        if node == *me {
             let question = self.question.clone();
             return executor.reply(&order, &errand.is_under_way, round, || Ok(question)).await;
         }
@@ -291,55 +215,53 @@ impl Search<'_> {
             // The coordinator is the one to notice that the time is up.
             timeout: self.question.deadline.instant().duration_since(Instant::now()) + RETRY_PAUSE,
         };
-        let mut outstanding = Outstanding(Some((network, errand)));
-        let reply = network.call(errand.node, &share).await;
+        let mut outstanding = Outstanding(Some((network, &errand)));
+        let reply = network.call(node, &share).await;
         outstanding.0 = None;
-        reply.unwrap_or(Err(Setback::Behind(share.order.shards)))
+        let (outcome, news) = reply.map_err(|_| Setback::Behind(share.order.shards))?;
+        outlook.note(node, news);
+        outcome
     }
 
     fn gather(&self, shares: usize) -> (Gather<'_>, Round) {
         Gather::new(&self.question.request, self.question.mapping(), shares)
     }
 
-    fn order(&self, share: ShareId, shards: &[u16], is_first_round: bool) -> Order {
+    fn order(&self, post: &Post, is_first_round: bool) -> Order {
         let (generation, snapshot) = (self.layout.generation, self.snapshot.clone());
-        let age = self.question.deadline.age();
-        Order { share, generation, shards: shards.into(), snapshot, age, is_first_round }
+        let (shards, age) = (post.share.shards.clone(), self.question.deadline.age());
+        Order { share: post.id, generation, shards, snapshot, age, is_first_round }
     }
 }
 
-/// Takes a future that has ended out of a few.
-async fn first_to_end<F: Future>(futures: &mut Vec<Pin<Box<F>>>) -> F::Output {
-    poll_fn(|context| {
-        for at in 0..futures.len() {
-            if let Poll::Ready(output) = futures[at].as_mut().poll(context) {
-                futures.swap_remove(at);
-                return Poll::Ready(output);
-            }
-        }
-        Poll::Pending
-    })
-    .await
-}
-
-impl Setback {
-    /// Whether a race is over too. One node's overload is no reason to give up on its rival.
-    fn is_final(&self) -> bool {
-        matches!(self, Setback::Failed(error) if error.kind != ErrorKind::Overloaded)
+impl Expectations<'_> {
+    fn cover(&self, shards: &[u16]) -> Vec<Share> {
+        let Search { layout, crew, question, .. } = self.search;
+        cover::choose(&layout.shards, shards, crew.me, query_key(&question.request.query), self)
     }
 }
 
-impl Errand {
-    fn new(node: MemberId) -> Arc<Errand> {
-        let id = ErrandId(rand::random());
-        Arc::new(Errand { node, id, given: Instant::now(), is_under_way: false.into() })
+impl Prospects for Expectations<'_> {
+    fn wait(&self, node: MemberId, number: u16) -> Duration {
+        let Crew { me, network, executor, .. } = self.search.crew;
+        let shard = ShardId { generation: self.search.layout.generation, number };
+        let is_promising =
+            if node == *me { executor.seems_current(shard) } else { !network.is_down(node) };
+        let failures = self.failed.iter().filter(|&&failure| failure == (node, number)).count();
+        self.news.get(&node).map_or(Duration::ZERO, |news| news.wait)
+            + UNPROMISING * u32::from(!is_promising)
+            + DISAPPOINTING * (failures + usize::from(self.asked.contains(&node))) as u32
+    }
+
+    fn load(&self, node: MemberId) -> f32 {
+        self.news.get(&node).map_or(0.0, |news| news.load)
     }
 }
 
 impl Drop for Outstanding<'_> {
     fn drop(&mut self) {
         if let Some((network, errand)) = self.0
-            && let Some(peer) = network.peer(errand.node)
+            && let Some(peer) = network.peer(errand.post.share.node)
         {
             peer.send(&CallOff(errand.id));
         }

@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use super::Deadline;
 use super::cores::{Cores, Turn};
 use super::interlude::{Interlude, Progress, ShareId};
+use super::outlook::News;
 use super::question::Question;
 use crate::shards::Shards;
 
@@ -66,7 +67,7 @@ pub struct IsUnderWay(pub ErrandId);
 pub struct CallOff(pub ErrandId);
 
 requests! {
-    SearchShare = 40 => Result<Partial, Setback>;
+    SearchShare = 40 => (Result<Partial, Setback>, News);
     IsUnderWay = 58 => bool;
 }
 

@@ -20,7 +20,7 @@ use super::pulse::{PATIENCE, Pulse};
 use crate::{MemberId, stable_hash};
 
 const MAGIC: &[u8; 8] = b"SNAPDEX\n";
-const VERSION: u16 = 4;
+const VERSION: u16 = 5;
 const PREFIX_BYTES: usize = 8;
 const HEADER_BYTES: usize = 11;
 const MAX_FRAME_BYTES: usize = 256 << 20;

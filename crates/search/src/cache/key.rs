@@ -9,8 +9,8 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 use snapdex_query::Query;
 
-/// A hash of what a query matches.
-pub(super) fn of_query(query: &Query) -> u64 {
+/// A hash of what a query matches. Queries with the same one share their counts.
+pub fn of_query(query: &Query) -> u64 {
     match query {
         Query::All => hash(0u8),
         Query::None => hash(1u8),

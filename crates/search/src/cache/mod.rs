@@ -20,6 +20,7 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use snapdex_schema::FieldId;
 
 pub(crate) use self::glossary::{Glossary, place};
+pub use self::key::of_query as query_key;
 use self::memo::Entry;
 pub(crate) use self::memo::Memo;
 

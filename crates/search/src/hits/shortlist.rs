@@ -43,6 +43,10 @@ impl<'a> Shortlist<'a> {
         Shortlist { request, shares: vec![Hits::default(); shares], statistics: Vec::new(), stage }
     }
 
+    pub fn add_share(&mut self) {
+        self.shares.push(Hits::default());
+    }
+
     /// What the next round asks about hits.
     pub fn task(&self) -> Task {
         match self.stage {

@@ -96,10 +96,20 @@ impl Layout {
     ) -> Result<Outcome> {
         let (mut gather, mut round) = Gather::new(request, &self.mapping, self.shares.len());
         let (mut findings, mut asked) = (HashMap::new(), Vec::new());
+        let mut shares = self.shares.clone();
         for rounds in 1..1000 {
             let (sent, mut partials) = (over_the_wire(&round), Vec::new());
+            // Now and then a share is divided, as it is when no one node can take it over.
+            let at = gather.asked()[0];
+            if shares.len() > 1 && shares[at].len() > 1 && (rounds + shares.len()).is_multiple_of(2)
+            {
+                let handed_over = shares[at].split_off(1);
+                shares.push(handed_over);
+                findings.remove(&at);
+                gather.add_share();
+            }
             for &at in gather.asked() {
-                let (views, cache) = (&self.shares[at], self.caches.of_index(0, true));
+                let (views, cache) = (&shares[at], self.caches.of_index(0, true));
                 let mut share = Share::new(request, &self.mapping, views, cache, far_off());
                 // Every third share loses what it had found.
                 if let Some(findings) = findings.remove(&at).filter(|_| at % 3 != 1) {
