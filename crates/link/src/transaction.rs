@@ -75,7 +75,7 @@ impl Transaction {
     /// once, and a replica answers only when it has them.
     pub fn own(&self, command: Command) -> Option<Own> {
         let Commit { writer, rolled_back, marks } = self.commit()?;
-        self.touched.values().for_each(|(stream, serial)| stream.hurry(*serial));
+        self.touched.values().for_each(|(stream, serial)| stream.seek(*serial));
         Some(Own { writer, command, rolled_back, marks })
     }
 

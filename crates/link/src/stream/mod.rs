@@ -48,6 +48,8 @@ pub struct Stream {
     queue: Mutex<Queue>,
     /// Tells the sender that the next batch has become due sooner.
     stirred: Notify,
+    /// The last change that a search waits for, at a replica that may not lead.
+    sought: watch::Sender<Serial>,
     state: watch::Sender<State>,
 }
 
@@ -71,6 +73,7 @@ impl Stream {
             capacity_bytes,
             queue: Mutex::new(Queue::new(capacity_bytes / QUEUES_A_WINDOW)),
             stirred: Notify::new(),
+            sought: watch::Sender::default(),
             state: watch::Sender::new(State::Durable(Serial(0))),
         }
     }
@@ -105,6 +108,13 @@ impl Stream {
     /// Has the changes up to `serial` sent without lingering.
     pub fn hurry(&self, serial: Serial) {
         self.stir(|queue| queue.hurry(serial));
+    }
+
+    /// As [`hurry`](Self::hurry), and the followers are told as soon as the changes are durable.
+    pub fn seek(&self, serial: Serial) {
+        self.hurry(serial);
+        self.sought
+            .send_if_modified(|sought| std::mem::replace(sought, serial.max(*sought)) < serial);
     }
 
     fn stir<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> T {
@@ -189,8 +199,13 @@ impl Stream {
         let mut calls = FuturesUnordered::new();
         self.stirred_until(|due| due != Due::Never).await;
         let (mut untold, mut quiet) = (None, Box::pin(sleep(QUIET)));
+        let (mut sought, mut told) = (self.sought.subscribe(), Serial(0));
         let mut next_changes = Box::pin(self.next_changes());
         loop {
+            if let Some(logged) = untold.take_if(|_| *sought.borrow() > told) {
+                self.tell_replicas(logged, nodes);
+                told = window.durable();
+            }
             while let Some((batch, receipt)) = window.send() {
                 let append = Append { shard: self.shard, batch };
                 calls.push(async move { (receipt, leader.call(nodes, &append).await) });
@@ -203,6 +218,7 @@ impl Stream {
                     next_changes.set(self.next_changes());
                     continue;
                 }
+                Ok(()) = sought.changed() => continue,
                 () = &mut quiet, if untold.is_some() => {
                     untold.take().inspect(|&logged| self.tell_replicas(logged, nodes));
                     continue;

@@ -5,13 +5,13 @@ mod stage;
 use std::pin::pin;
 
 use futures::FutureExt;
-use snapdex_mvcc::{Change, Incarnation, Serial};
+use snapdex_mvcc::{Change, Command, Incarnation, Serial};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::to_node::{Applied, NotLeader};
 use snapdex_schema::Key;
 use tokio::task::coop::unconstrained;
 
-use self::stage::{INCARNATION, Stage, TITLE_BYTES};
+use self::stage::{INCARNATION, NODES, Stage, TITLE_BYTES};
 
 /// The node here answers only when the writer can go no further, so no node could be slower.
 #[tokio::test]
@@ -42,6 +42,19 @@ async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
     }
     let commit = transaction.prepare().await.unwrap().unwrap();
     assert!(commit.marks.iter().map(|mark| mark.serial).eq([Serial(ROWS as u64)]));
+}
+
+/// Followers are told when a stream falls quiet too, so this one is kept busy.
+#[tokio::test]
+async fn followers_are_told_at_once_of_changes_that_a_search_waits_for() {
+    let mut stage = Stage::new(1).await;
+    let mut transaction = stage.link.transaction(1);
+    for key in 0..200 {
+        stage.insert(&mut transaction, key).await.unwrap();
+        transaction.own(Command(1)).unwrap();
+        stage.delivery().await.acknowledge();
+    }
+    assert!(*stage.tellings.borrow() > 20 * NODES.len());
 }
 
 #[tokio::test]

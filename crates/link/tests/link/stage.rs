@@ -9,13 +9,13 @@ use snapdex_mvcc::{Batch, Command, Generation, Incarnation, Position, Serial};
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{Grant, Lease, Refusal, Terms};
-use snapdex_protocol::to_node::{Append, Appended, Applied, NotLeader, WatchMap};
+use snapdex_protocol::to_node::{Append, Appended, Applied, Committed, NotLeader, WatchMap};
 use snapdex_protocol::upkeep::Cleaned;
 use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, bind};
 use snapdex_schema::{
     Field, FieldType, IndexDefinition, Key, KeyType, Mapping, Result, Row, Value,
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 pub const INCARNATION: Incarnation = Incarnation(5);
 pub const NODES: [&str; 3] = ["a", "b", "c"];
@@ -24,6 +24,8 @@ pub const TITLE_BYTES: usize = 100;
 pub struct Stage {
     pub link: Link,
     pub index: Index,
+    /// How often a node has been told that an entry is committed.
+    pub tellings: watch::Receiver<usize>,
     deliveries: mpsc::Receiver<Delivery>,
 }
 
@@ -63,12 +65,16 @@ impl Stage {
             ..ClusterMap::default()
         });
         let (delivered, deliveries) = mpsc::channel(1);
+        let (told, tellings) = watch::channel(0);
         for (name, listener) in listeners {
-            tokio::spawn(node(name, &map, delivered.clone()).serve(listener, &cluster));
+            let told = told.clone();
+            let node = node(name, &map, delivered.clone())
+                .message(move |_: Committed| told.send_modify(|count| *count += 1));
+            tokio::spawn(node.serve(listener, &cluster));
         }
         let (database, indexes) = (Arc::new(Idle::default()), [(generation, definition.into())]);
         let link = Link::start(INCARNATION, database, Network::new(&cluster), indexes);
-        Stage { index: link.index(generation).unwrap(), link, deliveries }
+        Stage { index: link.index(generation).unwrap(), link, tellings, deliveries }
     }
 
     pub async fn delivery(&mut self) -> Delivery {

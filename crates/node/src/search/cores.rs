@@ -50,8 +50,17 @@ enum Waiter {
     Asleep(Arc<Signals>),
 }
 
+/// What gives a search its place in the queue.
+#[derive(Clone, Copy, Default)]
+pub struct Standing {
+    /// How long ago it began.
+    pub age: Duration,
+    /// Whether it is from a transaction that has written.
+    pub is_writer: bool,
+}
+
 struct Job {
-    due: Instant,
+    account: Account,
     signals: Arc<Signals>,
     work: Box<dyn FnOnce(Turn) + Send>,
 }
@@ -104,20 +113,23 @@ impl Cores {
         Ok(())
     }
 
-    /// Runs `work` in its turn, for a search that began `age` ago. Dropping the future stops it.
+    /// Runs `work` in its turn. Dropping the future stops it.
     pub async fn run<T: Send + 'static>(
         &self,
-        age: Duration,
+        Standing { age, is_writer }: Standing,
         work: impl FnOnce(Turn) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (interest, (reply, result)) = (Interest(Arc::default()), oneshot::channel());
         let now = Instant::now();
         let due = now.checked_sub(age.min(MAX_HEAD_START)).unwrap_or(now);
         let work = Box::new(move |turn| drop(reply.send(work(turn))));
-        let job = Job { due, signals: interest.0.clone(), work };
+        let mut job = Job { account: Account::new(due), signals: interest.0.clone(), work };
         {
             let mut state = self.0.state.lock();
-            state.queue.join(due, Waiter::New(job), now);
+            if is_writer {
+                state.queue.favour(&mut job.account, now);
+            }
+            state.queue.join(job.account.due(), Waiter::New(job), now);
             let next = state.next_job();
             drop(state);
             self.start(next);
@@ -137,11 +149,11 @@ impl Cores {
     }
 
     /// Returns the job that gets the core next, unless that has a thread of its own.
-    fn work_on(&self, Job { due, signals, work }: Job) -> Option<Job> {
+    fn work_on(&self, Job { account, signals, work }: Job) -> Option<Job> {
         let meter = Rc::new(Meter {
             cores: self.clone(),
             signals,
-            account: Cell::new(Account::new(due)),
+            account: Cell::new(account),
             slice_began: Cell::new(Instant::now()),
         });
         if !meter.signals.is_unwanted.load(Relaxed) {
@@ -237,7 +249,7 @@ mod tests {
                 turn.check()?;
             }
         };
-        cores.run(Duration::ZERO, work).await
+        cores.run(Standing::default(), work).await
     }
 
     #[tokio::test]
@@ -249,7 +261,7 @@ mod tests {
         }
         signs.recv().await.unwrap();
         for number in 0..20 {
-            assert_eq!(cores.run(Duration::ZERO, move |_| Ok(number)).await, Ok(number));
+            assert_eq!(cores.run(Standing::default(), move |_| Ok(number)).await, Ok(number));
         }
         drop((reports, alive));
         while signs.recv().await.is_some() {}
@@ -264,7 +276,7 @@ mod tests {
     #[tokio::test]
     async fn a_panic_costs_no_core() {
         let cores = Cores::new(1).unwrap();
-        assert!(cores.run::<()>(Duration::ZERO, |_| panic!("on purpose")).await.is_err());
-        assert_eq!(cores.run(Duration::ZERO, |_| Ok(())).await, Ok(()));
+        assert!(cores.run::<()>(Standing::default(), |_| panic!("on purpose")).await.is_err());
+        assert_eq!(cores.run(Standing::default(), |_| Ok(())).await, Ok(()));
     }
 }

@@ -10,6 +10,10 @@
 //! and needs one of as many *places* as there are cores. So long searches get a quarter of a busy
 //! node and all of an idle one, and their memory is bounded.
 //!
+//! A writer who searches holds row locks meanwhile, and has already waited for its changes to arrive.
+//! So it is *favoured*: it goes to the front, for as long as it is short. Favours are paid for in
+//! advance, from a credit that grows by a quarter of the node's time, so writers starve nobody.
+//!
 //! A queue may grow long for a few seconds, as when searches were held up by an election and all
 //! come at once. One that stays is overload, and is kept short: to wait longer would serve no more.
 
@@ -25,6 +29,11 @@ pub const LONG: Duration = Duration::from_millis(100);
 const LONG_CHARGE: u32 = 4;
 /// Long searches that may wait for each place.
 pub const BENCH_PER_CORE: usize = 16;
+
+/// How much earlier a favoured search is due. It is longer than a standing queue.
+const HEAD_START: Duration = Duration::from_secs(1);
+const CORES_PER_FAVOURED_CORE: u32 = 4;
+const FAVOURS_AT_ONCE_PER_CORE: u32 = 2;
 
 const BURST: Duration = Duration::from_secs(5);
 const IN_A_BURST: Limit = Limit { wait: Duration::from_secs(2), searches_per_core: 16 << 10 };
@@ -58,6 +67,8 @@ pub struct Queue<T> {
     places_taken: usize,
     /// Long searches that wait for a place.
     bench: VecDeque<(Ticket, T)>,
+    /// The work that could be favoured, when that was last worked out.
+    credit: (Duration, Instant),
 }
 
 /// What one search has been charged.
@@ -66,6 +77,7 @@ pub struct Account {
     due: Instant,
     worked: Duration,
     has_place: bool,
+    is_favoured: bool,
 }
 
 /// What a search does after a slice.
@@ -78,7 +90,11 @@ pub enum Verdict {
 
 impl Account {
     pub fn new(due: Instant) -> Account {
-        Account { due, worked: Duration::ZERO, has_place: false }
+        Account { due, worked: Duration::ZERO, has_place: false, is_favoured: false }
+    }
+
+    pub fn due(&self) -> Instant {
+        self.due
     }
 
     /// Notes that the search has come out of [`Queue::next`]. If it sat out, it now has a place.
@@ -102,6 +118,7 @@ impl<T> Queue<T> {
             heavy: 0,
             places_taken: 0,
             bench: VecDeque::new(),
+            credit: (SHORT, now),
         }
     }
 
@@ -140,6 +157,18 @@ impl<T> Queue<T> {
         first.map_or(Duration::ZERO, |(since, _)| now.saturating_duration_since(*since))
     }
 
+    /// Brings a search that has yet to join forward, if the credit covers the most that it may take.
+    pub fn favour(&mut self, account: &mut Account, now: Instant) {
+        let (cores, (credit, since)) = (self.cores as u32, &mut self.credit);
+        let idle = now.saturating_duration_since(std::mem::replace(since, now));
+        *credit += idle * cores / CORES_PER_FAVOURED_CORE;
+        *credit = (*credit).min(SHORT * FAVOURS_AT_ONCE_PER_CORE * cores);
+        if let Some(early) = account.due.checked_sub(HEAD_START).filter(|_| *credit >= SHORT) {
+            *credit -= SHORT;
+            (account.due, account.is_favoured) = (early, true);
+        }
+    }
+
     pub fn join(&mut self, due: Instant, search: T, now: Instant) -> Ticket {
         self.load(now);
         if self.waiting.is_empty() {
@@ -168,6 +197,9 @@ impl<T> Queue<T> {
     ) -> Result<Verdict> {
         self.heavy += usize::from(account.worked < SHORT && account.worked + slice >= SHORT);
         account.worked += slice;
+        if account.is_favoured && account.worked >= SHORT {
+            (account.due, account.is_favoured) = (account.due + HEAD_START, false);
+        }
         // Work done on an idle node is not held against it.
         account.due = account.due.min(now) + slice * self.rate(account);
         if account.worked >= LONG && !account.has_place {
@@ -224,6 +256,9 @@ impl<T> Queue<T> {
         self.running -= 1;
         self.heavy -= usize::from(account.worked >= SHORT);
         let cost = (account.worked + last_slice).min(LONG);
+        if account.is_favoured {
+            self.credit.0 += SHORT.saturating_sub(cost);
+        }
         self.mean_cost = (self.mean_cost * (COST_MEMORY - 1) + cost) / COST_MEMORY;
         if account.has_place {
             match self.bench.pop_front() {
@@ -244,6 +279,8 @@ mod tests {
     use super::*;
 
     const STEP: Duration = Duration::from_millis(1);
+    /// Searches of these costs are writers'.
+    const WRITERS: [u32; 2] = [3, 50];
 
     struct Search {
         arrived: u32,
@@ -279,8 +316,11 @@ mod tests {
                     outcome.refused += 1;
                     continue;
                 }
-                queue.join(now, searches.len(), now);
-                let account = Account::new(now);
+                let mut account = Account::new(now);
+                if WRITERS.contains(&cost) {
+                    queue.favour(&mut account, now);
+                }
+                queue.join(account.due(), searches.len(), now);
                 searches.push(Search { arrived: step, cost, left: cost, account });
             }
             while let Some(at) = queue.next() {
@@ -335,6 +375,25 @@ mod tests {
     fn shoppers_do_not_starve_a_report() {
         let outcome = simulate(6000, |step| if step == 0 { vec![1000] } else { vec![1; 4] });
         assert!(matches!(outcome.latencies(1000).next(), Some(..=4500)));
+    }
+
+    #[test]
+    fn a_writer_passes_a_queue_only_while_it_is_short() {
+        let outcome = simulate(3000, |step| match step {
+            0 => vec![1; 800],
+            100 => vec![50],
+            _ if step % 50 == 0 => vec![3, 1],
+            _ => vec![1; 4],
+        });
+        assert!(outcome.latencies(3).count() > 50 && outcome.latencies(3).all(|it| it <= 4));
+        assert!(matches!(outcome.latencies(50).next(), Some(200..)));
+    }
+
+    #[test]
+    fn a_flood_of_writers_passes_shoppers_for_only_a_quarter_of_the_time() {
+        let outcome = simulate(1000, |step| if step == 0 { vec![1; 2400] } else { vec![3; 2] });
+        assert_eq!(outcome.latencies(1).count(), 2400);
+        assert!(matches!(outcome.latencies(1).max(), Some(700..=820)));
     }
 
     #[test]

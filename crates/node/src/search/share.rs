@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::Deadline;
-use super::cores::{Cores, Turn};
+use super::cores::{Cores, Standing, Turn};
 use super::interlude::{Interlude, Progress, ShareId};
 use super::outlook::News;
 use super::question::Question;
@@ -219,7 +219,8 @@ impl Executor {
             self.cores.admit()?;
         }
         is_under_way.store(true, Relaxed);
-        let result = self.cores.run(order.age, work).await;
+        let standing = Standing { age: order.age, is_writer: order.snapshot.own.is_some() };
+        let result = self.cores.run(standing, work).await;
         expect_sound(&order.shards, states)?;
         Ok(result?)
     }
