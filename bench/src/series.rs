@@ -11,6 +11,10 @@ impl Series {
         self.0.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = f64> {
+        self.0.iter().copied()
+    }
+
     pub fn sum(&self) -> f64 {
         self.0.iter().sum()
     }

@@ -3,6 +3,7 @@
 //! Every period is a multiple of the hold, so a short hold makes a quick run of the same script.
 
 mod failover;
+mod sellers;
 mod slice;
 mod wide;
 mod writes;
@@ -121,15 +122,16 @@ impl Run {
         &self,
         goal: Goal,
         start: Start,
+        hold: Duration,
         holds: u32,
         rates: impl Fn(f64) -> Rates,
     ) -> Result<Step> {
         if let Some(rate) = self.fixed_rate {
-            let step = self.traffic.step(rates(rate.into()), self.hold, Goal::None).await?;
+            let step = self.traffic.step(rates(rate.into()), hold, Goal::None).await?;
             return Ok(step.judged_by(goal));
         }
         let attempt = |rate, length| self.traffic.step(rates(rate), length, goal);
-        peak::find(start, self.hold, self.hold * holds, attempt).await
+        peak::find(start, hold, hold * holds, attempt).await
     }
 
     /// Takes the samples that would have disturbed a measurement, under the same load.

@@ -4,24 +4,22 @@
 //!   warm up ─► peak with no writes ─► peak with writes ─► sellers ─► peak with no cache ─► samples
 //! ```
 //!
-//! The peak with no writes comes first, while the index has no dead versions. Each search for a
-//! peak begins flat out, which warms the system for that traffic and says where to look.
-//!
-//! The sellers of the mix search a few times a minute, which is too seldom for a p99. So some
-//! hundreds more edit and search, on top of shoppers who leave room for their edits.
+//! The peak with no writes comes first, while the index has no dead versions. It has no merge or
+//! checkpoint to outlast, so its hold is shorter, which can only raise the cost of writes. Each search
+//! for a peak begins flat out, which warms the system for that traffic and says where to look.
 
 use anyhow::Result;
 use async_trait::async_trait;
 use clap::ValueEnum;
 use serde_json::{Value, json};
 
+use super::sellers::{measure_open_edits, time_sellers};
 use super::{Run, Script, held_rate};
 use crate::options::Options;
 use crate::peak::Start;
 use crate::report::Report;
-use crate::series::{Series, millis};
 use crate::system::Shape;
-use crate::traffic::{Goal, Rates, Step};
+use crate::traffic::{Goal, Rates};
 
 /// The target has 2 billion rows in 60 shards.
 const ROWS_A_SHARD: u64 = 2_000_000_000_u64.div_ceil(60);
@@ -33,12 +31,9 @@ const LIGHT_SHARES: [f64; 2] = [0.2, 0.5];
 /// A peer's ways are tried at this share of its rate flat out, which is near where it peaks.
 const SHARE_FOR_WAYS: f64 = 0.6;
 const HOLDS_A_PEAK: u32 = 2;
+const QUIET_HOLDS_A_HOLD: u32 = 3;
 /// Shoppers go on at this share of their peak while sellers are measured.
 const SHARE_BESIDE_SELLERS: f64 = 0.8;
-const EDITS_A_SECOND: u32 = 10;
-const OPEN_EDITS: u64 = 100;
-/// What a seller of the mix has edited halfway through.
-const ROWS_AN_OPEN_EDIT: u64 = 1_500;
 
 /// What can be measured besides the peak with writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -75,6 +70,9 @@ impl Script for Slice {
             find_peak(run, "without_writes", 0.0, report).await?;
         }
         let mut last = find_peak(run, "with_writes", WRITES_PER_SECOND, report).await?;
+        if is_quiet_first {
+            report.add(cost_of_writes(&report.figures()));
+        }
         if run.parts.contains(&Part::Sellers) {
             let rates = Rates { searches: last.searches * SHARE_BESIDE_SELLERS, ..last };
             report.add(measure_open_edits(run, rates).await?);
@@ -120,6 +118,17 @@ async fn warm_up_peer(run: &Run, writes: f64) -> Result<Value> {
     )
 }
 
+/// The share of searches that writes take away: at the peak, and for a given amount of CPU.
+fn cost_of_writes(figures: &Value) -> Value {
+    let ratio = |name: &str| {
+        Some(figures["with_writes"][name].as_f64()? / figures["without_writes"][name].as_f64()?)
+    };
+    json!({"cost_of_writes": {
+        "peak": ratio("searches_per_second").map(|ratio| 1.0 - ratio),
+        "node_cpu": ratio("node_cpu_ms_per_search").map(|ratio| 1.0 - ratio.recip()),
+    }})
+}
+
 /// Reports a peak under the name `part`, and returns its rates.
 pub async fn find_peak(
     run: &Run,
@@ -134,8 +143,10 @@ pub async fn find_peak(
     for share in LIGHT_SHARES.into_iter().filter(|_| run.fixed_rate.is_none()) {
         run.traffic.step(rates(most * share), run.hold / 30, Goal::None).await?;
     }
-    let held =
-        run.peak(Goal::Searches, Start::Guess(most * FIRST_SHARE), HOLDS_A_PEAK, rates).await?;
+    let hold = if writes > 0.0 { run.hold } else { run.hold / QUIET_HOLDS_A_HOLD };
+    let held = run
+        .peak(Goal::Searches, Start::Guess(most * FIRST_SHARE), hold, HOLDS_A_PEAK, rates)
+        .await?;
 
     let headline = match part {
         "with_writes" => "searches_per_second_per_core".into(),
@@ -146,37 +157,4 @@ pub async fn find_peak(
     figures["searches_per_second_flat_out"] = json!(most);
     to.add(json!({headline: per_core, part: figures}));
     Ok(held.rates)
-}
-
-async fn time_sellers(run: &Run, rates: Rates) -> Result<Value> {
-    run.traffic.begin_part("sellers");
-    let length = run.hold / 2;
-    let count = (length * EDITS_A_SECOND).as_secs() as u32;
-    let timings = run.traffic.during(rates, run.traffic.time_edits(1_000, count, length)).await?;
-    let searches: Series = timings.iter().map(|timing| millis(timing.search)).collect();
-    Ok(json!({
-        "seller_search_p99_ms": searches.percentile(99),
-        "seller_search_p50_ms": searches.percentile(50),
-        "seller_search_worst_ms": searches.percentile(100),
-        "seller_searches_timed": searches.len(),
-    }))
-}
-
-/// Compares a step beside open edits with the steps before and after it, so that drift cancels.
-async fn measure_open_edits(run: &Run, rates: Rates) -> Result<Value> {
-    let Run { traffic, hold, .. } = run;
-    traffic.begin_part("open_edits");
-    let step = || traffic.step(rates, *hold / 6, Goal::None);
-    let before = step().await?;
-    // A small table must keep most of its rows for the other writers.
-    let rows = ROWS_AN_OPEN_EDIT.min(traffic.rows() / OPEN_EDITS / 4);
-    let beside = traffic.beside_open_edits(OPEN_EDITS, rows, step()).await?;
-    let after = step().await?;
-    let ratio =
-        |figure: fn(&Step) -> f64| 2.0 * figure(&beside) / (figure(&before) + figure(&after));
-    Ok(json!({"slowdown_by_100_open_edits": {
-        "node_cpu_per_search": ratio(Step::node_cpu_millis_a_search),
-        "search_p50": ratio(|step| step.search_millis.percentile(50)),
-        "search_p99": ratio(|step| step.search_millis.percentile(99)),
-    }}))
 }

@@ -41,7 +41,8 @@ impl Script for Writes {
 
         traffic.begin_part("commits");
         let first = FIRST_WRITES_PER_SECOND.min(traffic.rows() as f64 * MOST_WRITES_PER_ROW_SECOND);
-        let held = run.peak(Goal::Commits, Start::Target(first), HOLDS_A_PEAK, rates).await?;
+        let held =
+            run.peak(Goal::Commits, Start::Target(first), run.hold, HOLDS_A_PEAK, rates).await?;
 
         traffic.begin_part("large_commits");
         let edits = traffic.time_edits(5_000, LARGE_EDITS, *hold / 6);

@@ -1,0 +1,105 @@
+//! What sellers wait for, and what their open edits cost shoppers.
+//!
+//! The sellers of the mix search a few times a minute, which is too seldom for a p99. So some
+//! hundreds more edit and search. Between them they write several times as many rows as the mix does.
+//!
+//! Open edits are a small effect beside a merge, a report or a busy host, any of which can double the
+//! p99 of a step. So steps with and without them take turns, and the median steps are compared:
+//!
+//! ```text
+//!   ▫▫ open, settle ▪▪▪▪ roll back, settle ▫▫▫▫ open, settle ▪▪▪▪ … ▫▫
+//! ```
+//!
+//! The time to settle is for the seals that so many rows at once set off. They are the cost of writing
+//! the rows, which is the same whether or not their transactions stay open.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+
+use super::Run;
+use crate::series::{Series, millis};
+use crate::traffic::{Goal, Rates, Step};
+
+const EDITS_A_SECOND: u32 = 10;
+const OPEN_EDITS: u64 = 100;
+/// What a seller of the mix has edited halfway through.
+const ROWS_AN_OPEN_EDIT: u64 = 1_500;
+const TURNS: usize = 3;
+const STEPS_A_HOLD: u32 = 60;
+const STEPS_TO_SETTLE: u32 = 2;
+/// Each turn has this many steps before the edits and after them, and twice as many beside them.
+const STEPS_AROUND: usize = 2;
+
+pub async fn time_sellers(run: &Run, rates: Rates) -> Result<Value> {
+    let Run { traffic, hold, .. } = run;
+    traffic.begin_part("sellers");
+    let length = *hold / 2;
+    let count = (length * EDITS_A_SECOND).as_secs() as u32;
+    let (shoppers, timings) = tokio::try_join!(
+        traffic.step(rates, length, Goal::None),
+        traffic.time_edits(1_000, count, length)
+    )?;
+    let searches: Series = timings.iter().map(|timing| millis(timing.search)).collect();
+    let edits: Series = timings.iter().map(|timing| millis(timing.edit)).collect();
+    Ok(json!({
+        "seller_search_p99_ms": searches.percentile(99),
+        "seller_search_p50_ms": searches.percentile(50),
+        "seller_search_worst_ms": searches.percentile(100),
+        "seller_searches_timed": searches.len(),
+        "seller_edit_p50_ms": edits.percentile(50),
+        "beside_sellers": {
+            "lasted": shoppers.is_whole,
+            "searches_per_second": shoppers.searches_per_second(),
+            "search_p50_ms": shoppers.search_millis.percentile(50),
+            "search_p99_ms": shoppers.search_millis.percentile(99),
+        },
+    }))
+}
+
+pub async fn measure_open_edits(run: &Run, rates: Rates) -> Result<Value> {
+    let Run { traffic, hold, .. } = run;
+    traffic.begin_part("open_edits");
+    let length = *hold / STEPS_A_HOLD;
+    let settle = async || traffic.step(rates, length * STEPS_TO_SETTLE, Goal::None).await;
+    let measure = async |count, steps: &mut Vec<Step>| {
+        for _ in 0..count {
+            steps.push(traffic.step(rates, length, Goal::None).await?);
+        }
+        anyhow::Ok(())
+    };
+    // A small table must keep most of its rows for the other writers.
+    let rows = ROWS_AN_OPEN_EDIT.min(traffic.rows() / OPEN_EDITS / 4);
+    let (mut beside, mut alone) = (Vec::new(), Vec::new());
+    for _ in 0..TURNS {
+        measure(STEPS_AROUND, &mut alone).await?;
+        let while_open = async {
+            settle().await?;
+            measure(2 * STEPS_AROUND, &mut beside).await
+        };
+        traffic.beside_open_edits(OPEN_EDITS, rows, while_open).await?;
+        settle().await?;
+        measure(STEPS_AROUND, &mut alone).await?;
+    }
+    let every_other = |first| alone.iter().skip(first).step_by(2).collect::<Vec<_>>();
+    Ok(json!({
+        "slowdown_by_100_open_edits": slowdown(&Vec::from_iter(&beside), &Vec::from_iter(&alone)),
+        "slowdown_by_chance": slowdown(&every_other(0), &every_other(1)),
+    }))
+}
+
+fn slowdown(steps: &[&Step], against: &[&Step]) -> Value {
+    let ratio = |figure: fn(&Step) -> f64| {
+        let median =
+            |steps: &[&Step]| Series::from_iter(steps.iter().copied().map(figure)).percentile(50);
+        median(steps) / median(against)
+    };
+    let p99_of_all = |steps: &[&Step]| {
+        Series::from_iter(steps.iter().flat_map(|step| step.search_millis.iter())).percentile(99)
+    };
+    json!({
+        "node_cpu_per_search": ratio(Step::node_cpu_millis_a_search),
+        "search_p50": ratio(|step| step.search_millis.percentile(50)),
+        "search_p99": ratio(|step| step.search_millis.percentile(99)),
+        "search_p99_of_all_steps": p99_of_all(steps) / p99_of_all(against),
+    })
+}
