@@ -15,6 +15,8 @@ use std::sync::{Arc, OnceLock};
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
 
+use super::zeroing::Zeroing;
+
 type Inner = raft_engine::Engine<Files>;
 
 /// An open engine. All that mattered was synced when it was written, so closing cannot fail.
@@ -75,7 +77,7 @@ impl Files {
 impl FileSystem for Files {
     type Handle = File;
     type Reader = Reader;
-    type Writer = <DefaultFileSystem as FileSystem>::Writer;
+    type Writer = Zeroing<<DefaultFileSystem as FileSystem>::Writer>;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
         Ok(self.wrap(DefaultFileSystem.create(path)?))
@@ -99,7 +101,7 @@ impl FileSystem for Files {
     }
 
     fn new_writer(&self, file: Arc<File>) -> io::Result<Self::Writer> {
-        DefaultFileSystem.new_writer(file.plain.clone())
+        DefaultFileSystem.new_writer(file.plain.clone()).map(Zeroing::new)
     }
 }
 

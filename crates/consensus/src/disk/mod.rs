@@ -14,6 +14,7 @@ mod engine;
 mod failure;
 mod open;
 mod shrink;
+mod zeroing;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
