@@ -16,6 +16,8 @@ use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::watch;
 
 const MAX_BATCH_RECORDS: usize = 8192;
+/// Commits wait while the feed is trimmed, and to free an old record is to fetch it from memory.
+const MOST_RECORDS_FREED_INLINE: usize = 4096;
 
 /// The feed's retained records.
 #[derive(Default)]
@@ -30,6 +32,9 @@ pub struct FeedImage {
     trimmed: Trim,
     head: Position,
     records: VecDeque<Arc<FeedRecord>>,
+    /// Where the horizon is, if one has come since this was read from a checkpoint.
+    #[serde(skip)]
+    horizon_at: Option<Position>,
 }
 
 /// Which records are not needed.
@@ -56,6 +61,10 @@ impl Trim {
     }
 
     fn spares(&self, record: &FeedRecord) -> bool {
+        // Then the record need not even be fetched from memory.
+        if self.spared.is_empty() {
+            return false;
+        }
         let is_earlier = |floor: &Position| *floor < record.position;
         match &record.event {
             Event::Commit(commit) => {
@@ -75,10 +84,9 @@ impl Feed {
         for record in records {
             assert!(record.position > image.head, "the feed's positions must grow");
             image.head = record.position;
-            if is_horizon(&record)
-                && let Some(last) = image.records.iter().rposition(|kept| is_horizon(kept))
-            {
-                image.records.remove(last);
+            if is_horizon(&record) {
+                image.remove_horizon();
+                image.horizon_at = Some(record.position);
             }
             image.records.push_back(Arc::new(record));
         }
@@ -92,8 +100,12 @@ impl Feed {
         let image = &mut *self.image.lock();
         image.trimmed = image.trimmed.and(&Trim { through: trim.through.min(image.head), ..trim });
         let old = image.records.drain(..image.count_through(image.trimmed.through));
-        let spared: Vec<_> = old.filter(|record| image.trimmed.spares(record)).collect();
+        let (spared, needless): (Vec<_>, Vec<_>) = old.partition(|it| image.trimmed.spares(it));
         spared.into_iter().rev().for_each(|record| image.records.push_front(record));
+        if needless.len() > MOST_RECORDS_FREED_INLINE {
+            // If there is no thread to be had, they are freed here after all.
+            let _ = std::thread::Builder::new().spawn(move || drop(needless));
+        }
     }
 
     /// The last position.
@@ -143,6 +155,13 @@ impl Feed {
 }
 
 impl FeedImage {
+    fn remove_horizon(&mut self) {
+        let end = self.horizon_at.map_or(self.records.len(), |at| self.count_through(at));
+        if let Some(place) = self.records.range(..end).rposition(|kept| is_horizon(kept)) {
+            self.records.remove(place);
+        }
+    }
+
     fn count_through(&self, position: Position) -> usize {
         self.records.partition_point(|record| record.position <= position)
     }

@@ -54,7 +54,7 @@ impl Heap {
         let due = self.chores.ended.iter().take_while(|(until, _)| *until <= kept.present);
         for &(until, slot) in due.take(limit) {
             let past = self.history.get(&(slot, until)).map(|past| past.row.clone());
-            black_box((past, self.slots[slot.0 as usize].since));
+            black_box((past, self.slots[slot].since));
         }
     }
 
@@ -100,7 +100,7 @@ impl Heap {
         }
         let Some(past) = self.history.remove(&(slot, until)) else { return };
         self.secondaries.iter_mut().for_each(|secondary| secondary.remove(slot, &past.row));
-        let newest = &self.slots[slot.0 as usize];
+        let newest = &self.slots[slot];
         if newest.row.is_none() && self.older(slot, Position(0)).next().is_none() {
             self.chores.vacant.insert((newest.since, past.row.key(key_column)));
         }
@@ -109,13 +109,13 @@ impl Heap {
     /// Lets another key have the slot, unless this one has been used since it was `deleted`. A scan
     /// that is under way sees nothing there either way, since the next row is after its snapshot.
     fn free_slot(&mut self, key: &Key, deleted: Position) {
-        let is_unused = |slot: &Slot| self.slots[slot.0 as usize].since == deleted;
+        let is_unused = |slot: &Slot| self.slots[*slot].since == deleted;
         let Some(slot) = self.slot(key).filter(is_unused) else { return };
         match key {
             Key::Int(key) => self.int_keys.remove(key),
             Key::Text(key) => self.text_keys.remove(key),
         };
-        self.slots[slot.0 as usize] = Newest::default();
+        self.slots[slot] = Newest::default();
         self.free.push(slot);
     }
 }

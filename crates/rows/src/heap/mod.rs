@@ -11,6 +11,7 @@
 
 mod base;
 mod cleanup;
+mod slots;
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
@@ -22,6 +23,7 @@ use self::base::Computed;
 pub use self::base::{Base, install_base};
 pub use self::cleanup::Census;
 use self::cleanup::Chores;
+use self::slots::Slots;
 use crate::row::{Slot, Source};
 use crate::secondary::Secondary;
 use crate::{Position, Row, Schema, Version};
@@ -53,7 +55,7 @@ pub(crate) struct Heap {
     /// A table uses one of these two maps. A map of `Key` would be three times the size.
     int_keys: BTreeMap<i64, Slot>,
     text_keys: BTreeMap<String, Slot>,
-    slots: Vec<Newest>,
+    slots: Slots,
     /// The slots that no key has.
     free: Vec<Slot>,
     history: BTreeMap<(Slot, Position), Past>,
@@ -78,7 +80,7 @@ impl Heap {
     }
 
     pub fn slot_count(&self) -> u32 {
-        self.slots.len() as u32
+        self.slots.count()
     }
 
     fn slot(&self, key: &Key) -> Option<Slot> {
@@ -111,7 +113,7 @@ impl Heap {
 
     /// The version in `slot` that a snapshot at `position` sees.
     pub fn visible(&self, slot: Slot, position: Position) -> Option<Version> {
-        let Some(newest) = self.slots.get(slot.0 as usize) else {
+        let Some(newest) = self.slots.get(slot) else {
             return self.computed.visible(slot, position);
         };
         let (since, row) = if newest.since <= position {
@@ -125,7 +127,7 @@ impl Heap {
 
     /// The versions that `slot` holds, oldest first.
     pub fn versions(&self, slot: Slot) -> impl Iterator<Item = Life<'_>> {
-        let newest = self.slots.get(slot.0 as usize).and_then(|Newest { since, row }| {
+        let newest = self.slots.get(slot).and_then(|Newest { since, row }| {
             Some(Life { since: *since, until: NEVER, row: row.as_ref()? })
         });
         self.older(slot, Position(0)).chain(newest)
@@ -167,7 +169,7 @@ impl Heap {
     /// time, and this way readers are not shut out for it.
     pub fn warm(&self, key: &Key) {
         if let Some(slot) = self.slot(key) {
-            black_box((self.slots[slot.0 as usize].row.clone(), self.history.get(&(slot, NEVER))));
+            black_box((self.slots[slot].row.clone(), self.history.get(&(slot, NEVER))));
         }
     }
 
@@ -206,15 +208,11 @@ impl Heap {
             Key::Text(key) => *self.text_keys.entry(key).or_insert(spare),
         };
         if slot == spare && self.free.pop().is_none() {
-            // Doubling would waste up to 24 bytes a row.
-            if self.slots.len() == self.slots.capacity() {
-                self.slots.reserve_exact(self.slots.len() / 8 + 16);
-            }
-            self.slots.push(Newest::default());
+            self.slots.grow();
         }
         let until = newest.since;
         self.last_written = self.last_written.max(until);
-        match std::mem::replace(&mut self.slots[slot.0 as usize], newest) {
+        match std::mem::replace(&mut self.slots[slot], newest) {
             Newest { since, row: Some(row) } => {
                 self.live -= 1;
                 self.history.insert((slot, until), Past { since, row });
