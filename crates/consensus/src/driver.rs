@@ -7,6 +7,9 @@
 //!
 //! After a crowded turn it pauses. More is surely on its way, and what comes during a pause costs
 //! no wake-up here, and shares its bundles and its fsync. A lone caller never makes a turn crowded.
+//!
+//! For the same reason, news that several groups have committed waits a moment for another bundle to
+//! the same peer. A follower has little use for it until the database has logged the commits too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -31,6 +34,7 @@ const INPUTS_A_TURN: usize = 4096;
 /// A turn is crowded if it has this many calls and messages.
 const CROWDED_TURN: usize = 4;
 const PAUSE: Duration = Duration::from_micros(250);
+const LONGEST_HOLD: Duration = Duration::from_millis(1);
 const BUNDLE_BYTES: usize = 1 << 20;
 /// Peers' messages are dropped while this much of them waits. Callers bound their own requests.
 const INBOX_BYTES: usize = 256 << 20;
@@ -210,19 +214,24 @@ struct Driver {
     touched: Vec<GroupId>,
     changes: Vec<(GroupId, Change, Option<Seat>)>,
     outgoing: HashMap<MemberId, Vec<(GroupId, Envelope)>>,
+    /// When what was left in `outgoing` must go.
+    held_until: Option<Instant>,
+    hold: Duration,
     vouched: bool,
     ticks: u64,
 }
 
 /// Runs turns until told to stop.
 pub fn run(around: &Surroundings, inputs: &Receiver<Input>) {
-    let mut driver = Driver::default();
+    let hold = LONGEST_HOLD * snapdex_priority::trial("HOLD", 1) as u32;
+    let mut driver = Driver { hold, ..Driver::default() };
     let pause = PAUSE * snapdex_priority::trial("PAUSE", 250) as u32 / 250;
     let mut next_tick = Instant::now() + TICK;
     loop {
         let idle = driver.touched.is_empty();
+        let until = driver.held_until.map_or(next_tick, |held| held.min(next_tick));
         let wait =
-            if idle { next_tick.saturating_duration_since(Instant::now()) } else { Duration::ZERO };
+            if idle { until.saturating_duration_since(Instant::now()) } else { Duration::ZERO };
         let first = inputs.recv_timeout(wait).ok();
         let mut crowd = 0;
         for input in first.into_iter().chain(inputs.try_iter().take(INPUTS_A_TURN)) {
@@ -366,7 +375,12 @@ impl Driver {
     }
 
     fn send(&mut self, around: &Surroundings) {
-        for (to, envelopes) in self.outgoing.drain() {
+        let now = Instant::now();
+        let until = self.held_until.unwrap_or(now + self.hold);
+        let may_wait = |envelopes: &[(GroupId, Envelope)]| {
+            now < until && envelopes.len() > 1 && envelopes.iter().all(|(_, it)| it.is_news())
+        };
+        for (to, envelopes) in self.outgoing.extract_if(|_, envelopes| !may_wait(envelopes)) {
             let Some(peer) = around.network.peer(to) else { continue };
             let mut envelopes = envelopes.into_iter().peekable();
             while envelopes.peek().is_some() {
@@ -379,6 +393,7 @@ impl Driver {
                 peer.send(&bundle);
             }
         }
+        self.held_until = (!self.outgoing.is_empty()).then_some(until);
     }
 }
 

@@ -177,6 +177,11 @@ fn fits(membership: &Membership, term: u64) -> bool {
 }
 
 impl Envelope {
+    /// Whether it only tells a follower what is committed, which no commit waits for.
+    pub fn is_news(&self) -> bool {
+        matches!(self.body, Body::Commit { .. })
+    }
+
     /// Roughly its size, in memory or on the wire.
     pub fn size_bytes(&self) -> usize {
         let entries = match &self.body {
