@@ -74,10 +74,12 @@ async fn feed_by_open_transactions(run: &Run, held: Rates) -> Result<Map<String,
     if !traffic.system().is_peer() {
         traffic.begin_part("open_transactions");
         let rates = Rates { searches: 0.0, writes: held.writes.min(FEED_WRITES_PER_SECOND) };
-        for open in [0, MAX_OPEN_TRANSACTIONS.min(traffic.rows() / ROWS_AN_OPEN_TRANSACTION)] {
+        let many = MAX_OPEN_TRANSACTIONS.min(traffic.rows() / ROWS_AN_OPEN_TRANSACTION);
+        // With none on both sides, so that the run's age cannot pass for their cost.
+        for (open, suffix) in [(0, ""), (many, ""), (0, "_again")] {
             let step = traffic.step(rates, *hold / 12, Goal::None);
             let step = traffic.beside_open_edits(open, 2, step).await?;
-            figures.insert(open.to_string(), feed_at_each_node(&step));
+            figures.insert(format!("{open}{suffix}"), feed_at_each_node(&step));
         }
     }
     Ok(figures)
@@ -89,6 +91,7 @@ fn feed_at_each_node(Step { used, seconds, commit_millis, .. }: &Step) -> Value 
         "messages_per_second": used.feed_messages / seconds,
         "bytes_per_second": used.feed_bytes / seconds,
         "bytes_per_commit": used.feed_bytes / commits,
+        "deliveries_per_commit": used.feed_deliveries / commits,
         "microseconds_per_commit": used.feed_seconds * 1e6 / commits,
     })
 }

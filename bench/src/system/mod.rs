@@ -57,6 +57,8 @@ pub struct Processes {
 pub struct Counters {
     pub feed_messages: f64,
     pub feed_bytes: f64,
+    /// How often a replica was woken for it.
+    pub feed_deliveries: f64,
     pub feed_seconds: f64,
     pub peer_messages: f64,
     pub peer_bytes: f64,

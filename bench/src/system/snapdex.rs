@@ -218,6 +218,7 @@ pub async fn read_counters(http: &Http) -> Result<Counters> {
         feed_messages: sum("snapdex_feed_batches_total")?,
         feed_seconds: sum("snapdex_feed_seconds_total")?,
         feed_bytes: sum("snapdex_feed_bytes_total")?,
+        feed_deliveries: sum("snapdex_feed_deliveries_total")?,
         peer_messages: sum("snapdex_peer_messages_total")?,
         peer_bytes: sum("snapdex_peer_bytes_total")?,
         rounds: sum("snapdex_search_rounds_total")?,

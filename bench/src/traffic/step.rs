@@ -34,6 +34,9 @@ const BACKLOG_SECONDS: f64 = 5.0;
 /// string of steps and drag the rate down with them.
 const LEAST_SHARE: u32 = 6;
 
+/// A step of mostly writes that is this long also shows how its commits fared over time.
+const SHOWN_BY_SECOND_FROM: Duration = Duration::from_secs(15);
+
 /// Flat out, this many shoppers each search again as soon as they are answered.
 const CROWD: usize = 192;
 
@@ -89,9 +92,10 @@ pub struct Meters {
     pub node_cpu_seconds: f64,
     pub store_cpu_seconds: f64,
     pub driver_cpu_seconds: f64,
-    /// These three are for the average node.
+    /// These four are for the average node.
     pub feed_messages: f64,
     pub feed_bytes: f64,
+    pub feed_deliveries: f64,
     pub feed_seconds: f64,
 }
 
@@ -156,6 +160,10 @@ pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goa
         used,
     };
     println!("{step}");
+    if goal != Goal::Searches && length >= SHOWN_BY_SECOND_FROM && rates.writes > rates.searches {
+        let each = step.commit_p99_millis_each_second.iter().map(f64::to_string);
+        println!("       commit p99 each second: {}", Vec::from_iter(each).join(" "));
+    }
     notes.steps.push(step.summary(notes.part));
     Ok(step)
 }
@@ -332,7 +340,8 @@ impl Progress {
 
 impl Meters {
     async fn read(system: &dyn System) -> Result<Meters> {
-        let Counters { feed_messages, feed_bytes, feed_seconds, .. } = system.counters().await?;
+        let Counters { feed_messages, feed_bytes, feed_deliveries, feed_seconds, .. } =
+            system.counters().await?;
         let processes = system.processes()?;
         Ok(Meters {
             node_cpu_seconds: usage::family_cpu_seconds(&processes.nodes)?,
@@ -340,6 +349,7 @@ impl Meters {
             driver_cpu_seconds: usage::exact_cpu_seconds(std::process::id())?,
             feed_messages: feed_messages / processes.nodes.len() as f64,
             feed_seconds: feed_seconds / processes.nodes.len() as f64,
+            feed_deliveries: feed_deliveries / processes.nodes.len() as f64,
             feed_bytes: feed_bytes / processes.nodes.len() as f64,
         })
     }
@@ -351,6 +361,7 @@ impl Meters {
             driver_cpu_seconds: self.driver_cpu_seconds - before.driver_cpu_seconds,
             feed_messages: self.feed_messages - before.feed_messages,
             feed_seconds: self.feed_seconds - before.feed_seconds,
+            feed_deliveries: self.feed_deliveries - before.feed_deliveries,
             feed_bytes: self.feed_bytes - before.feed_bytes,
         }
     }
