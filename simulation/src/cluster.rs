@@ -113,6 +113,7 @@ impl Server {
                     http,
                     listen,
                     cores: 2,
+                    cache_bytes: 1 << 24,
                 })
             }
         };

@@ -63,7 +63,7 @@ struct Index {
 
 impl Index {
     fn new(random: &mut Random, folder: &Path) -> Index {
-        let limits = CacheLimits { count_bytes: 1 << 24, least_matches: 1, ..Default::default() };
+        let limits = CacheLimits { note_bytes: 1 << 24, least_matches: 1, ..Default::default() };
         let (mapping, caches) = (Arc::new(random.mapping()), Caches::new(limits));
         let mut index = Index { mapping, views: vec![], rows: vec![], caches };
         let most_docs = random.pick(&[4, 40, 40, 300, 300, 300, 1500]);

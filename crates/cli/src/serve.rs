@@ -41,6 +41,10 @@ pub struct NodeArguments {
     /// How many cores to make threads for [default: all that it may run on]
     #[arg(long, value_name = "N", env = "SNAPDEX_CORES")]
     cores: Option<NonZeroUsize>,
+    /// The memory for what searches leave for later ones [default: 128 a core, and at most a 32nd of
+    /// the machine's]
+    #[arg(long, value_name = "MIB", env = "SNAPDEX_CACHE")]
+    cache: Option<u32>,
     #[command(flatten)]
     member: MemberArguments,
 }
@@ -120,10 +124,19 @@ impl NodeArguments {
     pub fn cores(&self) -> usize {
         self.cores.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
+
+    /// More cores serve more searches, and nodes that share a machine have fewer each.
+    fn cache_bytes(&self) -> usize {
+        const BYTES_A_CORE: u64 = 128 << 20;
+        const MEMORY_SHARE: u64 = 32;
+        let by_cores = BYTES_A_CORE.saturating_mul(self.cores() as u64);
+        let usual = by_cores.min(snapdex_memory::machine_bytes() / MEMORY_SHARE);
+        self.cache.map_or(usual, |mebibytes| u64::from(mebibytes) << 20) as usize
+    }
 }
 
 pub async fn node(arguments: NodeArguments) -> Result<()> {
-    let cores = arguments.cores();
+    let (cores, cache_bytes) = (arguments.cores(), arguments.cache_bytes());
     let NodeArguments { http, address, join, zone, mut member, .. } = arguments;
     let role = if join.is_empty() { Role::Node } else { Role::Joiner };
     if let Role::Joiner = role {
@@ -135,7 +148,8 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
         me.address = address;
     }
     let zone = zone.or(filed_zone);
-    let config = snapdex_node::Config { cluster, join, name, zone, dir, http, listen, cores };
+    let config =
+        snapdex_node::Config { cluster, join, name, zone, dir, http, listen, cores, cache_bytes };
     serve(snapdex_node::run(config)).await
 }
 

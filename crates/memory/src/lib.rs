@@ -23,6 +23,13 @@ const IDLE_WORK: Duration = Duration::from_millis(100);
 /// The longest that a worker is kept from its work while the others are woken.
 const ROLL_CALL: Duration = Duration::from_millis(10);
 
+/// The machine's memory, or the container's.
+pub fn machine_bytes() -> u64 {
+    let machine = nix::sys::sysinfo::sysinfo().map_or(u64::MAX, |info| info.ram_total());
+    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
+    container.trim().parse().map_or(machine, |limit| machine.min(limit))
+}
+
 /// Gives up this thread's empty pages. They go back to the system within a period.
 pub fn release() {
     mimalloc::collect(false);

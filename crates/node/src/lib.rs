@@ -40,7 +40,7 @@ use tokio::runtime::Runtime;
 use crate::database::Database;
 use crate::map::Keeper;
 use crate::node::Node;
-use crate::search::Coordinator;
+use crate::search::{Coordinator, Means};
 use crate::shards::Shards;
 
 /// What a node needs to start.
@@ -62,12 +62,14 @@ pub struct Config {
     pub listen: Option<String>,
     /// How many cores to make threads for.
     pub cores: usize,
+    /// The memory for what searches leave for later ones.
+    pub cache_bytes: usize,
 }
 
 /// Runs a node, on a multi-threaded runtime, until something fails that it cannot work around. It
 /// returns `Ok` when the process should start again, because its disk failed and has recovered.
 pub async fn run(config: Config) -> Result<()> {
-    let Config { mut cluster, join, name, zone, dir, http, listen, cores } = config;
+    let Config { mut cluster, join, name, zone, dir, http, listen, cores, cache_bytes } = config;
     let member = cluster.nodes.iter().find(|node| node.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's nodes"))?;
     let site = Site { member: member.clone(), zone };
@@ -79,13 +81,14 @@ pub async fn run(config: Config) -> Result<()> {
     }
     cluster.check().map_err(|problem| anyhow!(problem))?;
     let disk = Disk::new(&folder, &cluster, site.member.id(), &peer_listener)?;
-    disk.supervise(serve(cluster, site, cores, &folder, &disk, peer_listener, http_listener)).await
+    let means = Means { cores, cache_bytes };
+    disk.supervise(serve(cluster, site, means, &folder, &disk, peer_listener, http_listener)).await
 }
 
 async fn serve(
     cluster: Cluster,
     site: Site,
-    cores: usize,
+    means: Means,
     folder: &Folder,
     disk: &Disk,
     peer_listener: TcpListener,
@@ -105,7 +108,7 @@ async fn serve(
         disk.clone(),
         consensus.clone(),
         database.clone(),
-        cores,
+        means.cores,
     ));
     let metrics = metrics::Metrics::new(shards.feed.time.clone());
     let coordinator = Arc::new(Coordinator::new(
@@ -114,7 +117,7 @@ async fn serve(
         database.clone(),
         directory.map.subscribe(),
         shards.clone(),
-        cores,
+        means,
         &metrics,
     )?);
     let node = Arc::new(Node {
@@ -132,7 +135,7 @@ async fn serve(
         node.routes(consensus.routes(directory.routes(Router::of(me), Some(site.clone()))));
     let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
     let router = disk.routes(router);
-    let replicas = replica_runtime(cores)?;
+    let replicas = replica_runtime(means.cores)?;
     let (following_map, following_feed) = (directory.saved.subscribe(), node.clone());
     let keeping = node.clone();
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));

@@ -22,9 +22,15 @@ impl Bitmap {
 
     /// The docs of a range that a view shows.
     pub fn visible(view: &View, range: Range<Doc>) -> Self {
+        let mut bits = Bitmap::all(range);
+        bits.keep_visible(view);
+        bits
+    }
+
+    /// All the docs of a range.
+    pub fn all(range: Range<Doc>) -> Self {
         let first = range.start.index() / 64;
         let mut words = vec![u64::MAX; range.end.index().div_ceil(64).saturating_sub(first)];
-        view.mask(first, &mut words);
         if let Some(word) = words.first_mut() {
             *word &= u64::MAX << (range.start.0 % 64);
         }

@@ -29,17 +29,24 @@ impl Pace for Instant {
 pub(crate) struct Deadline {
     pace: Box<dyn Pace>,
     unchecked: Cell<usize>,
+    checked: Cell<u64>,
 }
 
 impl Deadline {
     pub fn new(pace: impl Pace) -> Self {
-        Deadline { pace: Box::new(pace), unchecked: Cell::new(0) }
+        Deadline { pace: Box::new(pace), unchecked: Cell::new(0), checked: Cell::new(0) }
     }
 
     /// Fails if the share must stop.
     pub fn check(&self) -> Result<()> {
+        self.checked.set(self.spent());
         self.unchecked.set(0);
         self.pace.check()
+    }
+
+    /// All the work so far.
+    pub fn spent(&self) -> u64 {
+        self.checked.get() + self.unchecked.get() as u64
     }
 
     /// Notes some work, and [checks](Self::check) if enough has been done since the last time.

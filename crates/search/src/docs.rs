@@ -104,6 +104,14 @@ impl DocSet {
         Ok(())
     }
 
+    /// Takes out the docs that a view does not show.
+    pub fn keep_visible(&mut self, view: &View) {
+        match self {
+            DocSet::Listed { docs, .. } => view.retain(docs),
+            DocSet::Bits(bits) => bits.keep_visible(view),
+        }
+    }
+
     pub fn sort(&mut self) {
         if let DocSet::Listed { docs, .. } = self {
             sort_runs(docs);

@@ -12,12 +12,12 @@ use snapdex_query::{Query, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Reader, View};
 
-use crate::cache::Cache;
+use crate::cache::{Cache, Recall};
 use crate::counting::{Ground, Matches};
 use crate::deadline::{Deadline, Pace};
 use crate::docs::{DocSet, Rows};
 use crate::hits::{Collector, offer_part, wanted};
-use crate::matching::{Compiler, Filter, Ordinals, find};
+use crate::matching::{Compiler, Filter, Ordinals};
 use crate::round::{Asks, Hits, Partial, Reply, Round, Scoring, Task, WordStatistics};
 use crate::scoring::Words;
 
@@ -67,7 +67,7 @@ impl<'a> Share<'a> {
         cache: Cache<'a>,
         deadline: impl Pace,
     ) -> Self {
-        let deadline = Deadline::new(deadline);
+        let (deadline, cache) = (Deadline::new(deadline), cache.for_request(request));
         Share { request, mapping, views, cache, deadline, matches: None, candidates: None }
     }
 
@@ -120,14 +120,15 @@ impl<'a> Share<'a> {
     fn find(&mut self, words: &Words, counts_words: bool) -> Result<Vec<WordStatistics>> {
         let (request, mut statistics) = (self.request, words.nothing());
         let (mut rows, mut candidates) = (Rows::default(), Vec::new());
+        let recall = Recall::new(&request.query, self.mapping, self.cache);
         for (view, lexicon) in self.parts().zip(words.lexicons(self.parts())) {
             let reader = view.part().reader();
             let part = self.compiler(&reader).knowing(&lexicon);
-            let matches = find(part.filter(&request.query)?, view, &self.deadline)?;
+            let matches = recall.find(part, view)?;
             let count = matches.len();
             if counts_words {
                 let known = matches!(request.query, Query::Word { .. }).then_some(count);
-                words.count(part, view, known, &mut statistics)?;
+                words.count(part, view, known, self.cache, &mut statistics)?;
             }
             if count > 0 {
                 let narrowed = self.narrow(part, &matches)?;
@@ -154,7 +155,14 @@ impl<'a> Share<'a> {
             if hits.wanted() > 0 {
                 let (reader, lexicon) = (view.part().reader(), words.lexicon(ordinals));
                 let (part, docs) = (self.compiler(&reader), narrowed.as_ref().unwrap_or(matches));
-                offer_part(request, &weights, part.knowing(&lexicon), view, docs, &mut hits)?;
+                offer_part(
+                    request,
+                    &weights,
+                    (part.knowing(&lexicon), view),
+                    docs,
+                    self.cache,
+                    &mut hits,
+                )?;
             }
         }
         hits.finish(&self.deadline)
@@ -200,10 +208,9 @@ impl<'a> Share<'a> {
 
     fn find_matches(&self) -> Result<Rows<'a>> {
         let mut matches = Rows::default();
+        let recall = Recall::new(&self.request.query, self.mapping, self.cache);
         for view in self.parts() {
-            let reader = view.part().reader();
-            let filter = self.compiler(&reader).filter(&self.request.query)?;
-            matches.add(view, find(filter, view, &self.deadline)?);
+            matches.add(view, recall.find(self.compiler(&view.part().reader()), view)?);
         }
         Ok(matches)
     }

@@ -14,6 +14,7 @@ use snapdex_schema::FieldId;
 
 use crate::bitmap;
 use crate::ids::Doc;
+use crate::lineage::{Lineage, Moment};
 use crate::pages::Pages;
 use crate::part::Part;
 use crate::terms::{Piece, Postings};
@@ -30,6 +31,8 @@ struct Visible {
     pages: Pages,
     count: u64,
     totals: Vec<FieldTotals>,
+    /// A tail's views have none: its docs are few, and it is soon sealed.
+    lineage: Option<Lineage>,
 }
 
 /// What BM25 needs to know of a text or keyword field, over the visible docs.
@@ -45,7 +48,9 @@ impl View {
     /// A view in which nothing is visible.
     pub fn none(part: Part) -> View {
         let totals = vec![FieldTotals::default(); part.mapping().fields.len()];
-        View { part, visible: Arc::new(Visible { pages: Pages::default(), count: 0, totals }) }
+        let lineage = part.segment().map(|segment| Lineage::new(segment.len()));
+        let visible = Visible { pages: Pages::default(), count: 0, totals, lineage };
+        View { part, visible: Arc::new(visible) }
     }
 
     /// A view of every doc that the part has now.
@@ -88,8 +93,21 @@ impl View {
         }
         if !flipped.is_empty() {
             let change = if is_visible { 1 } else { -1 };
-            Arc::make_mut(&mut self.visible).correct(&self.part, &flipped, change);
+            let visible = Arc::make_mut(&mut self.visible);
+            visible.correct(&self.part, &flipped, change);
+            visible.lineage.iter_mut().for_each(|lineage| lineage.note(&flipped));
         }
+    }
+
+    /// A name for what it shows, if it is of a segment.
+    pub fn moment(&self) -> Option<Moment> {
+        self.visible.lineage.as_ref().map(Lineage::moment)
+    }
+
+    /// The docs that have been shown or hidden since a moment of a related view, ascending, if that is
+    /// known and they are about `most` or fewer. The moment may also be later, or on another branch.
+    pub fn changes_since(&self, then: Moment, most: usize) -> Option<Vec<Doc>> {
+        self.visible.lineage.as_ref()?.changes_since(then, most)
     }
 
     /// Whether `doc` is visible.

@@ -14,7 +14,6 @@ use snapdex_schema::ErrorKind;
 const UNIT_BYTES: usize = 64 << 10;
 /// By default one part in this many. A commit needs as much again, and the tables the rest.
 const MEMORY_SHARE: u64 = 4;
-const CONTAINER_LIMIT: &str = "/sys/fs/cgroup/memory.max";
 
 /// What all the transactions of a store may take.
 pub struct Allowance {
@@ -30,7 +29,8 @@ pub struct Share {
 
 impl Allowance {
     pub fn new(limit_bytes: Option<u64>) -> Arc<Allowance> {
-        let limit_bytes = limit_bytes.unwrap_or_else(|| memory_bytes() / MEMORY_SHARE);
+        let limit_bytes =
+            limit_bytes.unwrap_or_else(|| snapdex_memory::machine_bytes() / MEMORY_SHARE);
         let limit_units = limit_bytes as usize / UNIT_BYTES;
         Arc::new(Allowance { limit_units, taken_units: AtomicUsize::new(0) })
     }
@@ -74,11 +74,4 @@ impl Drop for Share {
     fn drop(&mut self) {
         self.shrink_to(0);
     }
-}
-
-/// The machine's memory, or the container's.
-fn memory_bytes() -> u64 {
-    let machine = nix::sys::sysinfo::sysinfo().map_or(u64::MAX, |info| info.ram_total());
-    let container = std::fs::read_to_string(CONTAINER_LIMIT).unwrap_or_default();
-    container.trim().parse().map_or(machine, |limit| machine.min(limit))
 }

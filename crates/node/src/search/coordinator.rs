@@ -19,7 +19,7 @@ use super::Deadline;
 use super::crew::{Busy, Crew};
 use super::question::{Answered, Question};
 use super::rounds::Search;
-use super::share::{CallOff, Executor, IsUnderWay, SearchShare, Setback};
+use super::share::{CallOff, Executor, IsUnderWay, Means, SearchShare, Setback};
 use crate::database::Database;
 use crate::lease::InFlight;
 use crate::metrics::Metrics;
@@ -57,13 +57,13 @@ impl Coordinator {
         database: Database,
         map: watch::Receiver<Arc<ClusterMap>>,
         shards: Arc<Shards>,
-        cores: usize,
+        means: Means,
         metrics: &Metrics,
     ) -> std::io::Result<Coordinator> {
         let crew = Crew {
             me,
             network: network.clone(),
-            executor: Executor::new(shards, cores)?,
+            executor: Executor::new(shards, means)?,
             outlook: Default::default(),
             hedges: metrics.hedges.clone(),
             retries: metrics.retries.clone(),
@@ -71,7 +71,7 @@ impl Coordinator {
             shares: metrics.shares.clone(),
         };
         let (in_flight, restarts) = (InFlight::default(), metrics.restarts.clone());
-        let room_kib = Semaphore::new(ROOM_KIB_PER_CORE * cores);
+        let room_kib = Semaphore::new(ROOM_KIB_PER_CORE * means.cores);
         Ok(Coordinator { network, database, map, in_flight, crew, room_kib, restarts })
     }
 

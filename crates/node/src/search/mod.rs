@@ -27,3 +27,4 @@ pub use coordinator::Coordinator;
 #[cfg(test)]
 pub use cover::tests::spread;
 pub use deadline::Deadline;
+pub use share::Means;

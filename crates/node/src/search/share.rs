@@ -92,6 +92,13 @@ impl From<Error> for Setback {
     }
 }
 
+/// What a node has to search with.
+#[derive(Clone, Copy)]
+pub struct Means {
+    pub cores: usize,
+    pub cache_bytes: usize,
+}
+
 /// Runs searches over this node's replicas.
 pub struct Executor {
     shards: Arc<Shards>,
@@ -110,8 +117,9 @@ struct Errand {
 }
 
 impl Executor {
-    pub fn new(shards: Arc<Shards>, cores: usize) -> std::io::Result<Self> {
-        let caches = Arc::new(Caches::new(CacheLimits::default()));
+    pub fn new(shards: Arc<Shards>, Means { cores, cache_bytes }: Means) -> std::io::Result<Self> {
+        let caches =
+            Arc::new(Caches::new(CacheLimits { note_bytes: cache_bytes, ..Default::default() }));
         let (memo, errands) = Default::default();
         let interlude = Arc::new(Interlude::new(cores));
         Ok(Executor { shards, cores: Cores::new(cores)?, caches, memo, interlude, errands })

@@ -63,7 +63,10 @@ struct Options {
     /// Leaves the aggregations out.
     #[arg(long)]
     no_facets: bool,
-    /// Keeps no counts from one search to the next.
+    /// What the notes may take.
+    #[arg(long, default_value_t = 1024)]
+    cache_mib: usize,
+    /// Keeps no notes from one search to the next.
     #[arg(long)]
     no_cache: bool,
     /// Stores no text. It needs a folder of its own.
@@ -103,7 +106,8 @@ fn main() {
     let catalogue = Catalogue::new(1, options.rows);
     let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
     let mut index = Index::open(&options.dir, &catalogue, &mapping, options.shards);
-    let caches = Caches::new(CacheLimits::default());
+    let caches =
+        Caches::new(CacheLimits { note_bytes: options.cache_mib << 20, ..Default::default() });
     let cache = caches.of_index(0, !options.no_cache);
     let mut runner =
         Runner { options: &options, mapping: &mapping, cache, digest: DefaultHasher::new() };

@@ -5,7 +5,7 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 use bytemuck::{cast_slice, cast_slice_mut};
-use snapdex_segment::{Doc, push_bits};
+use snapdex_segment::{Doc, View, push_bits};
 
 use crate::bitmap::Bitmap;
 use crate::docs::DocSet;
@@ -60,21 +60,42 @@ impl Kept {
         }
     }
 
-    /// What turns these docs into `now`, unless that is over `most` docs, or a set of another kind.
+    /// Those that a view shows.
+    pub fn visible(&self, view: &View) -> DocSet {
+        let mut set = match self {
+            Kept::Listed { runs, rest } => {
+                let mut docs = Vec::with_capacity(runs.len() + rest.len());
+                each_run(runs, rest, |run| {
+                    docs.extend_from_slice(run);
+                    Some(())
+                });
+                DocSet::Listed { most: docs.len(), docs }
+            }
+            Kept::Bits(bits) => DocSet::Bits(bits.clone()),
+        };
+        set.keep_visible(view);
+        set
+    }
+
+    /// What turns these docs into `now`, unless that is over `most` docs, or a bitmap became a list.
     pub fn difference(&self, now: &DocSet, most: usize) -> Option<Difference> {
         let mut difference = Difference::default();
         match (self, now) {
             (Kept::Listed { runs, rest }, DocSet::Listed { docs, .. }) => {
-                let (packer, mut run) = (BitPacker4x::new(), [Doc(0); RUN_DOCS]);
-                let (mut runs, mut now) = (&runs[..], &docs[..]);
-                while let Some((&width_bits, gaps)) = runs.split_first() {
-                    let (before, docs) = (run[RUN_DOCS - 1].0, cast_slice_mut(&mut run));
-                    runs = &gaps[packer.decompress_sorted(before, gaps, docs, width_bits)..];
-                    now = difference.pass(&run, now);
-                    difference.within(most)?;
-                }
-                now = difference.pass(rest, now);
+                let mut now = &docs[..];
+                each_run(runs, rest, |run| {
+                    now = difference.pass(run, now);
+                    difference.within(most)
+                })?;
                 difference.added.extend_from_slice(now);
+            }
+            (Kept::Listed { runs, rest }, DocSet::Bits(_)) => {
+                let mut before = Bitmap::default();
+                each_run(runs, rest, |run| {
+                    before.extend(run);
+                    Some(())
+                });
+                return Kept::Bits(before).difference(now, most);
             }
             (Kept::Bits(before), DocSet::Bits(now)) => {
                 let (ours, theirs) = (before.span(), now.span());
@@ -91,6 +112,22 @@ impl Kept {
         }
         difference.within(most).map(|()| difference)
     }
+}
+
+/// Visits the docs of a list, a run at a time, until `each` gives `None`.
+#[inline]
+fn each_run(
+    mut runs: &[u8],
+    rest: &[Doc],
+    mut each: impl FnMut(&[Doc]) -> Option<()>,
+) -> Option<()> {
+    let (packer, mut run) = (BitPacker4x::new(), [Doc(0); RUN_DOCS]);
+    while let Some((&width_bits, gaps)) = runs.split_first() {
+        let (before, docs) = (run[RUN_DOCS - 1].0, cast_slice_mut(&mut run));
+        runs = &gaps[packer.decompress_sorted(before, gaps, docs, width_bits)..];
+        each(&run)?;
+    }
+    each(rest)
 }
 
 impl Difference {
@@ -140,13 +177,13 @@ mod tests {
         fn the_difference_is_that_of_the_sets(
             before in prop_oneof![vec(0..3000u32, 0..600), vec(0..3000u32, 2000)],
             flipped in btree_set(0..3100u32, 0..40),
-            part_docs in prop_oneof![Just(3100), Just(1 << 20)],
+            (then_docs, now_docs) in prop_oneof![Just((3100, 3100)), Just((1 << 20, 3100)), Just((1 << 20, 1 << 20))],
         ) {
             let before = BTreeSet::from_iter(before);
             let now = &before ^ &flipped;
             let only = |ours: &BTreeSet<_>, theirs| ours.difference(theirs).copied().map(Doc).collect();
             let plain = Difference { added: only(&now, &before), removed: only(&before, &now) };
-            let (kept, now) = (Kept::new(&set(&before, part_docs)), set(&now, part_docs));
+            let (kept, now) = (Kept::new(&set(&before, then_docs)), set(&now, now_docs));
             prop_assert_eq!(kept.difference(&now, flipped.len()), Some(plain));
             if let Some(fewer) = flipped.len().checked_sub(1) {
                 prop_assert_eq!(kept.difference(&now, fewer), None);

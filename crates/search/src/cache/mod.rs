@@ -1,34 +1,44 @@
 //! What a node remembers from one search to the next.
 //!
-//! There are two things, each bounded in bytes. A [`Glossary`] gives a keyword one number in all of
-//! an index's parts, so that nothing is added up by its text. A [`Memo`] keeps what was counted for
-//! a query, so that only the matches that have come or gone since need be counted.
+//! A [`Glossary`] gives a keyword one number in all of an index's parts, so that nothing is added up
+//! by its text. All else is a *note*, which saves a later search some work:
 //!
-//! Nothing here is ever invalidated. Both describe docs, which never change, and neither knows what
-//! a snapshot is.
+//! | note | keeps | and a search then only |
+//! |---|---|---|
+//! | [`Memo`] | what was counted for a query | counts the matches that have come or gone |
+//! | [`Recall`] | what a query matches in a segment | strikes out the hidden |
+//! | `scoring::census` | how many visible docs have a word | looks up the docs that have changed |
+//! | `scoring::champions` | the docs that score best for a word | scores those |
+//!
+//! Glossaries and notes are each bounded in bytes. Nothing here is ever invalidated. It all describes
+//! docs, which never change, and none of it knows what a snapshot is.
 
 mod glossary;
 mod kept;
 mod key;
 mod memo;
+mod notes;
+mod recall;
 
+use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use quick_cache::sync::{Cache as Table, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+use snapdex_query::Request;
 use snapdex_schema::FieldId;
 
 pub(crate) use self::glossary::{Glossary, place};
 pub use self::key::of_query as query_key;
-use self::memo::Entry;
 pub(crate) use self::memo::Memo;
+pub(crate) use self::recall::Recall;
 
 /// About what a glossary takes for each of its terms.
 const TERM_BYTES: usize = 64;
-/// About what a query's counts take.
-const ENTRY_BYTES: usize = 16 << 10;
-/// The counts are spread over a lock for each so many bytes, which is also the largest entry.
+/// About what a note takes.
+const NOTE_BYTES: usize = 2 << 10;
+/// The notes are spread over a lock for each so many bytes, which is also the largest entry.
 const LOCK_BYTES: usize = 32 << 20;
 
 /// The sizes at which the caches act. They change speed and memory, never an answer.
@@ -36,9 +46,9 @@ const LOCK_BYTES: usize = 32 << 20;
 pub struct CacheLimits {
     /// What all glossaries together may take.
     pub glossary_bytes: usize,
-    /// What all counts together may take.
-    pub count_bytes: usize,
-    /// Fewer matches than this are counted sooner than their counts are found and corrected.
+    /// What all notes together may take.
+    pub note_bytes: usize,
+    /// Fewer matches than this are dealt with sooner than a note of them is found and corrected.
     pub least_matches: u64,
     /// How many of a facet's groups are kept, beyond those that were asked for.
     pub spare_groups: usize,
@@ -48,7 +58,7 @@ impl Default for CacheLimits {
     fn default() -> Self {
         CacheLimits {
             glossary_bytes: 256 << 20,
-            count_bytes: 256 << 20,
+            note_bytes: 256 << 20,
             least_matches: 512,
             spare_groups: 128,
         }
@@ -59,7 +69,7 @@ impl Default for CacheLimits {
 pub struct Caches {
     limits: CacheLimits,
     glossaries: Arc<Glossaries>,
-    counts: Table<u64, Weighed<Entry>, ByBytes>,
+    notes: Table<u64, Weighed<dyn Any + Send + Sync>, ByBytes>,
     hits: AtomicU64,
     misses: AtomicU64,
 }
@@ -71,8 +81,8 @@ pub struct CacheReport {
     pub hits: u64,
     /// How many could have been, but were counted in full.
     pub misses: u64,
-    /// What the counts take.
-    pub count_bytes: u64,
+    /// What the notes take.
+    pub note_bytes: u64,
     /// What the glossaries take.
     pub glossary_bytes: u64,
 }
@@ -82,7 +92,8 @@ pub struct CacheReport {
 pub struct Cache<'a> {
     caches: &'a Caches,
     index: u64,
-    keeps_counts: bool,
+    /// Whether notes are used and made.
+    keeps: bool,
 }
 
 impl Caches {
@@ -91,10 +102,10 @@ impl Caches {
         Caches {
             limits,
             glossaries: table(64, limits.glossary_bytes, 1).into(),
-            counts: table(
-                limits.count_bytes / ENTRY_BYTES,
-                limits.count_bytes,
-                limits.count_bytes / LOCK_BYTES,
+            notes: table(
+                limits.note_bytes / NOTE_BYTES,
+                limits.note_bytes,
+                limits.note_bytes / LOCK_BYTES,
             ),
             hits: AtomicU64::new(0),
             misses: AtomicU64::new(0),
@@ -102,8 +113,8 @@ impl Caches {
     }
 
     /// For a search of the index with this number. If two had one number, they would only be slower.
-    pub fn of_index(&self, index: u64, keeps_counts: bool) -> Cache<'_> {
-        Cache { caches: self, index, keeps_counts }
+    pub fn of_index(&self, index: u64, keeps: bool) -> Cache<'_> {
+        Cache { caches: self, index, keeps }
     }
 
     /// The figures so far.
@@ -111,13 +122,18 @@ impl Caches {
         CacheReport {
             hits: self.hits.load(Ordering::Relaxed),
             misses: self.misses.load(Ordering::Relaxed),
-            count_bytes: self.counts.weight(),
+            note_bytes: self.notes.weight(),
             glossary_bytes: self.glossaries.weight(),
         }
     }
 }
 
 impl Cache<'_> {
+    /// The same, for a request that may forbid notes.
+    pub(crate) fn for_request(self, request: &Request) -> Self {
+        Cache { keeps: self.keeps && request.uses_cache, ..self }
+    }
+
     /// Whether anything is to be counted in slots. With no room for glossaries nothing is, which gives
     /// tests the general way to compare with.
     pub(crate) fn has_slots(&self) -> bool {
@@ -168,13 +184,13 @@ type Weighed<T> = (Arc<T>, usize);
 #[derive(Clone)]
 struct ByBytes;
 
-impl<K, T> Weighter<K, Weighed<T>> for ByBytes {
+impl<K, T: ?Sized> Weighter<K, Weighed<T>> for ByBytes {
     fn weight(&self, _: &K, &(_, size_bytes): &Weighed<T>) -> u64 {
         size_bytes.max(1) as u64
     }
 }
 
-fn table<K: Eq + std::hash::Hash, T>(
+fn table<K: Eq + std::hash::Hash, T: ?Sized>(
     entries: usize,
     size_bytes: usize,
     locks: usize,

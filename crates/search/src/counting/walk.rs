@@ -56,7 +56,7 @@ impl<'a> Matches<'a> {
         ground: Ground,
     ) -> Result<Vec<Reply>> {
         let Matches { request, ref rows, .. } = *self;
-        let open = || request.uses_cache.then(|| Memo::open(cache, &request.query, rows)).flatten();
+        let open = || Memo::open(cache, &request.query, rows);
         let mut walk = Walk {
             mapping: ground.mapping,
             deadline: ground.deadline,

@@ -2,13 +2,14 @@
 
 use std::collections::BinaryHeap;
 
-use snapdex_query::{Query, Request};
+use snapdex_query::{Query, Request, SortBy, SortKey};
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Keywords, Numbers, Ordinal, View};
 
 use super::collector::Collector;
 use super::rank::{Ranking, has_one_score};
 use super::values::SortValues;
+use crate::cache::Cache;
 use crate::column::Column;
 use crate::deadline::Deadline;
 use crate::docs::{BLOCK_DOCS, DocSet};
@@ -24,17 +25,25 @@ const FEW_MATCHES: u64 = 256;
 pub(crate) fn offer_part<'a>(
     request: &Request,
     weights: &Weights,
-    part: Compiler,
-    view: &'a View,
+    (part, view): (Compiler, &'a View),
     matches: &DocSet,
+    cache: Cache,
     hits: &mut Collector<'a>,
 ) -> Result<()> {
     let scored = if needs_scores(request) { &request.query } else { &Query::All };
     let values = SortValues::open(&request.sort, part.mapping, part.reader);
+    let count = matches.len();
+    if let Some(contest) = weights.contest(scored).filter(|_| wants_only_the_best(request))
+        && let Some((docs, scores)) =
+            contest.finalists((part, view), (hits.wanted(), count), cache)?
+    {
+        hits.offer(view, &values, &docs, &scores);
+        hits.leave(view, &values);
+        return Ok(());
+    }
     let (scorer, ranking) = (Scorer::new(scored, weights, part)?, hits.ranking);
     let (deadline, scores) = (part.deadline, Vec::new());
     let mut offers = Offers { view, values: &values, matches, scorer, scores, hits, deadline };
-    let count = matches.len();
     let prospects =
         || Some(Prospects::new(scored, weights, part)).filter(|it| it.is_cheaper_than(count));
     if count >= FEW_MATCHES
@@ -65,6 +74,13 @@ pub(crate) fn offer_part<'a>(
     }
     offers.hits.leave(view, &values);
     Ok(())
+}
+
+/// Whether the hits are the matches that score best, with nothing to leave any out or to break ties.
+fn wants_only_the_best(request: &Request) -> bool {
+    matches!(&request.sort[..], [SortKey { by: SortBy::Score, descending: true, .. }])
+        && request.search_after.is_none()
+        && request.post_filter.is_none()
 }
 
 /// One part's matches on their way to the collector.

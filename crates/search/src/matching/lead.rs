@@ -17,7 +17,20 @@ const SCAN_RATIO: u64 = 8;
 
 /// The visible matches of one part.
 pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<DocSet> {
-    let part_docs = view.part().len();
+    find_in(filter, view.part().len(), Some(view), deadline)
+}
+
+/// The matches of a part with so many docs, visible or not.
+pub(crate) fn find_all(filter: Filter, part_docs: u32, deadline: &Deadline) -> Result<DocSet> {
+    find_in(filter, part_docs, None, deadline)
+}
+
+fn find_in(
+    filter: Filter,
+    part_docs: u32,
+    view: Option<&View>,
+    deadline: &Deadline,
+) -> Result<DocSet> {
     let mut reach = Doc(0)..Doc(part_docs);
     let mut filter = take_runs(filter, &mut reach);
     let reach_docs = u64::from(reach.end.0.saturating_sub(reach.start.0));
@@ -28,7 +41,7 @@ pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<D
     if expected(&filter) >= WORTH_A_LOOKUP {
         filter = look_up_numbers(filter, reach_docs / SCAN_RATIO, deadline)?;
     }
-    let search = Search { view, reach, deadline, matches: DocSet::new(part_docs) };
+    let search = Search { view, part_docs, reach, deadline, matches: DocSet::new(part_docs) };
     match filter.cost() {
         cost if cost == 0 || reach_docs == 0 => Ok(search.matches),
         EVERY_DOC => search.scan(filter),
@@ -55,7 +68,8 @@ fn take_runs<'a>(filter: Filter<'a>, reach: &mut Range<Doc>) -> Filter<'a> {
 
 /// The matches so far, among a range of docs.
 struct Search<'a> {
-    view: &'a View,
+    view: Option<&'a View>,
+    part_docs: u32,
     reach: Range<Doc>,
     deadline: &'a Deadline,
     matches: DocSet,
@@ -64,7 +78,8 @@ struct Search<'a> {
 impl Search<'_> {
     /// Tries every visible doc, except in the zones whose bounds rule a match out.
     fn scan(self, mut filter: Filter) -> Result<DocSet> {
-        let (mut bits, mut docs) = (Bitmap::visible(self.view, self.reach), Vec::new());
+        let (mut bits, mut docs) = (Bitmap::all(self.reach), Vec::new());
+        self.view.inspect(|view| bits.keep_visible(view));
         for (first, words) in bits.pieces_mut(BLOCK_WORDS) {
             let mut zones = first.0 / Numbers::ZONE_DOCS
                 ..=(first.0 + 64 * words.len() as u32 - 1) / Numbers::ZONE_DOCS;
@@ -84,29 +99,23 @@ impl Search<'_> {
             self.follow_postings(postings, left_to_check(filter))?;
             return Ok(self.matches);
         }
-        let part_docs = self.view.part().len();
-        let mut candidates = DocSet::for_union(part_docs, filter.cost(), longest_list(&filter));
+        let mut candidates =
+            DocSet::for_union(self.part_docs, filter.cost(), longest_list(&filter));
         add_candidates(&filter, &mut candidates, self.deadline)?;
         candidates.sort();
         let (mut rest, mut docs) = (left_to_check(filter), Vec::new());
-        let is_whole = self.reach == (Doc(0)..Doc(part_docs));
-        match (candidates, &rest) {
-            (DocSet::Listed { mut docs, most }, Filter::All) if is_whole => {
-                self.view.retain(&mut docs);
-                Ok(DocSet::Listed { docs, most })
-            }
-            (DocSet::Bits(mut bits), Filter::All) if is_whole => {
-                bits.keep_visible(self.view);
-                Ok(DocSet::of_bits(bits))
-            }
-            (candidates, _) => {
-                candidates.each_block(self.deadline, |block| {
-                    block.clone_into(&mut docs);
-                    self.sift(&mut rest, &mut docs)
-                })?;
-                Ok(self.matches)
-            }
+        if matches!(rest, Filter::All) && self.reach == (Doc(0)..Doc(self.part_docs)) {
+            self.view.inspect(|view| candidates.keep_visible(view));
+            return Ok(match candidates {
+                DocSet::Bits(bits) => DocSet::of_bits(bits),
+                listed => listed,
+            });
         }
+        candidates.each_block(self.deadline, |block| {
+            block.clone_into(&mut docs);
+            self.sift(&mut rest, &mut docs)
+        })?;
+        Ok(self.matches)
     }
 
     fn follow_postings(&mut self, mut postings: Postings, mut rest: Filter) -> Result<()> {
@@ -132,7 +141,7 @@ impl Search<'_> {
         docs.truncate(docs.partition_point(|&doc| doc < self.reach.end));
         docs.drain(..docs.partition_point(|&doc| doc < self.reach.start));
         self.deadline.spend(docs.len())?;
-        self.view.retain(docs);
+        self.view.inspect(|view| view.retain(docs));
         filter.retain(docs);
         self.matches.extend(docs);
         Ok(())

@@ -18,7 +18,7 @@ mod postings;
 
 pub(crate) use compile::Compiler;
 pub(crate) use filter::Filter;
-pub(crate) use lead::find;
+pub(crate) use lead::{find, find_all};
 pub(crate) use lexicon::{Lexicon, Ordinals};
 pub(crate) use phrase::Phrase;
 pub(crate) use postings::Cursor;

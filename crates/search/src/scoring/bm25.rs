@@ -1,6 +1,6 @@
 //! Lucene's BM25. The order and the width of every operation are part of the specification.
 
-use snapdex_segment::{Doc, Lengths, vectorised};
+use snapdex_segment::{Doc, Impact, Lengths, vectorised};
 
 use crate::round::WordStatistics;
 
@@ -24,6 +24,31 @@ impl Bm25 {
             mean_length = (word.field_length as f64 / all) as f32;
         }
         Bm25 { weight: boost * idfs as f32, mean_length }
+    }
+
+    /// The same at a weight of 1.
+    pub fn unweighted(self) -> Self {
+        Bm25 { weight: 1.0, ..self }
+    }
+
+    /// Whether the two mean lengths differ by at most this share.
+    pub fn is_close_to(self, other: Bm25, share: f32) -> bool {
+        (self.mean_length - other.mean_length).abs() <= share * self.mean_length
+    }
+
+    /// The most that a doc of a block can score if it has the word so often.
+    #[inline]
+    pub fn ceiling(self, impact: Impact, frequency: u32) -> f32 {
+        self.score(
+            frequency,
+            if frequency > 1 { impact.shortest_repeating } else { impact.shortest },
+        )
+    }
+
+    /// The most that any doc of a block can score.
+    #[inline]
+    pub fn ceiling_of(self, impact: Impact) -> f32 {
+        self.ceiling(impact, impact.most_frequent).max(self.ceiling(impact, 1))
     }
 
     /// What no frequency or length scores more than.
@@ -58,7 +83,7 @@ impl<'a> Formula<'a> {
 
     /// The same for a word of weight 1.
     pub fn unweighted(self) -> Self {
-        Formula { bm25: Bm25 { weight: 1.0, ..self.bm25 }, ..self }
+        Formula { bm25: self.bm25.unweighted(), ..self }
     }
 
     /// About how many times more a doc scores at this frequency than if it had the word once.

@@ -4,6 +4,8 @@
 //! them up, and only then can a doc be scored.
 
 mod bm25;
+mod census;
+mod champions;
 mod prospects;
 mod scorer;
 mod statistics;

@@ -3,7 +3,7 @@
 //! No query scores more than the sum of its words and its constants. The scorer would ask every word
 //! about every match, where here each posting is read once.
 //!
-//! With one word, a posting's frequency and its block's [`Impact`] give a ceiling, so most lengths
+//! With one word, a posting's frequency and its block's impact give a ceiling, so most lengths
 //! are never fetched, and whole blocks are passed over. With several, a window of docs at a time goes
 //! through three ceilings, each dearer and lower than the last:
 //!
@@ -16,9 +16,9 @@ use std::slice::from_ref;
 
 use snapdex_query::{Bool, Query};
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Doc, Impact, Postings};
+use snapdex_segment::{Doc, Postings};
 
-use super::bm25::{Bm25, Formula};
+use super::bm25::Formula;
 use super::statistics::Weights;
 use crate::deadline::Deadline;
 use crate::matching::{Compiler, Cursor};
@@ -265,7 +265,7 @@ impl Word<'_> {
     /// Takes the prospects that are left in this block, and moves to the next that may have any.
     fn take_block(&mut self, needed: f32, prospects: &mut Vec<Doc>) {
         let (bm25, impact) = (self.formula.bm25, self.postings.impact());
-        let is_enough = |frequency| ceiling(bm25, impact, frequency) >= needed;
+        let is_enough = |frequency| bm25.ceiling(impact, frequency) >= needed;
         let least = (1..=4).find(|&frequency| is_enough(frequency)).unwrap_or(5);
         let (docs, frequencies) = self.postings.docs_and_frequencies();
         for (docs, frequencies) in
@@ -278,9 +278,7 @@ impl Word<'_> {
                 );
             }
         }
-        let best = |impact: Impact| ceiling(bm25, impact, impact.most_frequent);
-        self.postings
-            .next_block_with(|impact| best(impact).max(ceiling(bm25, impact, 1)) >= needed);
+        self.postings.next_block_with(|impact| bm25.ceiling_of(impact) >= needed);
         self.place = 0;
     }
 
@@ -311,10 +309,4 @@ impl Word<'_> {
             }
         }
     }
-}
-
-/// The most that a doc of a block can score if it has the word so often.
-#[inline]
-fn ceiling(bm25: Bm25, impact: Impact, frequency: u32) -> f32 {
-    bm25.score(frequency, if frequency > 1 { impact.shortest_repeating } else { impact.shortest })
 }

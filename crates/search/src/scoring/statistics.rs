@@ -1,13 +1,16 @@
 //! Counting what scores depend on, over visible docs only.
 //!
 //! A view keeps each field's totals. How many visible docs have a word cannot be kept for every
-//! word and snapshot, so it is counted: the word's postings are run past the view.
+//! word and snapshot, so it is [counted](super::census).
 
 use snapdex_query::{Query, Request, SortBy};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::View;
 
 use super::bm25::Bm25;
+use super::census::visible_docs;
+use super::champions::Contest;
+use crate::cache::Cache;
 use crate::matching::{Compiler, Lexicon, Ordinals};
 use crate::round::{WordStatistics, malformed};
 
@@ -76,13 +79,15 @@ impl<'a> Words<'a> {
         part: Compiler,
         view: &View,
         known: Option<u64>,
+        cache: Cache,
         statistics: &mut [WordStatistics],
     ) -> Result<()> {
         for (&(field, word), sum) in self.0.iter().zip(statistics) {
             let totals = view.totals(field);
             sum.field_docs += totals.docs;
             sum.field_length += totals.length;
-            sum.word_docs += known.map_or_else(|| visible(part, field, word, view), Ok)?;
+            sum.word_docs +=
+                known.map_or_else(|| visible_docs(part, (field, word), view, cache), Ok)?;
         }
         Ok(())
     }
@@ -115,19 +120,15 @@ impl<'a> Words<'a> {
 }
 
 impl Weights<'_> {
+    /// The word, if a query is just one.
+    pub fn contest<'q>(&self, query: &'q Query) -> Option<Contest<'q>> {
+        let &Query::Word { field, ref word, boost } = query else { return None };
+        Some(Contest { field, word, bm25: self.bm25(field, std::slice::from_ref(word), boost) })
+    }
+
     /// The formula for a word or a phrase of the request's query.
     pub(super) fn bm25(&self, field: FieldId, words: &[String], boost: f32) -> Bm25 {
         let places = words.iter().flat_map(|word| self.words.0.binary_search(&(field, word)));
         Bm25::new(boost, places.map(|place| self.statistics[place]))
     }
-}
-
-/// How many of the docs that have a word are visible.
-fn visible(part: Compiler, field: FieldId, word: &str, view: &View) -> Result<u64> {
-    let Some(postings) = part.postings(field, word) else { return Ok(0) };
-    if view.count() == u64::from(part.reader.len()) {
-        return Ok(postings.len().into());
-    }
-    part.deadline.spend(postings.len() as usize / 4)?;
-    Ok(view.count_among(postings))
 }

@@ -28,7 +28,7 @@ impl snapdex_scan::Rows for Rows {
     }
 }
 
-fn words(count: u64, random: &mut Random) -> String {
+pub fn words(count: u64, random: &mut Random) -> String {
     let word = |_| format!("w{}", Zipf::new(VOCABULARY, 1).draw(random));
     (0..count).map(word).collect::<Vec<_>>().join(" ")
 }
@@ -37,7 +37,7 @@ fn rare_word(random: &mut Random) -> String {
     format!("r{}", Zipf::new(VOCABULARY, 1).draw(random))
 }
 
-fn row(table: &Table, id: i64, random: &mut Random) -> Row {
+pub fn row(table: &Table, id: i64, random: &mut Random) -> Row {
     let mut row = table.row(id, random);
     let longest = pick(random, &[6, 12, 40]);
     let mut title = words(3 + skewed(random, longest), random);
@@ -54,7 +54,7 @@ fn row(table: &Table, id: i64, random: &mut Random) -> Row {
     row
 }
 
-fn body(random: &mut Random) -> Json {
+pub fn body(random: &mut Random) -> Json {
     let count = random.within(1..=6);
     let (one, two, some) = (words(1, random), words(2, random), words(count, random));
     let (from, width) = (skewed(random, 3000), pick(random, &[0, 1, 40, 400, 4000]));

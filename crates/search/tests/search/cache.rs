@@ -72,7 +72,7 @@ proptest! {
         let mut layout = layout(&table, pick(random, &[200, 1500, 5000]), random);
         layout.caches = Caches::new(CacheLimits {
             glossary_bytes: pick(random, &[EAGER.glossary_bytes, EAGER.glossary_bytes, 5000]),
-            count_bytes: pick(random, &[EAGER.count_bytes, EAGER.count_bytes, 20_000]),
+            note_bytes: pick(random, &[EAGER.note_bytes, EAGER.note_bytes, 20_000]),
             ..EAGER
         });
         let mut requests = Requests(random.fork(0));
@@ -147,12 +147,12 @@ fn counts_outlive_a_new_segment_but_not_one_of_their_own() {
 #[test]
 fn the_caches_stay_within_their_limits() {
     let mut layout = sealed(3000, &mut Random::new(1));
-    layout.caches = Caches::new(CacheLimits { glossary_bytes: 4200, count_bytes: 50_000, ..EAGER });
+    layout.caches = Caches::new(CacheLimits { glossary_bytes: 4200, note_bytes: 50_000, ..EAGER });
     for below in -10..20 {
         let body = json!({"query": {"range": {"count": {"lt": below}}}, "aggs": kept_shapes()});
         layout.answer(&layout.request(&body.to_string()).unwrap()).unwrap();
         let report = layout.caches.report();
-        assert!((1..=50_000).contains(&report.count_bytes), "{report:?}");
+        assert!((1..=50_000).contains(&report.note_bytes), "{report:?}");
         assert!((1..=4200).contains(&report.glossary_bytes), "{report:?}");
     }
 }

@@ -15,14 +15,10 @@ use snapdex_segment::{Doc, Part, Tail, View, write};
 use crate::rows::skewed;
 
 /// With these, everything is counted the general way.
-pub const NO_SLOTS: CacheLimits = CacheLimits { glossary_bytes: 0, count_bytes: 0, ..EAGER };
+pub const NO_SLOTS: CacheLimits = CacheLimits { glossary_bytes: 0, note_bytes: 0, ..EAGER };
 /// With these, every query's counts are kept, and so few of them that they often fall short.
-pub const EAGER: CacheLimits = CacheLimits {
-    glossary_bytes: 1 << 24,
-    count_bytes: 1 << 24,
-    least_matches: 1,
-    spare_groups: 2,
-};
+pub const EAGER: CacheLimits =
+    CacheLimits { glossary_bytes: 1 << 24, note_bytes: 1 << 24, least_matches: 1, spare_groups: 2 };
 
 /// An index's views, share by share.
 pub struct Layout {
@@ -46,6 +42,13 @@ impl Layout {
         Layout { mapping: mapping.clone(), shares: shares.collect(), caches: Caches::new(EAGER) }
     }
 
+    /// One segment, with nothing hidden.
+    pub fn sealed(mapping: &Arc<Mapping>, rows: &[Row]) -> Layout {
+        let shares =
+            vec![vec![view(mapping, &Vec::from_iter(rows.iter().map(|it| (it, true))), true)]];
+        Layout { mapping: mapping.clone(), shares, caches: Caches::new(EAGER) }
+    }
+
     /// Tails and segments of unequal sizes, in which `hidden` rows lie among the visible.
     pub fn random(
         mapping: &Arc<Mapping>,
@@ -66,6 +69,10 @@ impl Layout {
             shares[share].push(view(mapping, &part, random.percent(60)));
         }
         Layout { mapping: mapping.clone(), shares, caches: Caches::new(EAGER) }
+    }
+
+    pub fn each_view(&mut self, change: impl FnMut(&mut View)) {
+        self.shares.iter_mut().flatten().for_each(change);
     }
 
     pub fn request(&self, body: &str) -> Result<Request> {

@@ -5,6 +5,7 @@ mod bounds;
 mod cache;
 mod layout;
 mod limits;
+mod notes;
 mod requests;
 mod rounds;
 mod rows;

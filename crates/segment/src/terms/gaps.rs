@@ -28,6 +28,9 @@ const MOST_WORDS: usize = 24;
 /// Most terms have fewer docs than this, and patching theirs would save a byte at best.
 const LEAST_PATCHED_DOCS: usize = 6;
 
+/// A word of a bitmap, little-endian.
+type Word = [u8; 8];
+
 /// How one block's gaps are coded.
 #[derive(Clone, Copy)]
 pub(super) enum Gaps {
@@ -160,7 +163,7 @@ fn first_word(after: Option<u32>) -> Doc {
 
 /// The doc of a bitmap's first bit, its words, and what follows it.
 #[inline]
-pub(super) fn read_bitmap(bytes: &[u8], after: Option<u32>) -> Option<(Doc, &[[u8; 8]], &[u8])> {
+pub(super) fn read_bitmap(bytes: &[u8], after: Option<u32>) -> Option<(Doc, &[Word], &[u8])> {
     let (&len, bytes) = bytes.split_first().filter(|it| usize::from(*it.0) <= MOST_WORDS)?;
     let (bytes, rest) = bytes.split_at_checked(8 * usize::from(len))?;
     Some((first_word(after), bytes.as_chunks().0, rest))

@@ -91,6 +91,7 @@ impl Rig {
             dir.path().join("node"),
             snapdex_node::run(snapdex_node::Config {
                 cores: 4,
+                cache_bytes: 1 << 24,
                 join: Vec::new(),
                 zone: None,
                 cluster: cluster.clone(),

@@ -1,0 +1,45 @@
+//! One table for notes of all kinds, so that they compete for the same room.
+//!
+//! A note is found by a hash, so it must itself
+//! say what it is about, and whoever finds it must check that.
+
+use std::any::{Any, TypeId};
+use std::hash::Hash;
+use std::sync::Arc;
+
+use super::{Cache, key};
+
+/// What the table and the allocator take for each note, beyond the note itself.
+const OVERHEAD_BYTES: usize = 128;
+
+/// The place of one note.
+pub(crate) struct Place<'a, T> {
+    cache: Cache<'a>,
+    key: u64,
+    kind: std::marker::PhantomData<T>,
+}
+
+impl<'a> Cache<'a> {
+    /// The place for a note about something that takes so much work to find out, in docs. There is
+    /// none if nothing is kept, or that is too little.
+    pub(crate) fn place<T: Any>(self, about: impl Hash, work: u64) -> Option<Place<'a, T>> {
+        (self.keeps && work >= self.caches.limits.least_matches).then(|| {
+            let key = key::hash((TypeId::of::<T>(), about));
+            Place { cache: self, key, kind: Default::default() }
+        })
+    }
+}
+
+impl<T: Any + Send + Sync> Place<'_, T> {
+    /// The note that is there, if it `fits`.
+    pub fn find(&self, fits: impl FnOnce(&T) -> bool) -> Option<Arc<T>> {
+        let (note, _) = self.cache.caches.notes.get(&self.key)?;
+        note.downcast().ok().filter(|note| fits(note))
+    }
+
+    /// Puts a note there, which has so many bytes on the heap.
+    pub fn keep(&self, note: impl Into<Arc<T>>, heap_bytes: usize) {
+        let size_bytes = OVERHEAD_BYTES + size_of::<T>() + heap_bytes;
+        self.cache.caches.notes.insert(self.key, (note.into(), size_bytes));
+    }
+}

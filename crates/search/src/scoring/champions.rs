@@ -1,0 +1,194 @@
+//! The docs of a segment that score best for one word, whatever the snapshot.
+//!
+//! In short texts thousands of docs tie for a word's last hit, and bounds cannot tell those apart:
+//! each has its length fetched, and then its key. But which docs lead hardly depends on the snapshot.
+//! The word's weight scales all scores alike, and the mean length moves slowly. So the best are kept,
+//! hidden or not, with the frequency and the length that they are scored by:
+//!
+//! - every doc that scores at least nearly as much as the n-th best;
+//! - but of those with one frequency and one length, which always tie, only the first n by key.
+//!
+//! A doc that was left out is thus behind n that were kept, for as long as the mean length stays
+//! close. If enough of each such n are visible, it cannot be a hit.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use snapdex_schema::{FieldId, Result};
+use snapdex_segment::{Doc, Part, PartId, View};
+
+use super::bm25::Bm25;
+use crate::cache::Cache;
+use crate::matching::Compiler;
+
+/// The docs within this share of the n-th best score are kept too.
+const NEARLY: f32 = 0.99;
+/// The mean length may move by this share. No score moves by more, so the gap cannot close.
+const DRIFT: f32 = 0.002;
+/// Below this, at a weight of 1, rounding could close it.
+const LEAST_SCORE: f32 = 0.01;
+/// For more hits than this nothing is kept, nor if more docs than this are nearly tied.
+const MOST_HITS: usize = 128;
+const MOST_DOCS: usize = 4096;
+/// Finding them reads every posting, which must be this many for each hit to be repaid.
+const DOCS_A_HIT: u64 = 8;
+
+/// One word's best docs in one segment.
+struct Champions {
+    /// Best first, and then by key.
+    docs: Vec<Champion>,
+    /// The places of each n that some other docs are behind.
+    guards: Vec<Range<usize>>,
+    /// The n.
+    depth: usize,
+    formula: Bm25,
+}
+
+#[derive(Clone, Copy)]
+struct Champion {
+    doc: Doc,
+    frequency: u32,
+    length: u32,
+    score: f32,
+}
+
+struct Note {
+    part: PartId,
+    field: FieldId,
+    word: Box<str>,
+    /// `None` after the first search, since most words are never asked for again.
+    champions: Option<Champions>,
+}
+
+/// A word, and how a search scores it.
+#[derive(Clone, Copy)]
+pub(crate) struct Contest<'a> {
+    pub(super) field: FieldId,
+    pub(super) word: &'a str,
+    pub(super) bm25: Bm25,
+}
+
+impl Contest<'_> {
+    /// Some visible docs with their scores, among which are all of a part's best `hits`, if such are
+    /// known. The word has so many matches there.
+    pub fn finalists(
+        self,
+        (part, view): (Compiler, &View),
+        (hits, matches): (usize, u64),
+        cache: Cache,
+    ) -> Result<Option<(Vec<Doc>, Vec<f32>)>> {
+        let is_fit = matches!(view.part(), Part::Segment(_))
+            && hits <= MOST_HITS
+            && matches >= DOCS_A_HIT * hits as u64
+            && (1e-9..1e9).contains(&self.bm25.most());
+        let note = if is_fit { self.note(part, view, (hits, matches), cache)? } else { None };
+        Ok(note.and_then(|note| note.champions.as_ref()?.finalists(self.bm25, view, hits)))
+    }
+
+    fn note(
+        self,
+        part: Compiler,
+        view: &View,
+        (hits, matches): (usize, u64),
+        cache: Cache,
+    ) -> Result<Option<Arc<Note>>> {
+        let (Contest { field, word, bm25 }, address) = (self, view.part().address());
+        let Some(place) = cache.place((address, field, word), matches) else { return Ok(None) };
+        let fits = |it: &Note| (it.part.address(), it.field, &*it.word) == (address, field, word);
+        // Enough for some more to be hidden than are now.
+        let depth = |spare| {
+            (spare * hits as u64 * u64::from(part.reader.len()) / 4 / view.count()) as usize
+        };
+        let serves = |it: &Champions| it.depth >= depth(5) && it.formula.is_close_to(bm25, DRIFT);
+        let champions = match place.find(fits) {
+            _ if depth(8) > MOST_DOCS / 4 => return Ok(None),
+            Some(note) if note.champions.as_ref().is_some_and(serves) => return Ok(Some(note)),
+            Some(_) => Some(Champions::find(self, part, depth(8))?),
+            None => None,
+        };
+        let docs = champions.as_ref().map_or(0, |it| it.docs.capacity());
+        let note = Arc::new(Note { part: view.part().id(), field, word: word.into(), champions });
+        place.keep(note.clone(), word.len() + docs * size_of::<Champion>());
+        Ok(Some(note))
+    }
+}
+
+impl Champions {
+    fn find(contest: Contest, part: Compiler, depth: usize) -> Result<Self> {
+        let formula = contest.bm25.unweighted();
+        let mut champions = Champions { docs: Vec::new(), guards: Vec::new(), depth, formula };
+        let Some(mut postings) = part.postings(contest.field, contest.word) else {
+            return Ok(champions);
+        };
+        let (column, mut lengths) = (part.reader.lengths(contest.field), Vec::new());
+        let (mut bar, mut room) = (0.0, 4 * depth);
+        while postings.next_block_with(|impact| formula.ceiling_of(impact) >= bar) {
+            let (docs, frequencies) = postings.docs_and_frequencies();
+            part.deadline.spend(docs.len())?;
+            column.gather(docs, &mut lengths);
+            for ((&doc, &frequency), &length) in docs.iter().zip(frequencies).zip(&lengths) {
+                let score = formula.score(frequency, length);
+                if score >= bar {
+                    champions.docs.push(Champion { doc, frequency, length, score });
+                }
+            }
+            if champions.docs.len() >= room {
+                bar = champions.drop_worst();
+                if champions.docs.len() > MOST_DOCS {
+                    champions.settle_ties(part);
+                }
+                room = room.max(2 * champions.docs.len());
+            }
+        }
+        let bar = champions.drop_worst();
+        champions.settle_ties(part);
+        if bar < LEAST_SCORE || champions.docs.len() > MOST_DOCS {
+            // No view can pass this guard.
+            (champions.docs, champions.guards) = (Vec::new(), Vec::from([Range::default()]));
+        }
+        Ok(champions)
+    }
+
+    /// Drops the docs that are well behind the n-th best, and gives the score that the others have.
+    fn drop_worst(&mut self) -> f32 {
+        if self.docs.len() < self.depth {
+            return 0.0;
+        }
+        let by_score = |a: &Champion, b: &Champion| b.score.total_cmp(&a.score);
+        let bar = NEARLY * self.docs.select_nth_unstable_by(self.depth - 1, by_score).1.score;
+        self.docs.retain(|it| it.score >= bar);
+        bar
+    }
+
+    /// Puts the docs in order, and leaves out those that are behind n of their own kind.
+    fn settle_ties(&mut self, part: Compiler) {
+        let (keys, mut all) = (part.reader.keys(), std::mem::take(&mut self.docs));
+        let kind = |it: &Champion| (it.frequency, it.length);
+        all.sort_unstable_by(|a, b| b.score.total_cmp(&a.score).then(kind(a).cmp(&kind(b))));
+        self.guards.clear();
+        self.guards.push(0..self.depth.min(all.len()));
+        for tied in all.chunk_by(|a, b| kind(a) == kind(b)) {
+            if tied.len() < self.depth {
+                self.docs.extend_from_slice(tied);
+                continue;
+            }
+            let mut tied: Vec<_> = tied.iter().map(|it| (keys.get(it.doc), it)).collect();
+            let last = tied.select_nth_unstable_by_key(self.depth - 1, |it| it.0).1.0;
+            tied.retain(|it| it.0 <= last);
+            tied.sort_unstable_by_key(|it| it.0);
+            self.guards.push(self.docs.len()..self.docs.len() + self.depth);
+            self.docs.extend(tied.into_iter().map(|it| *it.1));
+        }
+        self.docs.shrink_to_fit();
+    }
+
+    fn finalists(&self, bm25: Bm25, view: &View, hits: usize) -> Option<(Vec<Doc>, Vec<f32>)> {
+        let is_visible: Vec<_> = self.docs.iter().map(|it| view.contains(it.doc)).collect();
+        let holds = |guard: &Range<usize>| {
+            is_visible[guard.clone()].iter().filter(|&&it| it).count() >= hits
+        };
+        let visible = self.docs.iter().zip(&is_visible).filter(|(_, is_visible)| **is_visible);
+        let scored = visible.map(|(it, _)| (it.doc, bm25.score(it.frequency, it.length)));
+        self.guards.iter().all(holds).then(|| scored.unzip())
+    }
+}

@@ -1,0 +1,152 @@
+//! How one view of a segment differs from another, without comparing them.
+//!
+//! Views are made from each other, by cloning one and flipping a few docs, so they form a tree. All
+//! the views of a tree share one log, in which each flip names the flip before it:
+//!
+//! ```text
+//!   origin ◄── 1: doc 40 ◄── 2: doc 7 ◄────────── 4: doc 93     the newest view
+//!                               ▲
+//!                               └──── 3: doc 7                  a snapshot just behind it
+//! ```
+//!
+//! A view is at one flip, its [`Moment`]. Going back from two moments until they meet passes every
+//! doc in which their views can differ. The log forgets its oldest flips, and then it cannot say.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::RwLock;
+
+use crate::ids::Doc;
+
+/// The log has a flip for so many of the segment's docs, within these bounds.
+const DOCS_A_FLIP: usize = 512;
+const LEAST_FLIPS: usize = 256;
+const MOST_FLIPS: usize = 1 << 16;
+/// A change that would take more than one in so many of its places begins a new tree instead.
+const FLOOD_RATIO: usize = 4;
+
+/// Names what a view shows, without keeping it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moment {
+    tree: u64,
+    /// Flips are numbered from 1, and 0 is the origin.
+    flip: u64,
+}
+
+/// A view's place among those that it is related to.
+#[derive(Clone, Debug)]
+pub(crate) struct Lineage {
+    moment: Moment,
+    log: Arc<RwLock<Log>>,
+}
+
+#[derive(Debug)]
+struct Log {
+    /// Each doc, and how far back the flip before it is.
+    flips: VecDeque<(Doc, u32)>,
+    forgotten: u64,
+    room: usize,
+}
+
+impl Moment {
+    /// Only views with the same number can be told from each other. They are of one segment.
+    pub fn tree(self) -> u64 {
+        self.tree
+    }
+}
+
+impl Lineage {
+    /// The origin of a new tree, for a segment of so many docs.
+    pub fn new(docs: u32) -> Self {
+        Lineage::with_room((docs as usize / DOCS_A_FLIP).clamp(LEAST_FLIPS, MOST_FLIPS))
+    }
+
+    fn with_room(room: usize) -> Self {
+        static TREES: AtomicU64 = AtomicU64::new(0);
+        let moment = Moment { tree: TREES.fetch_add(1, Ordering::Relaxed), flip: 0 };
+        let log = Log { flips: VecDeque::new(), forgotten: 0, room };
+        Lineage { moment, log: Arc::new(RwLock::new(log)) }
+    }
+
+    pub fn moment(&self) -> Moment {
+        self.moment
+    }
+
+    /// Moves on by some flips.
+    pub fn note(&mut self, docs: &[Doc]) {
+        let mut log = self.log.write();
+        let (room, behind) = (log.room, log.last() - self.moment.flip);
+        if docs.len() > room / FLOOD_RATIO || behind >= u32::MAX.into() {
+            drop(log);
+            return *self = Lineage::with_room(room);
+        }
+        for &doc in docs {
+            if log.flips.len() == room {
+                log.flips.pop_front();
+                log.forgotten += 1;
+            }
+            let flip = log.last() + 1;
+            log.flips.push_back((doc, (flip - self.moment.flip) as u32));
+            self.moment.flip = flip;
+        }
+    }
+
+    /// The docs that are otherwise than at `then`, ascending, if that takes at most so many flips.
+    pub fn changes_since(&self, then: Moment, most: usize) -> Option<Vec<Doc>> {
+        let (mut ends, mut docs) = ([self.moment.flip, then.flip], Vec::new());
+        let log = (then.tree == self.moment.tree).then(|| self.log.read())?;
+        while ends[0] != ends[1] {
+            // The later of two flips cannot be an ancestor of the other.
+            let later = &mut ends[usize::from(ends[1] > ends[0])];
+            let place = (*later - 1).checked_sub(log.forgotten).filter(|_| docs.len() < most)?;
+            let &(doc, back) = log.flips.get(place as usize)?;
+            docs.push(doc);
+            *later -= u64::from(back);
+        }
+        drop(log);
+        docs.sort_unstable();
+        let odd = docs.chunk_by(Doc::eq).filter(|same| same.len() % 2 == 1);
+        Some(odd.map(|same| same[0]).collect())
+    }
+}
+
+impl Log {
+    fn last(&self) -> u64 {
+        self.forgotten + self.flips.len() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::{btree_set, vec};
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_changes_between_any_two_views_are_those_of_their_sets(
+            steps in vec((any::<Index>(), btree_set((0..20u32).prop_map(Doc), 0..7)), 0..30),
+            room in prop_oneof![Just(20), Just(1000)],
+        ) {
+            let mut views = vec![(Lineage::with_room(room), BTreeSet::new())];
+            for (parent, flipped) in steps {
+                let (mut lineage, docs) = parent.get(&views).clone();
+                lineage.note(&Vec::from_iter(flipped.iter().copied()));
+                views.push((lineage, &docs ^ &flipped));
+            }
+            for (now, ours) in &views {
+                for (then, theirs) in &views {
+                    let changes = now.changes_since(then.moment(), usize::MAX);
+                    let plain = Vec::from_iter(ours ^ theirs);
+                    prop_assert!(changes == Some(plain) || room < 1000 && changes.is_none());
+                }
+            }
+        }
+    }
+}
