@@ -3,15 +3,12 @@
 //! Deltas add up. The sum of two is what both did, except that a version which the first began and
 //! the second ended is in neither list: seen from outside the pair, it never was. That cancelling is
 //! all there is to deciding that a version can go.
-//!
-//! A sum may name millions of docs for as long as a pin is held, so the lists are compressed
-//! bitmaps, which take at most two bytes a doc.
 
-use roaring::RoaringBitmap;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use snapdex_segment::{Doc, View};
 
 use crate::doc_set::DocSet;
+use crate::docs::Docs;
 
 /// Up to this many docs, adding them one by one beats going through both bitmaps.
 const FEW_DOCS: u64 = 256;
@@ -23,13 +20,9 @@ pub struct Delta {
     pub ended: Docs,
 }
 
-/// Some docs of a part, in space that grows with their number and not with the part's size.
-#[derive(Clone, Default)]
-pub struct Docs(RoaringBitmap);
-
 impl Delta {
     pub fn is_empty(&self) -> bool {
-        self.began.0.is_empty() && self.ended.0.is_empty()
+        self.began.is_empty() && self.ended.is_empty()
     }
 
     pub fn len(&self) -> u64 {
@@ -38,14 +31,17 @@ impl Delta {
 
     /// Adds what happened next.
     pub fn add(&mut self, later: &Delta) {
-        let (began, ended) = (&mut self.began.0, &mut self.ended.0);
+        let (began, ended) = (self.began.bitmap_mut(), self.ended.bitmap_mut());
         if later.len() <= FEW_DOCS {
-            began.extend(&later.began.0);
-            ended.extend(later.ended.0.iter().filter(|&doc| !began.remove(doc)));
+            later.began.iter().for_each(|doc| _ = began.insert(doc.0));
+            for Doc(doc) in later.ended.iter() {
+                _ = began.remove(doc) || ended.insert(doc);
+            }
         } else {
-            *ended |= &later.ended.0 - &*began;
-            *began -= &later.ended.0;
-            *began |= &later.began.0;
+            let (later_began, later_ended) = (later.began.bitmap(), later.ended.bitmap());
+            *ended |= &*later_ended - &*began;
+            *began -= &*later_ended;
+            *began |= &*later_began;
         }
     }
 
@@ -73,46 +69,7 @@ impl Delta {
 
     /// Whether a part of `docs` docs has all that it names.
     pub fn fits(&self, docs: u32) -> bool {
-        self.began.0.max().max(self.ended.0.max()) < Some(docs)
-    }
-}
-
-impl Docs {
-    pub fn len(&self) -> u64 {
-        self.0.len()
-    }
-
-    pub fn insert(&mut self, doc: Doc) {
-        self.0.insert(doc.0);
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Doc> {
-        self.0.iter().map(Doc)
-    }
-}
-
-impl FromIterator<Doc> for Docs {
-    fn from_iter<I: IntoIterator<Item = Doc>>(docs: I) -> Self {
-        Docs(docs.into_iter().map(|doc| doc.0).collect())
-    }
-}
-
-/// As the gaps between docs, which for one doc or for a dense list take fewer bytes than the docs.
-impl Serialize for Docs {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let gaps = self.0.iter().scan(0, |last, doc| Some(doc - std::mem::replace(last, doc)));
-        gaps.collect::<Vec<u32>>().serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Docs {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let gaps = Vec::<u32>::deserialize(deserializer)?;
-        let docs = gaps.into_iter().scan(0_u32, |doc, gap| {
-            *doc = doc.saturating_add(gap);
-            Some(Doc(*doc))
-        });
-        Ok(docs.collect())
+        self.began.iter().next_back().max(self.ended.iter().next_back()) < Some(Doc(docs))
     }
 }
 
@@ -126,7 +83,9 @@ mod tests {
             let docs = |from: u32, to: u32| (from * n..to * n).map(Doc).collect::<Docs>();
             let mut sum = Delta { began: docs(2, 4), ended: docs(0, 1) };
             sum.add(&Delta { began: docs(4, 5), ended: docs(1, 3) });
-            assert_eq!((sum.began.0, sum.ended.0), (docs(3, 5).0, docs(0, 2).0));
+            assert!(
+                sum.began.iter().eq(docs(3, 5).iter()) && sum.ended.iter().eq(docs(0, 2).iter())
+            );
         }
     }
 }

@@ -30,6 +30,7 @@
 mod checkpoint;
 mod delta;
 mod doc_set;
+mod docs;
 mod error;
 mod folder;
 mod history;

@@ -1,65 +1,128 @@
 //! A list that is cloned after nearly every push.
 //!
 //! A replica publishes its state after each commit or two, so the next push finds the list shared.
-//! A persistent vector then copies its last chunk, of up to 64 items, and a writer with two changes
-//! would pay for a whole one. So the last few items are kept in a plain vector, and join the
-//! persistent one together.
+//! But a clone never looks beyond its own end. So the items lie in *runs* of slots that are each
+//! filled once, and a push fills the next slot under the clones' feet, and copies nothing.
+//!
+//! ```text
+//!   runs     ▪▪   ▪▪▪▪   ▪▪▪▪▪▪▫▫
+//!   a clone  ├─────────────┤
+//!   the list      ├───────────┤
+//! ```
 
-use imbl::Vector;
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+
 use serde::{Deserialize, Serialize};
 
-const RECENT_ITEMS: usize = 8;
+/// A new run is as long as the list, within these bounds.
+const LEAST_RUN_ITEMS: usize = 2;
+const MOST_RUN_ITEMS: usize = 1024;
 
-/// Items in the order of their pushing. A clone costs a few of them, however many there are.
+/// Items in the order of their pushing. A clone costs two reference counts.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Vec<T>", into = "Vec<T>")]
 pub struct List<T: Clone> {
-    earlier: Vector<T>,
-    recent: Vec<T>,
+    earlier: Option<Arc<VecDeque<Run<T>>>>,
+    last: Option<Run<T>>,
+    len: usize,
+}
+
+/// Some slots, of which this list has those from `start` up to `end`: at least one.
+#[derive(Clone)]
+struct Run<T> {
+    slots: Arc<[OnceLock<T>]>,
+    start: u32,
+    end: u32,
 }
 
 impl<T: Clone> List<T> {
     pub fn len(&self) -> usize {
-        self.earlier.len() + self.recent.len()
+        self.len
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.earlier.iter().chain(&self.recent)
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> {
+        let runs = self.earlier.iter().flat_map(|runs| runs.iter()).chain(&self.last);
+        runs.flat_map(Run::items)
     }
 
-    /// The last item first. Most such walks are short, so this one is cheap to begin.
+    /// The last item first.
     pub fn iter_back(&self) -> impl Iterator<Item = &T> {
-        let earlier = (0..self.earlier.len()).rev().map(|at| &self.earlier[at]);
-        self.recent.iter().rev().chain(earlier)
+        self.iter().rev()
     }
 
     pub fn push_back(&mut self, item: T) {
-        if self.recent.len() == RECENT_ITEMS {
-            self.earlier.extend(self.recent.drain(..));
+        let unplaced = match &mut self.last {
+            Some(last) => last.push(item).err(),
+            None => Some(item),
+        };
+        let items = self.len.clamp(LEAST_RUN_ITEMS, MOST_RUN_ITEMS);
+        if let Some(full) = unplaced.and_then(|item| self.last.replace(Run::new(item, items))) {
+            self.earlier_mut().push_back(full);
         }
-        self.recent.push(item);
+        self.len += 1;
     }
 
     pub fn push_front(&mut self, item: T) {
-        self.earlier.push_front(item);
+        self.earlier_mut().push_front(Run::new(item, 1));
+        self.len += 1;
     }
 
-    /// Takes the first item, if it is `wanted`.
+    /// Takes the first item, if it is `wanted`. Its slot keeps a clone until its whole run has gone.
     pub fn pop_front_if(&mut self, wanted: impl FnOnce(&T) -> bool) -> Option<T> {
-        self.earlier.front().or(self.recent.first()).filter(|first| wanted(first))?;
-        self.earlier.pop_front().or_else(|| Some(self.recent.remove(0)))
+        let earliest = self.earlier.as_ref().and_then(|runs| runs.front());
+        let is_earlier = earliest.is_some();
+        let item = earliest.or(self.last.as_ref())?.items().next().filter(|it| wanted(it))?.clone();
+        if is_earlier {
+            self.earlier_mut().pop_front_if(Run::advance);
+        } else {
+            self.last.take_if(Run::advance);
+        }
+        self.len -= 1;
+        Some(item)
+    }
+
+    fn earlier_mut(&mut self) -> &mut VecDeque<Run<T>> {
+        Arc::make_mut(self.earlier.get_or_insert_default())
+    }
+}
+
+impl<T> Run<T> {
+    fn new(first: T, items: usize) -> Self {
+        let slots = [OnceLock::from(first)].into_iter().chain((1..items).map(|_| OnceLock::new()));
+        Run { slots: slots.collect(), start: 0, end: 1 }
+    }
+
+    fn items(&self) -> impl DoubleEndedIterator<Item = &T> {
+        self.slots[self.start as usize..self.end as usize].iter().filter_map(OnceLock::get)
+    }
+
+    /// Gives the item back if there is no next slot, or a clone has filled it.
+    fn push(&mut self, item: T) -> Result<(), T> {
+        match self.slots.get(self.end as usize) {
+            Some(slot) => slot.set(item).map(|()| self.end += 1),
+            None => Err(item),
+        }
+    }
+
+    /// Gives up the first item, and tells whether it was the last.
+    fn advance(&mut self) -> bool {
+        self.start += 1;
+        self.start == self.end
     }
 }
 
 impl<T: Clone> Default for List<T> {
     fn default() -> Self {
-        List { earlier: Vector::new(), recent: Vec::new() }
+        List { earlier: None, last: None, len: 0 }
     }
 }
 
 impl<T: Clone> FromIterator<T> for List<T> {
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
-        List { earlier: items.into_iter().collect(), recent: Vec::new() }
+        let mut list = List::default();
+        items.into_iter().for_each(|item| list.push_back(item));
+        list
     }
 }
 
@@ -71,21 +134,19 @@ impl<T: Clone> From<Vec<T>> for List<T> {
 
 impl<T: Clone> From<List<T>> for Vec<T> {
     fn from(list: List<T>) -> Self {
-        list.earlier.into_iter().chain(list.recent).collect()
+        list.iter().cloned().collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::VecDeque;
-
     use proptest::prelude::*;
 
     use super::*;
 
     proptest! {
         #[test]
-        fn it_and_its_clones_hold_what_a_deque_would(steps in prop::collection::vec(0..6, 0..200)) {
+        fn it_and_its_clones_hold_what_a_deque_would(steps in prop::collection::vec(0..8, 0..200)) {
             let (mut list, mut plain, mut clones) = (List::default(), VecDeque::new(), Vec::new());
             for (item, step) in steps.into_iter().enumerate() {
                 match step {
@@ -95,6 +156,7 @@ mod tests {
                         let expected = plain.pop_front_if(|first| is_wanted(first));
                         prop_assert_eq!(list.pop_front_if(is_wanted), expected);
                     }
+                    3 if item > 2 => (list, plain) = Clone::clone(&clones[item - 2]),
                     _ => _ = (list.push_back(item), plain.push_back(item)),
                 }
                 clones.push((list.clone(), plain.clone()));

@@ -20,6 +20,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use snapdex_mvcc::{Command, Writer};
 use snapdex_schema::Key;
 use snapdex_segment::{Doc, View};
@@ -28,10 +29,12 @@ use crate::delta::Delta;
 use crate::ledger::Ledger;
 use crate::unresolved::{Address, Pending};
 
+type Deltas = SmallVec<[Delta; 12]>;
+
 /// The sum of a writer's changes.
 pub struct Replay {
     /// What it does to each part.
-    pub deltas: Vec<Delta>,
+    pub deltas: Deltas,
     /// A key that it ends, although none of the views shows a version of it.
     pub unmatched: Option<Key>,
 }
@@ -44,7 +47,7 @@ pub fn replay<'a>(
     writer: Writer,
     counts: impl Fn(Command) -> bool,
 ) -> Replay {
-    let mut deltas: Vec<Delta> = ledgers.iter().map(|_| Delta::default()).collect();
+    let mut deltas: Deltas = ledgers.iter().map(|_| Delta::default()).collect();
     let mut ending = HashMap::default();
     for (ledger, delta) in ledgers.iter().zip(&mut deltas).rev() {
         let changes = ledger.unresolved.of(writer);

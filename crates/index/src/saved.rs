@@ -93,7 +93,7 @@ impl SavedLedger {
         self.latest.extend(ledger.news_after(position).cloned());
         if Bug::SideRecordDroppedEarly.is_planted() {
             let is_needed = |effect: &Effect| saving.horizon.needs(Position(0), effect.position);
-            self.latest.retain(|effect| effect.delta.began.len() > 0 || is_needed(effect));
+            self.latest.retain(|effect| !effect.delta.began.is_empty() || is_needed(effect));
         }
         let docs: u64 = self.latest.iter().map(|effect| effect.delta.len()).sum();
         if docs > saving.manifest_docs as u64 {

@@ -1,0 +1,138 @@
+//! Some docs of a part, in space that grows with their number and not with the part's size.
+//!
+//! Most commits name a doc or two, and those take no allocation. A sum of commits may name millions
+//! for as long as a pin is held, so more are a compressed bitmap, of at most two bytes a doc.
+
+use std::borrow::Cow;
+
+use either::Either;
+use roaring::RoaringBitmap;
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use snapdex_segment::Doc;
+
+const FEW: usize = 3;
+
+/// A set of docs.
+#[derive(Clone)]
+pub enum Docs {
+    /// So many of these, in order.
+    Few(u8, [u32; FEW]),
+    Many(Box<RoaringBitmap>),
+}
+
+impl Docs {
+    pub fn len(&self) -> u64 {
+        match self {
+            Docs::Few(len, _) => u64::from(*len),
+            Docs::Many(docs) => docs.len(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        match self {
+            Docs::Few(len, _) => *len == 0,
+            Docs::Many(docs) => docs.is_empty(),
+        }
+    }
+
+    /// In order.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Doc> {
+        let docs = match self {
+            Docs::Few(len, docs) => Either::Left(docs[..usize::from(*len)].iter().copied()),
+            Docs::Many(docs) => Either::Right(docs.iter()),
+        };
+        docs.map(Doc)
+    }
+
+    pub fn insert(&mut self, Doc(doc): Doc) {
+        match self {
+            Docs::Few(len, docs) if usize::from(*len) < FEW => {
+                if let Err(at) = docs[..usize::from(*len)].binary_search(&doc) {
+                    docs[at..].rotate_right(1);
+                    (docs[at], *len) = (doc, *len + 1);
+                }
+            }
+            _ => _ = self.bitmap_mut().insert(doc),
+        }
+    }
+
+    pub fn bitmap(&self) -> Cow<'_, RoaringBitmap> {
+        match self {
+            Docs::Few(..) => Cow::Owned(self.iter().map(|doc| doc.0).collect()),
+            Docs::Many(docs) => Cow::Borrowed(docs),
+        }
+    }
+
+    pub fn bitmap_mut(&mut self) -> &mut RoaringBitmap {
+        if let Docs::Few(..) = self {
+            *self = Docs::Many(Box::new(self.bitmap().into_owned()));
+        }
+        let Docs::Many(docs) = self else { unreachable!("it has just been made so") };
+        docs
+    }
+}
+
+impl Default for Docs {
+    fn default() -> Self {
+        Docs::Few(0, [0; FEW])
+    }
+}
+
+impl FromIterator<Doc> for Docs {
+    fn from_iter<I: IntoIterator<Item = Doc>>(docs: I) -> Self {
+        let (mut all, mut docs) = (Docs::default(), docs.into_iter().peekable());
+        docs.by_ref().take(FEW).for_each(|doc| all.insert(doc));
+        if docs.peek().is_some() {
+            // A bitmap takes docs far sooner if they are in order.
+            let mut rest: Vec<u32> = docs.map(|doc| doc.0).collect();
+            rest.sort_unstable();
+            *all.bitmap_mut() |= RoaringBitmap::from_iter(rest);
+        }
+        all
+    }
+}
+
+/// As the gaps between docs, which for one doc or for a dense list take fewer bytes than the docs.
+impl Serialize for Docs {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (mut gaps, mut last) = (serializer.serialize_seq(Some(self.len() as usize))?, 0);
+        for Doc(doc) in self.iter() {
+            gaps.serialize_element(&(doc - std::mem::replace(&mut last, doc)))?;
+        }
+        gaps.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Docs {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let gaps = Vec::<u32>::deserialize(deserializer)?;
+        let docs = gaps.into_iter().scan(0_u32, |doc, gap| {
+            *doc = doc.saturating_add(gap);
+            Some(Doc(*doc))
+        });
+        Ok(docs.collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn it_holds_what_a_set_would(docs in prop::collection::vec((0..9_u32).prop_map(Doc), 0..9)) {
+            let (plain, mut inserted) = (BTreeSet::from_iter(docs.clone()), Docs::default());
+            docs.iter().for_each(|&doc| inserted.insert(doc));
+            let read = postcard::from_bytes(&postcard::to_stdvec(&inserted).unwrap()).unwrap();
+            for docs in [inserted, read, Docs::from_iter(docs)] {
+                prop_assert!(docs.iter().eq(plain.iter().copied()));
+                prop_assert_eq!((docs.len(), docs.is_empty()), (plain.len() as u64, plain.is_empty()));
+            }
+        }
+    }
+}
