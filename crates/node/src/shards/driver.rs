@@ -1,7 +1,8 @@
 //! The task that owns one replica.
 //!
 //! It hands the replica its two inputs, the shard's Raft log and the feed, runs the replica's disk
-//! work on other threads, and publishes each new state for searches to read without a lock.
+//! work on other threads, and publishes each new state for searches to read without a lock. It takes
+//! all that has gathered of both inputs in one *turn*, and then [rests](super::rest).
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -10,9 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use rand::seq::IteratorRandom;
-use snapdex_consensus::{Event, Events, Group};
+use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::Disk;
 use snapdex_index::{Cleanup, Done, IndexError, Job, Replica, State};
 use snapdex_mvcc::{FeedBatch, Position, ShardId};
@@ -29,12 +31,15 @@ use tokio_util::sync::CancellationToken;
 
 use super::feed::{Inbox, Lull};
 use super::jobs::{JobSlots, Slots};
+use super::rest::{Bell, Rest};
 use crate::database::Database;
 use crate::metrics::Stopwatch;
 
 /// This bounds how much log and feed a restart replays, and so how much of each must be kept.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A turn ends with the entries that bring it to this size, and no rest follows: more may be waiting.
+const TURN_BYTES: usize = 256 << 10;
 
 /// A replica at one moment.
 #[derive(Clone)]
@@ -55,6 +60,12 @@ pub enum Errand {
     Saving,
 }
 
+/// A piece of a turn's work.
+enum Input {
+    Log(Option<Event>),
+    Feed(Option<FeedBatch>),
+}
+
 /// Everything that a replica's task works with.
 pub struct Driver {
     pub shard: ShardId,
@@ -71,6 +82,7 @@ pub struct Driver {
     pub damage: Option<String>,
     pub slots: JobSlots,
     pub lull: Lull,
+    pub bell: Bell,
     pub feed_time: Stopwatch,
     pub cleanup: watch::Receiver<CleanupStatus>,
     /// An operator wants all that can be removed to go, once the replica has reached this position.
@@ -119,13 +131,20 @@ impl Driver {
         let (mut disk, mut scrubbing) = (self.disk.subscribe(), self.scrub());
         disk.mark_changed();
         let mut lull = inbox.lull.clone();
+        let mut rest = Rest::new(self.bell.clone());
         loop {
             let received = self.replica.received();
             let (is_reading, is_awaited) = (reading.is_some(), cleanup_wanted.borrow().is_some());
+            let takes_log = !self.replica.is_backlogged();
+            let input = async {
+                rest.over(|| !inbox.is_empty()).await;
+                let inbox = (!is_reading).then_some(&mut inbox);
+                next_input(takes_log.then_some(&mut events), inbox, received).await
+            };
             tokio::select! {
-                event = events.next(), if !self.replica.is_backlogged() => self.take(event).await?,
-                batch = inbox.next(received), if !is_reading => {
-                    if batch.is_none_or(|batch| !self.feed(&batch)) {
+                first = input => {
+                    let inbox = (!is_reading).then_some(&mut inbox);
+                    if !self.turn(first, &mut events, inbox, &mut rest).await? {
                         reading = Some(self.read_feed(Duration::ZERO));
                     }
                 }
@@ -166,6 +185,33 @@ impl Driver {
         }
     }
 
+    /// Takes `first`, and all that waits behind it. False if it must now read the feed by itself.
+    async fn turn(
+        &mut self,
+        first: Input,
+        events: &mut Events,
+        mut inbox: Option<&mut Inbox>,
+        rest: &mut Rest,
+    ) -> Result<bool> {
+        rest.begin();
+        let (mut next, mut bytes) = (Some(first).filter(|_| self.is_sound()), 0);
+        while let Some(input) = next {
+            match input {
+                Input::Log(Some(Event::Committed(entries))) => bytes += self.apply(entries),
+                Input::Log(event) => self.take(event).await?,
+                Input::Feed(Some(batch)) if self.feed(&batch) => {}
+                Input::Feed(_) => return Ok(false),
+            }
+            if bytes >= TURN_BYTES {
+                self.bell.ring();
+            }
+            let takes_log = bytes < TURN_BYTES && !self.replica.is_backlogged();
+            let (events, received) = (takes_log.then_some(&mut *events), self.replica.received());
+            next = next_input(events, inbox.as_deref_mut(), received).now_or_never();
+        }
+        Ok(true)
+    }
+
     /// A replica whose disk is short of room takes no entries, so that cleanup has the rest.
     pub(super) fn follow_disk(&self) {
         self.group.abstain(self.disk.state() != DiskState::Sound);
@@ -176,12 +222,20 @@ impl Driver {
         if batch.records.iter().any(|record| is_incarnation(&record.event)) {
             self.lull.doubt();
         }
-        self.feed(batch)
+        self.is_sound() && self.feed(batch)
     }
 
     /// Says whether the batch was taken.
     fn feed(&mut self, batch: &FeedBatch) -> bool {
-        self.is_sound() && self.feed_time.time(|| self.replica.feed(batch)).is_ok()
+        self.feed_time.time(|| self.replica.feed(batch)).is_ok()
+    }
+
+    /// Returns their size.
+    fn apply(&mut self, entries: Vec<Entry>) -> usize {
+        for entry in &entries {
+            self.replica.apply(entry.index, postcard::from_bytes(&entry.data).ok());
+        }
+        entries.iter().map(|entry| entry.data.len()).sum()
     }
 
     pub(super) fn publish(&self) {
@@ -221,11 +275,7 @@ impl Driver {
     async fn take(&mut self, event: Option<Event>) -> Result<()> {
         match event.context("its Raft group has stopped")? {
             _ if !self.is_sound() => {}
-            Event::Committed(entries) => {
-                for entry in entries {
-                    self.replica.apply(entry.index, postcard::from_bytes(&entry.data).ok());
-                }
-            }
+            Event::Committed(entries) => _ = self.apply(entries),
             Event::Export(export) => {
                 let checkpoint = self.replica.checkpoint();
                 // One that has nothing would take the place of the peer's, which has something.
@@ -358,5 +408,20 @@ impl Driver {
 
     fn spawn(&mut self, job: Job, slots: Slots) {
         self.jobs.spawn(slots.run(job));
+    }
+}
+
+/// The next of either input. The log goes first, since commits wait for their changes.
+async fn next_input(
+    events: Option<&mut Events>,
+    inbox: Option<&mut Inbox>,
+    received: Position,
+) -> Input {
+    let batch = inbox.map(|inbox| inbox.next(received));
+    tokio::select! {
+        biased;
+        Some(event) = OptionFuture::from(events.map(Events::next)) => Input::Log(event),
+        Some(batch) = OptionFuture::from(batch) => Input::Feed(batch),
+        else => std::future::pending().await,
     }
 }

@@ -145,6 +145,10 @@ impl Drop for Subscriber {
 }
 
 impl Inbox {
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     /// The next batch for a replica that has the feed up to `received`, or `None` if it must read
     /// the feed by itself. It is cancel-safe.
     pub async fn next(&mut self, received: Position) -> Option<FeedBatch> {

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::driver::{Errand, Published};
 use super::feed::Lull;
 use super::forecast::{Forecast, Outline};
+use super::rest::Bell;
 use crate::group;
 
 /// A handle on an open replica.
@@ -23,6 +24,7 @@ pub struct Hosted {
     group: Group,
     published: watch::Receiver<Published>,
     lull: Lull,
+    bell: Bell,
     forecast: watch::Sender<Forecast>,
     /// The last position at which it kept a search waiting in vain.
     missed: AtomicU64,
@@ -35,12 +37,14 @@ impl Hosted {
         group: Group,
         published: watch::Receiver<Published>,
         lull: Lull,
+        bell: Bell,
     ) -> Self {
         Hosted {
             shard,
             group,
             published,
             lull,
+            bell,
             forecast: watch::Sender::default(),
             missed: AtomicU64::new(0),
             cleanup_wanted: watch::Sender::default(),
@@ -54,6 +58,7 @@ impl Hosted {
     ) -> impl Future<Output = Result<Appended, NotLeader>> + use<> {
         let proposed = group::propose(&self.group, batch.clone());
         let (mut published, forecast) = (self.published.clone(), self.forecast.clone());
+        let bell = self.bell.clone();
         async move {
             let outline = Outline::of(&batch);
             let logged @ Logged { index, .. } = proposed.await?;
@@ -65,12 +70,18 @@ impl Hosted {
                 forecast.send_modify(|forecast| forecast.add(index, outline, applied));
             }
             let mut forecast = forecast.subscribe();
+            let is_applied = |now: &Published| {
+                if now.log_index < index {
+                    bell.ring();
+                }
+                now.log_index >= index
+            };
             loop {
                 if let Some(applied) = forecast.borrow_and_update().reaching(index) {
                     return Ok(Appended { applied, logged });
                 }
                 tokio::select! {
-                    applied = published.wait_for(|now| now.log_index >= index) => {
+                    applied = published.wait_for(is_applied) => {
                         let applied = applied.map_err(|_| NotLeader::default())?.stream;
                         return Ok(Appended { applied, logged });
                     }
@@ -93,7 +104,7 @@ impl Hosted {
         if verdict == Err(Unproven::Behind) {
             self.missed.store(snapshot.position.max(snapshot.signature.since).0, Relaxed);
         }
-        verdict.map(|()| state)
+        verdict.map(|()| self.bell.foretell(snapshot.position)).map(|()| state)
     }
 
     /// The first state that `will_do`, or the latest when the time is up.
@@ -105,6 +116,7 @@ impl Hosted {
             if will_do(&state) {
                 return state;
             }
+            self.bell.ring();
             tokio::select! {
                 Ok(()) = published.changed() => {}
                 () = lull.changed() => {}

@@ -10,6 +10,7 @@ mod forecast;
 mod hosted;
 mod jobs;
 mod mend;
+mod rest;
 
 use std::fs;
 use std::path::PathBuf;
@@ -33,6 +34,7 @@ use self::driver::{Driver, Errand, Published};
 pub use self::feed::Feed;
 pub use self::hosted::Hosted;
 use self::jobs::JobSlots;
+use self::rest::{Bell, Demand};
 use crate::database::Database;
 use crate::group;
 
@@ -49,6 +51,7 @@ pub struct Shards {
     database: Database,
     slots: JobSlots,
     pub feed: Feed,
+    demand: Arc<Demand>,
     /// What the database last said of cleanup.
     pub cleanup: watch::Sender<CleanupStatus>,
     open: RwLock<HashMap<ShardId, Arc<Hosted>>>,
@@ -68,7 +71,21 @@ impl Shards {
         let (slots, cleanup) = (JobSlots::new(cores), watch::Sender::default());
         let (boot, feed, open, opened) =
             (Boot(rand::random()), Feed::default(), RwLock::default(), watch::Sender::new(()));
-        Shards { dir, me, boot, disk, consensus, database, slots, feed, cleanup, open, opened }
+        let demand = Arc::default();
+        Shards {
+            dir,
+            me,
+            boot,
+            disk,
+            consensus,
+            database,
+            slots,
+            feed,
+            demand,
+            cleanup,
+            open,
+            opened,
+        }
     }
 
     /// This run of the process.
@@ -171,7 +188,9 @@ impl Shards {
         let durable_position = replica.checkpoint().position;
         let published = watch::Sender::new(Published::of(&replica, durable_position, Errand::None));
         let inbox = self.feed.subscribe(shard);
-        let hosted = Hosted::new(shard, group.clone(), published.subscribe(), inbox.lull.clone());
+        let (lull, bell) = (inbox.lull.clone(), Bell::new(self.demand.clone()));
+        let hosted =
+            Hosted::new(shard, group.clone(), published.subscribe(), lull.clone(), bell.clone());
         let cleanup_wanted = hosted.cleanup_wanted.clone();
         self.open.write().insert(shard, Arc::new(hosted));
         self.opened.send_replace(());
@@ -188,7 +207,8 @@ impl Shards {
             disk: self.disk.clone(),
             damage: None,
             slots: self.slots.clone(),
-            lull: inbox.lull.clone(),
+            lull,
+            bell,
             feed_time: self.feed.time.clone(),
             cleanup: self.cleanup.subscribe(),
             cleanup_wanted,
