@@ -62,6 +62,7 @@ impl State {
     }
 
     fn add(&mut self, changes: Vec<Change>, mapping: &Mapping) -> Result<(), Fault> {
+        self.warm_keys(&changes);
         let mut docs = self.push_rows(&changes, mapping)?;
         let mut next_doc = || docs.next().map(Doc).expect("each row was pushed");
         for change in changes {
@@ -85,20 +86,26 @@ impl State {
         Ok(())
     }
 
+    /// Each side record will look for its key in every part, so all those cache misses are begun now.
+    fn warm_keys(&self, changes: &[Change]) {
+        let live = self.ledgers.iter().filter(|ledger| ledger.newest.count() > 0);
+        for change in changes {
+            if let Change::SideRecord(_, key) = change {
+                live.clone().filter_map(|it| it.part().segment()).for_each(|it| it.warm(key));
+            }
+        }
+    }
+
     /// Appends the changes' rows to the tail, and returns their docs. They go in together because
     /// each append waits for the searches that are reading the tail.
     fn push_rows(&mut self, changes: &[Change], mapping: &Mapping) -> Result<Range<u32>, Fault> {
-        let rows = changes.iter().filter_map(|change| match change {
-            Change::Version(_, row) | Change::Base(row) => Some(row),
-            _ => None,
-        });
-        let rows: Vec<&Row> = rows.collect();
-        if let Some(row) = rows.iter().find(|row| !mapping.fits(row)) {
+        let rows = changes.iter().filter_map(row_of);
+        if let Some(row) = rows.clone().find(|row| !mapping.fits(row)) {
             return Err(format!("row {} does not fit the mapping", row.key));
         }
         let ledger = self.tail();
         let Part::Tail(tail) = ledger.part() else { unreachable!("the last part is the tail") };
-        if !rows.is_empty() {
+        if rows.clone().next().is_some() {
             tail.extend(rows);
         }
         let docs = ledger.docs..tail.len();
@@ -181,5 +188,12 @@ impl State {
 
     fn tail(&mut self) -> &mut Ledger {
         Arc::make_mut(self.ledgers.last_mut().expect("there is always a tail"))
+    }
+}
+
+fn row_of(change: &Change) -> Option<&Row> {
+    match change {
+        Change::Version(_, row) | Change::Base(row) => Some(row),
+        _ => None,
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::thread;
 
 use snapdex_mvcc::Position;
-use snapdex_schema::Mapping;
+use snapdex_segment::Scribe;
 
 use crate::checkpoint::Manifest;
 use crate::error::Result;
@@ -24,7 +24,7 @@ use crate::saved::{SavedLedger, Saving};
 #[must_use]
 pub struct Job {
     pub(crate) folder: Arc<Folder>,
-    pub(crate) mapping: Arc<Mapping>,
+    pub(crate) scribe: Arc<Scribe>,
     pub(crate) task: Task,
 }
 
@@ -62,10 +62,10 @@ pub(crate) enum Report {
 impl Job {
     /// Does the work. This blocks, for minutes if it is a large merge.
     pub fn run(self) -> Done {
-        let Job { folder, mapping, task } = self;
+        let Job { folder, scribe, task } = self;
         let report = match task {
-            Task::Checkpoint(capture) => Report::Checkpoint(capture.save(&folder, &mapping)),
-            Task::Merge(plan) => Report::Merge(Rewrite::run(&folder, &mapping, &plan)),
+            Task::Checkpoint(capture) => Report::Checkpoint(capture.save(&folder, &scribe)),
+            Task::Merge(plan) => Report::Merge(Rewrite::run(&folder, &scribe, &plan)),
             Task::Discard(strays) => {
                 discard(&strays);
                 Report::Discarded
@@ -76,13 +76,9 @@ impl Job {
 }
 
 impl Capture {
-    fn save(
-        self,
-        folder: &Folder,
-        mapping: &Arc<Mapping>,
-    ) -> Result<(Arc<Manifest>, Vec<Rewrite>)> {
+    fn save(self, folder: &Folder, scribe: &Scribe) -> Result<(Arc<Manifest>, Vec<Rewrite>)> {
         let Capture { mut manifest, segments, seals, previous, manifest_docs } = self;
-        let sealed = seal(folder, mapping, &seals)?;
+        let sealed = seal(folder, scribe, &seals)?;
 
         let horizon = &manifest.progress.horizon;
         let saving = Saving { folder, manifest: manifest.id, horizon, manifest_docs };
@@ -100,8 +96,8 @@ impl Capture {
 }
 
 /// Runs the plans side by side. They are few, because the replica bounds what is unsealed.
-fn seal(folder: &Folder, mapping: &Arc<Mapping>, plans: &[Plan]) -> Result<Vec<Rewrite>> {
-    let run = |plan| Rewrite::run(folder, mapping, plan);
+fn seal(folder: &Folder, scribe: &Scribe, plans: &[Plan]) -> Result<Vec<Rewrite>> {
+    let run = |plan| Rewrite::run(folder, scribe, plan);
     let Some((first, others)) = plans.split_first() else { return Ok(Vec::new()) };
     thread::scope(|scope| {
         let others: Vec<_> = others.iter().map(|plan| scope.spawn(move || run(plan))).collect();

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use snapdex_mvcc::{Batch, FeedBatch, Incarnation, Position, Serial, ShardId};
 use snapdex_schema::Mapping;
-use snapdex_segment::{Part, Tail, View};
+use snapdex_segment::{Part, Scribe, Tail, View};
 
 use crate::checkpoint::{Checkpoint, Manifest};
 use crate::error::{Gap, Result};
@@ -34,6 +34,7 @@ use crate::unresolved::Unresolved;
 /// One copy of one shard.
 pub struct Replica {
     mapping: Arc<Mapping>,
+    scribe: Arc<Scribe>,
     policy: Policy,
     state: State,
     log_index: u64,
@@ -102,6 +103,7 @@ impl Replica {
 
     fn resume(folder: Folder, manifest: Manifest, state: State, mapping: Arc<Mapping>) -> Self {
         let mut replica = Replica {
+            scribe: Arc::new(Scribe::new(mapping.clone())),
             mapping,
             policy: Policy::default(),
             state,
@@ -392,7 +394,7 @@ impl Replica {
     }
 
     fn job(&self, task: Task) -> Job {
-        Job { folder: self.folder.clone(), mapping: self.mapping.clone(), task }
+        Job { folder: self.folder.clone(), scribe: self.scribe.clone(), task }
     }
 }
 

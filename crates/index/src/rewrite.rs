@@ -20,8 +20,7 @@
 use std::sync::Arc;
 
 use snapdex_mvcc::{Horizon, Position};
-use snapdex_schema::Mapping;
-use snapdex_segment::{Doc, DocMap, Part};
+use snapdex_segment::{Doc, DocMap, Part, Scribe};
 
 use crate::doc_set::DocSet;
 use crate::error::Result;
@@ -57,22 +56,23 @@ struct Renumbering(DocMap);
 
 impl Rewrite {
     /// Writes the segments and their origins.
-    pub fn run(folder: &Folder, mapping: &Arc<Mapping>, plan: &Plan) -> Result<Self> {
+    pub fn run(folder: &Folder, scribe: &Scribe, plan: &Plan) -> Result<Self> {
         let Plan { inputs, position, .. } = plan;
         let parts: Vec<Part> = inputs.iter().map(|input| input.part().clone()).collect();
         let (mut outputs, mut live) = (Vec::new(), None);
-        for (id, kinds) in &plan.outputs {
+        // The live output is written last, since its map is the one that must be kept.
+        for (id, kinds) in plan.outputs.iter().rev() {
             let taken: Vec<DocSet> = inputs.iter().map(|input| docs_of(input, kinds)).collect();
             let path = folder.path(&Name::Segment(*id));
             let keep = |input: usize, doc| taken[input].contains(doc);
-            let (segment, map) = snapdex_segment::write(&path, mapping, &parts, keep)?;
+            let (segment, map) = scribe.write(&path, &parts, keep)?;
 
             let (segment, renumbering) = (Part::Segment(Arc::new(segment)), Renumbering(map));
             let takes_live = kinds.contains(&Kind::Live);
             let unresolved = takes_live.then(|| renumbering.unresolved(inputs));
             let output = renumbering.ledger(*id, segment, inputs, unresolved.unwrap_or_default());
             write_origin(folder, &output)?;
-            outputs.push(output);
+            outputs.insert(0, output);
             live = live.or(takes_live.then_some(renumbering));
         }
         let inputs = inputs.iter().map(|input| input.id).collect();

@@ -44,4 +44,4 @@ pub use simd::vectorised;
 pub use tail::Tail;
 pub use terms::{Bands, Impact, Piece, Positions, Postings, Terms};
 pub use view::{FieldTotals, View};
-pub use write::{DocMap, write};
+pub use write::{DocMap, Scribe, write};

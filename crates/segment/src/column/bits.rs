@@ -24,12 +24,12 @@ impl Coding {
     pub fn fitting(mut values: impl Iterator<Item = i64>) -> Self {
         let first = values.next().unwrap_or(0);
         let (mut least, mut most, mut step) = (first, first, 0);
-        for value in values {
+        values.for_each(|value| {
             (least, most) = (least.min(value), most.max(value));
             if step != 1 && value != first {
                 step = greatest_common_divisor(value.abs_diff(first), step);
             }
-        }
+        });
         let step = step.max(1);
         let width_bits = width_of(most.abs_diff(least) / step);
         let packed = Coding::packed(if width_bits > 57 { 64 } else { width_bits });

@@ -6,6 +6,8 @@
 //! In the field that a segment is sorted by, neighbours have the same ordinal or the next. There a
 //! doc has only its distance from the base of its block, which takes a bit or two.
 
+use std::ops::Range;
+
 use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::lane::Lane;
@@ -96,8 +98,13 @@ impl Keywords<'_> {
     /// An array as it was written.
     #[inline]
     pub(crate) fn elements(&self, doc: Doc) -> impl Iterator<Item = Element> {
-        let span = self.spans.map_or(0..0, |spans| spans.get(doc.index()));
-        span.map(|at| Element::from_code(self.codes.get(at)))
+        self.span(doc).map(|at| Element::from_code(self.codes.get(at)))
+    }
+
+    /// The places of an array's codes.
+    #[inline]
+    pub(crate) fn span(&self, doc: Doc) -> Range<usize> {
+        self.spans.as_ref().map_or(0..0, |spans| spans.get(doc.index()))
     }
 }
 
@@ -116,7 +123,7 @@ impl Element {
     }
 
     #[inline]
-    fn from_code(code: i64) -> Self {
+    pub fn from_code(code: i64) -> Self {
         Element { ordinal: Ordinal(((code >> 1) as u32).wrapping_sub(1)), counts: code & 1 == 1 }
     }
 

@@ -152,6 +152,18 @@ impl GrowingBounds {
         self.blocks.push(most);
         self.docs += 1;
     }
+
+    /// Pushes the `number` of each item. Only whole zones may have come before.
+    pub fn extend<T>(&mut self, items: &[T], number: impl Fn(&T) -> Option<i128>) {
+        for zone in items.chunks(Numbers::ZONE_DOCS as usize) {
+            let numbers = zone.iter().filter_map(&number).map(clamp);
+            let (least, most) = numbers.fold(NO_NUMBERS, |all, it| (all.0.min(it), all.1.max(it)));
+            self.extremes = (self.extremes.0.min(least), self.extremes.1.max(most));
+            self.blocks.push(least);
+            self.blocks.push(most);
+        }
+        self.docs += items.len() as u32;
+    }
 }
 
 fn clamp(number: i128) -> i64 {

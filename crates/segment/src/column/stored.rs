@@ -11,7 +11,7 @@ use super::strings::Strings;
 use crate::ids::Doc;
 
 /// What one code stands for.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Symbol {
     bytes: [u8; 8],
     len: u8,

@@ -4,6 +4,8 @@
 //! grouped into buckets by a hash of their key, and a bucket's head is one word that holds both
 //! where its docs start and a tiny Bloom filter of their keys. Most misses end at that word.
 
+use std::hint::black_box;
+
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::column::{KeyRef, Lane};
@@ -19,8 +21,13 @@ pub(super) struct KeyTable<'a> {
 }
 
 impl KeyTable<'_> {
+    /// Brings the head of the key's bucket into the cache.
+    pub fn warm(&self, key: KeyRef<'_>) {
+        black_box(self.heads.get(locate(hash(key), self.buckets).0));
+    }
+
     pub fn find(&self, key: KeyRef<'_>, has_key: impl Fn(Doc) -> bool, each: impl FnMut(Doc)) {
-        let (bucket, filter) = locate(key, self.buckets);
+        let (bucket, filter) = locate(hash(key), self.buckets);
         let head = self.heads.get(bucket) as u64;
         if head & filter == filter {
             let places = head as u32..self.heads.get(bucket + 1) as u32;
@@ -30,14 +37,15 @@ impl KeyTable<'_> {
     }
 }
 
-/// The heads and docs of the table for `len` docs with these keys.
-pub(crate) fn build<'a>(len: usize, key: impl Fn(usize) -> KeyRef<'a>) -> (Vec<u64>, Vec<Doc>) {
+/// The heads and docs of the table for `len` docs, given their keys' [`hash`]es in batches.
+pub(crate) fn build(
+    len: usize,
+    hashes: impl Iterator<Item = Vec<u64>> + Clone,
+) -> (Vec<u64>, Vec<Doc>) {
     let buckets = len.div_ceil(DOCS_PER_BUCKET).max(1);
-    let locate = |doc| locate(key(doc), buckets as u32);
+    let places = hashes.flatten().map(|hash| locate(hash, buckets as u32));
     let mut heads = vec![0u64; buckets + 1];
-    for (bucket, filter) in (0..len).map(locate) {
-        heads[bucket] = (heads[bucket] + 1) | filter;
-    }
+    places.clone().for_each(|(bucket, filter)| heads[bucket] = (heads[bucket] + 1) | filter);
     // Counts become ends here, and filling each bucket backwards leaves its head at its start.
     let mut end = 0;
     for head in &mut heads {
@@ -45,21 +53,24 @@ pub(crate) fn build<'a>(len: usize, key: impl Fn(usize) -> KeyRef<'a>) -> (Vec<u
         end = u64::from(*head as u32);
     }
     let mut docs = vec![Doc(0); len];
-    for doc in (0..len).rev() {
-        let head = &mut heads[locate(doc).0];
-        *head -= 1;
-        docs[*head as u32 as usize] = Doc(doc as u32);
-    }
+    places.zip(0..).for_each(|((bucket, _), doc)| {
+        heads[bucket] -= 1;
+        docs[heads[bucket] as u32 as usize] = Doc(doc);
+    });
     (heads, docs)
+}
+
+#[inline]
+pub(crate) fn hash(key: KeyRef<'_>) -> u64 {
+    match key {
+        KeyRef::Int(key) => xxh3_64(&key.to_le_bytes()),
+        KeyRef::Text(key) => xxh3_64(key),
+    }
 }
 
 /// A key's bucket, and its three bits of that bucket's filter.
 #[inline]
-fn locate(key: KeyRef<'_>, buckets: u32) -> (usize, u64) {
-    let hash = match key {
-        KeyRef::Int(key) => xxh3_64(&key.to_le_bytes()),
-        KeyRef::Text(key) => xxh3_64(key),
-    };
+fn locate(hash: u64, buckets: u32) -> (usize, u64) {
     let bit = |shift: u32| 1 << (32 + (hash >> shift) % 32);
     ((((hash >> 32) * u64::from(buckets)) >> 32) as usize, bit(0) | bit(5) | bit(10))
 }

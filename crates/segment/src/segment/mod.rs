@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use memmap2::Mmap;
-use snapdex_schema::{FieldId, Mapping};
+use snapdex_schema::{FieldId, Key, Mapping};
 
 use self::key_table::KeyTable;
 use self::layout::{
@@ -118,11 +118,19 @@ impl Segment {
         }
     }
 
+    /// Starts on the cache miss that finding `key` will begin with.
+    pub fn warm(&self, key: &Key) {
+        self.key_table().warm(key.into());
+    }
+
     pub(crate) fn find(&self, key: KeyRef<'_>, each: impl FnMut(Doc)) {
+        self.key_table().find(key, |doc| self.keys().get(doc) == key, each);
+    }
+
+    fn key_table(&self) -> KeyTable<'_> {
         let layout = &self.layout.key_table;
         let (heads, docs) = (self.lane(layout.heads), self.lane(layout.docs));
-        let table = KeyTable { buckets: layout.buckets, heads, docs };
-        table.find(key, |doc| self.keys().get(doc) == key, each);
+        KeyTable { buckets: layout.buckets, heads, docs }
     }
 
     pub(crate) fn numbers(&self, field: FieldId) -> Numbers<'_> {

@@ -12,7 +12,7 @@ use crate::column::{
     Numbers, Spans, Stored, number_of, split,
 };
 use crate::ids::{Doc, Ordinal};
-use crate::terms::{GrowingTerms, Terms};
+use crate::terms::{GrowingTerms, Probe, Terms};
 
 /// One field. The lanes that its type has no use for stay empty.
 pub(crate) struct GrowingField {
@@ -60,6 +60,17 @@ impl GrowingField {
         };
         self.present.push(present.into());
         self.has_nulls |= !present;
+    }
+
+    /// Adds a probe for each term that pushing `value` would add.
+    pub(super) fn probe<'a>(&'a self, value: &Value, probes: &mut impl Extend<Probe<'a>>) {
+        let mut add = |term: &str| probes.extend([self.terms.probe(term.as_bytes())]);
+        match value {
+            Value::Text(text) if self.kind == FieldType::Text => analysis::words(text, add),
+            Value::Text(keyword) => add(keyword),
+            Value::Texts(keywords) => keywords.iter().flatten().for_each(|keyword| add(keyword)),
+            _ => {}
+        }
     }
 
     fn push_text(&mut self, doc: Doc, text: Option<&str>) -> bool {

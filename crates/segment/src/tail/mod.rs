@@ -16,10 +16,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use parking_lot::{RecursiveRwLock, RecursiveRwLockReadGuard, RwLock};
+use smallvec::SmallVec;
 use snapdex_schema::{Mapping, Row, Value};
 
 use self::fields::{GrowingField, GrowingKeys};
 use crate::ids::Doc;
+use crate::terms::GrowingTerms;
+
+/// How many rows have their terms looked up together.
+const ROWS_AT_ONCE: usize = 3;
 
 /// An append-only part, for one appender and many concurrent readers.
 pub struct Tail {
@@ -33,6 +38,25 @@ pub struct Tail {
 pub(crate) struct Contents {
     pub keys: GrowingKeys,
     pub fields: Vec<GrowingField>,
+}
+
+impl Contents {
+    /// Takes side by side the cache misses that pushing `rows` would take one by one.
+    fn warm(&self, rows: &[&Row]) {
+        let mut probes = SmallVec::<[_; 64]>::new();
+        for row in rows {
+            let fields = self.fields.iter().zip(&row.values);
+            fields.for_each(|(field, value)| field.probe(value, &mut probes));
+        }
+        GrowingTerms::warm(&probes);
+    }
+
+    fn push(&mut self, row: &Row) {
+        let doc = self.keys.push(&row.key);
+        for (place, field) in self.fields.iter_mut().enumerate() {
+            field.push(doc, row.values.get(place).unwrap_or(&Value::Null));
+        }
+    }
 }
 
 impl Tail {
@@ -62,11 +86,12 @@ impl Tail {
         let _shut = self.gate.write();
         let mut contents = self.contents.write();
         let first = Doc(contents.keys.len());
-        for row in rows {
-            let doc = contents.keys.push(&row.key);
-            for (place, field) in contents.fields.iter_mut().enumerate() {
-                field.push(doc, row.values.get(place).unwrap_or(&Value::Null));
-            }
+        let mut rows = rows.into_iter();
+        while let few = SmallVec::<[_; ROWS_AT_ONCE]>::from_iter(rows.by_ref().take(ROWS_AT_ONCE))
+            && !few.is_empty()
+        {
+            contents.warm(&few);
+            few.iter().for_each(|row| contents.push(row));
         }
         let fields: usize = contents.fields.iter().map(GrowingField::size_bytes).sum();
         self.size_bytes.store(contents.keys.size_bytes() + fields, Ordering::Relaxed);

@@ -26,19 +26,23 @@ impl<'a> Bands<'a> {
     /// A band ends with the value that brings it to so many docs.
     const DOCS: usize = 512;
 
-    /// Cuts a list of docs into bands, given the number of each. They are in order of that.
-    pub(crate) fn cut<T>(docs: &[(i64, T)]) -> Vec<Range<usize>> {
-        let (mut bands, mut end) = (Vec::<Range<usize>>::new(), 0);
-        for run in docs.chunk_by(|a, b| a.0 == b.0) {
-            end += run.len();
-            match bands.last_mut() {
-                Some(last) if last.len() < Self::DOCS && run.len() < Self::DOCS / 2 => {
-                    last.end = end
-                }
-                _ => bands.push(end - run.len()..end),
+    /// The numbers at which bands begin, after the first. The `sample` is in order, and each of its
+    /// numbers stands for `weight` docs.
+    pub(crate) fn cuts(sample: &[i64], weight: usize) -> Vec<i64> {
+        let (mut cuts, mut docs) = (Vec::new(), 0);
+        for run in sample.chunk_by(|a, b| a == b) {
+            let is_common = run.len() * weight >= Self::DOCS / 2;
+            if is_common || docs >= Self::DOCS {
+                cuts.push(run[0]);
+                docs = 0;
+            }
+            match is_common {
+                true => cuts.push(run[0].saturating_add(1)),
+                false => docs += run.len() * weight,
             }
         }
-        bands
+        cuts.dedup();
+        cuts
     }
 
     /// The bands that may have a number in `range`.

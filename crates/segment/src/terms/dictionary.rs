@@ -10,7 +10,7 @@ use std::hint::black_box;
 use std::ops::{Bound, Range, RangeBounds};
 
 use super::growing::GrowingTerms;
-use super::packed::{ListReader, Occurrences};
+use super::packed::{ListReader, Source};
 use super::postings::Postings;
 use super::table::TermTable;
 use crate::column::{Lane, Strings, partition_point, text_of};
@@ -182,13 +182,23 @@ impl<'a> Terms<'a> {
         }
     }
 
-    /// Appends all of a term's occurrences, in order.
-    pub(crate) fn read_occurrences(&self, ordinal: Ordinal, into: &mut Occurrences) {
+    /// Brings some of a tail's terms, and the start of their occurrences, into the cache.
+    pub(crate) fn warm_sources(&self, ordinals: &[Ordinal]) {
+        let Index::Growing(terms) = self.index else { return };
+        let lists = || ordinals.iter().filter_map(|&ordinal| terms.list(ordinal));
+        lists().for_each(|list| _ = black_box(list.docs));
+        ordinals.iter().for_each(|&ordinal| _ = black_box(self.bytes(ordinal).first().copied()));
+        lists().for_each(|list| _ = black_box(list.occurrences.first().copied()));
+    }
+
+    /// All of a term's occurrences.
+    #[inline]
+    pub(crate) fn source(&self, ordinal: Ordinal) -> Source<'a> {
         match self.index {
             Index::Growing(terms) => {
-                into.list.extend_from_slice(terms.list(ordinal).map_or(&[], |it| &it.occurrences));
+                Source::growing(terms.list(ordinal).map_or(&[], |list| &list.occurrences))
             }
-            Index::Sealed { lists, .. } => into.read(self.list(lists, ordinal)),
+            Index::Sealed { lists, .. } => Source::sealed(self.list(lists, ordinal)),
         }
     }
 

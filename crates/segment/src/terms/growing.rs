@@ -7,6 +7,7 @@
 //! without reading any text, and a list knows its last doc without reading its occurrences.
 
 use std::hash::BuildHasher;
+use std::hint::black_box;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -45,6 +46,9 @@ pub(crate) struct GrowingTerms {
     occurrences: usize,
 }
 
+/// A term that is about to be added to a field, by its hash.
+pub(crate) type Probe<'a> = (&'a GrowingTerms, u64);
+
 impl GrowingTerms {
     /// Records a word of the newest doc.
     pub fn add_word(&mut self, word: &str, doc: Doc, position: u32) {
@@ -78,6 +82,24 @@ impl GrowingTerms {
             self.table.insert_unique(hash(&(label, ordinal)), (label, ordinal), hash);
             ordinal
         })
+    }
+
+    /// What [`warm`](Self::warm) needs to know of a term.
+    #[inline]
+    pub fn probe(&self, term: &[u8]) -> Probe<'_> {
+        (self, self.hasher.hash_one(Label::of(term, &self.hasher)))
+    }
+
+    /// Brings into the cache what adding some terms will touch. That is a chain of three or four
+    /// misses for each, so all take each step together, in loops short enough for loads to overlap.
+    pub fn warm(probes: &[Probe]) {
+        let mut entries = SmallVec::<[_; 64]>::new();
+        entries
+            .extend(probes.iter().map(|&(terms, hash)| (terms, terms.table.find(hash, |_| true))));
+        let mut lists = SmallVec::<[_; 64]>::new();
+        lists.extend(entries.iter().filter_map(|&(terms, entry)| terms.list(entry?.1)));
+        lists.iter().for_each(|list| _ = black_box(list.end));
+        lists.iter().for_each(|list| _ = black_box(list.occurrences.last().copied()));
     }
 
     #[inline]

@@ -12,9 +12,9 @@ mod table;
 
 pub use bands::Bands;
 pub use dictionary::Terms;
-pub(crate) use growing::{GrowingTerms, Occurrence};
+pub(crate) use growing::{GrowingTerms, Occurrence, Probe};
 pub use impact::Impact;
-pub(crate) use packed::{ListWriter, Occurrences};
+pub(crate) use packed::{Decoder, ListWriter, Source};
 pub use positions::Positions;
 pub use postings::{Piece, Postings};
 pub(crate) use table::TermTable;

@@ -29,8 +29,12 @@ const BLOCKS_AHEAD: usize = 6;
 /// Encodes lists, and keeps its buffers from one to the next.
 #[derive(Default)]
 pub(crate) struct ListWriter {
-    list: BitWriter,
+    /// How many docs of the list have been written.
+    len: usize,
+    head: BitWriter,
+    table: BitWriter,
     blocks: BitWriter,
+    /// Those of the last block.
     docs: Vec<u32>,
     repeats: Vec<u32>,
     lengths: Option<Vec<u8>>,
@@ -42,35 +46,52 @@ impl ListWriter {
         ListWriter { lengths, ..ListWriter::default() }
     }
 
-    /// The list of these occurrences, which are in order, as two pieces.
-    pub fn encode(&mut self, occurrences: &[Occurrence]) -> [&[u8]; 2] {
-        let len = by_doc(occurrences).count();
-        self.list.clear();
-        self.blocks.clear();
-        push_varint(&mut self.list, len as u32);
-        if len > BLOCK_DOCS {
-            let impact_bytes = if self.lengths.is_some() { Impact::BYTES } else { 0 };
-            self.list.push((ENTRY_BYTES + impact_bytes) as u64, 8);
-        }
-        let (mut rest, mut last) = (occurrences, None);
+    /// Takes whole blocks from the front of the list's next `occurrences`, which are in order and
+    /// end with the last of a doc. It leaves at least one, and at most a block.
+    pub fn push(&mut self, occurrences: &mut Vec<Occurrence>) {
+        let blocks = by_doc(occurrences).count().saturating_sub(1) / BLOCK_DOCS;
+        let rest = (0..blocks).fold(&occurrences[..], |rest, _| self.push_next(rest));
+        occurrences.drain(..occurrences.len() - rest.len());
+    }
+
+    /// Ends the list with these occurrences, of which there is at least one, and gives it in pieces.
+    pub fn finish(&mut self, mut rest: &[Occurrence]) -> [&[u8]; 3] {
         while !rest.is_empty() {
-            rest = self.push_block(rest, last);
-            last = self.docs.last().copied();
-            if len > BLOCK_DOCS {
-                self.push_entry();
-            }
+            rest = self.push_next(rest);
         }
-        [self.list.finish(), self.blocks.finish()]
+        self.head.clear();
+        push_varint(&mut self.head, self.len as u32);
+        if self.len > BLOCK_DOCS {
+            let impact_bytes = if self.lengths.is_some() { Impact::BYTES } else { 0 };
+            self.head.push((ENTRY_BYTES + impact_bytes) as u64, 8);
+            self.push_entry();
+        }
+        self.len = 0;
+        [self.head.finish(), self.table.finish(), self.blocks.finish()]
+    }
+
+    /// A block is entered in the table only once it is known that there will be one.
+    fn push_next<'a>(&mut self, occurrences: &'a [Occurrence]) -> &'a [Occurrence] {
+        let after = self.docs.last().copied().filter(|_| self.len > 0);
+        if after.is_some() {
+            self.push_entry();
+        } else {
+            self.table.clear();
+            self.blocks.clear();
+        }
+        let rest = self.push_block(occurrences, after);
+        self.len += self.docs.len();
+        rest
     }
 
     /// Enters the block that was pushed last in the table.
     fn push_entry(&mut self) {
-        self.list.push(self.docs.last().copied().unwrap_or(0).into(), LAST_DOC_BITS);
-        self.list.push(self.blocks.finish().len() as u64, BLOCK_END_BITS);
+        self.table.push(self.docs.last().copied().unwrap_or(0).into(), LAST_DOC_BITS);
+        self.table.push(self.blocks.finish().len() as u64, BLOCK_END_BITS);
         if let Some(lengths) = &self.lengths {
             let docs = self.docs.iter().zip(&self.repeats);
             let docs = docs.map(|(&doc, repeats)| (repeats + 1, lengths[doc as usize]));
-            self.list.push_bytes(&Impact::encode(docs));
+            self.table.push_bytes(&Impact::encode(docs));
         }
     }
 
@@ -281,33 +302,67 @@ impl<'a> ListReader<'a> {
     }
 }
 
-/// Lists read out in full, for a writer. Most have a doc or two, so the buffers are kept from one to
-/// the next.
-pub(crate) struct Occurrences {
-    pub list: Vec<Occurrence>,
+/// A list as a writer reads it: every occurrence, from the first to the last.
+pub(crate) struct Source<'a>(Unread<'a>);
+
+enum Unread<'a> {
+    Growing(&'a [Occurrence]),
+    Sealed(ListReader<'a>),
+}
+
+/// Room for a block. Most lists have a doc or two, so it is kept from one to the next.
+pub(crate) struct Decoder {
     docs: [u32; BLOCK_DOCS],
     frequencies: [u32; BLOCK_DOCS],
 }
 
-impl Occurrences {
+impl Decoder {
     pub fn new() -> Self {
-        Occurrences { list: Vec::new(), docs: [0; BLOCK_DOCS], frequencies: [0; BLOCK_DOCS] }
+        Decoder { docs: [0; BLOCK_DOCS], frequencies: [0; BLOCK_DOCS] }
+    }
+}
+
+impl<'a> Source<'a> {
+    pub(super) fn growing(occurrences: &'a [Occurrence]) -> Self {
+        Source(Unread::Growing(occurrences))
     }
 
-    pub(super) fn read(&mut self, mut list: ListReader<'_>) {
-        while let len @ 1.. = list.read_block(&mut self.docs) {
-            let (docs, frequencies) = (&self.docs[..len], &mut self.frequencies[..len]);
-            let occurrence =
-                |(at, doc)| Occurrence { doc: Doc(doc), position: list.positions.get(at) as u32 };
-            if list.repeats.1 == 0 {
-                self.list.extend(docs.iter().copied().enumerate().map(occurrence));
-            } else {
-                list.read_frequencies(frequencies);
-                let runs = docs.iter().zip(frequencies);
-                let docs = runs.flat_map(|(&doc, times)| std::iter::repeat_n(doc, *times as usize));
-                docs.enumerate().for_each(|found| self.list.push(occurrence(found)));
-            }
+    pub(super) fn sealed(list: ListReader<'a>) -> Self {
+        Source(Unread::Sealed(list))
+    }
+
+    /// At least as many as it has docs.
+    pub fn len(&self) -> usize {
+        match &self.0 {
+            Unread::Growing(occurrences) => occurrences.len(),
+            Unread::Sealed(list) => list.len as usize,
         }
+    }
+
+    /// Appends a segment's next block, or the whole of a tail's list. False at the end.
+    #[inline]
+    pub fn read_more(&mut self, decoder: &mut Decoder, into: &mut Vec<Occurrence>) -> bool {
+        let list = match &mut self.0 {
+            Unread::Sealed(list) if list.next * BLOCK_DOCS < list.len as usize => list,
+            Unread::Sealed(_) => return false,
+            Unread::Growing(occurrences) => {
+                into.extend_from_slice(occurrences);
+                return !std::mem::take(occurrences).is_empty();
+            }
+        };
+        let len = list.read_block(&mut decoder.docs);
+        let (docs, frequencies) = (&decoder.docs[..len], &mut decoder.frequencies[..len]);
+        let occurrence =
+            |(at, doc)| Occurrence { doc: Doc(doc), position: list.positions.get(at) as u32 };
+        if list.repeats.1 == 0 {
+            into.extend(docs.iter().copied().enumerate().map(occurrence));
+        } else {
+            list.read_frequencies(frequencies);
+            let runs = docs.iter().zip(frequencies);
+            let docs = runs.flat_map(|(&doc, times)| std::iter::repeat_n(doc, *times as usize));
+            docs.enumerate().for_each(|found| into.push(occurrence(found)));
+        }
+        len > 0
     }
 }
 

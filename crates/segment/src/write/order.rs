@@ -1,45 +1,36 @@
 //! Which docs go into a new segment, and in what order.
+//!
+//! A segment's docs are in order already and a tail's are sorted, and then all are merged. To
+//! compare two docs takes several columns, so each is first summed up in a *prefix*: one number
+//! that orders as the doc does, but for ties.
 
 use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 
 use snapdex_schema::{FieldType, IndexSort, Mapping};
 
 use super::union::Union;
-use crate::column::{Keywords, Numbers};
+use crate::column::{KeyRef, Keys, Keywords, Numbers};
 use crate::ids::Doc;
 use crate::reader::Reader;
-use crate::terms::Occurrence;
-
-/// A doc of one of the inputs.
-#[derive(Clone, Copy)]
-pub(super) struct Origin {
-    input: u32,
-    pub doc: Doc,
-}
-
-impl Origin {
-    #[inline]
-    pub fn input(self) -> usize {
-        self.input as usize
-    }
-}
+use crate::terms::{Occurrence, Terms};
 
 /// Where each doc of a [`write`](crate::write())'s inputs went.
 #[derive(Debug)]
-pub struct DocMap(Vec<Vec<Doc>>);
+pub struct DocMap(pub(super) Vec<Vec<Doc>>);
 
-const DROPPED: Doc = Doc(u32::MAX);
+pub(super) const DROPPED: Doc = Doc(u32::MAX);
+
+/// The kept docs by the mapping's sort, then by key, and then as the inputs have them.
+pub(super) struct Order {
+    pub docs: usize,
+    pub map: DocMap,
+    /// For each input whose own order is another, its kept docs in the new one.
+    pub sorted: Vec<Option<Vec<Doc>>>,
+}
 
 impl DocMap {
-    pub(super) fn new(inputs: &[Reader<'_>], order: &[Origin]) -> Self {
-        let mut map: Vec<_> =
-            inputs.iter().map(|part| vec![DROPPED; part.len() as usize]).collect();
-        for (origin, doc) in order.iter().zip(0..) {
-            map[origin.input()][origin.doc.index()] = Doc(doc);
-        }
-        DocMap(map)
-    }
-
     /// The new place of a doc of the `input`-th part, if it was kept.
     #[inline]
     pub fn get(&self, input: usize, doc: Doc) -> Option<Doc> {
@@ -60,27 +51,123 @@ impl DocMap {
     }
 }
 
-/// The kept docs by the mapping's sort, then by key, and then as the inputs have them.
-pub(super) fn sorted(
-    mapping: &Mapping,
-    inputs: &[Reader<'_>],
-    keep: impl Fn(usize, Doc) -> bool,
-) -> Vec<Origin> {
-    let mut order = Vec::new();
-    for (part, input) in inputs.iter().zip(0..) {
-        let origins = (0..part.len()).map(|doc| Origin { input, doc: Doc(doc) });
-        order.extend(origins.filter(|origin| keep(origin.input(), origin.doc)));
+impl Order {
+    pub fn new<'a>(
+        mapping: &Mapping,
+        inputs: &'a [Reader<'a>],
+        keep: impl Fn(usize, Doc) -> bool,
+    ) -> Self {
+        let ranking = &Ranking {
+            sorts: mapping.sort.iter().map(|&sort| Sort::new(mapping, inputs, sort)).collect(),
+            keys: inputs.iter().map(Reader::keys).collect(),
+        };
+        let keep = &keep;
+        let kept =
+            |input: usize| (0..inputs[input].len()).map(Doc).filter(move |&it| keep(input, it));
+        let sort = |input: usize| {
+            let mut docs: Vec<_> = kept(input).map(|doc| ranking.of(input, doc)).collect();
+            docs.sort_unstable();
+            docs.into_iter().map(|ranked| ranked.doc).collect::<Vec<_>>()
+        };
+        let sorted: Vec<_> = (0..inputs.len())
+            .map(|input| (!inputs[input].is_sorted()).then(|| sort(input)))
+            .collect();
+
+        let mut queues: Vec<_> = (0..inputs.len()).map(|input| (kept(input), 0)).collect();
+        let mut next = |input: usize| {
+            let (unsorted, taken) = &mut queues[input];
+            *taken += 1;
+            let doc = match &sorted[input] {
+                Some(sorted) => sorted.get(*taken - 1).copied(),
+                None => unsorted.next(),
+            };
+            doc.map(|doc| std::cmp::Reverse(ranking.of(input, doc)))
+        };
+        let mut map: Vec<_> = inputs.iter().map(|it| vec![DROPPED; it.len() as usize]).collect();
+        let (mut heads, mut docs) =
+            (BinaryHeap::from_iter((0..inputs.len()).filter_map(&mut next)), 0);
+        while let Some(mut head) = heads.peek_mut() {
+            let Ranked { input, doc, .. } = head.0;
+            map[input as usize][doc.index()] = Doc(docs as u32);
+            docs += 1;
+            match next(input as usize) {
+                Some(next) => *head = next,
+                None => drop(PeekMut::pop(head)),
+            }
+        }
+        Order { docs, map: DocMap(map), sorted }
     }
-    let sorts: Vec<_> = mapping.sort.iter().map(|&sort| Sort::new(mapping, inputs, sort)).collect();
-    let keys: Vec<_> = inputs.iter().map(Reader::keys).collect();
-    let key = |origin: Origin| keys[origin.input()].get(origin.doc);
-    // The standard sort finds the runs that are in order already, so for segments this is a merge.
-    order.sort_by(|&a, &b| {
-        let by_fields = sorts.iter().map(|sort| sort.compare(a, b)).find(|order| order.is_ne());
-        by_fields.unwrap_or_else(|| key(a).cmp(&key(b)))
-    });
-    order
 }
+
+/// What decides the order, in every input.
+struct Ranking<'a> {
+    sorts: Vec<Sort<'a>>,
+    keys: Vec<Keys<'a>>,
+}
+
+/// A doc of one of the inputs, which orders as the new segment does.
+#[derive(Clone, Copy)]
+struct Ranked<'a> {
+    prefix: i128,
+    input: u32,
+    doc: Doc,
+    ranking: &'a Ranking<'a>,
+}
+
+impl Ranking<'_> {
+    #[inline]
+    fn of(&self, input: usize, doc: Doc) -> Ranked<'_> {
+        let word = |place: usize| match self.sorts.get(place) {
+            Some(sort) => sort.word(input, doc),
+            None if place > self.sorts.len() => 0,
+            None => match self.keys[input].get(doc) {
+                KeyRef::Int(key) => key,
+                KeyRef::Text(key) => Terms::guide_entry(key),
+            },
+        };
+        // Several values share each extreme, so what comes after one of those decides nothing.
+        let first = word(0);
+        let second = if first == i64::MIN || first == i64::MAX { 0 } else { word(1) };
+        Ranked {
+            prefix: (i128::from(first) << 64) + i128::from((second ^ i64::MIN) as u64),
+            input: input as u32,
+            doc,
+            ranking: self,
+        }
+    }
+}
+
+impl Ranked<'_> {
+    #[cold]
+    fn break_tie(&self, other: &Self) -> Ordering {
+        let Ranking { sorts, keys } = self.ranking;
+        let [a, b] = [self, other].map(|ranked| (ranked.input as usize, ranked.doc));
+        let by_fields = sorts.iter().map(|sort| sort.compare(a, b)).find(|order| order.is_ne());
+        by_fields.unwrap_or_else(|| (keys[a.0].get(a.1), a).cmp(&(keys[b.0].get(b.1), b)))
+    }
+}
+
+impl Ord for Ranked<'_> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.prefix.cmp(&other.prefix).then_with(|| self.break_tie(other))
+    }
+}
+
+impl PartialOrd for Ranked<'_> {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Ranked<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Ranked<'_> {}
 
 struct Sort<'a> {
     descending: bool,
@@ -107,22 +194,25 @@ impl<'a> Sort<'a> {
         Sort { descending, columns }
     }
 
+    /// A number that orders as the doc's value is to, or `None` for NULL.
     #[inline]
-    fn value(&self, origin: Origin) -> Option<i128> {
-        match &self.columns[origin.input()] {
-            Column::Numbers(numbers) => numbers.get(origin.doc),
-            Column::Keywords(keywords, ranks) => {
-                ranks.get(keywords.first(origin.doc)?.index()).map(|&rank| rank.into())
-            }
-        }
+    fn value(&self, input: usize, doc: Doc) -> Option<i128> {
+        let value = match &self.columns[input] {
+            Column::Numbers(numbers) => numbers.get(doc)?,
+            Column::Keywords(keywords, ranks) => (*ranks.get(keywords.first(doc)?.index())?).into(),
+        };
+        Some(if self.descending { !value } else { value })
     }
 
+    /// The same in 64 bits.
     #[inline]
-    fn compare(&self, a: Origin, b: Origin) -> Ordering {
-        match (self.value(a), self.value(b)) {
-            (Some(a), Some(b)) if self.descending => b.cmp(&a),
-            (Some(a), Some(b)) => a.cmp(&b),
-            (a, b) => a.is_none().cmp(&b.is_none()),
-        }
+    fn word(&self, input: usize, doc: Doc) -> i64 {
+        let clamp = |value: i128| value.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+        self.value(input, doc).map_or(i64::MAX, clamp)
+    }
+
+    fn compare(&self, a: (usize, Doc), b: (usize, Doc)) -> Ordering {
+        let [a, b] = [a, b].map(|(input, doc)| self.value(input, doc));
+        (a.is_none(), a).cmp(&(b.is_none(), b))
     }
 }

@@ -3,7 +3,10 @@
 use std::fs::File;
 use std::io::{self, Write};
 
-use crate::column::{BitWriter, Coding, Spans};
+use super::ascending::Ascending;
+use super::order::Order;
+use super::window::Window;
+use crate::column::{BitWriter, Coding, Lane, Spans};
 use crate::segment::layout::{
     FORMAT, LaneId, LaneLayout, Layout, MAGIC, SpansLayout, StringsLayout,
 };
@@ -21,8 +24,8 @@ const RECORD_BITS: u16 = 96;
 /// Lanes wider than this lie alone. They are ids and measurements, and seldom what is counted.
 const SHARED_LANE_BITS: u8 = 32;
 
-/// A lane's value at each index, or `None` where any value will do.
-type Values<'a> = Box<dyn Fn(usize) -> Option<i64> + 'a>;
+/// A lane's value for each doc of a window.
+type Values<'a> = Box<dyn Fn(&Window) -> Vec<i64> + 'a>;
 
 pub(super) struct Sink<'a> {
     file: File,
@@ -30,46 +33,72 @@ pub(super) struct Sink<'a> {
     flushed_bytes: usize,
     checksum: crc32fast::Hasher,
     lanes: Vec<LaneLayout>,
-    docs: usize,
+    order: &'a Order,
     /// Lanes with a value for each doc, which wait until all are known.
     columns: Vec<(LaneId, Values<'a>)>,
 }
 
 impl<'a> Sink<'a> {
-    pub fn new(file: File, docs: usize) -> Self {
+    pub fn new(file: File, order: &'a Order) -> Self {
         let buffer = [&MAGIC[..], &FORMAT.to_le_bytes()].concat();
         let (checksum, lanes, columns) = Default::default();
-        Sink { file, buffer, flushed_bytes: 0, checksum, lanes, docs, columns }
+        Sink { file, buffer, flushed_bytes: 0, checksum, lanes, order, columns }
     }
 
-    /// Writes a lane of `len` values now.
-    pub fn lane(&mut self, len: usize, value: impl Fn(usize) -> i64) -> io::Result<LaneId> {
-        let id = self.name_lane(Coding::fitting((0..len).map(&value)));
-        self.records(len, &[(id, Box::new(|at| Some(value(at))))])?;
-        Ok(id)
+    /// Writes a lane now.
+    pub fn lane(&mut self, values: impl Iterator<Item = i64> + Clone) -> io::Result<LaneId> {
+        self.coded(Coding::fitting(values.clone()), values)
+    }
+
+    /// The same, with a coding that is known to fit.
+    pub fn coded(
+        &mut self,
+        coding: Coding,
+        values: impl Iterator<Item = i64>,
+    ) -> io::Result<LaneId> {
+        // A multiple of eight values ends on a whole byte.
+        const BATCH: usize = 4096;
+        let (id, mut bits) = (self.name_lane(coding), BitWriter::default());
+        self.lanes[id.0 as usize].start = self.position();
+        for (value, count) in values.zip(1_usize..) {
+            bits.push(coding.code(value), coding.width_bits);
+            if count.is_multiple_of(BATCH) {
+                self.write(bits.finish())?;
+                bits.clear();
+            }
+        }
+        self.write(bits.finish()).map(|()| id)
     }
 
     /// Promises a lane with a value for each doc.
-    pub fn column(&mut self, value: impl Fn(usize) -> Option<i64> + 'a) -> LaneId {
-        let id = self.name_lane(Coding::fitting((0..self.docs).filter_map(&value)));
+    pub fn column(&mut self, values: impl Fn(&Window) -> Vec<i64> + 'a) -> LaneId {
+        let id = self.name_lane(Coding::fitting(self.order.windows().flat_map(|it| values(&it))));
         if self.coding(id).width_bits > 0 {
-            self.columns.push((id, Box::new(value)));
+            self.columns.push((id, Box::new(values)));
         }
         id
     }
 
+    /// Promises a lane with the values that each input has in one of `lanes`.
+    pub fn copy(&mut self, lanes: Vec<Lane<'a>>) -> LaneId {
+        let constant = lanes.first().and_then(Lane::as_constant);
+        match constant.filter(|_| lanes.iter().all(|lane| lane.as_constant() == constant)) {
+            Some(value) => self.name_lane(Coding::fitting([value].into_iter())),
+            None => self.column(move |window| window.values(&lanes)),
+        }
+    }
+
     /// Writes the spans with these ends.
-    pub fn spans(&mut self, ends: &[usize]) -> io::Result<SpansLayout> {
-        let base = |block: usize| ends[block * Spans::BLOCK] as i64;
-        Ok(SpansLayout {
-            bases: self.lane(ends.len().div_ceil(Spans::BLOCK), base)?,
-            ends: self.lane(ends.len(), |at| ends[at] as i64 - base(at / Spans::BLOCK))?,
-        })
+    pub fn spans(&mut self, ends: &Ascending) -> io::Result<SpansLayout> {
+        let bases: Vec<i64> = ends.iter().step_by(Spans::BLOCK).map(|end| end as i64).collect();
+        let distances =
+            ends.iter().enumerate().map(|(at, end)| end as i64 - bases[at / Spans::BLOCK]);
+        Ok(SpansLayout { bases: self.lane(bases.iter().copied())?, ends: self.lane(distances)? })
     }
 
     /// Writes a run of strings. Nothing else can be written until it ends.
     pub fn strings(&mut self) -> StringsSink<'_, 'a> {
-        StringsSink { start: self.position(), ends: Vec::new(), sink: self }
+        StringsSink { start: self.position(), ends: Ascending::default(), sink: self }
     }
 
     /// Writes the promised lanes, and returns where every lane lies. The narrowest are put together
@@ -87,7 +116,7 @@ impl<'a> Sink<'a> {
             });
             let together;
             (together, rest) = rest.split_at(sharing.count().max(1));
-            self.records(self.docs, together)?;
+            self.records(together)?;
         }
         Ok(std::mem::take(&mut self.lanes))
     }
@@ -103,8 +132,8 @@ impl<'a> Sink<'a> {
         self.file.sync_all()
     }
 
-    /// Writes `len` records, each with one value of each lane.
-    fn records(&mut self, len: usize, lanes: &[(LaneId, Values<'_>)]) -> io::Result<()> {
+    /// Writes a record for each doc, with its value of each lane.
+    fn records(&mut self, lanes: &[(LaneId, Values<'_>)]) -> io::Result<()> {
         let codings: Vec<Coding> = lanes.iter().map(|&(id, _)| self.coding(id)).collect();
         let stride_bits = codings.iter().map(|coding| u16::from(coding.width_bits)).sum();
         let (start, mut offset_bits) = (self.position(), 0);
@@ -113,17 +142,24 @@ impl<'a> Sink<'a> {
             self.lanes[id.0 as usize] = LaneLayout { start, coding };
             offset_bits += u16::from(coding.width_bits);
         }
-        // A multiple of eight records ends on a whole byte.
-        const BATCH: usize = 1024;
         let mut bits = BitWriter::default();
-        for first in (0..len).step_by(BATCH) {
-            bits.clear();
-            for at in first..len.min(first + BATCH) {
-                for ((_, value), coding) in lanes.iter().zip(&codings) {
-                    bits.push(value(at).map_or(0, |value| coding.code(value)), coding.width_bits);
+        for window in self.order.windows() {
+            let mut records = Vec::new();
+            for (id, values) in lanes {
+                let (values, coding) = (values(&window), self.coding(*id));
+                records.resize(values.len(), 0_u128);
+                for (record, value) in records.iter_mut().zip(values) {
+                    *record |= u128::from(coding.code(value)) << coding.offset_bits;
                 }
             }
+            let low_bits = u16::min(stride_bits, 64);
+            for record in records {
+                bits.push(record as u64, low_bits as u8);
+                bits.push((record >> 64) as u64, (stride_bits - low_bits) as u8);
+            }
+            // A whole window ends on a whole byte.
             self.write(bits.finish())?;
+            bits.clear();
         }
         Ok(())
     }
@@ -141,10 +177,11 @@ impl<'a> Sink<'a> {
         self.flushed_bytes + self.buffer.len()
     }
 
+    #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.buffer.extend_from_slice(bytes);
-        let whole = self.buffer.len() - self.buffer.len() % HUGE_PAGE_BYTES;
-        if whole > 0 {
+        if self.buffer.len() >= HUGE_PAGE_BYTES {
+            let whole = self.buffer.len() - self.buffer.len() % HUGE_PAGE_BYTES;
             self.checksum.update(&self.buffer[..whole]);
             self.file.write_all(&self.buffer[..whole])?;
             if self.flushed_bytes % SYNC_EVERY_BYTES + whole >= SYNC_EVERY_BYTES {
@@ -160,13 +197,13 @@ impl<'a> Sink<'a> {
 pub(super) struct StringsSink<'s, 'a> {
     sink: &'s mut Sink<'a>,
     start: usize,
-    ends: Vec<usize>,
+    ends: Ascending,
 }
 
 impl StringsSink<'_, '_> {
     /// Writes one string, which comes in pieces.
     pub fn push(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
-        pieces.iter().try_for_each(|piece| self.sink.write(piece))?;
+        pieces.iter().filter(|it| !it.is_empty()).try_for_each(|piece| self.sink.write(piece))?;
         self.ends.push(self.sink.position() - self.start);
         Ok(())
     }

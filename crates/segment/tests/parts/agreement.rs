@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use snapdex_schema::{FieldId, IndexSort, Mapping, Row};
-use snapdex_segment::{Doc, Part, double_to_number, number_to_double, write};
+use snapdex_schema::{FieldId, IndexSort, Key, Mapping, Row, Value};
+use snapdex_segment::{Doc, Part, Scribe, double_to_number, number_to_double, write};
 
 use crate::model::{check, compare};
 use crate::rows::{many_rows, mapping, plain_mapping, rows, tail_of};
@@ -79,6 +79,43 @@ fn large_parts_agree_with_their_rows() {
     let reader = merged.reader();
     let bands = reader.bands(FieldId(3)).unwrap();
     assert_eq!(bands.doc_count(bands.meeting(&(0..=9000))), 8100);
+}
+
+#[test]
+fn lists_too_long_to_merge_at_once_agree_with_their_rows() {
+    let mapping = plain_mapping();
+    let mapping = Arc::new(Mapping { fields: mapping.fields[..5].to_vec(), ..mapping });
+    let tail = |ids| {
+        let mut rows = many_rows(ids);
+        rows.iter_mut().for_each(|row| row.values.truncate(5));
+        (tail_of(&mapping, &rows), rows)
+    };
+    let sealed = merge(&[tail(0..50_000)], |_, _| true);
+    merge(&[sealed, tail(50_000..80_000)], |_, doc| doc.0 % 10 != 0);
+}
+
+#[test]
+fn a_scribe_keeps_its_table_of_symbols_until_the_text_changes() {
+    let mapping = plain_mapping();
+    let mapping = Arc::new(Mapping { fields: mapping.fields[..1].to_vec(), ..mapping });
+    let (scribe, dir) = (Scribe::new(mapping.clone()), tempfile::tempdir().unwrap());
+    let row = |id, text: &str| Row { key: Key::Int(id), values: vec![Value::Text(text.repeat(9))] };
+    let write = |scribe: &Scribe, inputs: &[Part]| {
+        Arc::new(scribe.write(&dir.path().join("segment"), inputs, |_, _| true).unwrap().0)
+    };
+    let (mut sealed, mut rows) = (Vec::new(), Vec::new());
+    for (ids, text) in
+        [(0..900, "brass lamp "), (900..1800, "brass lamp "), (1800..36_000, "WOOL!")]
+    {
+        let first = rows.len();
+        rows.extend(ids.map(|id| row(id, text)));
+        let tail = [tail_of(&mapping, &rows[first..])];
+        let (kept, afresh) = (write(&scribe, &tail), write(&Scribe::new(mapping.clone()), &tail));
+        assert!(kept.size_bytes() <= afresh.size_bytes() * 11 / 10);
+        sealed.push(Part::Segment(kept));
+        let merged = Part::Segment(write(&scribe, &sealed));
+        assert!((0..).zip(&rows).all(|(doc, row)| merged.row(Doc(doc)) == *row));
+    }
 }
 
 #[test]

@@ -1,0 +1,93 @@
+//! Copying text for `_source`, compressed.
+//!
+//! To learn a table of symbols takes as long as the rest of a small seal, and to compress is the
+//! dearest step of any. So a shard's segments share one table for as long as it does about as well
+//! as a new one would. A merge then copies the codes as they are.
+
+use std::io;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use fsst::Compressor;
+use parking_lot::Mutex;
+use snapdex_schema::FieldId;
+
+use super::Plan;
+use super::sink::Sink;
+use crate::column::{Stored, Symbol};
+use crate::ids::Doc;
+use crate::segment::layout::StoredLayout;
+
+/// A table is learnt from the beginnings of half of this many texts, and tried on the other half.
+const SAMPLE_DOCS: usize = 4096;
+const SAMPLE_TEXT_BYTES: usize = 1024;
+
+/// With less of a sample than this, learning is not worth its time.
+const LEAST_SAMPLE_BYTES: usize = 32 << 10;
+
+/// A segment with fewer docs takes the table in use on trust.
+const TRIAL_DOCS: usize = 1 << 15;
+
+/// A new table must save one part in this many to replace it.
+const LEAST_SAVING: usize = 64;
+
+/// The table in use for each field.
+#[derive(Default)]
+pub(super) struct Codecs(Mutex<HashMap<FieldId, Arc<Compressor>>>);
+
+impl<'a> Plan<'a> {
+    pub(super) fn stored(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<StoredLayout> {
+        let columns = self.each(|part| part.stored(field));
+        let compressor = self.compressor(field, &columns);
+        let symbols = compressor.as_deref().map(Symbol::table_of).unwrap_or_default();
+        let is_ready: Vec<bool> = columns.iter().map(|stored| stored.symbols == symbols).collect();
+        let (mut texts, mut buffer) = (sink.strings(), Vec::new());
+        for (input, doc) in self.order.windows().flat_map(|window| window.origins()) {
+            let stored = &columns[input];
+            match &compressor {
+                _ if is_ready[input] => texts.push(&[stored.texts.get(doc.index())]),
+                Some(it) => texts.push(&[&it.compress(stored.get(doc, &mut buffer))]),
+                None => texts.push(&[stored.get(doc, &mut buffer)]),
+            }?;
+        }
+        Ok(StoredLayout { texts: texts.finish()?, symbols })
+    }
+
+    /// A compressor for the texts, unless there are too few to learn from or it is of no use.
+    fn compressor(self, field: FieldId, columns: &[Stored]) -> Option<Arc<Compressor>> {
+        let known = self.codecs.0.lock().get(&field).cloned();
+        if known.is_some() && self.order.docs < TRIAL_DOCS {
+            return known;
+        }
+        let sample = self.sample(columns);
+        if sample.iter().map(Vec::len).sum::<usize>() < LEAST_SAMPLE_BYTES {
+            return known;
+        }
+        let half = |first| sample.iter().skip(first).step_by(2).map(Vec::as_slice);
+        let bytes =
+            |with: &Compressor| half(1).map(|text| with.compress(text).len()).sum::<usize>();
+        let new = Compressor::train(&half(0).collect());
+        let new_bytes = bytes(&new);
+        if new_bytes >= half(1).map(<[u8]>::len).sum() {
+            self.codecs.0.lock().remove(&field);
+            return None;
+        }
+        let best = known.filter(|known| bytes(known) <= new_bytes + new_bytes / LEAST_SAVING);
+        let best = best.unwrap_or_else(|| Arc::new(new));
+        self.codecs.0.lock().insert(field, best.clone());
+        Some(best)
+    }
+
+    fn sample(self, columns: &[Stored]) -> Vec<Vec<u8>> {
+        let (step, mut buffer) = (self.order.docs.div_ceil(SAMPLE_DOCS).max(1), Vec::new());
+        let docs = self.inputs.iter().enumerate().flat_map(|(input, part)| {
+            let docs = (0..part.len()).step_by(step).map(move |doc| (input, Doc(doc)));
+            docs.filter(|&(input, doc)| self.order.map.get(input, doc).is_some())
+        });
+        let beginnings = docs.map(|(input, doc)| {
+            let text = columns[input].get(doc, &mut buffer);
+            text[..text.len().min(SAMPLE_TEXT_BYTES)].to_vec()
+        });
+        beginnings.filter(|text| !text.is_empty()).collect()
+    }
+}

@@ -1,0 +1,115 @@
+//! A stretch of the new segment's docs, and where they come from.
+//!
+//! A list of every new doc's origin would take twice the memory of the map, and reading a column
+//! through it would go to another input for each value. But each input's docs keep their order, so
+//! a stretch of the new segment is a stretch of each input, and can be found by walking the map:
+//!
+//! ```text
+//!   input 0   ····│a b ✗ c│·····
+//!   input 1     ··│d e│········           ──►     ·····│a d b c e│·······
+//! ```
+//!
+//! A column is then read a stretch at a time, in a tight loop over each input, and dealt into place.
+
+use bytemuck::cast_slice;
+
+use super::order::{DROPPED, Order};
+use crate::column::Lane;
+use crate::ids::Doc;
+
+/// How many docs a window has, unless it is the last. Every kind of block divides it.
+pub(super) const WINDOW_DOCS: usize = 4096;
+
+/// Some consecutive docs of the new segment.
+pub(super) struct Window {
+    /// The new number of the first.
+    pub first: usize,
+    /// Their old numbers, input by input.
+    docs: Vec<Doc>,
+    /// The place of each of those in the window.
+    places: Vec<u16>,
+    /// Where each input's docs end.
+    ends: Vec<usize>,
+}
+
+impl Order {
+    /// The whole of the new segment.
+    pub fn windows(&self) -> impl Iterator<Item = Window> + Clone {
+        let mut passed = vec![0; self.map.0.len()];
+        (0..self.docs).step_by(WINDOW_DOCS).map(move |first| self.window(first, &mut passed))
+    }
+
+    /// `passed` says how far each input has been walked.
+    fn window(&self, first: usize, passed: &mut [usize]) -> Window {
+        let (docs, places) = (Vec::with_capacity(WINDOW_DOCS), Vec::with_capacity(WINDOW_DOCS));
+        let mut window = Window { first, docs, places, ends: Vec::with_capacity(passed.len()) };
+        for ((map, sorted), passed) in self.map.0.iter().zip(&self.sorted).zip(passed) {
+            *passed += match sorted {
+                Some(sorted) => {
+                    window.take(sorted[*passed..].iter().map(|&it| (it, map[it.index()])))
+                }
+                None => {
+                    window.take((*passed as u32..).map(Doc).zip(map[*passed..].iter().copied()))
+                }
+            };
+        }
+        window
+    }
+}
+
+impl Window {
+    /// Takes one input's docs, given as old and new, up to the window's end. Returns how many it passed.
+    fn take(&mut self, docs: impl Iterator<Item = (Doc, Doc)>) -> usize {
+        let mut passed = 0;
+        for (old, new) in docs {
+            if new != DROPPED {
+                let place = new.index() - self.first;
+                if place >= WINDOW_DOCS {
+                    break;
+                }
+                self.docs.push(old);
+                self.places.push(place as u16);
+            }
+            passed += 1;
+        }
+        self.ends.push(self.docs.len());
+        passed
+    }
+
+    /// What `read` gives for each input's number and docs, in the new order.
+    pub fn deal<T: Copy>(&self, blank: T, mut read: impl FnMut(usize, &[Doc], &mut [T])) -> Vec<T> {
+        let (mut values, mut start) = (vec![blank; self.docs.len()], 0);
+        for (input, &end) in self.ends.iter().enumerate() {
+            read(input, &self.docs[start..end], &mut values[start..end]);
+            start = end;
+        }
+        let mut dealt = vec![blank; values.len()];
+        self.places
+            .iter()
+            .zip(values)
+            .for_each(|(&place, value)| dealt[usize::from(place)] = value);
+        dealt
+    }
+
+    /// The same, a doc at a time, from one of `columns` for each input.
+    pub fn read<C, T: Copy>(&self, blank: T, columns: &[C], read: impl Fn(&C, Doc) -> T) -> Vec<T> {
+        self.deal(blank, |input, docs, values| {
+            values
+                .iter_mut()
+                .zip(docs)
+                .for_each(|(value, &doc)| *value = read(&columns[input], doc));
+        })
+    }
+
+    /// Each doc's value, given a lane for each input.
+    pub fn values(&self, lanes: &[Lane]) -> Vec<i64> {
+        self.deal(0, |input, docs, values| lanes[input].gather(cast_slice(docs), values))
+    }
+
+    /// Each doc's input, and its number there.
+    pub fn origins(&self) -> Vec<(usize, Doc)> {
+        self.deal((0, Doc(0)), |input, docs, origins| {
+            origins.iter_mut().zip(docs).for_each(|(origin, &doc)| *origin = (input, doc));
+        })
+    }
+}
