@@ -1,0 +1,126 @@
+//! Building a generation while its table takes writes.
+//!
+//! ```text
+//!   start capturing ─► wait for the writers so far ─► snapshot B ─► send the base ─► catalogue
+//! ```
+//!
+//! A writer that missed the start of the capture has ended by B, and so is in the base whole. Any
+//! other sends all its changes, and the shards apply them on top unless B includes it. The builder's
+//! own earlier changes go in the base, since they cannot be undone without undoing the build.
+
+use std::time::{Duration, Instant};
+
+use snapdex_mvcc::{self as mvcc, Generation};
+use snapdex_schema::{IndexDefinition, Result};
+
+use super::connection::Connection;
+use super::edits::Built;
+use super::session::Session;
+use crate::catalogue::{self, Descriptor, Earlier, Origin};
+use crate::pg::transaction::{self, Isolation};
+use crate::pg::{Progress, Snapshot, Table};
+use crate::shape::Shape;
+use crate::wire::{Call, Request};
+
+const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What is to be built. The caller's lock keeps other builds and all `ALTER`s off the table.
+pub struct Build<'a> {
+    pub table: &'a Table,
+    pub body: &'a str,
+    pub definition: IndexDefinition,
+    pub shape: Shape,
+    /// The generation that it replaces.
+    pub retired: Option<Generation>,
+    pub occasion: Occasion,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Occasion {
+    /// The retired generation gives the same answers, to everybody.
+    Alike,
+    Truncated,
+    Other,
+}
+
+impl Build<'_> {
+    pub fn run(self, session: &mut Session) -> Result<()> {
+        let Build { table, body, definition, shape, retired, occasion } = self;
+        let (generation, origin): (Generation, Origin) =
+            session.begin_writing()?.call(Call::Create {
+                table: table.id(),
+                definition: definition.clone(),
+                shape: shape.clone(),
+                is_superuser: transaction::is_superuser(),
+            })?;
+        session.transaction.edits.note_begun(generation);
+        let progress = Progress::start(table.id());
+        table.id().wait_for_writers();
+        transaction::next_command();
+
+        let (snapshot, connection) = (Snapshot::latest(), session.connection()?);
+        let rows = send_base(connection, table, &snapshot, &shape, &progress)?;
+        let scanned = (occasion != Occasion::Truncated || rows > 0).then(|| snapshot.seen());
+        let base: mvcc::Snapshot = connection.call(Call::CompleteBase(scanned.clone()))?;
+        let earlier = match occasion {
+            Occasion::Alike => Earlier::AnswersFrom(base.position),
+            _ if scanned.is_none() => Earlier::ShowsEmpty,
+            _ => Earlier::Nothing,
+        };
+        let in_place_of_own = is_as_transaction_sees(table, &snapshot).then_some(base);
+        let name = definition.name.clone();
+        let built = Built { generation, name, cid: snapshot.cid(), scanned, in_place_of_own };
+        session.transaction.edits.note(table.id(), retired, Some(built));
+
+        let (table, builder, definition) = (table.id(), transaction::xid(), definition.into());
+        let descriptor =
+            Descriptor { origin, table, generation, builder, earlier, definition, shape };
+        catalogue::write(table, Some((body, &descriptor)));
+        Ok(())
+    }
+}
+
+/// Returns how many rows there were.
+fn send_base(
+    connection: &mut Connection,
+    table: &Table,
+    snapshot: &Snapshot,
+    shape: &Shape,
+    progress: &Progress,
+) -> Result<u64> {
+    let (mut scan, pages) = (table.scan(snapshot), u64::from(table.pages()));
+    let (mut rows, mut next_notice) = (0, Instant::now() + NOTICE_INTERVAL);
+    while let Some(cells) = scan.next() {
+        connection.queue(&Request::Base(shape.routing(&cells)?, shape.row(&cells)?));
+        connection.keep_up()?;
+        rows += 1;
+        if rows % 256 == 0 {
+            let expected = rows * pages / (u64::from(cells.place().0) + 1);
+            progress.scanned(rows, expected);
+            if Instant::now() >= next_notice {
+                pgrx::notice!("indexed {rows} of about {expected} rows");
+                next_notice = Instant::now() + NOTICE_INTERVAL;
+            }
+        }
+    }
+    Ok(rows)
+}
+
+/// Whether the transaction has one snapshot, which is older than `base` and yet sees the same rows.
+fn is_as_transaction_sees(table: &Table, base: &Snapshot) -> bool {
+    if transaction::isolation() == Isolation::ReadCommitted {
+        return false;
+    }
+    let own = Snapshot::of_transaction();
+    if own.seen().covers(&base.seen()) {
+        return false;
+    }
+    let mut scans = [table.scan(&own), table.scan(base)];
+    loop {
+        match scans.each_mut().map(|scan| scan.next().map(|cells| cells.place())) {
+            [None, None] => return true,
+            [ours, theirs] if ours != theirs => return false,
+            _ => {}
+        }
+    }
+}

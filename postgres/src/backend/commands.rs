@@ -1,0 +1,126 @@
+//! Numbering a writer's commands.
+//!
+//! PostgreSQL's own numbers will not do as stamps. One is used again after the command that had it
+//! failed, and an outer statement goes on under its number after inner ones have had higher. So a
+//! new command begins whenever the number or the subtransaction changes:
+//!
+//! ```text
+//!   PostgreSQL's   0    1    0    2 ✗   2      an INSERT that calls a function; a failure; another
+//!   ours           0    1    2    3 ✗   4
+//! ```
+//!
+//! A rollback then undoes a suffix of ours, and any snapshot sees a prefix with some holes.
+
+use std::ops::Range;
+
+use snapdex_mvcc::{Command, RolledBack};
+
+use crate::pg::Cid;
+use crate::pg::transaction::Subtransaction;
+
+/// One transaction's commands, in the order of their changes.
+#[derive(Default)]
+pub struct Commands {
+    runs: Vec<Run>,
+    /// Whether the last may have more changes.
+    is_open: bool,
+    /// In order, and apart.
+    undone: Vec<Range<u32>>,
+}
+
+struct Run {
+    cid: Cid,
+    /// The highest of this run's and all earlier ones'.
+    highest: Cid,
+    subtransaction: Subtransaction,
+}
+
+impl Commands {
+    /// The command for a change that is made now.
+    pub fn stamp(&mut self, cid: Cid, subtransaction: Subtransaction) -> Command {
+        let last = self.runs.last();
+        if !(self.is_open
+            && last.is_some_and(|run| (run.cid, run.subtransaction) == (cid, subtransaction)))
+        {
+            let highest = last.map_or(cid, |run| run.highest.max(cid));
+            self.runs.push(Run { cid, highest, subtransaction });
+            self.is_open = true;
+        }
+        Command(self.runs.len() as u32 - 1)
+    }
+
+    /// Undoes what was done in a subtransaction or any within it. Returns the first such command.
+    pub fn roll_back(&mut self, subtransaction: Subtransaction) -> Command {
+        let inside = self.runs.iter().rev().take_while(|run| run.subtransaction >= subtransaction);
+        let range = (self.runs.len() - inside.count()) as u32..self.runs.len() as u32;
+        while self.undone.pop_if(|inner| inner.start >= range.start).is_some() {}
+        self.undone.extend(Some(range.clone()).filter(|range| !range.is_empty()));
+        Command(range.start)
+    }
+
+    pub fn rolled_back(&self) -> RolledBack {
+        gather(self.undone.clone())
+    }
+
+    /// What a snapshot at `cid` sees now: the commands before one, except some. No later change is
+    /// given any of those commands.
+    pub fn seen_by(&mut self, cid: Cid) -> (Command, RolledBack) {
+        self.is_open = false;
+        let end = self.runs.iter().rposition(|run| run.cid < cid).map_or(0, |last| last + 1);
+        let all_seen = self.runs[..end].partition_point(|run| run.highest < cid);
+        let later = (all_seen..end).filter(|&at| self.runs[at].cid >= cid);
+        let hidden = later.map(|at| at as u32..at as u32 + 1).chain(self.undone.iter().cloned());
+        (Command(end as u32), gather(hidden.collect()))
+    }
+}
+
+fn gather(mut ranges: Vec<Range<u32>>) -> RolledBack {
+    ranges.sort_by_key(|range| range.start);
+    let mut all = RolledBack::default();
+    ranges.into_iter().for_each(|range| all.add(Command(range.start)..Command(range.end)));
+    all
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Against PostgreSQL's rule, for any order of numbers, savepoints and searches.
+        #[test]
+        fn a_snapshot_sees_the_changes_that_postgresql_would_show_it(
+            steps in prop::collection::vec((0..6_u8, 0..6_u32), 0..60),
+        ) {
+            let (mut commands, mut open, mut last) = (Commands::default(), vec![(1, 0)], 1);
+            let mut changes: Vec<(Command, u32, bool)> = Vec::new();
+            for (step, cid) in steps {
+                match step {
+                    0 => {
+                        last += 1;
+                        open.push((last, changes.len()));
+                    }
+                    1 if open.len() > 1 => _ = open.pop(),
+                    2 if open.len() > 1 => {
+                        let (subtransaction, first) = open.pop().unwrap();
+                        commands.roll_back(Subtransaction(subtransaction));
+                        changes[first..].iter_mut().for_each(|change| change.2 = true);
+                    }
+                    3 => {
+                        let (end, hidden) = commands.seen_by(Cid(cid));
+                        for &(command, made_by, is_undone) in &changes {
+                            let is_seen = command < end && !hidden.contains(command);
+                            prop_assert_eq!(is_seen, made_by < cid && !is_undone);
+                            prop_assert_eq!(commands.rolled_back().contains(command), is_undone);
+                        }
+                    }
+                    _ => {
+                        let within = Subtransaction(open.last().unwrap().0);
+                        changes.push((commands.stamp(Cid(cid), within), cid, false));
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The indexes that a transaction has built or dropped, which nobody else knows of yet.
+
+use snapdex_mvcc::{Generation, Snapshot};
+
+use crate::pg::transaction::{self, Subtransaction};
+use crate::pg::{Cid, TableId};
+use crate::xid::PgSnapshot;
+
+#[derive(Default)]
+pub struct Edits {
+    /// In the order in which they were made.
+    edits: Vec<Edit>,
+    /// Every generation that it has made, finished or not.
+    begun: Vec<(Subtransaction, Generation)>,
+    has_others: bool,
+}
+
+pub struct Edit {
+    subtransaction: Subtransaction,
+    pub table: TableId,
+    /// What served the table before. It hears no more of this transaction.
+    pub retired: Option<Generation>,
+    /// What serves it now.
+    pub built: Option<Built>,
+}
+
+/// A generation whose base the transaction has sent.
+pub struct Built {
+    pub generation: Generation,
+    pub name: String,
+    /// The command that put it in the catalogue.
+    pub cid: Cid,
+    /// The snapshot that was scanned, unless the table was empty for all.
+    pub scanned: Option<PgSnapshot>,
+    /// The base, if the transaction's own snapshot is older but shows the same rows.
+    pub in_place_of_own: Option<Snapshot>,
+}
+
+impl Edits {
+    pub fn note_begun(&mut self, generation: Generation) {
+        self.begun.push((transaction::subtransaction(), generation));
+    }
+
+    pub fn note(&mut self, table: TableId, retired: Option<Generation>, built: Option<Built>) {
+        self.edits.push(Edit {
+            subtransaction: transaction::subtransaction(),
+            table,
+            retired,
+            built,
+        });
+    }
+
+    pub fn note_other(&mut self) {
+        self.has_others = true;
+    }
+
+    pub fn are_made(&self) -> bool {
+        self.has_others || !self.edits.is_empty()
+    }
+
+    /// Forgets what a subtransaction did, and returns the generations that it made.
+    pub fn roll_back(&mut self, subtransaction: Subtransaction) -> Vec<Generation> {
+        self.edits.retain(|edit| edit.subtransaction < subtransaction);
+        let undone = self.begun.extract_if(.., |(within, _)| *within >= subtransaction);
+        undone.map(|(_, generation)| generation).collect()
+    }
+
+    /// The last edit of a table's index.
+    pub fn of(&self, table: TableId) -> Option<&Edit> {
+        self.edits.iter().rfind(|edit| edit.table == table)
+    }
+
+    pub fn retired(&self) -> impl Iterator<Item = Generation> {
+        self.edits.iter().filter_map(|edit| edit.retired)
+    }
+
+    /// The generations that serve it alone.
+    pub fn built(&self) -> impl Iterator<Item = &Built> {
+        let built = self.edits.iter().filter_map(|edit| edit.built.as_ref());
+        built.filter(|built| self.retired().all(|retired| retired != built.generation))
+    }
+}
+
+impl Built {
+    /// Whether it shows what a snapshot at `cid` sees. If so, what to search at in that one's place.
+    pub fn answers(&self, seen: &PgSnapshot, cid: Cid) -> Option<Option<&Snapshot>> {
+        if cid <= self.cid {
+            None
+        } else if self.scanned.as_ref().is_none_or(|scanned| seen.covers(scanned)) {
+            Some(None)
+        } else {
+            self.in_place_of_own.as_ref().map(Some)
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Creating, rebuilding and dropping indexes, and what commands on their tables do to them.
+//!
+//! No list of harmful commands is kept. After any command, each indexed table that the transaction
+//! has locked strongly enough to have changed is described afresh. If its index would no longer be
+//! the same, the command is refused; unless it rewrote the table, and then the index is rebuilt too.
+
+use snapdex_mvcc::Generation;
+use snapdex_schema::IndexDefinition;
+
+use super::build::{Build, Occasion};
+use super::{fitter, with_session};
+use crate::catalogue::{self, Entry};
+use crate::error::{OrRaise, no_index, raise, refuse};
+use crate::pg::triggers::{self, Fitting};
+use crate::pg::{Lock, Snapshot, Table, TableId, transaction};
+use crate::shape::Shape;
+
+pub fn create(name: &str, body: &str) {
+    let id = find_own(name, "snapdex.create_index");
+    let table = fit(id, |table| {
+        let name = table.name();
+        let is_taken = |entry: &Entry| entry.table.name().as_ref() == Some(&name);
+        if catalogue::read(&Snapshot::latest()).iter().any(is_taken) {
+            refuse!(
+                DUPLICATE_TABLE,
+                "index [{name}] already exists; call snapdex.rebuild_index to replace it"
+            );
+        }
+        describe(table, body);
+    });
+    build(&table, body, None, |_| Occasion::Other);
+}
+
+/// Builds a new generation beside the old, of which it needs nothing but the body.
+pub fn rebuild(name: &str, body: Option<&str>) {
+    let id = find_own(name, "snapdex.rebuild_index");
+    let is_untouched = !id.is_locked(Lock::Write);
+    let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
+    let table = fit(id, |table| _ = describe(table, body.unwrap_or(&entry().body)));
+    let old = entry();
+    let is_alike = |new: &IndexDefinition| {
+        old.descriptor.as_ref().is_some_and(|old| old.definition.mapping == new.mapping)
+    };
+    let retired = live_generation(&old);
+    build(&table, body.unwrap_or(&old.body), retired, |new| {
+        if is_untouched && retired.is_some() && is_alike(new) {
+            Occasion::Alike
+        } else {
+            Occasion::Other
+        }
+    });
+}
+
+/// This needs neither the relay nor the cluster, so it is always a way to make a table writable.
+pub fn drop(name: &str) {
+    let id = find_own(name, "snapdex.drop_index");
+    let table = Table::open(id, Lock::Exclusive).unwrap_or_else(|| raise(no_index(name)));
+    forget(&catalogue::find(id).unwrap_or_else(|| raise(no_index(name))));
+    triggers::remove(&table);
+}
+
+/// Replaces the index of a table that has just been emptied.
+pub fn truncated(id: TableId) {
+    let table = Table::open(id, Lock::Held).expect("it is being truncated");
+    catalogue::find(id).inspect(|entry| renew(&table, entry, Occasion::Truncated));
+}
+
+/// Looks over what a command has just done.
+pub fn altered() {
+    let rewritten = with_session(|session| std::mem::take(&mut session.transaction.rewritten));
+    for entry in catalogue::read(&Snapshot::latest()) {
+        if entry.table.is_locked(Lock::Manage) {
+            match Table::open(entry.table, Lock::Held) {
+                Some(table) => review(&table, &entry, rewritten.contains(&entry.table)),
+                None => forget(&entry),
+            }
+        }
+    }
+}
+
+fn review(table: &Table, entry: &Entry, is_rewritten: bool) {
+    // A table that is being restored from a dump has its row, and no index to spoil.
+    let fitting = triggers::fitting(table);
+    let Some(old) = entry.descriptor.as_ref().filter(|_| fitting != Fitting::Absent) else {
+        return;
+    };
+    let problem = match (table.obstacle(), Shape::parse(table, &entry.body)) {
+        (Some(obstacle), _) => format!("the table then {obstacle}"),
+        _ if fitting == Fitting::Partial => "it needs all its triggers, always enabled".into(),
+        (_, Err(error)) => error.reason,
+        (_, Ok(_)) if is_rewritten => return renew(table, entry, Occasion::Other),
+        (_, Ok((definition, shape))) if definition == *old.definition && shape == old.shape => {
+            return;
+        }
+        _ => "the table's name, its key or a mapped column would change".into(),
+    };
+    let name = &old.definition.name;
+    refuse!(
+        NOT_SUPPORTED,
+        "this would break index [{name}]: {problem}; call snapdex.drop_index first, and create it again afterwards"
+    );
+}
+
+/// Rebuilds the index of a table that nobody else can use just now. A stale one stays stale.
+fn renew(table: &Table, entry: &Entry, occasion: Occasion) {
+    if let Some(retired) = live_generation(entry) {
+        build(table, &entry.body, Some(retired), |_| occasion);
+    }
+}
+
+fn build(
+    table: &Table,
+    body: &str,
+    retired: Option<Generation>,
+    occasion: impl FnOnce(&IndexDefinition) -> Occasion,
+) {
+    let (definition, shape) = describe(table, body);
+    let build = Build { table, body, occasion: occasion(&definition), definition, shape, retired };
+    with_session(|session| build.run(session)).or_raise();
+}
+
+fn forget(entry: &Entry) {
+    let retired = entry.descriptor.as_ref().map(|descriptor| descriptor.generation);
+    with_session(|session| session.transaction.edits.note(entry.table, retired, None));
+    catalogue::write(entry.table, None);
+}
+
+/// The entry's generation, unless it is stale.
+fn live_generation(entry: &Entry) -> Option<Generation> {
+    let generation = entry.descriptor.as_ref()?.generation;
+    let captures = with_session(|session| session.captures(entry.table)).or_raise();
+    captures.iter().any(|capture| capture.generation == generation).then_some(generation)
+}
+
+/// Locks the table for a build, with its triggers in place. It must pass `check` before anything is
+/// done to it, and again once it is locked.
+fn fit(id: TableId, check: impl Fn(&Table)) -> Table {
+    Table::peek(id, &check);
+    with_session(|session| session.connection().map(|_| ())).or_raise();
+    fitter::send_for(id);
+    let table = Table::open(id, Lock::Manage).unwrap_or_else(|| {
+        refuse!(UNDEFINED_TABLE, "the table has just been dropped");
+    });
+    check(&table);
+    triggers::fit(&table);
+    table
+}
+
+fn describe(table: &Table, body: &str) -> (IndexDefinition, Shape) {
+    if let Some(obstacle) = table.obstacle() {
+        refuse!(NOT_SUPPORTED, "cannot index \"{}\", because it {obstacle}", table.name());
+    }
+    if !transaction::has_unicode() {
+        refuse!(NOT_SUPPORTED, "only a database in UTF-8 can be indexed");
+    }
+    Shape::parse(table, body).or_raise()
+}
+
+fn find_own(name: &str, function: &str) -> TableId {
+    transaction::expect_writable(function);
+    let Some(id) = TableId::find(name) else {
+        refuse!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
+    };
+    if !id.is_owned() {
+        refuse!(NO_PRIVILEGE, "must be owner of table {name}");
+    }
+    id
+}

@@ -1,0 +1,90 @@
+//! What a session's own process does: capturing, searching, building, and committing.
+//!
+//! ```text
+//!   last change ─► close tokens ─► shards have the changes ─► fence ─► note ─► PostgreSQL commits
+//! ```
+//!
+//! Any failure before the last step is an abort, which needs nothing from anybody: a writer with no
+//! commit in the WAL is invisible for ever. A backend starts no thread, and each of its waits is
+//! bounded and can be cancelled. One that touches no indexed table never waits at all.
+
+mod build;
+pub mod capture;
+mod commands;
+mod connection;
+mod edits;
+pub mod fitter;
+pub mod indexes;
+pub mod searches;
+mod session;
+
+use std::cell::{Cell, RefCell};
+
+use self::session::Session;
+use crate::error::{OrRaise, refuse};
+use crate::pg::shared::{self, Editing, Fence};
+use crate::pg::transaction::{self, Subtransaction};
+use crate::pg::{Ending, TableId};
+use crate::spool;
+
+thread_local! {
+    static SESSION: RefCell<Session> = RefCell::default();
+    /// Apart from the session, because a process that is told to end does so without unwinding,
+    /// and must let go of these even if the session is borrowed.
+    static HELD: Cell<(Option<Fence>, Option<Editing>)> = const { Cell::new((None, None)) };
+}
+
+fn with_session<T>(work: impl FnOnce(&mut Session) -> T) -> T {
+    SESSION.with_borrow_mut(work)
+}
+
+/// For when the transaction is aborting, perhaps from within `with_session`. The process is then
+/// ending, and the relay will hear of that.
+fn with_session_if_free(work: impl FnOnce(&mut Session)) {
+    let _ = SESSION.try_with(|session| session.try_borrow_mut().map(|mut it| work(&mut it)));
+}
+
+pub fn ending(ending: Ending) {
+    if ending == Ending::Ended {
+        let _ = HELD.try_with(Cell::take);
+        return with_session_if_free(Session::end);
+    }
+    with_session(|session| {
+        let has_edits = session.transaction.edits.are_made();
+        if has_edits && ending == Ending::BeforePrepare {
+            refuse!(
+                NOT_SUPPORTED,
+                "cannot PREPARE a transaction that has built or dropped a Snapdex index, as \
+                 TRUNCATE and some forms of ALTER TABLE do; commit that by itself"
+            );
+        }
+        let fence = session.prepare(ending).or_raise();
+        if fence.is_some() || has_edits {
+            transaction::commit_synchronously();
+            HELD.set((fence, shared::get().filter(|_| has_edits).map(|shared| shared.edit())));
+        }
+    });
+}
+
+pub fn rolled_back(subtransaction: Subtransaction) {
+    with_session_if_free(|session| session.roll_back(subtransaction));
+}
+
+/// Makes sure that the shards have the transaction's changes, and keep them until it has committed.
+pub fn committing_prepared(name: &str) {
+    if transaction::can_prepare()
+        && let Some(xid) = transaction::prepared_xid(name).filter(|&xid| spool::path(xid).exists())
+    {
+        HELD.set((Some(with_session(|session| session.resume(xid)).or_raise()), None));
+    }
+}
+
+/// Notes that the catalogue is changed by other means than ours.
+pub fn note_edit() {
+    with_session(|session| session.transaction.edits.note_other());
+}
+
+/// Notes that the running command rewrites a table.
+pub fn note_rewrite(table: TableId) {
+    with_session(|session| session.transaction.rewritten.push(table));
+}

@@ -1,0 +1,106 @@
+//! Searching at the calling statement's snapshot, and lending that to others.
+
+use serde::Deserialize;
+use snapdex_link::Token;
+use snapdex_mvcc::{self as mvcc, Command, Position};
+use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_schema::Result;
+
+use super::session::Session;
+use super::with_session;
+use crate::error::{OrRaise, no_index, raise, refuse, too_early};
+use crate::pg::transaction::{self, Isolation};
+use crate::pg::{self, Lock, Snapshot, Table, TableId};
+use crate::wire::{Call, Target, View};
+use crate::xid::PgSnapshot;
+
+/// The response's JSON.
+pub fn search(name: &str, body: &str) -> String {
+    let id = TableId::find(name).unwrap_or_else(|| raise(no_index(name)));
+    if !id.may_select() {
+        refuse!(NO_PRIVILEGE, "permission denied for table {name}");
+    }
+    if transaction::isolation() == Isolation::Serializable {
+        refuse!(
+            NOT_SUPPORTED,
+            "a search cannot be SERIALIZABLE, since PostgreSQL would not know what it read; use \
+             REPEATABLE READ, or SERIALIZABLE READ ONLY DEFERRABLE"
+        );
+    }
+    let table = Table::open(id, Lock::Read).unwrap_or_else(|| raise(no_index(name)));
+    with_session(|session| ask(session, &table, body)).or_raise()
+}
+
+/// Each hit's key and score.
+pub fn hits(name: &str, body: &str) -> Vec<(String, Option<f64>)> {
+    #[derive(Deserialize)]
+    struct Within<T> {
+        hits: T,
+    }
+    #[derive(Deserialize)]
+    struct Hit {
+        _id: String,
+        _score: Option<f64>,
+    }
+    let response: Within<Within<Vec<Hit>>> =
+        serde_json::from_str(&search(name, body)).expect("every response has hits");
+    response.hits.hits.into_iter().map(|hit| (hit._id, hit._score)).collect()
+}
+
+/// A token for the calling statement's snapshot.
+pub fn export() -> String {
+    let token = with_session(|session| -> Result<Token> {
+        let snapshot = Snapshot::executing();
+        let (view, edits) = (view(session, &snapshot), &session.transaction.edits);
+        let own_indexes = edits.built().map(|built| {
+            let answers = built.answers(&view.seen, snapshot.cid()).is_some();
+            let since = Position(if answers { 0 } else { u64::MAX });
+            CatalogueEntry { name: built.name.clone(), generation: built.generation, since }
+        });
+        let (own_indexes, own_drops) = (own_indexes.collect(), edits.retired().collect());
+        session.transaction.holds = session.transaction.holds.max(Some(view.command));
+        session.connection()?.call(Call::Export { view, own_indexes, own_drops })
+    });
+    token.or_raise().to_string()
+}
+
+/// `SET TRANSACTION SNAPSHOT`, with a token of either kind.
+pub fn import(token: &str) {
+    if transaction::isolation() != Isolation::RepeatableRead {
+        refuse!(
+            NOT_SUPPORTED,
+            "a transaction that takes a token's snapshot must be REPEATABLE READ"
+        );
+    }
+    let find = |session: &mut Session| -> Result<PgSnapshot> {
+        session.transaction.holds = Some(Command(0));
+        let (seen, placed): (_, mvcc::Snapshot) =
+            session.connection()?.call(Call::Import(token.into()))?;
+        session.transaction.imported = Some(placed);
+        Ok(seen)
+    };
+    if !pg::import_snapshot(|| with_session(find).or_raise()) {
+        refuse!(ACTIVE_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
+    }
+}
+
+fn ask(session: &mut Session, table: &Table, body: &str) -> Result<String> {
+    let snapshot = Snapshot::executing();
+    let mut view = view(session, &snapshot);
+    let target = match session.transaction.edits.of(table.id()) {
+        None => Target::Committed(table.id(), table.name()),
+        Some(edit) => {
+            let built = edit.built.as_ref().ok_or_else(|| no_index(&table.name()))?;
+            let instead =
+                built.answers(&view.seen, snapshot.cid()).ok_or_else(|| too_early(&built.name))?;
+            view.placed = instead.cloned().or(view.placed);
+            Target::Own(built.generation)
+        }
+    };
+    session.connection()?.call(Call::Search { target, view, body: body.into() })
+}
+
+fn view(session: &mut Session, snapshot: &Snapshot) -> View {
+    let (command, hidden) = session.transaction.commands.seen_by(snapshot.cid());
+    View { seen: snapshot.seen(), placed: session.transaction.imported.clone(), command, hidden }
+}

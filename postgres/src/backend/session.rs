@@ -1,0 +1,187 @@
+//! One backend's dealings with the relay, and its transaction's state.
+//!
+//! A writer is bound to the connection on which it began. If that is lost, so are its changes, and
+//! all that it can do is abort. Between writers, a lost connection is simply made again.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use snapdex_mvcc::{Command, Commit, Generation, Incarnation, Snapshot};
+use snapdex_schema::Result;
+
+use super::commands::Commands;
+use super::connection::{Connection, Offset, lost, shared};
+use super::edits::Edits;
+use crate::error::refuse;
+use crate::note::Note;
+use crate::pg::shared::Fence;
+use crate::pg::transaction::{self, Subtransaction};
+use crate::pg::{Cid, Ending, TableId, wal};
+use crate::spool::Spool;
+use crate::wire::{Call, Capture, Change, Request};
+use crate::xid::Xid;
+
+/// A rollback cannot be cancelled, so it waits no longer than this before it hangs up instead.
+const ROLLBACK_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Session {
+    connection: Option<Connection>,
+    /// What the relay has said of each table, and when.
+    captures: BTreeMap<TableId, Rc<[Capture]>>,
+    captures_as_of: (Incarnation, u64),
+    pub transaction: Transaction,
+}
+
+#[derive(Default)]
+pub struct Transaction {
+    stage: Stage,
+    pub commands: Commands,
+    pub edits: Edits,
+    /// The tables that the running command has rewritten.
+    pub rewritten: Vec<TableId>,
+    /// If the relay holds snapshots for it, the furthest that any sees of its commands.
+    pub holds: Option<Command>,
+    /// Its snapshot's place in the feed, if it took that from a token.
+    pub imported: Option<Snapshot>,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Reading,
+    Writing {
+        xid: Xid,
+        start: Offset,
+        spool: Option<Spool>,
+    },
+    /// It is committing, and the outcome is the WAL's to tell.
+    Sealed,
+}
+
+impl Session {
+    pub fn connection(&mut self) -> Result<&mut Connection> {
+        if !self.connection.as_ref().is_some_and(Connection::is_sound) {
+            if matches!(self.transaction.stage, Stage::Writing { .. }) {
+                return Err(lost());
+            }
+            self.connection = Some(Connection::open()?);
+        }
+        self.connection.as_mut().ok_or_else(lost)
+    }
+
+    /// The generations that must hear of changes to `table`, which the caller has locked.
+    pub fn captures(&mut self, table: TableId) -> Result<Rc<[Capture]>> {
+        let now = (self.connection()?.incarnation(), shared().captures_version());
+        if std::mem::replace(&mut self.captures_as_of, now) != now {
+            self.captures.clear();
+        }
+        if let Some(captures) = self.captures.get(&table) {
+            return Ok(captures.clone());
+        }
+        let captures: Rc<[Capture]> = self.connection()?.call(Call::Captures(table))?;
+        self.captures.insert(table, captures.clone());
+        Ok(captures)
+    }
+
+    /// Makes the transaction a writer, if it is not one.
+    pub fn begin_writing(&mut self) -> Result<&mut Connection> {
+        match self.transaction.stage {
+            Stage::Reading => {
+                let (xid, connection) = (transaction::xid(), self.connection()?);
+                let start = connection.offset();
+                connection.queue(&Request::Begin(xid));
+                let spool = transaction::can_prepare().then(|| Spool::new(xid));
+                self.transaction.stage = Stage::Writing { xid, start, spool };
+            }
+            Stage::Writing { .. } => {}
+            Stage::Sealed => {
+                refuse!(NOT_SUPPORTED, "an indexed table cannot be written during a commit");
+            }
+        }
+        self.connection()
+    }
+
+    /// Sends a change that the command `cid` made.
+    pub fn send(&mut self, generation: Generation, cid: Cid, change: Change) -> Result<()> {
+        self.begin_writing()?;
+        let command = self.transaction.commands.stamp(cid, transaction::subtransaction());
+        let connection = self.connection.as_mut().ok_or_else(lost)?;
+        let frame = connection.queue(&Request::Change(generation, command, change));
+        if let Stage::Writing { spool: Some(spool), .. } = &mut self.transaction.stage {
+            spool.push(frame);
+        }
+        connection.keep_up()
+    }
+
+    /// Does all that must precede the commit's record. If the transaction is a writer, the fence
+    /// must be kept until that has been written.
+    pub fn prepare(&mut self, ending: Ending) -> Result<Option<Fence>> {
+        self.release_holds();
+        let Stage::Writing { xid, .. } = self.transaction.stage else {
+            self.transaction.stage = Stage::Sealed;
+            return Ok(None);
+        };
+        let rolled_back = self.transaction.commands.rolled_back();
+        let connection = self.connection()?;
+        let commit: Option<Commit> = connection.call(Call::Prepare(rolled_back))?;
+        let incarnation = connection.incarnation();
+        if let Stage::Writing { spool: Some(spool), .. } =
+            std::mem::replace(&mut self.transaction.stage, Stage::Sealed)
+            && ending == Ending::BeforePrepare
+            && let Err(error) = spool.keep()
+        {
+            refuse!(IO_ERROR, "cannot keep this transaction's changes to indexed tables: {error}");
+        }
+        let fence = shared().fence(incarnation).ok_or_else(lost)?;
+        wal::write(&Note::IfCommitted(xid, commit));
+        Ok(Some(fence))
+    }
+
+    /// As [`Session::prepare`], for a transaction that was prepared earlier.
+    pub fn resume(&mut self, xid: Xid) -> Result<Fence> {
+        let connection = self.connection()?;
+        connection.call::<()>(Call::Resume(xid))?;
+        shared().fence(connection.incarnation()).ok_or_else(lost)
+    }
+
+    pub fn roll_back(&mut self, subtransaction: Subtransaction) {
+        let Transaction { commands, edits, holds, .. } = &mut self.transaction;
+        let (from, builds) = (commands.roll_back(subtransaction), edits.roll_back(subtransaction));
+        if *holds > Some(from) || !builds.is_empty() {
+            *holds = holds.map(|furthest| furthest.min(from));
+            self.release(Some(from), builds);
+        }
+    }
+
+    /// Forgets the transaction. If it is still a writer, then it has aborted.
+    pub fn end(&mut self) {
+        self.release_holds();
+        if let Stage::Writing { start, .. } = std::mem::take(&mut self.transaction).stage
+            && let Some(connection) = &mut self.connection
+            && !connection.retract(start)
+        {
+            connection.queue(&Request::Abort);
+            if connection.flush(Instant::now()).is_err() {
+                connection.break_off();
+            }
+        }
+    }
+
+    fn release_holds(&mut self) {
+        if self.transaction.holds.take().is_some() {
+            self.release(None, Vec::new());
+        }
+    }
+
+    fn release(&mut self, from: Option<Command>, builds: Vec<Generation>) {
+        if let Some(connection) = self.connection.as_mut().filter(|it| it.is_sound())
+            && connection
+                .call_within::<()>(Call::Release { from, builds }, ROLLBACK_PATIENCE)
+                .is_err()
+        {
+            connection.break_off();
+        }
+    }
+}

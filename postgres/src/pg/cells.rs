@@ -1,0 +1,307 @@
+//! One stored row, and its values as an index takes them.
+//!
+//! A value is read only after the table has confirmed its column's type, so a [`Column`] that is out
+//! of date gives an error and never a wild pointer. Nothing is left allocated in PostgreSQL's memory.
+
+use std::ffi::CStr;
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::{self, Datum, varlena};
+use serde::{Deserialize, Serialize};
+use snapdex_schema::{Error, ErrorKind, Result, Value};
+
+use super::Table;
+
+/// From 1970, where an index counts from, to 2000, where PostgreSQL does.
+const EPOCH_MICROS: i64 = 946_684_800_000_000;
+/// The years 1 to 9999, which ISO 8601 can spell.
+const DATES_MICROS: std::ops::Range<i64> = -62_135_596_800_000_000..253_402_300_800_000_000;
+
+/// Where a row is stored.
+pub type Tid = pg_sys::ItemPointerData;
+
+/// The types that an index can read, and domains over them.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    BigInt,
+    Integer,
+    SmallInt,
+    Double,
+    /// With a declared precision of at most 38.
+    Numeric {
+        scale: u8,
+    },
+    /// `varchar` too.
+    Text,
+    Boolean,
+    Timestamptz,
+    TextArray,
+}
+
+/// A column that an index reads.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    pub place: u16,
+    pub kind: Kind,
+}
+
+/// A row, whose page is pinned.
+pub struct Cells<'a> {
+    table: &'a Table,
+    tuple: pg_sys::HeapTupleData,
+    datums: Vec<Datum>,
+    nulls: Vec<bool>,
+    /// The pin, if it is ours to release.
+    buffer: Option<pg_sys::Buffer>,
+}
+
+impl Kind {
+    pub(super) fn of(attribute: &pg_sys::FormData_pg_attribute) -> Option<Kind> {
+        let (mut id, mut modifier) = (attribute.atttypid, attribute.atttypmod);
+        if id.to_u32() >= pg_sys::FirstGenbkiObjectId {
+            // SAFETY: it only reads the catalogues.
+            id = unsafe { pg_sys::getBaseTypeAndTypmod(id, &mut modifier) };
+        }
+        Some(match id {
+            pg_sys::INT8OID => Kind::BigInt,
+            pg_sys::INT4OID => Kind::Integer,
+            pg_sys::INT2OID => Kind::SmallInt,
+            pg_sys::FLOAT8OID => Kind::Double,
+            pg_sys::TEXTOID | pg_sys::VARCHAROID => Kind::Text,
+            pg_sys::BOOLOID => Kind::Boolean,
+            pg_sys::TIMESTAMPTZOID => Kind::Timestamptz,
+            pg_sys::TEXTARRAYOID | pg_sys::VARCHARARRAYOID => Kind::TextArray,
+            pg_sys::NUMERICOID => match ((modifier - 4) >> 16, (modifier - 4) & 0xffff) {
+                (1..=38, scale @ 0..=38) => Kind::Numeric { scale: scale as u8 },
+                _ => return None,
+            },
+            _ => return None,
+        })
+    }
+}
+
+impl<'a> Cells<'a> {
+    /// The row at `tid`, whoever can see it.
+    pub(super) fn fetch(table: &'a Table, tid: Tid) -> Cells<'a> {
+        assert!(table.is_heap());
+        let (mut tuple, mut buffer) =
+            (pg_sys::HeapTupleData { t_self: tid, ..Default::default() }, 0);
+        // SAFETY: it checks the place, and on success leaves the page pinned.
+        unsafe {
+            let any = &raw mut pg_sys::SnapshotAnyData;
+            assert!(pg_sys::heap_fetch(table.0, any, &mut tuple, &mut buffer, false));
+            Cells::of(table, tuple, Some(buffer))
+        }
+    }
+
+    /// # Safety
+    /// The tuple is one of the table's, and its page stays pinned for `'a`.
+    pub(super) unsafe fn of(
+        table: &'a Table,
+        mut tuple: pg_sys::HeapTupleData,
+        buffer: Option<pg_sys::Buffer>,
+    ) -> Cells<'a> {
+        let (count, descriptor) = (table.forms().len(), table.relation().rd_att);
+        let (mut datums, mut nulls) = (vec![Datum::null(); count], vec![true; count]);
+        // SAFETY: the caller's word, and there is room for every attribute.
+        unsafe {
+            pg_sys::heap_deform_tuple(
+                &mut tuple,
+                descriptor,
+                datums.as_mut_ptr(),
+                nulls.as_mut_ptr(),
+            )
+        };
+        Cells { table, tuple, datums, nulls, buffer }
+    }
+
+    /// Its page, and its place in that.
+    pub fn place(&self) -> (u32, u16) {
+        pgrx::itemptr::item_pointer_get_both(self.tuple.t_self)
+    }
+
+    pub fn value(&self, column: Column) -> Result<Value> {
+        let Some(datum) = self.datum(column)? else { return Ok(Value::Null) };
+        // SAFETY: the datum has the column's kind.
+        let value = unsafe {
+            match column.kind {
+                Kind::BigInt => Some(Value::Int(datum.value() as i64)),
+                Kind::Integer => Some(Value::Int((datum.value() as i32).into())),
+                Kind::SmallInt => Some(Value::Int((datum.value() as i16).into())),
+                Kind::Double => Some(Value::Double(f64::from_bits(datum.value() as u64))),
+                Kind::Boolean => Some(Value::Bool(datum.value() as u8 != 0)),
+                Kind::Timestamptz => (datum.value() as i64)
+                    .checked_add(EPOCH_MICROS)
+                    .filter(|micros| DATES_MICROS.contains(micros))
+                    .map(Value::Date),
+                Kind::Numeric { scale } => decimal(datum, scale).map(Value::Decimal),
+                Kind::Text => text(datum).map(Value::Text),
+                Kind::TextArray => texts(datum).map(Value::Texts),
+            }
+        };
+        value.ok_or_else(|| self.unfit(column))
+    }
+
+    /// Whether both rows have the very same bytes in a column. A large value that an update left
+    /// alone is the same pointer in both, and is not read.
+    pub fn is_stored_alike(&self, other: &Cells, column: Column) -> bool {
+        match (self.datum(column), other.datum(column), column.kind) {
+            (Ok(Some(a)), Ok(Some(b)), Kind::Numeric { .. } | Kind::Text | Kind::TextArray) => {
+                // SAFETY: these kinds are of varying length, and the pages are pinned.
+                let stored = |datum: Datum| unsafe {
+                    let start = datum.cast_mut_ptr::<varlena>();
+                    std::slice::from_raw_parts(start.cast::<u8>(), pgrx::varsize_any(start))
+                };
+                stored(a) == stored(b)
+            }
+            (Ok(a), Ok(b), _) => a == b,
+            _ => false,
+        }
+    }
+
+    pub(super) fn header(&self) -> pg_sys::HeapTupleHeader {
+        self.tuple.t_data
+    }
+
+    pub(super) fn tid(&self) -> Tid {
+        self.tuple.t_self
+    }
+
+    /// A column's datum, whatever its type.
+    pub(super) fn raw(&self, place: usize) -> Option<Datum> {
+        (!self.nulls[place]).then(|| self.datums[place])
+    }
+
+    fn datum(&self, Column { place, kind }: Column) -> Result<Option<Datum>> {
+        match self.table.forms().get(usize::from(place)).and_then(Kind::of) {
+            Some(found) if found == kind => Ok(self.raw(place.into())),
+            _ => Err(ErrorKind::Invalid.because(format!(
+                "table \"{}\" no longer has the columns of its index; call snapdex.rebuild_index",
+                self.table.name()
+            ))),
+        }
+    }
+
+    fn unfit(&self, column: Column) -> Error {
+        let what = match column.kind {
+            Kind::Timestamptz => "a time outside the years 1 to 9999",
+            Kind::Numeric { .. } => "NaN",
+            Kind::TextArray => "an array of several dimensions, or text that is not UTF-8",
+            _ => "text that is not UTF-8",
+        };
+        let attribute = self.table.attributes().into_iter().find(|it| it.place == column.place);
+        let (name, table) = (attribute.map(|it| it.name).unwrap_or_default(), self.table.name());
+        ErrorKind::Invalid.because(format!("field [{name}] of index [{table}] cannot hold {what}"))
+    }
+}
+
+impl Drop for Cells<'_> {
+    fn drop(&mut self) {
+        if let Some(buffer) = self.buffer.filter(|_| !std::thread::panicking()) {
+            // SAFETY: we pinned it.
+            unsafe { pg_sys::ReleaseBuffer(buffer) }
+        }
+    }
+}
+
+/// Lends `read` a value of varying length, as `unpack` gives it.
+///
+/// # Safety
+/// The datum is such a value.
+unsafe fn unpacked<T>(
+    datum: Datum,
+    unpack: unsafe fn(*mut varlena) -> *mut varlena,
+    read: impl FnOnce(*mut varlena) -> T,
+) -> T {
+    // SAFETY: the caller's word. What is not the datum itself is a copy made for us.
+    unsafe {
+        let whole = unpack(datum.cast_mut_ptr());
+        let value = read(whole);
+        if whole != datum.cast_mut_ptr() {
+            pg_sys::pfree(whole.cast());
+        }
+        value
+    }
+}
+
+/// # Safety
+/// The datum is a `text` or a `bytea`.
+pub(super) unsafe fn bytes(datum: Datum) -> Vec<u8> {
+    // SAFETY: the caller's word.
+    unsafe {
+        unpacked(datum, pg_sys::pg_detoast_datum_packed, |it| {
+            pgrx::varlena_to_byte_slice(it).to_vec()
+        })
+    }
+}
+
+/// # Safety
+/// The datum is a `text`.
+unsafe fn text(datum: Datum) -> Option<String> {
+    // SAFETY: the caller's word.
+    String::from_utf8(unsafe { bytes(datum) }).ok()
+}
+
+/// # Safety
+/// The datum is a `text[]`.
+unsafe fn texts(datum: Datum) -> Option<Vec<Option<String>>> {
+    // SAFETY: the caller's word. The array is taken apart into `count` elements.
+    unsafe {
+        unpacked(datum, pg_sys::pg_detoast_datum, |array| {
+            let array = array.cast::<pg_sys::ArrayType>();
+            let (mut datums, mut nulls, mut count) = (null_mut(), null_mut(), 0);
+            let (kind, align) = ((*array).elemtype, pg_sys::TYPALIGN_INT as _);
+            pg_sys::deconstruct_array(
+                array,
+                kind,
+                -1,
+                false,
+                align,
+                &mut datums,
+                &mut nulls,
+                &mut count,
+            );
+            let element =
+                |at| if *nulls.add(at) { Some(None) } else { text(*datums.add(at)).map(Some) };
+            let texts: Option<_> = (0..count as usize).map(element).collect();
+            pg_sys::pfree(datums.cast());
+            pg_sys::pfree(nulls.cast());
+            texts.filter(|_| (*array).ndim <= 1)
+        })
+    }
+}
+
+/// # Safety
+/// The datum is a `numeric`.
+unsafe fn decimal(datum: Datum, scale: u8) -> Option<i128> {
+    // SAFETY: the caller's word. Its digits are a string made for us.
+    unsafe {
+        unpacked(datum, pg_sys::pg_detoast_datum, |number| {
+            let digits = pg_sys::numeric_normalize(number.cast());
+            let units = CStr::from_ptr(digits).to_str().ok().and_then(|it| in_units(it, scale));
+            pg_sys::pfree(digits.cast());
+            units
+        })
+    }
+}
+
+/// A decimal in units of its `scale`th digit after the point.
+fn in_units(digits: &str, scale: u8) -> Option<i128> {
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let missing = u32::from(scale).checked_sub(fraction.len() as u32)?;
+    [whole, fraction].concat().parse::<i128>().ok()?.checked_mul(10_i128.checked_pow(missing)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::in_units;
+
+    #[test]
+    fn decimals_are_scaled_exactly_or_not_at_all() {
+        assert_eq!(in_units("12.5", 2), Some(1250));
+        assert_eq!(in_units("-0.07", 2), Some(-7));
+        assert_eq!(in_units("300", 0), Some(300));
+        assert_eq!(in_units("0.125", 2), None);
+        assert_eq!(in_units("NaN", 2), None);
+    }
+}

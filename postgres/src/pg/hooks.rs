@@ -1,0 +1,246 @@
+//! Being called by PostgreSQL: as transactions end, around two commands, and from triggers.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+
+use pgrx::pg_sys::{self, NodeTag, Oid};
+use pgrx::{is_a, pg_guard};
+
+use super::transaction::Subtransaction;
+use super::{TableId, elements, string};
+use crate::error::refuse;
+
+/// What to call.
+pub struct Hooks {
+    pub ending: fn(Ending),
+    /// A subtransaction, with all that began within it, has aborted. This must not fail.
+    pub rolled_back: fn(Subtransaction),
+    /// `COMMIT PREPARED` is about to run, with this name.
+    pub committing_prepared: fn(&str),
+    /// `SET TRANSACTION SNAPSHOT` was given something that PostgreSQL did not export.
+    pub importing: fn(&str),
+    pub dropping_extension: fn(),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    /// The transaction has made its last change. An error still aborts it, and so may others later.
+    BeforeCommit,
+    BeforePrepare,
+    /// It has committed, been prepared or aborted, and holds its locks yet. This must not fail.
+    Ended,
+}
+
+/// A call of one of our SQL functions.
+pub struct Invocation(pg_sys::FunctionCallInfo);
+
+struct Installed {
+    hooks: Hooks,
+    next_utility: pg_sys::ProcessUtility_hook_type,
+    next_access: pg_sys::object_access_hook_type,
+}
+
+static INSTALLED: OnceLock<Installed> = OnceLock::new();
+
+pub fn is_preloading() -> bool {
+    // SAFETY: it is this process's own variable.
+    unsafe { pg_sys::process_shared_preload_libraries_in_progress }
+}
+
+pub fn install_hooks(hooks: Hooks) {
+    // SAFETY: the library is being loaded, and is never unloaded.
+    unsafe {
+        let (next_utility, next_access) = (pg_sys::ProcessUtility_hook, pg_sys::object_access_hook);
+        if INSTALLED.set(Installed { hooks, next_utility, next_access }).is_ok() {
+            pg_sys::ProcessUtility_hook = Some(on_utility);
+            pg_sys::object_access_hook = Some(on_access);
+            pg_sys::RegisterXactCallback(Some(on_transaction), null_mut());
+            pg_sys::RegisterSubXactCallback(Some(on_subtransaction), null_mut());
+        }
+    }
+}
+
+/// The table that the running `table_rewrite` event is for.
+pub fn rewritten_table() -> TableId {
+    // SAFETY: it takes no arguments, returns an OID, and raises an error outside such an event.
+    let oid = unsafe {
+        pgrx::direct_function_call::<Oid>(pg_sys::pg_event_trigger_table_rewrite_oid, &[])
+    };
+    TableId(oid.unwrap_or_default().to_u32())
+}
+
+impl Invocation {
+    /// # Safety
+    /// `call` is that of the function that is running.
+    pub unsafe fn new(call: pg_sys::FunctionCallInfo) -> Invocation {
+        Invocation(call)
+    }
+
+    /// Fails unless the first argument is the `tableoid` of a trigger's OLD or NEW. Every writer
+    /// needs the right to call the function, and must not be able to make changes up with it.
+    pub fn expect_trigger_condition(&self) {
+        // SAFETY: each node's type is checked before it is used. In a plan, a reference to an inner
+        // or outer row is never to a system column.
+        let is_condition = unsafe {
+            let call = (*self.0).flinfo.as_ref().map_or(null_mut(), |function| function.fn_expr);
+            is_a(call, NodeTag::T_FuncExpr)
+                && elements::<pg_sys::Node>((*call.cast::<pg_sys::FuncExpr>()).args)
+                    .first()
+                    .is_some_and(|&table| {
+                        is_a(table, NodeTag::T_Var) && {
+                            let table = &*table.cast::<pg_sys::Var>();
+                            [pg_sys::INNER_VAR, pg_sys::OUTER_VAR].contains(&table.varno)
+                                && i32::from(table.varattno) == pg_sys::TableOidAttributeNumber
+                        }
+                    })
+        };
+        if !is_condition {
+            refuse!(NO_PRIVILEGE, "snapdex.capture is only for the triggers of an indexed table");
+        }
+    }
+
+    /// The table whose `TRUNCATE` fired this trigger.
+    pub fn truncated_table(&self) -> TableId {
+        // SAFETY: the context's type is checked before it is used.
+        unsafe {
+            let context = (*self.0).context;
+            let trigger = is_a(context, NodeTag::T_TriggerData)
+                .then(|| &*context.cast::<pg_sys::TriggerData>());
+            match trigger.filter(|it| {
+                it.tg_event & pg_sys::TRIGGER_EVENT_OPMASK == pg_sys::TRIGGER_EVENT_TRUNCATE
+            }) {
+                Some(trigger) => TableId((*trigger.tg_relation).rd_id.to_u32()),
+                None => {
+                    refuse!(
+                        NO_PRIVILEGE,
+                        "snapdex.truncated is only for the triggers of an indexed table"
+                    );
+                }
+            }
+        }
+    }
+}
+
+fn installed() -> &'static Installed {
+    INSTALLED.get().expect("it is set before any hook")
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
+    use pg_sys::XactEvent::*;
+    (installed().hooks.ending)(match event {
+        XACT_EVENT_PRE_COMMIT => Ending::BeforeCommit,
+        XACT_EVENT_PRE_PREPARE => Ending::BeforePrepare,
+        XACT_EVENT_PARALLEL_PRE_COMMIT => return,
+        _ => Ending::Ended,
+    });
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn on_subtransaction(
+    event: pg_sys::SubXactEvent::Type,
+    subtransaction: pg_sys::SubTransactionId,
+    _parent: pg_sys::SubTransactionId,
+    _argument: *mut c_void,
+) {
+    if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
+        (installed().hooks.rolled_back)(Subtransaction(subtransaction));
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn on_access(
+    access: pg_sys::ObjectAccessType::Type,
+    class: Oid,
+    object: Oid,
+    part: c_int,
+    argument: *mut c_void,
+) {
+    if let Some(next) = installed().next_access {
+        // SAFETY: it is given what we were.
+        unsafe {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| next(access, class, object, part, argument))
+        };
+    }
+    // SAFETY: it only reads the catalogues.
+    let is_ours = || object == unsafe { pg_sys::get_extension_oid(c"snapdex".as_ptr(), true) };
+    if access == pg_sys::ObjectAccessType::OAT_DROP
+        && class == pg_sys::ExtensionRelationId
+        && is_ours()
+    {
+        (installed().hooks.dropping_extension)();
+    }
+}
+
+/// Not guarded as a whole, so that other commands' errors pass through it untouched. It has nothing
+/// to drop by the time that it runs them.
+#[expect(clippy::too_many_arguments)]
+unsafe extern "C-unwind" fn on_utility(
+    planned: *mut pg_sys::PlannedStmt,
+    text: *const c_char,
+    is_read_only: bool,
+    context: pg_sys::ProcessUtilityContext::Type,
+    parameters: pg_sys::ParamListInfo,
+    environment: *mut pg_sys::QueryEnvironment,
+    destination: *mut pg_sys::DestReceiver,
+    completion: *mut pg_sys::QueryCompletion,
+) {
+    // SAFETY: the next in line is given what we were.
+    unsafe {
+        if !intercept((*planned).utilityStmt) {
+            let next = installed().next_utility.unwrap_or(standard_ProcessUtility);
+            next(
+                planned,
+                text,
+                is_read_only,
+                context,
+                parameters,
+                environment,
+                destination,
+                completion,
+            );
+        }
+    }
+}
+
+unsafe extern "C-unwind" {
+    fn standard_ProcessUtility(
+        planned: *mut pg_sys::PlannedStmt,
+        text: *const c_char,
+        is_read_only: bool,
+        context: pg_sys::ProcessUtilityContext::Type,
+        parameters: pg_sys::ParamListInfo,
+        environment: *mut pg_sys::QueryEnvironment,
+        destination: *mut pg_sys::DestReceiver,
+        completion: *mut pg_sys::QueryCompletion,
+    );
+}
+
+/// Returns whether the command has been dealt with.
+#[pg_guard]
+unsafe extern "C-unwind" fn intercept(command: *mut pg_sys::Node) -> bool {
+    let hooks = &installed().hooks;
+    // SAFETY: each node's type is checked before it is used, and the grammar gives this SET one
+    // string.
+    unsafe {
+        if is_a(command, NodeTag::T_TransactionStmt) {
+            let command = &*command.cast::<pg_sys::TransactionStmt>();
+            if command.kind == pg_sys::TransactionStmtKind::TRANS_STMT_COMMIT_PREPARED {
+                (hooks.committing_prepared)(&string(command.gid).unwrap_or_default());
+            }
+        } else if is_a(command, NodeTag::T_VariableSetStmt) {
+            let command = &*command.cast::<pg_sys::VariableSetStmt>();
+            if command.kind == pg_sys::VariableSetKind::VAR_SET_MULTI
+                && string(command.name).as_deref() == Some("TRANSACTION SNAPSHOT")
+                && let Some(token) =
+                    string((*elements::<pg_sys::A_Const>(command.args)[0]).val.sval.sval)
+                && !token.contains('-')
+            {
+                (hooks.importing)(&token);
+                return true;
+            }
+        }
+    }
+    false
+}

@@ -1,0 +1,59 @@
+//! PostgreSQL's internals, behind safe functions.
+//!
+//! Three things hold throughout, and the `SAFETY` comments take them as read:
+//!
+//! - All of this runs on a process's first thread. pgrx checks that at each call into PostgreSQL.
+//!   The exception is [`shared`], whose atomics any thread may use.
+//! - An error in PostgreSQL becomes a panic, so no frame of Rust is jumped over. While that unwinds,
+//!   destructors leave PostgreSQL's resources alone: the abort that follows frees them.
+//! - A [`Table`], a [`Snapshot`] or anything borrowed from them lives no longer than the call from
+//!   PostgreSQL in which it was made.
+//!
+//! What differs between versions of PostgreSQL is here and nowhere else.
+
+mod cells;
+mod hooks;
+mod indexes_table;
+mod progress;
+pub mod shared;
+mod slot;
+mod snapshot;
+mod table;
+pub mod transaction;
+pub mod triggers;
+pub mod wal;
+pub mod worker;
+
+use std::ffi::{CStr, CString, c_char};
+
+pub use self::cells::{Cells, Column, Kind, Tid};
+pub use self::hooks::{Ending, Hooks, Invocation, install_hooks, is_preloading, rewritten_table};
+pub use self::indexes_table::IndexesTable;
+pub use self::progress::Progress;
+pub use self::slot::Slot;
+pub use self::snapshot::{Cid, Process, Snapshot, import_snapshot, processes};
+pub use self::table::{Attribute, Lock, Table, TableId};
+
+/// Text that came from SQL, and so has no NUL.
+fn c_string(text: &str) -> CString {
+    CString::new(text).expect("SQL's text has no NUL")
+}
+
+/// # Safety
+/// `text` is null, or ends with a NUL.
+unsafe fn string(text: *const c_char) -> Option<String> {
+    // SAFETY: the caller's word.
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy().into_owned())
+}
+
+/// The elements of a list of pointers.
+///
+/// # Safety
+/// `list` is null, or a list of pointers to `T`.
+unsafe fn elements<T>(list: *mut pgrx::pg_sys::List) -> Vec<*mut T> {
+    // SAFETY: the caller's word; a list has `length` cells.
+    unsafe {
+        let Some(list) = list.as_ref() else { return Vec::new() };
+        (0..list.length as usize).map(|at| (*list.elements.add(at)).ptr_value.cast()).collect()
+    }
+}

@@ -1,0 +1,43 @@
+//! A build's row in `pg_stat_progress_create_index`.
+
+use pgrx::pg_sys;
+
+use super::TableId;
+
+/// The row, until this is dropped or the transaction aborts.
+pub struct Progress(());
+
+impl Progress {
+    /// Begins by waiting for writers.
+    pub fn start(table: TableId) -> Progress {
+        let command = pg_sys::ProgressCommandType::PROGRESS_COMMAND_CREATE_INDEX;
+        // SAFETY: it writes this process's own entry.
+        unsafe { pg_sys::pgstat_progress_start_command(command, table.oid()) };
+        set(
+            pg_sys::PROGRESS_CREATEIDX_COMMAND,
+            pg_sys::PROGRESS_CREATEIDX_COMMAND_CREATE_CONCURRENTLY.into(),
+        );
+        set(pg_sys::PROGRESS_CREATEIDX_PHASE, pg_sys::PROGRESS_CREATEIDX_PHASE_WAIT_1.into());
+        Progress(())
+    }
+
+    pub fn scanned(&self, rows: u64, expected_rows: u64) {
+        set(pg_sys::PROGRESS_CREATEIDX_PHASE, pg_sys::PROGRESS_CREATEIDX_PHASE_BUILD.into());
+        set(pg_sys::PROGRESS_CREATEIDX_TUPLES_DONE, rows);
+        set(pg_sys::PROGRESS_CREATEIDX_TUPLES_TOTAL, expected_rows);
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            // SAFETY: as above.
+            unsafe { pg_sys::pgstat_progress_end_command() }
+        }
+    }
+}
+
+fn set(parameter: u32, value: u64) {
+    // SAFETY: as above, and the parameters are PostgreSQL's own.
+    unsafe { pg_sys::pgstat_progress_update_param(parameter as _, value as i64) }
+}

@@ -1,0 +1,135 @@
+//! The few numbers that backends and the relay share in memory.
+//!
+//! PostgreSQL zeroes them whenever a process crashes, so no count is left raised by one that died.
+
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64};
+
+use pgrx::{pg_guard, pg_sys};
+use snapdex_mvcc::Incarnation;
+
+#[derive(Default)]
+pub struct Shared {
+    /// The relay's, while it serves; otherwise 0.
+    incarnation: AtomicU32,
+    /// How many [`Fence`]s are held.
+    fences: AtomicU32,
+    /// How many transactions that change the catalogue have come to their commit, and have ended.
+    edits_begun: AtomicU64,
+    edits_ended: AtomicU64,
+    /// Raised whenever a generation starts or stops capturing.
+    captures: AtomicU64,
+}
+
+/// Keeps the next incarnation from beginning, while a writer of this one commits.
+pub struct Fence(&'static Shared);
+
+/// Tells the relay that the catalogue may change at any moment, until this is dropped.
+pub struct Editing(&'static Shared);
+
+static SHARED: AtomicPtr<Shared> = AtomicPtr::new(null_mut());
+static NEXT_HOOKS: OnceLock<(pg_sys::shmem_request_hook_type, pg_sys::shmem_startup_hook_type)> =
+    OnceLock::new();
+
+impl Shared {
+    /// The incarnation that is being served.
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        Some(Incarnation(self.incarnation.load(SeqCst))).filter(|it| it.0 != 0)
+    }
+
+    pub fn set_incarnation(&self, incarnation: Option<Incarnation>) {
+        self.incarnation.store(incarnation.unwrap_or_default().0, SeqCst);
+    }
+
+    /// A fence, if `incarnation` is still being served. A new relay first clears the incarnation
+    /// and then counts fences, so either it sees this one or we see that it has come.
+    pub fn fence(&'static self, incarnation: Incarnation) -> Option<Fence> {
+        self.fences.fetch_add(1, SeqCst);
+        Some(Fence(self)).filter(|_| self.incarnation() == Some(incarnation))
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.fences.load(SeqCst) > 0
+    }
+
+    pub fn edit(&'static self) -> Editing {
+        self.edits_begun.fetch_add(1, SeqCst);
+        Editing(self)
+    }
+
+    pub fn edits_begun(&self) -> u64 {
+        self.edits_begun.load(SeqCst)
+    }
+
+    pub fn edits_ended(&self) -> u64 {
+        self.edits_ended.load(SeqCst)
+    }
+
+    pub fn captures_changed(&self) {
+        self.captures.fetch_add(1, SeqCst);
+    }
+
+    /// Grows whenever what was learnt of captures may be out of date.
+    pub fn captures_version(&self) -> u64 {
+        self.captures.load(SeqCst) + self.edits_begun()
+    }
+}
+
+impl Drop for Fence {
+    fn drop(&mut self) {
+        self.0.fences.fetch_sub(1, SeqCst);
+    }
+}
+
+impl Drop for Editing {
+    fn drop(&mut self) {
+        self.0.edits_ended.fetch_add(1, SeqCst);
+    }
+}
+
+/// The numbers, unless the library was not preloaded.
+pub fn get() -> Option<&'static Shared> {
+    // SAFETY: once set it points into shared memory, which is mapped for the life of the process.
+    unsafe { SHARED.load(Acquire).as_ref() }
+}
+
+/// Asks for room. PostgreSQL must be starting.
+pub fn reserve() {
+    // SAFETY: the postmaster has one thread.
+    unsafe {
+        NEXT_HOOKS.get_or_init(|| (pg_sys::shmem_request_hook, pg_sys::shmem_startup_hook));
+        pg_sys::shmem_request_hook = Some(request);
+        pg_sys::shmem_startup_hook = Some(start);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn request() {
+    // SAFETY: this is the hook in which these calls belong.
+    unsafe {
+        if let Some((Some(next), _)) = NEXT_HOOKS.get() {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| next());
+        }
+        pg_sys::RequestAddinShmemSpace(size_of::<Shared>());
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn start() {
+    // SAFETY: the postmaster calls this before any other process exists, and what it allocates is
+    // aligned to a cache line.
+    unsafe {
+        if let Some((_, Some(next))) = NEXT_HOOKS.get() {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| next());
+        }
+        let mut existed = false;
+        let shared =
+            pg_sys::ShmemInitStruct(c"snapdex".as_ptr(), size_of::<Shared>(), &mut existed);
+        if !existed {
+            shared.cast::<Shared>().write(Shared::default());
+        }
+        SHARED.store(shared.cast(), Release);
+    }
+}

@@ -1,0 +1,89 @@
+//! The relay's replication slot. It keeps the WAL that the relay would need after a restart, and
+//! keeps `VACUUM` away from the rows that tokens and pins can see.
+//!
+//! It is a physical slot, which backups and standbys do not copy. So its absence also tells a copy
+//! of the server from the original.
+
+use std::ffi::CStr;
+
+use pgrx::pg_sys::{self, TransactionId};
+
+use super::wal::Lsn;
+use crate::xid::Xid;
+
+const NAME: &CStr = c"snapdex";
+
+/// The slot, which this process holds until it ends.
+pub struct Slot(*mut pg_sys::ReplicationSlot);
+
+impl Slot {
+    /// Takes the slot, if there is one.
+    pub fn acquire() -> Option<Slot> {
+        // SAFETY: the name is static, and this process holds no slot yet.
+        unsafe {
+            pg_sys::CheckSlotRequirements();
+            if pg_sys::SearchNamedReplicationSlot(NAME.as_ptr(), true).is_null() {
+                return None;
+            }
+            pg_sys::ReplicationSlotAcquire(NAME.as_ptr(), true);
+            Some(Slot(pg_sys::MyReplicationSlot))
+        }
+    }
+
+    /// Makes a new one, in place of the `old`, which keeps the WAL from the present on.
+    pub fn create(old: Option<Slot>) -> Slot {
+        // SAFETY: as above, once the old one has been let go.
+        unsafe {
+            if old.is_some() {
+                pg_sys::ReplicationSlotRelease();
+                pg_sys::ReplicationSlotDrop(NAME.as_ptr(), true);
+            }
+            let lasting = pg_sys::ReplicationSlotPersistency::RS_PERSISTENT;
+            pg_sys::ReplicationSlotCreate(NAME.as_ptr(), false, lasting, false);
+            pg_sys::ReplicationSlotReserveWal();
+            pg_sys::ReplicationSlotMarkDirty();
+            pg_sys::ReplicationSlotSave();
+            Slot(pg_sys::MyReplicationSlot)
+        }
+    }
+
+    /// Whether it has kept the WAL from `lsn` on.
+    pub fn keeps(&self, lsn: Lsn) -> bool {
+        (1..=lsn.0).contains(&self.locked(|slot| slot.data.restart_lsn))
+    }
+
+    /// Lets go of the WAL before `lsn`.
+    pub fn advance(&self, lsn: Lsn) {
+        self.locked(|slot| {
+            // PostgreSQL clears it when it gives the slot up, and then it must stay so.
+            if slot.data.restart_lsn != 0 {
+                slot.data.restart_lsn = lsn.0;
+            }
+        });
+        // SAFETY: we hold the slot.
+        unsafe {
+            pg_sys::ReplicationSlotMarkDirty();
+            pg_sys::ReplicationSlotsComputeRequiredLSN();
+        }
+    }
+
+    /// Holds `VACUUM` at `xmin`, until PostgreSQL restarts. To move it back, have a snapshot that
+    /// holds it there already.
+    pub fn hold(&self, xmin: Option<Xid>) {
+        let xmin = xmin.map_or(TransactionId::INVALID, |xmin| (xmin.0 as u32).into());
+        if self.locked(|slot| std::mem::replace(&mut slot.effective_xmin, xmin)) != xmin {
+            // SAFETY: it takes its own locks.
+            unsafe { pg_sys::ReplicationSlotsComputeRequiredXmin(false) };
+        }
+    }
+
+    fn locked<T>(&self, touch: impl FnOnce(&mut pg_sys::ReplicationSlot) -> T) -> T {
+        // SAFETY: the slot is in shared memory, and others touch these fields only under its lock.
+        unsafe {
+            pg_sys::SpinLockAcquire(&raw mut (*self.0).mutex);
+            let outcome = touch(&mut *self.0);
+            pg_sys::SpinLockRelease(&raw mut (*self.0).mutex);
+            outcome
+        }
+    }
+}

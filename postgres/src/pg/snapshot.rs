@@ -1,0 +1,157 @@
+//! PostgreSQL's snapshots: this process's own, and what can be seen of other processes'.
+
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::{self, TransactionId};
+
+use super::transaction::next_xid;
+use crate::xid::{PgSnapshot, Xid};
+
+/// PostgreSQL's number for a command. It is used again after a command that failed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Cid(pub u32);
+
+/// A registered snapshot, whose rows `VACUUM` leaves alone.
+pub struct Snapshot(pub(super) pg_sys::Snapshot);
+
+/// Another process that is connected to this database.
+pub struct Process {
+    pub pid: i32,
+    /// The least `xmin` of its snapshots, if it has any.
+    pub xmin: Option<Xid>,
+    pub waits_for_lock: bool,
+}
+
+impl Snapshot {
+    /// That of the query that is calling us, which for a cursor may be an old one.
+    pub fn executing() -> Snapshot {
+        // SAFETY: the active snapshot is asked for only if there is one.
+        unsafe {
+            match pg_sys::ActiveSnapshotSet() {
+                true => Snapshot(pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot())),
+                false => Snapshot::of_transaction(),
+            }
+        }
+    }
+
+    /// The one that a new statement would get.
+    pub fn of_transaction() -> Snapshot {
+        // SAFETY: we are in a transaction, and registering makes a copy.
+        Snapshot(unsafe { pg_sys::RegisterSnapshot(pg_sys::GetTransactionSnapshot()) })
+    }
+
+    /// The present, whatever the isolation level.
+    pub fn latest() -> Snapshot {
+        // SAFETY: as above.
+        Snapshot(unsafe { pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot()) })
+    }
+
+    /// It sees its own transaction's commands before this.
+    pub fn cid(&self) -> Cid {
+        // SAFETY: it is registered.
+        Cid(unsafe { (*self.0).curcid })
+    }
+
+    /// What it sees of other transactions. Subtransactions do not matter, as only whole
+    /// transactions are in the feed.
+    pub fn seen(&self) -> PgSnapshot {
+        // SAFETY: it is registered, and has `xcnt` ids.
+        let (snapshot, listed, own) = unsafe {
+            let snapshot = &*self.0;
+            let listed: Vec<_> =
+                (0..snapshot.xcnt as usize).map(|n| *snapshot.xip.add(n)).collect();
+            (snapshot, listed, pg_sys::GetTopTransactionIdIfAny())
+        };
+        let next = next_xid();
+        let widen = |xid: TransactionId| next.nearest(xid.into());
+        let (xmin, xmax) = (widen(snapshot.xmin), widen(snapshot.xmax));
+        let own = Some(own).filter(|own| *own != TransactionId::INVALID);
+        let mut running: Vec<_> = listed.into_iter().chain(own).map(widen).collect();
+        running.retain(|xid| *xid < xmax);
+        running.sort_unstable();
+        PgSnapshot { xmin, xmax, running }
+    }
+
+    pub(super) fn while_active<T>(&self, work: impl FnOnce() -> T) -> T {
+        // SAFETY: it is registered. If `work` fails, the abort pops it.
+        unsafe { pg_sys::PushActiveSnapshot(self.0) };
+        let outcome = work();
+        // SAFETY: it is on top again.
+        unsafe { pg_sys::PopActiveSnapshot() };
+        outcome
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            // SAFETY: we registered it, with the same resource owner.
+            unsafe { pg_sys::UnregisterSnapshot(self.0) }
+        }
+    }
+}
+
+/// Makes what `find` returns the transaction's snapshot, or says that it is too late for that. Until
+/// this returns, somebody else must keep `VACUUM` behind its `xmin`.
+pub fn import_snapshot(find: impl FnOnce() -> PgSnapshot) -> bool {
+    // SAFETY: these read this process's own state.
+    let is_late = unsafe {
+        pg_sys::FirstSnapshotSet
+            || pg_sys::GetTopTransactionIdIfAny() != TransactionId::INVALID
+            || pg_sys::IsSubTransaction()
+    };
+    if is_late {
+        return false;
+    }
+    let (seen, narrow) = (find(), |xid: Xid| TransactionId::from(xid.0 as u32));
+    let mut running: Vec<_> = seen.running.iter().copied().map(narrow).collect();
+    let mut snapshot = pg_sys::SnapshotData {
+        snapshot_type: pg_sys::SnapshotType::SNAPSHOT_MVCC,
+        xmin: narrow(seen.xmin),
+        xmax: narrow(seen.xmax),
+        xip: running.as_mut_ptr(),
+        xcnt: running.len() as u32,
+        // Subtransactions are then looked up by their parents.
+        suboverflowed: true,
+        subxip: null_mut(),
+        ..Default::default()
+    };
+    // SAFETY: the transaction has no snapshot yet, and the ids are copied into room for one from
+    // each process. PostgreSQL asks that a process already has this `xmin`, and it may be ours.
+    unsafe {
+        assert!(running.len() <= pg_sys::GetMaxSnapshotXidCount() as usize);
+        pg_sys::InvalidateCatalogSnapshot();
+        (&raw mut (*pg_sys::MyProc).xmin).write_volatile(snapshot.xmin);
+        pg_sys::RestoreTransactionSnapshot(&mut snapshot, pg_sys::MyProc.cast());
+    }
+    true
+}
+
+/// The other processes that may search, at one instant.
+pub fn processes() -> Vec<Process> {
+    /// Its place in `lwlocknames.h`, which has been the same in every version.
+    const PROC_ARRAY_LOCK: usize = 4;
+    let next = next_xid();
+    // SAFETY: the array has `allProcCount` entries, and each field is read in one piece. With the
+    // lock held exclusively, no snapshot is being taken or passed from one process to another.
+    unsafe {
+        let (lock, all) =
+            (&raw mut (*pg_sys::MainLWLockArray.add(PROC_ARRAY_LOCK)).lock, pg_sys::ProcGlobal);
+        let describe = |at: usize| {
+            let it = (*all).allProcs.add(at);
+            let (pid, xmin) =
+                ((&raw const (*it).pid).read_volatile(), (&raw const (*it).xmin).read_volatile());
+            let is_ours = (&raw const (*it).databaseId).read_volatile() == pg_sys::MyDatabaseId;
+            let is_vacuum = u32::from((*it).statusFlags) & pg_sys::PROC_IN_VACUUM != 0;
+            (is_ours && pid != 0 && it != pg_sys::MyProc && !is_vacuum).then(|| Process {
+                pid,
+                xmin: (xmin != TransactionId::INVALID).then(|| next.nearest(xmin.into())),
+                waits_for_lock: !(&raw const (*it).waitLock).read_volatile().is_null(),
+            })
+        };
+        pg_sys::LWLockAcquire(lock, pg_sys::LWLockMode::LW_EXCLUSIVE);
+        let processes = (0..(*all).allProcCount as usize).filter_map(describe).collect();
+        pg_sys::LWLockRelease(lock);
+        processes
+    }
+}

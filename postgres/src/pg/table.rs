@@ -1,0 +1,282 @@
+//! Tables: finding, locking, describing and reading them.
+
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::{self, Oid};
+use serde::{Deserialize, Serialize};
+
+use super::cells::{Cells, Column, Kind, Tid};
+use super::{Cid, Snapshot, c_string, string};
+
+unsafe extern "C-unwind" {
+    fn has_superclass(table: Oid) -> bool;
+    fn find_inheritance_children(table: Oid, lock: pg_sys::LOCKMODE) -> *mut pg_sys::List;
+}
+
+/// A table's OID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TableId(pub u32);
+
+/// PostgreSQL's lock modes, as far as we take them or ask about them.
+#[derive(Clone, Copy)]
+#[repr(u32)]
+pub enum Lock {
+    /// The caller has one already.
+    Held = pg_sys::NoLock,
+    Read = pg_sys::AccessShareLock,
+    Write = pg_sys::RowExclusiveLock,
+    /// Keeps out other builds and every `ALTER`, but not writers.
+    Manage = pg_sys::ShareUpdateExclusiveLock,
+    /// Keeps out writers too.
+    AddTriggers = pg_sys::ShareRowExclusiveLock,
+    Exclusive = pg_sys::AccessExclusiveLock,
+}
+
+/// An open table. Its lock lasts until the transaction ends.
+pub struct Table(pub(super) pg_sys::Relation);
+
+/// One of a table's columns.
+pub struct Attribute {
+    /// From 0, counting those that were dropped.
+    pub place: u16,
+    pub name: String,
+    pub type_name: String,
+    /// If an index can read it.
+    pub kind: Option<Kind>,
+}
+
+/// A pass over the rows that a snapshot sees, in the order of their places.
+pub struct Scan<'a> {
+    table: &'a Table,
+    scan: pg_sys::TableScanDesc,
+}
+
+impl TableId {
+    /// The table with just this name on the search path, or else the one that SQL would mean by it.
+    pub fn find(name: &str) -> Option<TableId> {
+        let text = c_string(name);
+        // SAFETY: the name outlives the calls, which raise an error if it is malformed.
+        let oid = unsafe {
+            match pg_sys::RelnameGetRelid(text.as_ptr()) {
+                Oid::INVALID if name.contains(['.', '"']) => {
+                    let parts = pg_sys::stringToQualifiedNameList(text.as_ptr());
+                    let (name, flags) = (
+                        pg_sys::makeRangeVarFromNameList(parts),
+                        pg_sys::RVROption::RVR_MISSING_OK,
+                    );
+                    pg_sys::RangeVarGetRelidExtended(name, Lock::Held as _, flags, None, null_mut())
+                }
+                oid => oid,
+            }
+        };
+        (oid != Oid::INVALID).then(|| TableId(oid.to_u32()))
+    }
+
+    pub(super) fn oid(self) -> Oid {
+        Oid::from(self.0)
+    }
+
+    /// Its name, unless it has been dropped.
+    pub fn name(self) -> Option<String> {
+        // SAFETY: it returns null or a string.
+        unsafe { string(pg_sys::get_rel_name(self.oid())) }
+    }
+
+    pub fn is_owned(self) -> bool {
+        // SAFETY: it raises an error if there is no such table.
+        unsafe { pg_sys::pg_class_ownercheck(self.oid(), pg_sys::GetUserId()) }
+    }
+
+    pub fn may_select(self) -> bool {
+        // SAFETY: as above.
+        unsafe {
+            pg_sys::pg_class_aclcheck(self.oid(), pg_sys::GetUserId(), pg_sys::ACL_SELECT)
+                == pg_sys::AclResult::ACLCHECK_OK
+        }
+    }
+
+    /// Whether this transaction holds `lock` on it, or a stronger one.
+    pub fn is_locked(self, lock: Lock) -> bool {
+        // SAFETY: it only looks the tag up.
+        let holds = |mode| unsafe { pg_sys::LockHeldByMe(&self.tag(), mode as _) };
+        (lock as u32..=Lock::Exclusive as u32).any(holds)
+    }
+
+    /// Waits until every other transaction that has written it so far has ended.
+    pub fn wait_for_writers(self) {
+        // SAFETY: it waits in the lock manager, which sees deadlocks and cancellations.
+        unsafe { pg_sys::WaitForLockers(self.tag(), pg_sys::ShareLock as _, false) }
+    }
+
+    fn tag(self) -> pg_sys::LOCKTAG {
+        pg_sys::LOCKTAG {
+            // SAFETY: it is set when the session begins.
+            locktag_field1: unsafe { pg_sys::MyDatabaseId }.to_u32(),
+            locktag_field2: self.0,
+            locktag_type: pg_sys::LockTagType::LOCKTAG_RELATION as u8,
+            locktag_lockmethodid: pg_sys::DEFAULT_LOCKMETHOD as u8,
+            ..Default::default()
+        }
+    }
+}
+
+impl Attribute {
+    pub fn column(&self) -> Option<Column> {
+        Some(Column { place: self.place, kind: self.kind? })
+    }
+}
+
+impl Table {
+    /// Opens it, unless it has been dropped.
+    pub fn open(id: TableId, lock: Lock) -> Option<Table> {
+        // SAFETY: it returns null or an open relation.
+        let relation = unsafe { pg_sys::try_relation_open(id.oid(), lock as _) };
+        (!relation.is_null()).then(|| Table(relation))
+    }
+
+    /// Looks at it, and keeps no lock.
+    pub fn peek<T>(id: TableId, look: impl FnOnce(&Table) -> T) -> Option<T> {
+        let seen = look(&Table::open(id, Lock::Read)?);
+        // SAFETY: we took that lock just now.
+        unsafe { pg_sys::UnlockRelationOid(id.oid(), Lock::Read as _) };
+        Some(seen)
+    }
+
+    pub fn id(&self) -> TableId {
+        TableId(self.relation().rd_id.to_u32())
+    }
+
+    pub fn name(&self) -> String {
+        // SAFETY: a name ends with a NUL.
+        unsafe { string(self.class().relname.data.as_ptr()) }.unwrap_or_default()
+    }
+
+    /// What keeps an index on it from being exact, if anything does.
+    pub fn obstacle(&self) -> Option<&'static str> {
+        let (class, oid) = (self.class(), self.id().oid());
+        // SAFETY: these only read the catalogues.
+        let inherits = || unsafe {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| {
+                has_superclass(oid) || !find_inheritance_children(oid, Lock::Held as _).is_null()
+            })
+        };
+        if class.relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE || class.relispartition {
+            Some("is partitioned, or a partition")
+        } else if !self.is_heap() || oid.to_u32() < pg_sys::FirstNormalObjectId {
+            Some("is not an ordinary table")
+        } else if class.relpersistence as u8 != pg_sys::RELPERSISTENCE_PERMANENT {
+            Some("is unlogged or temporary")
+        } else if class.relrowsecurity {
+            Some("has row-level security, which a search would bypass")
+        } else {
+            inherits().then_some("inherits or is inherited from")
+        }
+    }
+
+    pub fn attributes(&self) -> Vec<Attribute> {
+        let describe = |(place, it): (u16, &pg_sys::FormData_pg_attribute)| {
+            // SAFETY: both are strings.
+            let (name, type_name) = unsafe {
+                (string(it.attname.data.as_ptr())?, string(pg_sys::format_type_be(it.atttypid))?)
+            };
+            Some(Attribute { place, name, type_name, kind: Kind::of(it) })
+        };
+        (0..).zip(self.forms()).filter(|(_, it)| !it.attisdropped).filter_map(describe).collect()
+    }
+
+    /// The place of the primary key, if that is one column and is checked row by row.
+    pub fn key_place(&self) -> Option<u16> {
+        // SAFETY: the table is open, and the set is our own copy. It is empty for a deferrable key.
+        unsafe {
+            let kind = pg_sys::IndexAttrBitmapKind::INDEX_ATTR_BITMAP_PRIMARY_KEY;
+            let (columns, mut only) = (pg_sys::RelationGetIndexAttrBitmap(self.0, kind), 0);
+            pg_sys::bms_get_singleton_member(columns, &mut only)
+                .then(|| (only + pg_sys::FirstLowInvalidHeapAttributeNumber - 1) as u16)
+        }
+    }
+
+    pub fn pages(&self) -> u32 {
+        assert!(self.is_heap());
+        // SAFETY: a heap has storage.
+        unsafe { pg_sys::RelationGetNumberOfBlocksInFork(self.0, pg_sys::ForkNumber::MAIN_FORKNUM) }
+    }
+
+    /// A version that this transaction has just made, and the command that did.
+    pub fn made(&self, tid: Tid) -> (Cells<'_>, Cid) {
+        let cells = Cells::fetch(self, tid);
+        // SAFETY: its page is pinned.
+        let cid = Cid(unsafe { pg_sys::HeapTupleHeaderGetCmin(cells.header()) });
+        (cells, cid)
+    }
+
+    /// A version that this transaction has just ended, and the command that did.
+    pub fn ended(&self, tid: Tid) -> (Cells<'_>, Cid) {
+        let cells = Cells::fetch(self, tid);
+        // SAFETY: its page is pinned.
+        let cid = Cid(unsafe { pg_sys::HeapTupleHeaderGetCmax(cells.header()) });
+        (cells, cid)
+    }
+
+    pub fn scan<'a>(&'a self, snapshot: &'a Snapshot) -> Scan<'a> {
+        use pg_sys::ScanOptions::{SO_ALLOW_PAGEMODE, SO_ALLOW_STRAT, SO_TYPE_SEQSCAN};
+        assert!(self.is_heap());
+        let flags = SO_TYPE_SEQSCAN | SO_ALLOW_STRAT | SO_ALLOW_PAGEMODE;
+        // SAFETY: the scan borrows both the heap and the snapshot.
+        let scan =
+            unsafe { pg_sys::heap_beginscan(self.0, snapshot.0, 0, null_mut(), null_mut(), flags) };
+        Scan { table: self, scan }
+    }
+
+    pub(super) fn is_heap(&self) -> bool {
+        let class = self.class();
+        class.relkind as u8 == pg_sys::RELKIND_RELATION && class.relam == pg_sys::HEAP_TABLE_AM_OID
+    }
+
+    pub(super) fn relation(&self) -> &pg_sys::RelationData {
+        // SAFETY: it is open. Callers hold the reference across no call that could rebuild it.
+        unsafe { &*self.0 }
+    }
+
+    pub(super) fn forms(&self) -> &[pg_sys::FormData_pg_attribute] {
+        // SAFETY: it has `natts` attributes, which our lock keeps from changing.
+        unsafe {
+            let descriptor = &*self.relation().rd_att;
+            descriptor.attrs.as_slice(descriptor.natts as usize)
+        }
+    }
+
+    fn class(&self) -> pg_sys::FormData_pg_class {
+        // SAFETY: an open relation has one.
+        unsafe { *self.relation().rd_rel }
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            // SAFETY: we opened it.
+            unsafe { pg_sys::relation_close(self.0, Lock::Held as _) }
+        }
+    }
+}
+
+impl Scan<'_> {
+    pub fn next(&mut self) -> Option<Cells<'_>> {
+        pgrx::check_for_interrupts!();
+        // SAFETY: the scan keeps the tuple's page pinned until it is next used.
+        unsafe {
+            let tuple =
+                pg_sys::heap_getnext(self.scan, pg_sys::ScanDirection::ForwardScanDirection);
+            tuple.as_ref().map(|tuple| Cells::of(self.table, *tuple, None))
+        }
+    }
+}
+
+impl Drop for Scan<'_> {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            // SAFETY: we began it.
+            unsafe { pg_sys::heap_endscan(self.scan) }
+        }
+    }
+}

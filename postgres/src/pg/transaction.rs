@@ -1,0 +1,117 @@
+//! The present transaction and session.
+
+use pgrx::{Spi, pg_sys};
+
+use super::{c_string, string};
+use crate::xid::Xid;
+
+unsafe extern "C" {
+    static max_prepared_xacts: std::ffi::c_int;
+}
+
+/// A subtransaction's number. One that begins later has a higher.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Subtransaction(pub u32);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Isolation {
+    /// A snapshot for each statement.
+    ReadCommitted,
+    /// One for the transaction. That is all there is to SERIALIZABLE READ ONLY DEFERRABLE too.
+    RepeatableRead,
+    /// One for the transaction, whose reads PostgreSQL must know of.
+    Serializable,
+}
+
+/// The top-level transaction's id, which it is given now if it has none.
+pub fn xid() -> Xid {
+    // SAFETY: it raises an error outside a transaction.
+    Xid(unsafe { pg_sys::GetTopFullTransactionId() }.value)
+}
+
+/// The id that the next transaction to need one will get.
+pub fn next_xid() -> Xid {
+    // SAFETY: it takes its own lock.
+    Xid(unsafe { pg_sys::ReadNextFullTransactionId() }.value)
+}
+
+pub fn subtransaction() -> Subtransaction {
+    // SAFETY: it reads this process's own state.
+    Subtransaction(unsafe { pg_sys::GetCurrentSubTransactionId() })
+}
+
+pub fn isolation() -> Isolation {
+    // SAFETY: these are this process's own variables.
+    match unsafe { (pg_sys::XactIsoLevel as u32, pg_sys::XactReadOnly && pg_sys::XactDeferrable) } {
+        (pg_sys::XACT_SERIALIZABLE, false) => Isolation::Serializable,
+        (pg_sys::XACT_SERIALIZABLE | pg_sys::XACT_REPEATABLE_READ, _) => Isolation::RepeatableRead,
+        _ => Isolation::ReadCommitted,
+    }
+}
+
+/// Has later snapshots see what the transaction has done so far.
+pub fn next_command() {
+    // SAFETY: any function may do this in a transaction.
+    unsafe { pg_sys::CommandCounterIncrement() }
+}
+
+/// Has the commit's record on disk before anybody sees the commit, whatever `synchronous_commit` is.
+pub fn commit_synchronously() {
+    // SAFETY: it sets a flag.
+    unsafe { pg_sys::ForceSyncCommit() }
+}
+
+/// Fails, naming `function`, if the transaction is read-only.
+pub fn expect_writable(function: &str) {
+    // SAFETY: the name outlives the call.
+    unsafe { pg_sys::PreventCommandIfReadOnly(c_string(function).as_ptr()) }
+}
+
+pub fn can_prepare() -> bool {
+    // SAFETY: it is set at startup.
+    unsafe { max_prepared_xacts > 0 }
+}
+
+/// The id of the transaction that was prepared under this name.
+pub fn prepared_xid(name: &str) -> Option<Xid> {
+    let query = "SELECT pg_catalog.max(transaction::pg_catalog.text)::pg_catalog.int8 \
+        FROM pg_catalog.pg_prepared_xacts WHERE gid OPERATOR(pg_catalog.=) $1";
+    let snapshot = super::Snapshot::latest();
+    let read = || Spi::connect(|spi| spi.select(query, None, &[name.into()])?.first().get_one());
+    let low_bits: Option<i64> = snapshot.while_active(read).expect("the query is sound");
+    Some(next_xid().nearest(low_bits? as u32))
+}
+
+pub fn is_superuser() -> bool {
+    // SAFETY: it reads the catalogues, in a transaction.
+    unsafe { pg_sys::superuser() }
+}
+
+pub fn is_standby() -> bool {
+    // SAFETY: it may be asked at any time.
+    unsafe { pg_sys::RecoveryInProgress() }
+}
+
+pub fn database_name() -> String {
+    // SAFETY: it returns null or a string.
+    unsafe { string(pg_sys::get_database_name(pg_sys::MyDatabaseId)) }.unwrap_or_default()
+}
+
+/// Whether the database's text is UTF-8, or may be.
+pub fn has_unicode() -> bool {
+    // SAFETY: it reads this process's own state.
+    let encoding = unsafe { pg_sys::GetDatabaseEncoding() } as u32;
+    matches!(encoding, pg_sys::pg_enc::PG_UTF8 | pg_sys::pg_enc::PG_SQL_ASCII)
+}
+
+/// Runs `wait`, which must be short, as `pg_stat_activity`'s wait event `Extension`. Then it lets
+/// the statement be cancelled, unless the transaction is past that.
+pub fn waiting<T>(wait: impl FnOnce() -> T) -> T {
+    // SAFETY: the pointer is always to a word that only this process writes.
+    let report = |event| unsafe { pg_sys::my_wait_event_info.write_volatile(event) };
+    report(pg_sys::PG_WAIT_EXTENSION);
+    let outcome = wait();
+    report(0);
+    pgrx::check_for_interrupts!();
+    outcome
+}

@@ -1,0 +1,203 @@
+//! Writing notes to the WAL, and reading them back among the ends of transactions.
+//!
+//! A note is the payload of a no-op record. Recovery, standbys and logical decoding all ignore
+//! those, with or without this library, and no SQL function can write one, so none can be forged.
+
+use std::ffi::c_char;
+use std::ptr::{null, null_mut};
+
+use pgrx::pg_sys::{self, RmgrIds};
+use serde::{Deserialize, Serialize};
+
+use super::string;
+use super::transaction::next_xid;
+use crate::note::Note;
+use crate::xid::Xid;
+
+/// Begins each note, and has the number of their format.
+const MAGIC: &[u8] = b"snapdex1";
+
+/// A place in the WAL.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lsn(pub u64);
+
+/// Which WAL this is. A server that was promoted, or recovered to a point in time, has another.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    system: u64,
+    number: u32,
+}
+
+/// The records that matter to us.
+pub enum Record {
+    Note(Note),
+    Prepared(Xid),
+    Committed(Xid),
+    Aborted(Xid),
+}
+
+/// Follows the WAL as far as it is on disk. It lasts as long as its process.
+pub struct Reader {
+    state: *mut pg_sys::XLogReaderState,
+    progress: *mut pg_sys::ReadLocalXLogPageNoWaitPrivate,
+    /// Where the next record is.
+    next: Lsn,
+}
+
+unsafe extern "C-unwind" {
+    fn read_local_xlog_page_no_wait(
+        state: *mut pg_sys::XLogReaderState,
+        page: u64,
+        length: i32,
+        record: u64,
+        buffer: *mut c_char,
+    ) -> i32;
+    fn wal_segment_open(state: *mut pg_sys::XLogReaderState, segment: u64, timeline: *mut u32);
+    fn wal_segment_close(state: *mut pg_sys::XLogReaderState);
+}
+
+/// Logs a note, and returns where it ends.
+pub fn write(note: &Note) -> Lsn {
+    let mut bytes = postcard::to_extend(note, MAGIC.to_vec()).expect("plain data always encodes");
+    // SAFETY: the bytes outlive the insertion. It raises an error during recovery.
+    unsafe {
+        pg_sys::XLogBeginInsert();
+        pg_sys::XLogRegisterData(bytes.as_mut_ptr().cast(), bytes.len() as _);
+        Lsn(pg_sys::XLogInsert(RmgrIds::RM_XLOG_ID as u8, pg_sys::XLOG_NOOP as u8))
+    }
+}
+
+/// Waits until the WAL is on disk up to the end of a record.
+pub fn flush(end: Lsn) {
+    // SAFETY: any process may.
+    unsafe { pg_sys::XLogFlush(end.0) }
+}
+
+/// Where the next record will begin.
+pub fn end() -> Lsn {
+    // SAFETY: it takes its own lock.
+    Lsn(unsafe { pg_sys::GetXLogInsertRecPtr() })
+}
+
+pub fn timeline() -> Timeline {
+    let mut number = 0;
+    // SAFETY: recovery is over.
+    let system = unsafe {
+        pg_sys::GetFlushRecPtr(&mut number);
+        pg_sys::GetSystemIdentifier()
+    };
+    Timeline { system, number }
+}
+
+impl Reader {
+    /// Starts where a record begins or ends. Call it outside any transaction.
+    pub fn new(next: Lsn) -> Reader {
+        let progress: *mut pg_sys::ReadLocalXLogPageNoWaitPrivate = Box::into_raw(Box::default());
+        let mut routine = pg_sys::XLogReaderRoutine {
+            page_read: Some(read_local_xlog_page_no_wait),
+            segment_open: Some(wal_segment_open),
+            segment_close: Some(wal_segment_close),
+        };
+        // SAFETY: the routine is copied, and `progress` is never freed.
+        let state = in_lasting_memory(|| unsafe {
+            let state = pg_sys::XLogReaderAllocate(
+                pg_sys::wal_segment_size,
+                null(),
+                &mut routine,
+                progress.cast(),
+            );
+            assert!(!state.is_null(), "there is no memory to read the WAL with");
+            pg_sys::XLogBeginRead(state, next.0);
+            state
+        });
+        Reader { state, progress, next }
+    }
+
+    /// Everything before this has been read.
+    pub fn position(&self) -> Lsn {
+        self.next
+    }
+
+    /// Reads every record that is wholly on disk by now. The error is PostgreSQL's, or `take`'s.
+    pub fn read(
+        &mut self,
+        mut take: impl FnMut(Record) -> Result<(), String>,
+    ) -> Result<(), String> {
+        // SAFETY: recovery is over.
+        let flushed = Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) });
+        let near = next_xid();
+        in_lasting_memory(|| {
+            while self.next < flushed && self.advance()? {
+                self.decode(near)?.map_or(Ok(()), &mut take)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Moves to the next record, unless the flush stopped inside it.
+    fn advance(&mut self) -> Result<bool, String> {
+        let mut problem = null_mut();
+        // SAFETY: both pointers are the reader's own, and `problem` is null or a string.
+        unsafe {
+            (*self.progress).end_of_wal = false;
+            if !pg_sys::XLogReadRecord(self.state, &mut problem).is_null() {
+                self.next = Lsn((*self.state).EndRecPtr);
+                return Ok(true);
+            }
+            if !(*self.progress).end_of_wal {
+                return Err(string(problem).unwrap_or_else(|| "the WAL cannot be read".into()));
+            }
+            pg_sys::XLogBeginRead(self.state, self.next.0);
+        }
+        Ok(false)
+    }
+
+    fn decode(&self, near: Xid) -> Result<Option<Record>, String> {
+        // SAFETY: a record has just been read, and its kind says what its data is.
+        unsafe {
+            let record = &*(*self.state).record;
+            let (info, data) = (record.header.xl_info, record.main_data);
+            let widen = |xid: pg_sys::TransactionId| near.nearest(xid.into());
+            let (manager, own) = (u32::from(record.header.xl_rmid), widen(record.header.xl_xid));
+            if manager == RmgrIds::RM_XLOG_ID
+                && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == pg_sys::XLOG_NOOP
+                && !data.is_null()
+            {
+                let bytes =
+                    std::slice::from_raw_parts(data.cast::<u8>(), record.main_data_len as usize);
+                let note = bytes.strip_prefix(MAGIC).map(postcard::from_bytes).transpose();
+                return note
+                    .map(|it| it.map(Record::Note))
+                    .map_err(|error| format!("a note cannot be read: {error}"));
+            } else if manager != RmgrIds::RM_XACT_ID {
+                return Ok(None);
+            }
+            Ok(Some(match u32::from(info) & pg_sys::XLOG_XACT_OPMASK {
+                pg_sys::XLOG_XACT_PREPARE => Record::Prepared(own),
+                pg_sys::XLOG_XACT_COMMIT => Record::Committed(own),
+                pg_sys::XLOG_XACT_ABORT => Record::Aborted(own),
+                pg_sys::XLOG_XACT_COMMIT_PREPARED => {
+                    let mut parsed = Default::default();
+                    pg_sys::ParseCommitRecord(info, data.cast(), &mut parsed);
+                    Record::Committed(widen(parsed.twophase_xid))
+                }
+                pg_sys::XLOG_XACT_ABORT_PREPARED => {
+                    let mut parsed = Default::default();
+                    pg_sys::ParseAbortRecord(info, data.cast(), &mut parsed);
+                    Record::Aborted(widen(parsed.twophase_xid))
+                }
+                _ => return Ok(None),
+            }))
+        }
+    }
+}
+
+/// A reader allocates its buffers as it goes, and they must outlive the transaction of the moment.
+fn in_lasting_memory<T>(work: impl FnOnce() -> T) -> T {
+    // SAFETY: both contexts exist. If `work` fails, the process ends.
+    let before = unsafe { pg_sys::MemoryContextSwitchTo(pg_sys::TopMemoryContext) };
+    let outcome = work();
+    // SAFETY: as above.
+    unsafe { pg_sys::MemoryContextSwitchTo(before) };
+    outcome
+}

@@ -1,0 +1,106 @@
+//! Background workers: the relay, and the fitter that adds a table's triggers.
+
+use std::ffi::{CStr, c_int};
+use std::panic::AssertUnwindSafe;
+use std::ptr::null;
+use std::time::Duration;
+
+use pgrx::bgworkers::{BackgroundWorker, BackgroundWorkerBuilder};
+use pgrx::pg_sys::{self, Oid};
+
+use super::{TableId, c_string, shared};
+
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+
+unsafe extern "C-unwind" {
+    fn die(signal: c_int);
+    fn SignalHandlerForConfigReload(signal: c_int);
+}
+
+/// Has the relay started once the server takes writes, and again whenever it stops.
+pub fn register_relay() {
+    builder("snapdex relay", "snapdex_relay").set_restart_time(Some(RESTART_PAUSE)).load();
+}
+
+/// Runs the fitter for `table` to its end. Returns false if there is no room for another worker.
+pub fn run_fitter(table: TableId) -> bool {
+    // SAFETY: these are set when the session begins.
+    let (database, pid) = unsafe { (pg_sys::MyDatabaseId.to_u32(), pg_sys::MyProcPid) };
+    let task = format!("{database} {}", table.0);
+    let fitter = builder("snapdex fitter", "snapdex_fitter").set_extra(&task).set_notify_pid(pid);
+    fitter.load_dynamic().is_ok_and(|fitter| fitter.wait_for_shutdown().is_ok())
+}
+
+/// Connects the fitter, with these settings, and returns its table.
+pub fn begin_fitter(settings: &[(&CStr, &CStr)]) -> TableId {
+    let mut task = BackgroundWorker::get_extra().split(' ').map(|number| number.parse::<u32>());
+    let (Some(Ok(database)), Some(Ok(table))) = (task.next(), task.next()) else {
+        unreachable!("run_fitter wrote two numbers")
+    };
+    take_signals();
+    // SAFETY: this is a worker that has not connected yet, and the strings are copied.
+    unsafe {
+        pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, 0);
+        settings.iter().for_each(|(name, value)| set(name, value));
+    }
+    TableId(table)
+}
+
+/// Connects the relay. Threads that were started before this take none of PostgreSQL's signals,
+/// and nor do any that they start.
+pub fn begin_relay(database: &str) {
+    unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
+        shared::get().inspect(|shared| shared.set_incarnation(None));
+    }
+    take_signals();
+    // SAFETY: this is a worker that has not connected yet, and the strings are copied.
+    unsafe {
+        pg_sys::BackgroundWorkerInitializeConnection(c_string(database).as_ptr(), null(), 0);
+        pg_sys::before_shmem_exit(Some(on_exit), pg_sys::Datum::null());
+        set(c"default_transaction_isolation", c"read committed");
+        set(c"lock_timeout", c"0");
+    }
+}
+
+/// Does what signals have asked for since the last call. The process ends here if it was told to,
+/// or if the postmaster has died.
+pub fn attend_to_signals() {
+    let events = pg_sys::WL_LATCH_SET | pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
+    // SAFETY: this is a worker's main loop, outside any transaction.
+    unsafe {
+        pg_sys::WaitLatch(pg_sys::MyLatch, events as _, 0, pg_sys::PG_WAIT_EXTENSION);
+        pg_sys::ResetLatch(pg_sys::MyLatch);
+        pgrx::check_for_interrupts!();
+        if (&raw const pg_sys::ConfigReloadPending).read_volatile() != 0 {
+            pg_sys::ConfigReloadPending = 0;
+            pg_sys::ProcessConfigFile(pg_sys::GucContext::PGC_SIGHUP);
+        }
+    }
+}
+
+/// Runs `work` in a transaction. If it fails, the process ends.
+pub fn in_transaction<T>(work: impl FnOnce() -> T) -> T {
+    BackgroundWorker::transaction(AssertUnwindSafe(work))
+}
+
+fn builder(name: &str, function: &str) -> BackgroundWorkerBuilder {
+    BackgroundWorkerBuilder::new(name)
+        .set_library("snapdex")
+        .set_function(function)
+        .enable_spi_access()
+}
+
+fn take_signals() {
+    // SAFETY: these handlers only set flags, and signals are blocked until they are in place.
+    unsafe {
+        pg_sys::pqsignal(pg_sys::SIGTERM as _, Some(die));
+        pg_sys::pqsignal(pg_sys::SIGHUP as _, Some(SignalHandlerForConfigReload));
+        pg_sys::BackgroundWorkerUnblockSignals();
+    }
+}
+
+fn set(name: &CStr, value: &CStr) {
+    let (context, source) = (pg_sys::GucContext::PGC_SUSET, pg_sys::GucSource::PGC_S_OVERRIDE);
+    // SAFETY: both strings are copied.
+    unsafe { pg_sys::SetConfigOption(name.as_ptr(), value.as_ptr(), context, source) }
+}

@@ -1,0 +1,197 @@
+//! The relay's first thread, which alone may call PostgreSQL, and so owns all that depends on it.
+//!
+//! It serves whoever is waiting in rounds:
+//!
+//! ```text
+//!   take the jobs ─► take a snapshot, the *present* ─► read the WAL ─► the catalogue ─► the jobs
+//! ```
+//!
+//! A writer's commit is on disk before any snapshot includes it. So after the third step the feed
+//! has every commit that the present includes, and all that any job's own snapshot does.
+
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use snapdex_link::Link;
+use snapdex_mvcc::{Generation, Snapshot};
+use snapdex_protocol::to_database::Grant;
+use snapdex_schema::{ErrorKind, Result};
+
+use super::Relay;
+use super::chronicle::Standing;
+use super::generations::Generations;
+use super::history::History;
+use super::holds::{Hold, Holder, Holds};
+use super::horizons::Horizons;
+use super::log::Log;
+use crate::note::Note;
+use crate::pg::{self, wal, worker};
+use crate::xid::PgSnapshot;
+use crate::{catalogue, spool};
+
+/// With no job to do, the WAL is read this often while it grows, and otherwise that often.
+const BUSY_PAUSE: Duration = Duration::from_millis(5);
+const IDLE_PAUSE: Duration = Duration::from_millis(50);
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Something to do in the next round. Each has a caller that waits, which bounds their number.
+pub type Job = Box<dyn FnOnce(&mut Clerk) + Send>;
+
+pub struct Clerk {
+    pub relay: Arc<Relay>,
+    pub log: Log,
+    pub history: History,
+    pub generations: Generations,
+    pub holds: Holds,
+    pub horizons: Horizons,
+    pub present: PgSnapshot,
+    /// How many edits had ended before the snapshot with which the catalogue was last read.
+    edits_read: Option<u64>,
+}
+
+impl Clerk {
+    /// Reads the catalogue, and starts the link if this server may have one.
+    pub fn new(relay: Arc<Relay>, log: Log) -> Clerk {
+        let history = History::new(log.chronicle.succession, log.chronicle.highest);
+        let (generations, holds, horizons, present) = Default::default();
+        let mut clerk =
+            Clerk { relay, log, history, generations, holds, horizons, present, edits_read: None };
+        clerk.round([]);
+        if clerk.log.chronicle.standing == Standing::Adopted {
+            clerk.start_link();
+        }
+        clerk
+    }
+
+    pub fn run(mut self, jobs: &Receiver<Job>) -> ! {
+        let (mut pause, mut next_signals, mut next_upkeep) =
+            (IDLE_PAUSE, Instant::now(), Instant::now());
+        loop {
+            match jobs.recv_timeout(pause) {
+                Ok(first) => {
+                    self.round([first].into_iter().chain(jobs.try_iter()).collect::<Vec<_>>())
+                }
+                Err(_) => pause = if self.read_wal() { BUSY_PAUSE } else { IDLE_PAUSE },
+            }
+            let now = Instant::now();
+            if now >= next_signals {
+                worker::attend_to_signals();
+                next_signals = now + BUSY_PAUSE;
+            }
+            if now >= next_upkeep {
+                self.round([Box::new(Clerk::upkeep) as Job]);
+                next_upkeep = now + UPKEEP_INTERVAL;
+            }
+        }
+    }
+
+    /// Durably logs a note, and applies it.
+    pub fn note(&mut self, note: &Note) {
+        wal::flush(wal::write(note));
+        self.read_wal();
+    }
+
+    /// The place in the feed of a snapshot that was taken before this round.
+    pub fn place(&self, seen: &PgSnapshot) -> Result<Snapshot> {
+        self.history.place(seen, &self.present, self.log.chronicle.head())
+    }
+
+    /// Leave to search at the present.
+    pub fn fresh(&self) -> Result<Grant> {
+        let snapshot = self.place(&self.present)?;
+        let indexes = Arc::new(self.generations.entries(&self.present, &snapshot).collect());
+        Ok(Grant { snapshot, indexes, pinned_index: None })
+    }
+
+    /// Leave to search at a token's snapshot.
+    pub fn resolve(&self, token: &str, keep_alive: Duration) -> Result<Grant> {
+        let Hold { seen, placed, holder, .. } = self.holds.find(token, keep_alive)?;
+        let committed = self.generations.entries(seen, placed);
+        let (indexes, pinned_index) = match holder {
+            Holder::Pin { index, .. } => (committed.collect(), Some(index.clone())),
+            Holder::Transaction { own_indexes, own_drops, .. } => {
+                let kept = committed.filter(|index| !own_drops.contains(&index.generation));
+                (own_indexes.iter().cloned().chain(kept).collect(), None)
+            }
+        };
+        Ok(Grant { snapshot: placed.clone(), indexes: Arc::new(indexes), pinned_index })
+    }
+
+    /// Keeps `VACUUM` away from what the holds can see. Call it before telling anybody of a new one.
+    pub fn hold_vacuum(&self) {
+        self.log.slot.hold(self.holds.xmin());
+    }
+
+    /// The link, for a build. The first takes the cluster over.
+    pub fn adopt(&mut self, is_superuser: bool) -> Result<Link> {
+        match self.log.chronicle.standing {
+            Standing::Doubtful if !is_superuser => {
+                return Err(ErrorKind::Unavailable.because(
+                    "this database was restored or promoted, or lost its replication slot; a \
+                     superuser must build the first index, which takes the search cluster over",
+                ));
+            }
+            Standing::New | Standing::Doubtful => self.note(&Note::Adopted),
+            Standing::Adopted => {}
+        }
+        Ok(self.start_link())
+    }
+
+    /// Stops capturing for generations, and removes them from the cluster.
+    pub fn drop_generations(&self, unwanted: &[Generation]) {
+        if let Some(link) = self.relay.link.get().filter(|_| !unwanted.is_empty()) {
+            unwanted.iter().for_each(|&generation| link.drop_generation(generation));
+            self.relay.shared.captures_changed();
+        }
+    }
+
+    fn start_link(&self) -> Link {
+        let start = || {
+            let (relay, _within) = (self.relay.clone(), self.relay.runtime.enter());
+            let indexes =
+                self.generations.served().iter().map(|it| (it.generation, it.definition.clone()));
+            Link::start(relay.succession.incarnation, relay.clone(), relay.network.clone(), indexes)
+        };
+        self.relay.link.get_or_init(start).clone()
+    }
+
+    fn round(&mut self, jobs: impl IntoIterator<Item = Job>) {
+        let shared = self.relay.shared;
+        let edits_ended = shared.edits_ended();
+        worker::in_transaction(|| {
+            let snapshot = pg::Snapshot::executing();
+            self.present = snapshot.seen();
+            self.read_wal();
+            if self.edits_read != Some(shared.edits_begun())
+                || self.generations.awaits_catalogue(&self.present)
+            {
+                let (entries, origin) = (catalogue::read(&snapshot), self.log.chronicle.origin);
+                let unwanted =
+                    self.generations.follow(entries, &self.present, origin, self.relay.link.get());
+                self.drop_generations(&unwanted);
+                self.edits_read = Some(edits_ended);
+            }
+            jobs.into_iter().for_each(|job| job(self));
+        });
+    }
+
+    fn read_wal(&mut self) -> bool {
+        self.log.read(|record, xid| {
+            self.history.push(record.position, xid);
+            if let Some(writer) = self.relay.committing.lock().remove(&xid) {
+                writer.hand_over();
+            }
+        })
+    }
+
+    fn upkeep(&mut self) {
+        // These have ended, and the WAL has shown no commit. Dropping them tells the shards.
+        self.relay.committing.lock().retain(|&xid, _| !self.present.includes(xid));
+        spool::sweep(|xid| self.present.includes(xid));
+        self.holds.sweep();
+        self.hold_vacuum();
+        self.advance_horizon();
+        self.log.keep_short(&self.relay.runtime);
+    }
+}

@@ -1,0 +1,123 @@
+//! PostgreSQL, as the search nodes see it: a database of one store, which always leads.
+
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use snapdex_link::{Database, Feed, Token, Trim};
+use snapdex_mvcc::Position;
+use snapdex_protocol::Membership;
+use snapdex_protocol::status::{GroupReport, PinStatus, StoreReport, Versions};
+use snapdex_protocol::to_database::{Grant, Lease, Refusal, Terms};
+use snapdex_protocol::upkeep::Cleaned;
+
+use super::Relay;
+use crate::note::Note;
+
+/// A report lists no more snapshots than this, oldest first.
+const MAX_REPORTED_SNAPSHOTS: usize = 1000;
+
+#[async_trait]
+impl Database for Relay {
+    fn is_leading(&self) -> bool {
+        true
+    }
+
+    fn feed(&self) -> &Feed {
+        &self.feed
+    }
+
+    async fn fresh(&self) -> Result<Grant, Refusal> {
+        Ok(self.ask(|clerk| clerk.fresh()).await?)
+    }
+
+    async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant, Refusal> {
+        let token = token.to_owned();
+        Ok(self.ask(move |clerk| clerk.resolve(&token, keep_alive.unwrap_or_default())).await?)
+    }
+
+    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, Refusal> {
+        let index = index.to_owned();
+        self.ask(move |clerk| {
+            let grant = clerk.fresh()?;
+            grant.generation(&index)?;
+            let token =
+                clerk.holds.pin(clerk.present.clone(), grant.snapshot, index, keep_alive)?;
+            clerk.hold_vacuum();
+            Ok(token.to_string())
+        })
+        .await
+    }
+
+    async fn unpin(&self, tokens: &[String]) -> Result<(), Refusal> {
+        let tokens: HashSet<_> = tokens.iter().filter_map(|text| Token::parse(text)).collect();
+        self.ask(move |clerk| clerk.holds.unpin(|token, _| tokens.contains(&token))).await;
+        Ok(())
+    }
+
+    async fn list_pins(&self) -> Result<Vec<PinStatus>, Refusal> {
+        Ok(self.ask(|clerk| clerk.holds.pins()).await)
+    }
+
+    async fn release_pin(&self, id: u64) -> Result<(), Refusal> {
+        self.ask(move |clerk| clerk.holds.unpin(|_, pin| pin == id)).await;
+        Ok(())
+    }
+
+    async fn renew(&self, lease: Lease) -> Result<Terms, Refusal> {
+        self.leases.renew(lease, Instant::now());
+        self.ask(|clerk| {
+            let present = clerk.place(&clerk.present)?.settled();
+            Ok(Terms { present, cleanup: clerk.cleanup_status() })
+        })
+        .await
+    }
+
+    async fn settle_horizon(&self) -> Result<Position, Refusal> {
+        self.leases.reach(self.ask(|clerk| clerk.log.chronicle.last_change).await).await;
+        self.ask(|clerk| clerk.advance_horizon()).await;
+        Ok(self.feed.head())
+    }
+
+    async fn set_cleanup(&self, automatic: bool) -> Result<(), Refusal> {
+        self.ask(move |clerk| clerk.note(&Note::SetCleanup { automatic })).await;
+        Ok(())
+    }
+
+    /// PostgreSQL's own rows are `VACUUM`'s business.
+    async fn clean_up(&self, _: Position) -> Cleaned {
+        Cleaned { done: true, removable_versions: 0 }
+    }
+
+    /// The next checkpoint makes it durable.
+    async fn trim_feed(&self, trim: Trim) {
+        self.feed.trim(trim);
+    }
+
+    async fn describe(&self) -> StoreReport {
+        let group = GroupReport {
+            term: self.succession.incarnation.0.into(),
+            leading: true,
+            voting: true,
+            whole: true,
+            settled: true,
+            membership: Membership::founding(&[self.network.cluster().stores[0].id()]),
+        };
+        self.ask(|clerk| {
+            let processes = clerk.survey_backends();
+            let mut snapshots: Vec<_> = clerk.open_snapshots().collect();
+            snapshots.sort_by_key(|snapshot| snapshot.position);
+            snapshots.truncate(MAX_REPORTED_SNAPSHOTS);
+            StoreReport {
+                group,
+                present: clerk.fresh().ok(),
+                snapshots,
+                cleanup: Some(clerk.cleanup_status()),
+                versions: Versions { live: 0, pinned: 0, removable: 0 },
+                lock_waits: processes.iter().filter(|process| process.waits_for_lock).count()
+                    as u64,
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,142 @@
+//! Which generation serves each table, and which want to hear of its changes.
+//!
+//! This follows the catalogue, as of the clerk's latest snapshot. A generation captures from before
+//! its base is scanned until no row names it and its builder has ended.
+
+use snapdex_link::Link;
+use snapdex_mvcc::{Generation, Position, Snapshot};
+use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_schema::{ErrorKind, Result};
+
+use crate::catalogue::{Descriptor, Earlier, Entry, Origin};
+use crate::error::{no_index, too_early};
+use crate::pg::TableId;
+use crate::wire::Capture;
+use crate::xid::{PgSnapshot, Xid};
+
+/// No cluster has this one, so the nodes report a stale index as lost.
+const NO_GENERATION: Generation = Generation(0);
+
+#[derive(Default)]
+pub struct Generations {
+    served: Vec<Descriptor>,
+    /// The tables whose rows are stale, with their names.
+    stale: Vec<(TableId, String)>,
+    builds: Vec<Build>,
+}
+
+/// A generation that an open transaction has made.
+pub struct Build {
+    pub builder: Xid,
+    pub table: TableId,
+    pub name: String,
+    pub capture: Capture,
+}
+
+impl Generations {
+    pub fn served(&self) -> &[Descriptor] {
+        &self.served
+    }
+
+    /// Whether some builder has ended, so that the catalogue must be read again.
+    pub fn awaits_catalogue(&self, present: &PgSnapshot) -> bool {
+        self.builds.iter().any(|build| present.includes(build.builder))
+    }
+
+    /// Takes in the catalogue as `present` sees it, and returns what is no longer wanted.
+    pub fn follow(
+        &mut self,
+        entries: Vec<Entry>,
+        present: &PgSnapshot,
+        origin: Origin,
+        link: Option<&Link>,
+    ) -> Vec<Generation> {
+        let mut unwanted: Vec<_> = self.generations().collect();
+        (self.served, self.stale) = Default::default();
+        self.builds.retain(|build| !present.includes(build.builder));
+        let is_open = |it: &Descriptor| link.is_none_or(|link| link.index(it.generation).is_some());
+        for Entry { table, descriptor, .. } in entries {
+            match (descriptor.filter(|it| it.origin == origin && is_open(it)), table.name()) {
+                (Some(descriptor), Some(_)) => self.served.push(descriptor),
+                (None, Some(name)) => self.stale.push((table, name)),
+                (_, None) => {}
+            }
+        }
+        unwanted.retain(|&old| self.generations().all(|wanted| wanted != old));
+        unwanted
+    }
+
+    /// Starts capturing for a build, unless another table's index has its name.
+    pub fn begin(&mut self, build: Build) -> Result<()> {
+        let is_rival = |other: &Build| {
+            other.name == build.name && other.table != build.table && other.builder != build.builder
+        };
+        if self.builds.iter().any(is_rival) {
+            return Err(ErrorKind::Invalid
+                .because(format!("another table's index [{}] is being built", build.name)));
+        }
+        self.builds.push(build);
+        Ok(())
+    }
+
+    /// Forgets a build that its transaction has rolled back.
+    pub fn abandon(&mut self, generation: Generation) {
+        self.builds.retain(|build| build.capture.generation != generation);
+    }
+
+    pub fn captures(&self, table: TableId) -> Vec<Capture> {
+        let served = self.served.iter().filter(|it| it.table == table);
+        let served =
+            served.map(|it| Capture { generation: it.generation, shape: it.shape.clone() });
+        let builds = self.builds.iter().filter(|build| build.table == table);
+        served.chain(builds.map(|build| build.capture.clone())).collect()
+    }
+
+    /// The generation that shows `table` as a statement sees it.
+    pub fn serving(
+        &self,
+        table: TableId,
+        name: &str,
+        seen: &PgSnapshot,
+        placed: &Snapshot,
+    ) -> Result<Generation> {
+        match self.served.iter().find(|it| it.table == table) {
+            Some(it) if answers(it, seen, placed) || matches!(it.earlier, Earlier::ShowsEmpty) => Ok(it.generation),
+            Some(_) => Err(too_early(name)),
+            None if self.stale.iter().any(|(stale, _)| *stale == table) => Err(ErrorKind::Unavailable.because(format!(
+                "index [{name}] is out of step with this database, which was restored or promoted, or lost its replication slot; call snapdex.rebuild_index"
+            ))),
+            None => Err(no_index(name)),
+        }
+    }
+
+    /// The indexes, as nodes hear of them with a snapshot. One snapshot has one answer, so a token
+    /// from before a `TRUNCATE` is refused.
+    pub fn entries(
+        &self,
+        seen: &PgSnapshot,
+        placed: &Snapshot,
+    ) -> impl Iterator<Item = CatalogueEntry> {
+        let served = self.served.iter().map(|it| CatalogueEntry {
+            name: it.definition.name.clone(),
+            generation: it.generation,
+            since: Position(if answers(it, seen, placed) { 0 } else { u64::MAX }),
+        });
+        let stale = |(_, name): &(_, String)| CatalogueEntry {
+            name: name.clone(),
+            generation: NO_GENERATION,
+            since: Position(0),
+        };
+        served.chain(self.stale.iter().map(stale))
+    }
+
+    fn generations(&self) -> impl Iterator<Item = Generation> {
+        let builds = self.builds.iter().map(|build| build.capture.generation);
+        self.served.iter().map(|it| it.generation).chain(builds)
+    }
+}
+
+fn answers(descriptor: &Descriptor, seen: &PgSnapshot, placed: &Snapshot) -> bool {
+    seen.includes(descriptor.builder)
+        || matches!(descriptor.earlier, Earlier::AnswersFrom(base) if placed.settled() >= base)
+}

@@ -1,0 +1,180 @@
+//! From a snapshot of PostgreSQL's to a place in the feed.
+//!
+//! The feed has commits in the order of the WAL, but they become visible in another order, so a
+//! snapshot need not include a prefix of it:
+//!
+//! ```text
+//!   commits    ■ ■ ■ ■ □ ■ □ ■ □ □ □        ■ included
+//!                     ╰───────╯
+//!                   since   position        between the two, transaction ids decide
+//! ```
+//!
+//! Most snapshots are a prefix all the same, and are then as cheap as the stand-in's. Commits are
+//! remembered until every snapshot includes them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use snapdex_mvcc::{Position, Running, Snapshot, Succession, Writer};
+use snapdex_schema::{ErrorKind, Result};
+
+use crate::xid::{PgSnapshot, Xid};
+
+/// Beyond so many, the oldest are forgotten even if a snapshot is still to be placed among them.
+const MAX_COMMITS: usize = 8 << 20;
+
+/// This incarnation's commits.
+pub struct History {
+    succession: Succession,
+    commits: VecDeque<Committed>,
+    positions: BTreeMap<Xid, Position>,
+    /// The highest id of any commit that is not here.
+    highest_forgotten: Xid,
+}
+
+struct Committed {
+    position: Position,
+    xid: Xid,
+    /// The highest id of this commit and all before it.
+    highest: Xid,
+}
+
+impl History {
+    /// Begins after commits whose ids go up to `highest`.
+    pub fn new(succession: Succession, highest: Xid) -> History {
+        History {
+            succession,
+            commits: VecDeque::new(),
+            positions: BTreeMap::new(),
+            highest_forgotten: highest,
+        }
+    }
+
+    pub fn push(&mut self, position: Position, xid: Xid) {
+        let highest =
+            self.commits.back().map_or(self.highest_forgotten, |last| last.highest).max(xid);
+        self.commits.push_back(Committed { position, xid, highest });
+        self.positions.insert(xid, position);
+    }
+
+    /// The snapshot that includes just the commits that `seen` does. All commits that the later
+    /// snapshot `present` includes must have been pushed, and the feed must end at `head`.
+    pub fn place(
+        &self,
+        seen: &PgSnapshot,
+        present: &PgSnapshot,
+        head: Position,
+    ) -> Result<Snapshot> {
+        let may_be_forgotten = |&xid: &Xid| {
+            xid <= self.highest_forgotten
+                && present.includes(xid)
+                && !self.positions.contains_key(&xid)
+        };
+        if seen.xmax <= self.highest_forgotten || seen.running.iter().any(may_be_forgotten) {
+            return Err(ErrorKind::SnapshotClosed.because(
+                "this snapshot is too old: it is from before the Snapdex relay started, or millions \
+                 of commits have followed it; begin the transaction again",
+            ));
+        }
+        let last_included = self.commits.iter().rposition(|commit| seen.includes(commit.xid));
+        let position = self.before(last_included.map_or(0, |last| last + 1), head);
+        let left_out = seen.running.iter().filter_map(|xid| self.positions.get(xid));
+        let since = left_out
+            .map(|at| Position(at.0 - 1))
+            .fold(self.before_any_from(seen.xmax, head), Position::min);
+        let writer = |xid: Xid| Writer { incarnation: self.succession.incarnation, id: xid.0 };
+        let running = (since < position).then(|| Running {
+            since,
+            from: writer(seen.xmax),
+            writers: seen.running.iter().copied().map(writer).collect(),
+        });
+        Ok(Snapshot { position, running, own: None, signature: self.succession.signature })
+    }
+
+    /// The last position before any commit whose id is `xid` or higher.
+    pub fn before_any_from(&self, xid: Xid, head: Position) -> Position {
+        self.before(self.commits.partition_point(|commit| commit.highest < xid), head)
+    }
+
+    /// Forgets what every snapshot includes, given that none has an `xmin` before this.
+    pub fn forget(&mut self, xmin: Xid, present: &PgSnapshot) {
+        loop {
+            let is_full = self.commits.len() > MAX_COMMITS;
+            let goes = |first: &mut Committed| {
+                first.xid < xmin || (is_full && present.includes(first.xid))
+            };
+            let Some(first) = self.commits.pop_front_if(goes) else { break };
+            self.positions.remove(&first.xid);
+            self.highest_forgotten = first.highest;
+        }
+        self.commits.shrink_to(4 * self.commits.len().max(1024));
+    }
+
+    fn before(&self, place: usize, head: Position) -> Position {
+        self.commits.get(place).map_or(head, |commit| Position(commit.position.0 - 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Transactions begin, log their commits, become visible and take snapshots in any order.
+        #[test]
+        fn a_placed_snapshot_includes_the_commits_that_postgresql_shows_it(
+            steps in prop::collection::vec((0..7_u8, any::<prop::sample::Index>()), 0..120),
+        ) {
+            let mut history = History::new(Succession::default(), Xid(0));
+            let (mut next, mut xmax, mut head) = (1, Xid(1), Position(0));
+            let (mut running, mut log) = (BTreeSet::<Xid>::new(), BTreeMap::new());
+            let mut open: Vec<PgSnapshot> = Vec::new();
+            for (step, pick) in steps {
+                let chosen = running.iter().nth(pick.index(running.len().max(1))).copied();
+                match (step, chosen) {
+                    (0 | 1, _) => (_, next) = (running.insert(Xid(next)), next + 1),
+                    (2 | 3, Some(xid)) if !log.contains_key(&xid) => {
+                        head.0 += 1 + u64::from(step - 2);
+                        history.push(head, xid);
+                        log.insert(xid, head);
+                    }
+                    (2..=4, Some(xid)) => (_, xmax) = (running.remove(&xid), xmax.max(Xid(xid.0 + 1))),
+                    (5, _) if !open.is_empty() => _ = open.remove(pick.index(open.len())),
+                    _ => {}
+                }
+                let listed: Vec<_> = running.range(..xmax).copied().collect();
+                let present = PgSnapshot { xmin: *listed.first().unwrap_or(&xmax), xmax, running: listed };
+                open.extend((step == 6).then(|| present.clone()));
+                history.forget(open.iter().fold(present.xmin, |xmin, it| xmin.min(it.xmin)), &present);
+
+                let latest = history.place(&present, &present, head).unwrap();
+                for seen in open.iter().chain([&present]) {
+                    let placed = history.place(seen, &present, head).unwrap();
+                    prop_assert!(latest.covers(&placed));
+                    prop_assert!(history.before_any_from(seen.xmin, head) <= placed.settled());
+                    for (&xid, &position) in &log {
+                        let writer = Writer { incarnation: Default::default(), id: xid.0 };
+                        prop_assert_eq!(placed.includes(writer, position), seen.includes(xid));
+                        prop_assert!(seen.includes(xid) || position > placed.settled());
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_snapshot_that_may_leave_out_a_forgotten_commit_is_refused() {
+        let history = History::new(Succession::default(), Xid(10));
+        let at = |xmax, running: &[u64]| PgSnapshot {
+            xmin: Xid(1),
+            xmax: Xid(xmax),
+            running: running.iter().copied().map(Xid).collect(),
+        };
+        let is_placed = |seen| history.place(&seen, &at(20, &[7]), Position(5)).is_ok();
+        assert!(is_placed(at(11, &[7])) && is_placed(at(15, &[12])));
+        assert!(!is_placed(at(10, &[])) && !is_placed(at(11, &[8])));
+    }
+}

@@ -1,0 +1,148 @@
+//! The relay's durable state: a checkpoint, and the WAL since, which its slot keeps.
+//!
+//! If either is missing, or they are from another timeline, there may be commits that the cluster has
+//! and this server has not, or the reverse. The relay then begins a new feed, in which every index
+//! is stale until it has been rebuilt.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::time::{Duration, Instant};
+
+use snapdex_link::Feed;
+use snapdex_mvcc::{Event, FeedRecord};
+use snapdex_protocol::record;
+use tokio::runtime::Handle;
+
+use super::chronicle::{Checkpoint, Chronicle, Standing};
+use crate::catalogue::Origin;
+use crate::note::Note;
+use crate::pg::Slot;
+use crate::pg::wal::{self, Lsn, Reader};
+use crate::xid::Xid;
+
+/// It has the number of its format.
+const FILE: &str = "snapdex/feed-1";
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Log {
+    pub chronicle: Chronicle,
+    pub feed: Arc<Feed>,
+    pub slot: Slot,
+    reader: Reader,
+    /// Where the last checkpoint was begun, and when.
+    checkpointed: (Lsn, Instant),
+    /// Hears when that one has been written.
+    writing: Option<Receiver<io::Result<()>>>,
+}
+
+impl Log {
+    /// Reads all that earlier incarnations left, and begins the next. `is_used` says whether the
+    /// catalogue shows that there has been one.
+    pub fn open(is_used: bool) -> io::Result<Log> {
+        let (feed, slot) = (Arc::new(Feed::default()), Slot::acquire());
+        let is_new = slot.is_none() && !Path::new(FILE).exists() && !is_used;
+        let recovered = recover(slot.as_ref(), &feed)?;
+        let (chronicle, reader, slot) = match (recovered, slot) {
+            (Ok((chronicle, reader)), Some(slot)) => (chronicle, reader, slot),
+            (recovered, slot) => {
+                // The old checkpoint must not be found beside the new slot.
+                record::write(Path::new(FILE), &())?;
+                let loss = recovered.err().filter(|_| !is_new);
+                if let Some(reason) = &loss {
+                    pgrx::warning!("every Snapdex index must be rebuilt, because {reason}");
+                }
+                let standing = if is_new { Standing::New } else { Standing::Doubtful };
+                let chronicle = Chronicle::begin(Origin(random()?), standing, &feed);
+                let slot = Slot::create(slot);
+                (chronicle, Reader::new(wal::end()), slot)
+            }
+        };
+        let checkpointed = (Lsn::default(), Instant::now());
+        let mut log = Log { chronicle, feed, slot, reader, checkpointed, writing: None };
+        wal::flush(wal::write(&Note::Incarnation { random: random()? }));
+        log.read(|_, _| {});
+        record::write(Path::new(FILE), &log.checkpoint())?;
+        Ok(log)
+    }
+
+    /// Extends the feed with all that is on disk, and tells of each commit. Returns whether there
+    /// was anything. If the WAL makes no sense the relay ends, and the next begins a new feed.
+    pub fn read(&mut self, committed: impl FnMut(&FeedRecord, Xid)) -> bool {
+        let before = self.reader.position();
+        if let Err(problem) = read(&mut self.reader, &mut self.chronicle, &self.feed, committed) {
+            pgrx::error!("the Snapdex relay cannot go on: {problem}");
+        }
+        self.reader.position() > before
+    }
+
+    /// Writes a checkpoint now and then, on another thread, and lets go of the WAL before it.
+    pub fn keep_short(&mut self, runtime: &Handle) {
+        let (lsn, began) = self.checkpointed;
+        match self.writing.as_ref().map(Receiver::try_recv) {
+            Some(Err(TryRecvError::Empty)) => return,
+            Some(Ok(Ok(()))) => self.slot.advance(lsn),
+            Some(Ok(Err(error))) => pgrx::warning!("{error}"),
+            Some(Err(TryRecvError::Disconnected)) | None => {}
+        }
+        self.writing = None;
+        if began.elapsed() >= CHECKPOINT_INTERVAL && self.reader.position() > lsn {
+            let (checkpoint, (done, writing)) = (self.checkpoint(), mpsc::channel());
+            (self.checkpointed, self.writing) = ((checkpoint.lsn, Instant::now()), Some(writing));
+            let write = move || done.send(record::write(Path::new(FILE), &checkpoint));
+            // A thread that this one started would take PostgreSQL's signals.
+            runtime.spawn(async { tokio::task::spawn_blocking(write).await });
+        }
+    }
+
+    fn checkpoint(&self) -> Checkpoint {
+        let (timeline, lsn) = (wal::timeline(), self.reader.position());
+        Checkpoint { timeline, lsn, chronicle: self.chronicle.clone(), feed: self.feed.image() }
+    }
+}
+
+/// The state at the end of the WAL, or why it is lost. The outer error may pass.
+fn recover(slot: Option<&Slot>, feed: &Feed) -> io::Result<Result<(Chronicle, Reader), String>> {
+    let checkpoint = match record::read::<Checkpoint>(Path::new(FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
+        read => read?,
+    };
+    Ok(match checkpoint {
+        None => Err(format!("the file {FILE} is missing or damaged")),
+        Some(it) if it.timeline != wal::timeline() => {
+            Err("this server was promoted or restored".into())
+        }
+        Some(it) if !slot.is_some_and(|slot| slot.keeps(it.lsn)) => {
+            Err("the replication slot \"snapdex\" was lost, or this server is a copy".into())
+        }
+        Some(Checkpoint { lsn, mut chronicle, feed: image, .. }) => {
+            feed.restore(image);
+            let mut reader = Reader::new(lsn);
+            read(&mut reader, &mut chronicle, feed, |_, _| {}).map(|()| (chronicle, reader))
+        }
+    })
+}
+
+fn read(
+    reader: &mut Reader,
+    chronicle: &mut Chronicle,
+    feed: &Feed,
+    mut committed: impl FnMut(&FeedRecord, Xid),
+) -> Result<(), String> {
+    let mut records = Vec::new();
+    reader.read(|record| chronicle.apply(record).map(|record| records.extend(record)))?;
+    for record in &records {
+        if let Event::Commit(commit) = &record.event {
+            committed(record, Xid(commit.writer.id));
+        }
+    }
+    if !records.is_empty() {
+        feed.append(records, chronicle.head());
+    }
+    Ok(())
+}
+
+fn random() -> io::Result<u64> {
+    getrandom::u64().map_err(|error| io::Error::other(error.to_string()))
+}

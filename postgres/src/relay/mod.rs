@@ -1,0 +1,160 @@
+//! The background worker that holds the link. Each of its lives is an incarnation.
+//!
+//! ```text
+//!   backends ──► session: one each ──► the link ──► the shards
+//!                   │
+//!   nodes ─────► clerk: snapshots, tokens, pins, generations, the horizon
+//!                   │
+//!                log: the WAL, applied to the feed; checkpoints
+//! ```
+//!
+//! The clerk is the process's first thread. The others are Tokio's, and never call PostgreSQL.
+
+mod chronicle;
+mod clerk;
+mod database;
+mod frames;
+mod generations;
+mod history;
+mod holds;
+mod horizons;
+mod log;
+mod session;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::path::Path;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use snapdex_link::{Feed, Leases, Link, Transaction};
+use snapdex_mvcc::Succession;
+use snapdex_protocol::directory::Directory;
+use snapdex_protocol::upkeep::Vouch;
+use snapdex_protocol::{Cluster, Network, Router, bind};
+use tokio::net::UnixListener;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+use self::clerk::{Clerk, Job};
+use self::log::Log;
+use crate::pg::shared::{self, Shared};
+use crate::pg::{Snapshot, worker};
+use crate::xid::Xid;
+use crate::{catalogue, settings, spool, wire};
+
+const MAX_THREADS: usize = 4;
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+
+/// What the relay's threads share.
+pub struct Relay {
+    succession: Succession,
+    shared: &'static Shared,
+    runtime: Handle,
+    network: Network,
+    feed: Arc<Feed>,
+    leases: Leases,
+    link: OnceLock<Link>,
+    /// The writers whose changes are durable, and whose outcomes the WAL has yet to tell.
+    committing: Mutex<BTreeMap<Xid, Transaction>>,
+    /// Held while a prepared transaction is sent again.
+    resuming: tokio::sync::Mutex<()>,
+    jobs: mpsc::Sender<Job>,
+}
+
+impl Relay {
+    /// Has the clerk do something in its next round, whether or not the answer is waited for.
+    fn ask<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut Clerk) -> T + Send + 'static,
+    {
+        let (done, answer) = oneshot::channel();
+        let _ = self.jobs.send(Box::new(move |clerk| _ = done.send(job(clerk))));
+        async {
+            match answer.await {
+                Ok(answer) => answer,
+                // The clerk has failed, so the process is ending.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+}
+
+/// The relay's life. If it fails, PostgreSQL starts another.
+pub fn run() {
+    match settings::cluster().map(|cluster| serve(&cluster)) {
+        Ok(Err(error)) => pgrx::error!("the Snapdex relay cannot start: {error}"),
+        // Only a restart can change the settings, so there is no point in trying again.
+        Err(problem) => pgrx::warning!("Snapdex is idle: {problem}"),
+    }
+}
+
+fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> {
+    let threads = std::thread::available_parallelism()
+        .map_or(1, |cores| (cores.get() / 2).clamp(1, MAX_THREADS));
+    // It is never shut down, as that could wait for the clerk.
+    let runtime = Box::leak(Box::new(
+        Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("relay")
+            .enable_all()
+            .build()?,
+    ));
+    let _within = runtime.enter();
+    let _ = tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).try_init();
+    worker::begin_relay(&settings::database());
+
+    let shared = shared::get().expect("the library was preloaded");
+    shared.set_incarnation(None);
+    while shared.is_fenced() {
+        std::thread::sleep(RETRY_PAUSE);
+        worker::attend_to_signals();
+    }
+    let me = cluster.stores[0].clone();
+    let address = settings::listen().unwrap_or(me.address.clone());
+    // Looking a name up starts a thread, which this one must not do.
+    let peers = runtime.block_on(runtime.spawn(async move { bind(&address).await }))??;
+    let _ = std::fs::remove_file(wire::SOCKET);
+    let backends = UnixListener::bind(wire::SOCKET)?;
+    spool::make_folder()?;
+    let log =
+        Log::open(worker::in_transaction(|| !catalogue::read(&Snapshot::executing()).is_empty()))?;
+
+    let (network, (jobs, queue)) = (Network::new(cluster), mpsc::channel());
+    let directory = Directory::open(Path::new("snapdex"), network.clone());
+    let relay = Arc::new(Relay {
+        succession: log.chronicle.succession,
+        shared,
+        runtime: runtime.handle().clone(),
+        feed: log.feed.clone(),
+        leases: Leases::inherit(&network.nodes(), log.chronicle.horizon.position(), Instant::now()),
+        network,
+        link: OnceLock::new(),
+        committing: Mutex::default(),
+        resuming: Default::default(),
+        jobs,
+    });
+    let clerk = Clerk::new(relay.clone(), log);
+    let router = snapdex_link::routes(directory.routes(Router::of(me.id()), None), relay.clone());
+    runtime.spawn(router.request(async |Vouch| ()).serve(peers, cluster));
+    runtime.spawn(directory.run());
+    runtime.spawn(accept(relay.clone(), backends));
+    shared.set_incarnation(Some(relay.succession.incarnation));
+    pgrx::log!("the Snapdex relay serves as incarnation {}", relay.succession.incarnation);
+    clerk.run(&queue)
+}
+
+async fn accept(relay: Arc<Relay>, backends: UnixListener) {
+    loop {
+        match backends.accept().await {
+            Ok((socket, _)) => _ = tokio::spawn(session::serve(relay.clone(), socket)),
+            Err(error) => {
+                tracing::warn!("cannot take a backend's connection: {error}");
+                tokio::time::sleep(100 * RETRY_PAUSE).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! Serving one backend.
+//!
+//! Its requests are taken in order, so a search or a commit follows all the changes before it. When
+//! the socket closes, for whatever reason, its tokens are closed and then its writer aborts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use snapdex_link::{BaseSender, Index, Link, Token};
+use snapdex_mvcc::{Command, Commit, Generation, Position, RolledBack, Snapshot};
+use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+
+use super::Relay;
+use super::clerk::Clerk;
+use super::frames::Frames;
+use super::generations::Build;
+use super::holds::{Hold, Holder};
+use super::writer::{self, Writer};
+use crate::catalogue::Origin;
+use crate::pg::TableId;
+use crate::shape::Shape;
+use crate::wire::{self, Call, Capture, Request, Target, View};
+use crate::xid::{PgSnapshot, Xid};
+
+const MAX_TOKENS: usize = 100_000;
+
+struct Session {
+    relay: Arc<Relay>,
+    pid: i32,
+    /// Its tokens, each with the first command that it does not see.
+    tokens: Vec<(Command, Token)>,
+    xid: Xid,
+    /// Its writer, once that has changed something; or why a change could not be passed on.
+    writer: Result<Option<Writer>>,
+    /// The build whose base it is sending, or why that failed.
+    base: Result<Option<(Index, BaseSender)>>,
+}
+
+pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
+    let (requests, mut replies) = socket.into_split();
+    let mut requests = Frames::new(requests);
+    let pid = match requests.next().await {
+        Ok(Some(Request::Hello { incarnation, pid }))
+            if incarnation == relay.succession.incarnation =>
+        {
+            pid
+        }
+        _ => return,
+    };
+    let mut session =
+        Session { relay, pid, tokens: Vec::new(), xid: Xid(0), writer: Ok(None), base: Ok(None) };
+    // A backend that has given a call up may write instead of reading, so we never only write.
+    let (mut unsent, mut overtaking) = (Vec::new(), None);
+    loop {
+        let next = match overtaking.take() {
+            Some(next) => next,
+            None => tokio::select! {
+                biased;
+                Ok(count) = replies.write(&unsent), if !unsent.is_empty() => {
+                    unsent = unsent.split_off(count);
+                    continue;
+                }
+                next = requests.next() => next,
+            },
+        };
+        match next {
+            Ok(Some(Request::Call(number, call))) => tokio::select! {
+                biased;
+                reply = session.answer(number, call) => unsent.extend(reply),
+                next = requests.next() => overtaking = Some(next),
+            },
+            Ok(Some(request)) => session.take(request).await,
+            Ok(None) | Err(_) => return,
+        }
+    }
+}
+
+impl Session {
+    async fn take(&mut self, request: Request) {
+        match request {
+            Request::Begin(xid) => (self.xid, self.writer) = (xid, Ok(None)),
+            Request::Change(generation, command, change) => {
+                let (Ok(writer), Some(link)) = (&mut self.writer, self.relay.link.get()) else {
+                    return;
+                };
+                let writer = writer.get_or_insert_with(|| Writer::new(link, self.xid));
+                if let Err(error) = writer.send(generation, command, change).await {
+                    self.release(None, Vec::new()).await;
+                    self.writer = Err(error);
+                }
+            }
+            Request::Base(routing, row) => {
+                if let Ok(Some((_, base))) = &mut self.base
+                    && let Err(error) = base.send(&routing, row).await
+                {
+                    self.base = Err(error);
+                }
+            }
+            Request::Abort => (self.writer, self.base) = (Ok(None), Ok(None)),
+            Request::Hello { .. } | Request::Call(..) => {}
+        }
+    }
+
+    /// The reply's frame.
+    async fn answer(&mut self, number: u64, call: Call) -> Vec<u8> {
+        match call {
+            Call::Captures(table) => frame(
+                number,
+                Ok(self.relay.ask(move |clerk| clerk.generations.captures(table)).await),
+            ),
+            Call::Check => frame(number, self.check()),
+            Call::Prepare(rolled_back) => frame(number, self.prepare(rolled_back).await),
+            Call::Resume(xid) => {
+                let resumed = tokio::spawn(writer::resume(self.relay.clone(), xid)).await;
+                frame(
+                    number,
+                    resumed.unwrap_or_else(|error| {
+                        Err(ErrorKind::Unavailable.because(error.to_string()))
+                    }),
+                )
+            }
+            Call::Search { target, view, body } => {
+                frame(number, self.search(target, view, &body).await)
+            }
+            Call::Export { view, own_indexes, own_drops } => {
+                let holder = Holder::Transaction { pid: self.pid, own_indexes, own_drops };
+                frame(number, self.export(view, holder).await)
+            }
+            Call::Import(token) => frame(number, self.import(token).await),
+            Call::Release { from, builds } => {
+                self.base = Ok(None);
+                self.release(from, builds).await;
+                frame(number, Ok(()))
+            }
+            Call::Create { table, definition, shape, is_superuser } => {
+                frame(number, self.create(table, definition, shape, is_superuser).await)
+            }
+            Call::CompleteBase(scanned) => frame(number, self.complete_base(scanned).await),
+        }
+    }
+
+    fn check(&self) -> Result<()> {
+        self.writer.as_ref().and(self.base.as_ref()).map(|_| ()).map_err(Error::clone)
+    }
+
+    async fn prepare(&mut self, rolled_back: RolledBack) -> Result<Option<Commit>> {
+        match std::mem::replace(&mut self.writer, Ok(None))? {
+            Some(writer) => writer.prepare(&self.relay, rolled_back).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Works out, in the clerk's round, the snapshot at which the cluster shows what `view` sees.
+    fn locate(&self, view: &View) -> Result<impl FnOnce(&Clerk) -> Result<Snapshot> + use<>> {
+        let writer = self.writer.as_ref().map_err(Error::clone)?.as_ref();
+        let own = writer.and_then(|writer| writer.own(view.command, view.hidden.clone()));
+        let (seen, placed, signature) =
+            (view.seen.clone(), view.placed.clone(), self.relay.succession.signature);
+        Ok(move |clerk: &Clerk| {
+            Ok(Snapshot { own, signature, ..placed.map_or_else(|| clerk.place(&seen), Ok)? })
+        })
+    }
+
+    /// If a rebuild takes over meanwhile, the search starts again on the new generation.
+    async fn search(&self, target: Target, view: View, body: &str) -> Result<String> {
+        let mut lost = None;
+        loop {
+            let (locate, target, seen) = (self.locate(&view)?, target.clone(), view.seen.clone());
+            let found = self.relay.ask(move |clerk| {
+                let snapshot = locate(clerk)?;
+                match target {
+                    Target::Committed(table, name) => {
+                        Ok((clerk.generations.serving(table, &name, &seen, &snapshot)?, snapshot))
+                    }
+                    Target::Own(generation) => Ok((generation, snapshot)),
+                }
+            });
+            let (generation, snapshot) = found.await?;
+            if lost == Some(generation) {
+                return Err(ErrorKind::Unavailable
+                    .because("the nodes have lost this index; run `snapdex rebuild`"));
+            }
+            match self.link()?.search(generation, snapshot, body).await {
+                Err(error) if error.kind == ErrorKind::NoIndex => lost = Some(generation),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn export(&mut self, view: View, holder: Holder) -> Result<Token> {
+        let (locate, token) = (self.locate(&view)?, self.new_token(view.command)?);
+        let hold = move |clerk: &mut Clerk| {
+            clerk.holds.add(token, view.seen, locate(clerk)?, holder);
+            clerk.hold_vacuum();
+            Ok(token)
+        };
+        self.relay.ask(hold).await
+    }
+
+    async fn import(&mut self, theirs: String) -> Result<(PgSnapshot, Snapshot)> {
+        let ours = self.new_token(Command(0))?;
+        let holder = Holder::Transaction { pid: self.pid, own_indexes: vec![], own_drops: vec![] };
+        let hold = move |clerk: &mut Clerk| {
+            let Hold { seen, placed, .. } = clerk.holds.find(&theirs, Duration::ZERO)?;
+            let (seen, placed) = (seen.clone(), Snapshot { own: None, ..placed.clone() });
+            clerk.holds.add(ours, seen.clone(), placed.clone(), holder);
+            Ok((seen, placed))
+        };
+        self.relay.ask(hold).await
+    }
+
+    fn new_token(&mut self, command: Command) -> Result<Token> {
+        if self.tokens.len() >= MAX_TOKENS {
+            let reason = format!("a transaction may hold {MAX_TOKENS} snapshot tokens; end it");
+            return Err(ErrorKind::Overloaded.because(reason));
+        }
+        Token::random().inspect(|&token| self.tokens.push((command, token)))
+    }
+
+    /// It takes effect whether or not it is waited for, and before any job that is asked later.
+    fn release(
+        &mut self,
+        from: Option<Command>,
+        builds: Vec<Generation>,
+    ) -> impl Future<Output = ()> + use<> {
+        let closed: Vec<_> =
+            self.tokens.extract_if(.., |(unseen, _)| Some(*unseen) > from).collect();
+        self.relay.ask(move |clerk| {
+            closed.into_iter().for_each(|(_, token)| clerk.holds.close(token));
+            builds.iter().for_each(|&generation| clerk.generations.abandon(generation));
+            clerk.drop_generations(&builds);
+        })
+    }
+
+    async fn create(
+        &mut self,
+        table: TableId,
+        definition: IndexDefinition,
+        shape: Shape,
+        is_superuser: bool,
+    ) -> Result<(Generation, Origin)> {
+        let link = self.relay.ask(move |clerk| clerk.adopt(is_superuser)).await?;
+        let name = definition.name.clone();
+        let index = link.create_generation(definition).await?;
+        let generation = index.generation();
+        self.base = Ok(Some((index.clone(), index.base())));
+        let build =
+            Build { builder: self.xid, table, name, capture: Capture { generation, shape } };
+        let begin = move |clerk: &mut Clerk| {
+            clerk
+                .generations
+                .begin(build)
+                .inspect_err(|_| clerk.drop_generations(&[generation]))?;
+            clerk.relay.shared.captures_changed();
+            Ok((generation, clerk.log.chronicle.origin))
+        };
+        self.relay.ask(begin).await
+    }
+
+    async fn complete_base(&mut self, scanned: Option<PgSnapshot>) -> Result<Snapshot> {
+        let (index, base) =
+            std::mem::replace(&mut self.base, Ok(None))?.expect("a build has begun");
+        base.finish().await?;
+        let snapshot = match scanned {
+            Some(seen) => self.relay.ask(move |clerk| clerk.place(&seen)).await?,
+            None => {
+                Snapshot { signature: self.relay.succession.signature, ..Snapshot::at(Position(0)) }
+            }
+        };
+        index.complete_base(&snapshot).await.map(|()| snapshot)
+    }
+
+    fn link(&self) -> Result<&Link> {
+        self.relay.link.get().ok_or_else(|| ErrorKind::NoIndex.because("there are no indexes"))
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        if !self.tokens.is_empty() {
+            drop(self.release(None, Vec::new()));
+        }
+    }
+}
+
+fn frame<T: Serialize>(number: u64, reply: Result<T>) -> Vec<u8> {
+    let mut frame = Vec::new();
+    wire::encode(&(number, reply), &mut frame);
+    frame
+}

@@ -1,0 +1,92 @@
+//! Passing one transaction's changes to the link, from its backend or from its spool.
+
+use std::sync::Arc;
+
+use snapdex_link::{Index, Link, Transaction};
+use snapdex_mvcc::{Command, Commit, Generation, Own, RolledBack};
+use snapdex_schema::{ErrorKind, Result};
+use tokio::fs::File;
+
+use super::Relay;
+use super::frames::Frames;
+use crate::note::Note;
+use crate::spool;
+use crate::wire::{Change, Request};
+use crate::xid::Xid;
+
+/// An open writer. Dropping it tells the shards that it aborted.
+pub struct Writer {
+    link: Link,
+    transaction: Transaction,
+    xid: Xid,
+    /// The generation of its last change.
+    recent: Option<Index>,
+}
+
+impl Writer {
+    pub fn new(link: &Link, xid: Xid) -> Writer {
+        Writer { link: link.clone(), transaction: link.transaction(xid.0), xid, recent: None }
+    }
+
+    /// Sends a change, unless its generation has been dropped.
+    pub async fn send(
+        &mut self,
+        generation: Generation,
+        command: Command,
+        change: Change,
+    ) -> Result<()> {
+        if self.recent.as_ref().is_none_or(|index| index.generation() != generation) {
+            self.recent = self.link.index(generation);
+        }
+        match (&self.recent, change) {
+            (None, _) => Ok(()),
+            (Some(index), Change::Version(routing, row)) => {
+                self.transaction.version(index, command, &routing, row).await
+            }
+            (Some(index), Change::SideRecord(routing, key)) => {
+                self.transaction.side_record(index, command, &routing, key).await
+            }
+        }
+    }
+
+    /// Its view of itself.
+    pub fn own(&self, command: Command, hidden: RolledBack) -> Option<Own> {
+        self.transaction.own(command).map(|own| Own { rolled_back: hidden, ..own })
+    }
+
+    /// Waits until its changes are durable, and returns what the feed is to say of it. From then on
+    /// it is the clerk's, until the WAL or a snapshot shows that it has ended.
+    pub async fn prepare(self, relay: &Relay, rolled_back: RolledBack) -> Result<Option<Commit>> {
+        let Some(commit) = self.transaction.prepare().await? else { return Ok(None) };
+        relay.committing.lock().insert(self.xid, self.transaction);
+        Ok(Some(Commit { rolled_back, ..commit }))
+    }
+}
+
+/// Sends a prepared transaction's changes again, if they were sent in an earlier incarnation. Once
+/// begun it must run to its end, or they could be sent twice.
+pub async fn resume(relay: Arc<Relay>, xid: Xid) -> Result<()> {
+    let noted = || relay.ask(move |clerk| clerk.log.chronicle.undecided(xid).cloned());
+    let is_forgotten = |commit: &Commit| commit.writer.incarnation < relay.succession.incarnation;
+    if !noted().await.as_ref().is_some_and(is_forgotten) {
+        return Ok(());
+    }
+    let _alone = relay.resuming.lock().await;
+    let (Some(earlier), Some(link)) = (noted().await.filter(is_forgotten), relay.link.get()) else {
+        return Ok(());
+    };
+    let unreadable = |error| {
+        let path = spool::path(xid);
+        ErrorKind::Unavailable.because(format!("cannot read {}: {error}", path.display()))
+    };
+    let mut frames = Frames::new(File::open(spool::path(xid)).await.map_err(unreadable)?);
+    let mut writer = Writer::new(link, xid);
+    while let Some(Request::Change(generation, command, change)) =
+        frames.next().await.map_err(unreadable)?
+    {
+        writer.send(generation, command, change).await?;
+    }
+    let commit = writer.prepare(&relay, earlier.rolled_back).await?;
+    relay.ask(move |clerk| clerk.note(&Note::IfCommitted(xid, commit))).await;
+    Ok(())
+}

@@ -1,0 +1,73 @@
+//! A prepared transaction's changes, kept until it ends.
+//!
+//! The shards forget every open writer when an incarnation ends, but a prepared transaction
+//! outlives it. So wherever transactions can be prepared, each writer keeps a copy of what it sent,
+//! and `PREPARE` makes that durable. A later relay sends it again, before `COMMIT PREPARED`.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use crate::xid::Xid;
+
+const FOLDER: &str = "snapdex/prepared";
+const MAX_HELD_BYTES: usize = 1 << 20;
+
+/// One writer's frames. Most never leave memory.
+pub struct Spool {
+    xid: Xid,
+    held: Vec<u8>,
+    /// The file, once there is one; or why the copy is incomplete.
+    file: io::Result<Option<File>>,
+}
+
+impl Spool {
+    pub fn new(xid: Xid) -> Spool {
+        Spool { xid, held: Vec::new(), file: Ok(None) }
+    }
+
+    /// Adds a frame. A failure matters only to a transaction that is prepared, so it waits till then.
+    pub fn push(&mut self, frame: &[u8]) {
+        self.held.extend(frame);
+        if self.held.len() > MAX_HELD_BYTES {
+            self.spill();
+        }
+    }
+
+    /// Makes it all durable.
+    pub fn keep(mut self) -> io::Result<()> {
+        self.spill();
+        self.file?.as_ref().map_or(Ok(()), File::sync_all)?;
+        File::open(FOLDER)?.sync_all()
+    }
+
+    fn spill(&mut self) {
+        let append = |file: Option<File>| {
+            let mut file = file.map_or_else(|| File::create(path(self.xid)), Ok)?;
+            file.write_all(&self.held).map(|()| Some(file))
+        };
+        self.file = std::mem::replace(&mut self.file, Ok(None)).and_then(append);
+        self.held.clear();
+    }
+}
+
+/// Where a transaction's frames are, if it kept any.
+pub fn path(xid: Xid) -> PathBuf {
+    Path::new(FOLDER).join(xid.0.to_string())
+}
+
+/// Makes the folder, durably.
+pub fn make_folder() -> io::Result<()> {
+    fs::create_dir_all(FOLDER)?;
+    ["snapdex", "."].into_iter().try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+/// Deletes the files that are no longer needed.
+pub fn sweep(is_needless: impl Fn(Xid) -> bool) {
+    for file in fs::read_dir(FOLDER).into_iter().flatten().flatten() {
+        let xid = file.file_name().to_str().and_then(|name| name.parse().ok());
+        if xid.map(Xid).is_some_and(&is_needless) {
+            let _ = fs::remove_file(file.path());
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! What a backend says to the relay, over a Unix socket in the data directory.
+//!
+//! Changes get no answer, so a short transaction costs one write and one read, at its commit. If
+//! the relay cannot pass a change on, it says so at the next [`Call`] that depends on it. A call is
+//! given up when anything follows it, and its reply, should one come, is known by its number.
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Command, Generation, Incarnation, RolledBack, Snapshot};
+use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_schema::{IndexDefinition, Key, Row, Value};
+
+use crate::pg::TableId;
+use crate::shape::Shape;
+use crate::xid::{PgSnapshot, Xid};
+
+/// In a folder whose contents backups leave out.
+pub const SOCKET: &str = "pg_stat_tmp/snapdex.sock";
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Comes first. A relay of another incarnation hangs up.
+    Hello {
+        incarnation: Incarnation,
+        pid: i32,
+    },
+    /// The changes that follow are this writer's.
+    Begin(Xid),
+    Change(Generation, Command, Change),
+    /// A row of the build that the last [`Call::Create`] began, and its routing value.
+    Base(Value, Row),
+    /// The writer will never commit.
+    Abort,
+    /// Its reply is the number, and a `Result` of what the call names.
+    Call(u64, Call),
+}
+
+/// A change, with the routing value of its row.
+#[derive(Serialize, Deserialize)]
+pub enum Change {
+    Version(Value, Row),
+    SideRecord(Value, Key),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// Which generations want to hear of changes to a table: `Vec<Capture>`.
+    Captures(TableId),
+    /// Whether all changes so far were passed on: `()`.
+    Check,
+    /// Makes the writer's changes durable, and leaves its outcome to the WAL: `Option<Commit>`.
+    Prepare(RolledBack),
+    /// Makes sure that the shards still have a prepared transaction's changes: `()`.
+    Resume(Xid),
+    /// The response's JSON: `String`.
+    Search { target: Target, view: View, body: String },
+    /// Opens a token: `Token`.
+    Export { view: View, own_indexes: Vec<CatalogueEntry>, own_drops: Vec<Generation> },
+    /// Holds a token's snapshot for this transaction too: `(PgSnapshot, Snapshot)`.
+    Import(String),
+    /// Lets go of some builds, and of the tokens that include this command or a later; with no
+    /// command, of all snapshots: `()`.
+    Release { from: Option<Command>, builds: Vec<Generation> },
+    /// Makes a generation, and starts capturing for it: `(Generation, Origin)`.
+    Create { table: TableId, definition: IndexDefinition, shape: Shape, is_superuser: bool },
+    /// Completes the base, as this snapshot saw it; with none, as empty for all time: `Snapshot`.
+    CompleteBase(Option<PgSnapshot>),
+}
+
+/// One generation, and how to feed it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Capture {
+    pub generation: Generation,
+    pub shape: Shape,
+}
+
+/// What to search.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Target {
+    /// The committed index of the table with this id and name.
+    Committed(TableId, String),
+    /// A generation that the caller has built.
+    Own(Generation),
+}
+
+/// What a statement sees.
+#[derive(Serialize, Deserialize)]
+pub struct View {
+    pub seen: PgSnapshot,
+    /// The place in the feed to use for it, if the relay has given one already.
+    pub placed: Option<Snapshot>,
+    /// Of its own transaction it sees the commands before this,
+    pub command: Command,
+    /// except these.
+    pub hidden: RolledBack,
+}
+
+/// Appends `message`, behind its length.
+pub fn encode(message: &impl Serialize, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend([0; 4]);
+    postcard::to_io(message, &mut *out).expect("plain data always encodes");
+    let length = u32::try_from(out.len() - start - 4).unwrap_or(u32::MAX);
+    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// The first frame of `bytes` and what follows it, if it is all there.
+pub fn split(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    rest.split_at_checked(u32::from_le_bytes(*length) as usize)
+}
