@@ -32,7 +32,10 @@ pub fn finish_scan(cell: &str) -> Result<String> {
         return Ok(cell.into());
     }
     let Order { to_scan, body, definition, key, columns, rows } = serde_json::from_str(cell)?;
-    let column = |(name, kind): (String, Json)| Column { name, kind: column_type(text(&kind)) };
+    let column = |(name, kind): (String, Json)| match column_type(text(&kind)) {
+        ColumnType::Integer if name == key => Column { name, kind: ColumnType::BigInt },
+        kind => Column { name, kind },
+    };
     let columns: Vec<_> = columns.into_iter().map(column).collect();
     let mapping = parse_definition(&to_scan, &key, &columns, &definition)?.mapping;
     let rows: Vec<_> = rows.iter().map(|json| row(&mapping, json)).collect::<Result<_>>()?;
@@ -62,10 +65,12 @@ pub(crate) fn column_type(name: &str) -> ColumnType {
         "text" => ColumnType::Text,
         "text[]" => ColumnType::TextArray,
         "bigint" => ColumnType::BigInt,
-        "integer" => ColumnType::Integer,
+        "integer" | "smallint" => ColumnType::Integer,
         "double precision" => ColumnType::Double,
         "boolean" => ColumnType::Boolean,
         "timestamptz" | "timestamp with time zone" => ColumnType::Timestamptz,
+        _ if name.starts_with("character varying") && name.ends_with("[]") => ColumnType::TextArray,
+        _ if name.starts_with("character varying") => ColumnType::Text,
         _ => numeric().unwrap_or(ColumnType::Other(name.into())),
     }
 }

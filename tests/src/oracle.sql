@@ -20,7 +20,10 @@ BEGIN
         'key', (SELECT attname FROM pg_index JOIN pg_attribute
                 ON attrelid = indrelid AND attnum = indkey[0]
                 WHERE indrelid = relation AND indisprimary),
-        'columns', (SELECT json_object_agg(attname, format_type(atttypid, atttypmod))
-                    FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
+        'columns', (SELECT json_object_agg(attname, CASE typtype
+                        WHEN 'd' THEN format_type(typbasetype, typtypmod)
+                        ELSE format_type(atttypid, atttypmod) END)
+                    FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
+                    WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
         'rows', rows);
 END $$;

@@ -53,6 +53,15 @@ const QUOTAS: [(Event, u64); 18] = [
     (Event::OldPinAnswer, 30),
 ];
 
+/// The same for what only PostgreSQL can do.
+const POSTGRES_QUOTAS: [(Event, u64); 5] = [
+    (Event::Merge, 10),
+    (Event::Reinsert, 10),
+    (Event::CaughtError, 20),
+    (Event::Prepare, 10),
+    (Event::CursorAnswer, 10),
+];
+
 /// What one run is made of.
 #[derive(Clone, Copy, Debug)]
 struct Shape {
@@ -67,6 +76,12 @@ struct Shape {
     routing_column: &'static str,
     /// How often the index is built while the writers run. If never, it is built before they start.
     builds: usize,
+}
+
+impl Shape {
+    fn is_postgres(&self) -> bool {
+        self.database != Database::StandIn
+    }
 }
 
 const PLAIN: Shape = Shape {
@@ -133,6 +148,9 @@ fn check(mut shape: Shape) -> Result<()> {
     let mut sql = run.cluster.sql()?;
     sql.run(&random.create_table(TABLE))?;
     sql.run(&statements::fill(&mut random, &shape))?;
+    if shape.is_postgres() {
+        sql.run(statements::ATTEMPT)?;
+    }
     if shape.builds == 0 {
         run.build_index(&mut sql, &mut random)?;
     }
@@ -169,12 +187,16 @@ fn conduct(run: &Run, random: &mut Random) -> Result<()> {
         run.shape.routing_column != "id"
             || !matches!(event, Event::RoutingChange | Event::RoutingToNull)
     });
-    let quotas: Vec<_> = quotas.collect();
+    let quotas: Vec<_> =
+        quotas.chain(POSTGRES_QUOTAS.into_iter().filter(|_| run.shape.is_postgres())).collect();
     let mut segments = HashMap::new();
     run.wait_for_more(&quotas)?;
     run.wait_until("a merge", || Ok(has_merged(&run.cluster.status()?, &mut segments)))?;
     run.wait_for_more(&quotas)?;
     for _ in 0..CLEANUPS {
+        if run.shape.is_postgres() {
+            sql.run(&format!("VACUUM ({}) {TABLE}", random.pick(&["FULL", "FREEZE"])))?;
+        }
         let output = run.cluster.command(&["cleanup"])?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         run.wait_for_more(&[(Event::Commit, 30), (Event::OldPinAnswer, 30)])?;

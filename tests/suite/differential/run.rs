@@ -34,9 +34,16 @@ pub enum Event {
     RoutingChange,
     RoutingToNull,
     Delete,
+    Merge,
+    /// A deletion and an insertion of one key by one statement.
+    Reinsert,
+    CaughtError,
+    /// A commit in two phases.
+    Prepare,
     SqlAnswer,
     /// An answer to a transaction that had changed something.
     OwnAnswer,
+    CursorAnswer,
     TokenAnswer,
     TokenRolledBack,
     ImportedAnswer,

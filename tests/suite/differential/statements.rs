@@ -12,6 +12,15 @@ pub struct Write {
     pub lines: Option<String>,
 }
 
+/// Does `undone` in a block that fails, and then `kept`. It returns a row for each that is changed.
+pub const ATTEMPT: &str = "CREATE FUNCTION attempt(undone text, kept text) RETURNS SETOF int
+    LANGUAGE plpgsql AS $$ DECLARE changed int; BEGIN
+        BEGIN EXECUTE undone; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN NULL; END;
+        EXECUTE kept;
+        GET DIAGNOSTICS changed = ROW_COUNT;
+        RETURN QUERY SELECT generate_series(1, changed);
+    END $$";
+
 /// Gives every other key a row.
 pub fn fill(random: &mut Random, shape: &Shape) -> String {
     let rows: Vec<_> = (0..shape.key_count).step_by(2).map(|n| sql_row(&random.row(n))).collect();
@@ -29,7 +38,8 @@ pub fn write(random: &mut Random, shape: &Shape) -> Write {
     let update = |set: &str| format!("UPDATE {TABLE} SET {set} WHERE {chosen}");
     let (column, routing) = (random.pick(&COLUMNS).0, shape.routing_column);
 
-    let (event, statement) = match random.below(20) {
+    let kinds = if shape.is_postgres() { 24 } else { 20 };
+    let (event, statement) = match random.below(kinds) {
         0 => (Event::Insert, insert),
         1..=3 => (Event::Insert, format!("{insert} ON CONFLICT DO NOTHING")),
         4..=6 => {
@@ -52,6 +62,23 @@ pub fn write(random: &mut Random, shape: &Shape) -> Write {
         17 if random.chance(0.2) => {
             let set = "stock = (stock + 1) % 10, sold = NOT sold";
             (Event::Update, format!("UPDATE {TABLE} SET {set} WHERE stock = {}", random.below(10)))
+        }
+        20 => {
+            let (source, set) = (keys.join("), ("), assignment(random, column));
+            let merge = format!(
+                "MERGE INTO {TABLE} USING (VALUES ({source})) AS new (key) ON id = key
+                 WHEN MATCHED AND sold THEN DELETE WHEN MATCHED THEN UPDATE SET {set}
+                 WHEN NOT MATCHED THEN INSERT (id) VALUES (key)"
+            );
+            (Event::Merge, merge)
+        }
+        21 => {
+            let gone = format!("DELETE FROM {TABLE} WHERE {chosen} RETURNING *");
+            (Event::Reinsert, format!("WITH gone AS ({gone}) INSERT INTO {TABLE} TABLE gone"))
+        }
+        22..=23 => {
+            let [undone, kept] = [(); 2].map(|()| update(&assignment(random, column)));
+            (Event::CaughtError, format!("SELECT attempt($u${undone}$u$, $k${kept}$k$)"))
         }
         _ => (Event::Update, update(&assignment(random, column))),
     };

@@ -68,6 +68,7 @@ impl<'a> Writer<'a> {
         match self.random.below(10) {
             0 => self.vanish(),
             1 | 2 => self.end("ROLLBACK", Event::Rollback),
+            3 if self.run.shape.is_postgres() => self.prepare(),
             _ => self.end("COMMIT", Event::Commit),
         }
     }
@@ -89,6 +90,7 @@ impl<'a> Writer<'a> {
             15..=17 => self.take_token(),
             18..=21 if !self.open.tokens.is_empty() => self.use_token(),
             22 if !self.open.tokens.is_empty() => self.import_token(),
+            23..=24 if self.run.shape.is_postgres() => self.search_by_cursor(),
             _ => self.write(),
         }
     }
@@ -136,6 +138,26 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
+    /// A cursor is read after another write, and must not see it.
+    fn search_by_cursor(&mut self) -> Result<()> {
+        let arguments = format!("('{TABLE}', $b${}$b$)", self.random.search());
+        let both = format!("snapdex.search{arguments}, snapdex.scan{arguments}");
+        self.say(format!("CLOSE ALL; DECLARE late CURSOR FOR SELECT {both}"))?;
+        self.write()?;
+        let answers = self.sql.run("FETCH late")?.into_iter().flatten().flatten();
+        let answers: Vec<_> =
+            answers.map(|text| text.parse().map(Outcome::Answer)).collect::<Result<_, _>>()?;
+        self.run.compare(Event::CursorAnswer, self.open.era, &answers[0], &answers[1])
+    }
+
+    /// Ends in two phases, the second by another session.
+    fn prepare(&mut self) -> Result<()> {
+        let name = self.sql.value("SELECT pg_backend_pid()")?;
+        self.end(&format!("PREPARE TRANSACTION '{name}'"), Event::Prepare)?;
+        let verdict = self.random.pick(&["COMMIT", "COMMIT", "ROLLBACK"]);
+        self.importer.run(&format!("{verdict} PREPARED '{name}'")).map(drop)
+    }
+
     fn take_token(&mut self) -> Result<()> {
         let body = self.random.search();
         let both = "SELECT snapdex.snapshot(), snapdex.scan($1, $2)::text";
@@ -161,6 +183,11 @@ impl<'a> Writer<'a> {
             &self.open.tokens[self.random.below(self.open.tokens.len())];
         let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT";
         self.importer.run(&format!("{begin} '{id}'"))?;
+        // Whoever wants the table to themselves waits for us, so we must not wait behind them.
+        let lock = format!("LOCK {TABLE} IN ACCESS SHARE MODE NOWAIT");
+        if self.run.shape.is_postgres() && self.importer.run(&lock).is_err() {
+            return self.importer.run("ROLLBACK").map(drop);
+        }
         let found = Outcome::of_call(&mut self.importer, Sql::search, body)?;
         // The importer does not see the maker's writes, so it shares its answer only without any.
         let scan = match self.open.writes[..*writes].contains(&true) {

@@ -40,7 +40,7 @@ fn a_standby_refuses_until_it_is_promoted_and_the_index_is_built_again() -> Resu
 
     assert_eq!(sql.value("SELECT pg_promote()")?, "t");
     sql.run("DELETE FROM items WHERE id IN (2, 3)")?;
-    assert_fails(sql.search("items", "{}"), "55000", "rebuild_index");
+    assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
     let fresh = cluster.http(0).get("/items/_count?timeout=2s")?;
     assert_ne!(fresh.status, 200, "{}", fresh.text);
 
@@ -52,7 +52,7 @@ fn a_standby_refuses_until_it_is_promoted_and_the_index_is_built_again() -> Resu
 
 #[test]
 #[ignore = "the extension is not finished"]
-fn a_restored_dump_takes_writes_and_can_be_indexed() -> Result<()> {
+fn a_restored_dump_takes_writes_and_is_refused_until_it_is_indexed_again() -> Result<()> {
     let (source, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
     sql.run("DROP FUNCTION snapdex.scan")?;
@@ -63,8 +63,8 @@ fn a_restored_dump_takes_writes_and_can_be_indexed() -> Result<()> {
 
     let mut sql = cluster.sql()?;
     sql.run("DELETE FROM items WHERE id = 1")?;
-    assert_fails(sql.search("items", "{}"), "42P01", "create_index");
-    create_index(&mut sql)?;
+    assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
+    sql.run("SELECT snapdex.rebuild_index('items')")?;
     sql.run("DELETE FROM items WHERE id = 2")?;
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 8);
     Ok(())

@@ -3,6 +3,7 @@
 mod building;
 mod copies;
 mod dev;
+mod subscriber;
 
 use anyhow::Result;
 use snapdex_tests::{Cluster, Sql, sqlstate};

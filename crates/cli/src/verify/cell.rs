@@ -50,10 +50,13 @@ impl FromSql<'_> for Cell {
     fn from_sql(kind: &Type, raw: &[u8]) -> Result<Cell, Box<dyn Error + Send + Sync>> {
         Ok(match *kind {
             Type::BOOL => Cell::Plain(bool::from_sql(kind, raw)?.into()),
+            Type::INT2 => Cell::Plain(i16::from_sql(kind, raw)?.into()),
             Type::INT4 => Cell::Plain(i32::from_sql(kind, raw)?.into()),
             Type::INT8 => Cell::Plain(i64::from_sql(kind, raw)?.into()),
-            Type::TEXT => Cell::Plain(String::from_sql(kind, raw)?.into()),
-            Type::TEXT_ARRAY => Cell::Plain(Vec::<Option<String>>::from_sql(kind, raw)?.into()),
+            Type::TEXT | Type::VARCHAR => Cell::Plain(String::from_sql(kind, raw)?.into()),
+            Type::TEXT_ARRAY | Type::VARCHAR_ARRAY => {
+                Cell::Plain(Vec::<Option<String>>::from_sql(kind, raw)?.into())
+            }
             Type::TIMESTAMPTZ => Cell::Plain(date(i64::from_sql(kind, raw)?).into()),
             Type::FLOAT8 => Cell::Double(f64::from_sql(kind, raw)?),
             Type::NUMERIC => Cell::Decimal(decimal(raw).ok_or("a numeric is not a finite number")?),

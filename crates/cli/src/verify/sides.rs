@@ -1,11 +1,11 @@
 //! The table and the index, each read a page at a time at the same snapshot.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use snapdex_query::limits::MAX_RESULT_WINDOW as PAGE_ROWS;
 use snapdex_schema::{Key, KeyType};
 use tokio_postgres::types::Type;
-use tokio_postgres::{Row, Statement};
+use tokio_postgres::{Column, Row, Statement};
 
 use super::cell::Cell;
 use crate::client::{Client, SEARCH_TIMEOUT};
@@ -24,9 +24,9 @@ pub struct Sides<'a> {
 
 /// How the table is read in the index's order of keys, which for text is bytewise.
 enum Pages {
-    /// Along the primary key.
+    /// Along the stand-in's primary key.
     Keyed { first: Statement, later: Statement },
-    /// From one sort. PostgreSQL's index on a text key may have any order.
+    /// From one query, since PostgreSQL's index on a text key may have any order.
     Cursor,
 }
 
@@ -53,7 +53,7 @@ impl<'a> Sides<'a> {
         let columns: Vec<_> = properties.into_iter().flat_map(|all| all.keys().cloned()).collect();
 
         let session = client.session().await?;
-        let has_collations = session.batch_execute("SELECT 1 FROM pg_collation").await.is_ok();
+        let is_postgres = session.batch_execute("SELECT 1 FROM pg_collation").await.is_ok();
         session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
         let token = session.query_one("SELECT snapdex.snapshot()", &[]).await?.try_get(0)?;
 
@@ -62,9 +62,13 @@ impl<'a> Sides<'a> {
         let select = format!("SELECT {key}{others} FROM {}", identifier(table));
         let order = format!("ORDER BY {key} LIMIT {PAGE_ROWS}");
         let first = session.prepare(&format!("{select} {order}")).await?;
-        let is_text = first.columns().first().is_some_and(|key| *key.type_() == Type::TEXT);
-        let pages = if is_text && has_collations {
-            let cursor = format!(r#"DECLARE pages CURSOR FOR {select} ORDER BY {key} COLLATE "C""#);
+        let is_text = matches!(
+            first.columns().first().map(Column::type_),
+            Some(&Type::TEXT | &Type::VARCHAR)
+        );
+        let pages = if is_postgres {
+            let bytewise = if is_text { r#"COLLATE "C""# } else { "" };
+            let cursor = format!("DECLARE pages CURSOR FOR {select} ORDER BY {key} {bytewise}");
             session.batch_execute(&cursor).await.map(|()| Pages::Cursor)?
         } else {
             let later = session.prepare(&format!("{select} WHERE {key} > $1 {order}")).await?;
@@ -122,9 +126,10 @@ impl<'a> Sides<'a> {
     }
 
     fn table_row(&self, row: &Row) -> Result<TableRow> {
-        let key = match self.key_type {
-            KeyType::Int => Key::Int(row.try_get(0)?),
-            KeyType::Text => Key::Text(row.try_get(0)?),
+        let key = match row.try_get(0)? {
+            Cell::Plain(Value::String(key)) => Key::Text(key),
+            Cell::Plain(key) => Key::Int(key.as_i64().context("a key is not an integer")?),
+            key => bail!("{key} is no key"),
         };
         let cells = (1..row.len()).map(|at| row.try_get(at)).collect::<Result<_, _>>()?;
         Ok(TableRow { key, cells })
