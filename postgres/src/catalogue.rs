@@ -35,19 +35,10 @@ pub struct Descriptor {
     pub generation: Generation,
     /// Snapshots that include this transaction have the index.
     pub builder: Xid,
-    pub earlier: Earlier,
+    /// If it took the place of one with the same mapping, so do those from here on.
+    pub answers_since: Option<Position>,
     pub definition: Arc<IndexDefinition>,
     pub shape: Shape,
-}
-
-/// What a generation can do for snapshots from before its builder committed.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Earlier {
-    Nothing,
-    /// It took the place of one with the same mapping, and answers alike from its base on.
-    AnswersFrom(Position),
-    /// It began with a `TRUNCATE`, after which PostgreSQL shows them an empty table too.
-    ShowsEmpty,
 }
 
 /// The rows that `snapshot` sees. Without the extension there are none.

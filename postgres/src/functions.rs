@@ -24,6 +24,7 @@ pub extern "C-unwind" fn _PG_init() {
         rolled_back: backend::rolled_back,
         committing_prepared: backend::committing_prepared,
         importing: searches::import,
+        truncating: backend::note_replaced,
         dropping_extension: backend::note_edit,
     });
 }
@@ -100,7 +101,7 @@ fn truncated(call: FunctionCallInfo) {
 
 #[pg_extern]
 fn rewriting() {
-    backend::note_rewrite(pg::rewritten_table());
+    backend::note_replaced(pg::rewritten_table());
 }
 
 #[pg_extern]

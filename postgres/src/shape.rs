@@ -20,10 +20,7 @@ impl Shape {
     pub fn parse(table: &Table, body: &str) -> Result<(IndexDefinition, Shape)> {
         let (name, attributes) = (table.name(), table.attributes());
         let key = attributes.iter().find(|attribute| Some(attribute.place) == table.key_place());
-        let key = key.ok_or_else(|| {
-            let need = "a primary key of one column, which is not DEFERRABLE";
-            ErrorKind::Invalid.because(format!("table \"{name}\" needs {need}"))
-        })?;
+        let key = key.ok_or_else(|| ErrorKind::Invalid.because("the table has no key"))?;
         let describe = |attribute: &Attribute| query::Column {
             name: attribute.name.clone(),
             kind: column_type(attribute, attribute.place == key.place),

@@ -63,8 +63,8 @@ pub enum Call {
     Release { from: Option<Command>, builds: Vec<Generation> },
     /// Makes a generation, and starts capturing for it: `(Generation, Origin)`.
     Create { table: TableId, definition: IndexDefinition, shape: Shape, is_superuser: bool },
-    /// Completes the base, as this snapshot saw it; with none, as empty for all time: `Snapshot`.
-    CompleteBase(Option<PgSnapshot>),
+    /// Completes the base, as this snapshot saw it: `Snapshot`.
+    CompleteBase(PgSnapshot),
 }
 
 /// One generation, and how to feed it.

@@ -16,7 +16,7 @@ use snapdex_schema::{IndexDefinition, Result};
 use super::connection::Connection;
 use super::edits::Built;
 use super::session::Session;
-use crate::catalogue::{self, Descriptor, Earlier, Origin};
+use crate::catalogue::{self, Descriptor, Origin};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{Progress, Snapshot, Table};
 use crate::shape::Shape;
@@ -32,20 +32,13 @@ pub struct Build<'a> {
     pub shape: Shape,
     /// The generation that it replaces.
     pub retired: Option<Generation>,
-    pub occasion: Occasion,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Occasion {
-    /// The retired generation gives the same answers, to everybody.
-    Alike,
-    Truncated,
-    Other,
+    /// Whether that gives the same answers, to everybody.
+    pub is_alike: bool,
 }
 
 impl Build<'_> {
     pub fn run(self, session: &mut Session) -> Result<()> {
-        let Build { table, body, definition, shape, retired, occasion } = self;
+        let Build { table, body, definition, shape, retired, is_alike } = self;
         let (generation, origin): (Generation, Origin) =
             session.begin_writing()?.call(Call::Create {
                 table: table.id(),
@@ -59,14 +52,10 @@ impl Build<'_> {
         transaction::next_command();
 
         let (snapshot, connection) = (Snapshot::latest(), session.connection()?);
-        let rows = send_base(connection, table, &snapshot, &shape, &progress)?;
-        let scanned = (occasion != Occasion::Truncated || rows > 0).then(|| snapshot.seen());
+        send_base(connection, table, &snapshot, &shape, &progress)?;
+        let scanned = snapshot.seen();
         let base: mvcc::Snapshot = connection.call(Call::CompleteBase(scanned.clone()))?;
-        let earlier = match occasion {
-            Occasion::Alike => Earlier::AnswersFrom(base.position),
-            _ if scanned.is_none() => Earlier::ShowsEmpty,
-            _ => Earlier::Nothing,
-        };
+        let answers_since = is_alike.then_some(base.position);
         let in_place_of_own = is_as_transaction_sees(table, &snapshot).then_some(base);
         let name = definition.name.clone();
         let built = Built { generation, name, cid: snapshot.cid(), scanned, in_place_of_own };
@@ -74,20 +63,19 @@ impl Build<'_> {
 
         let (table, builder, definition) = (table.id(), transaction::xid(), definition.into());
         let descriptor =
-            Descriptor { origin, table, generation, builder, earlier, definition, shape };
+            Descriptor { origin, table, generation, builder, answers_since, definition, shape };
         catalogue::write(table, Some((body, &descriptor)));
         Ok(())
     }
 }
 
-/// Returns how many rows there were.
 fn send_base(
     connection: &mut Connection,
     table: &Table,
     snapshot: &Snapshot,
     shape: &Shape,
     progress: &Progress,
-) -> Result<u64> {
+) -> Result<()> {
     let (mut scan, pages) = (table.scan(snapshot), u64::from(table.pages()));
     let (mut rows, mut next_notice) = (0, Instant::now() + NOTICE_INTERVAL);
     while let Some(cells) = scan.next() {
@@ -103,7 +91,7 @@ fn send_base(
             }
         }
     }
-    Ok(rows)
+    Ok(())
 }
 
 /// Whether the transaction has one snapshot, which is older than `base` and yet sees the same rows.

@@ -12,6 +12,8 @@ pub struct Edits {
     edits: Vec<Edit>,
     /// Every generation that it has made, finished or not.
     begun: Vec<(Subtransaction, Generation)>,
+    /// The tables that a command has truncated or rewritten, and whose indexes are yet to follow.
+    replaced: Vec<(Subtransaction, TableId)>,
     has_others: bool,
 }
 
@@ -30,8 +32,8 @@ pub struct Built {
     pub name: String,
     /// The command that put it in the catalogue.
     pub cid: Cid,
-    /// The snapshot that was scanned, unless the table was empty for all.
-    pub scanned: Option<PgSnapshot>,
+    /// The snapshot that was scanned.
+    pub scanned: PgSnapshot,
     /// The base, if the transaction's own snapshot is older but shows the same rows.
     pub in_place_of_own: Option<Snapshot>,
 }
@@ -42,12 +44,26 @@ impl Edits {
     }
 
     pub fn note(&mut self, table: TableId, retired: Option<Generation>, built: Option<Built>) {
+        self.settle(table);
         self.edits.push(Edit {
             subtransaction: transaction::subtransaction(),
             table,
             retired,
             built,
         });
+    }
+
+    pub fn note_replaced(&mut self, table: TableId) {
+        self.replaced.push((transaction::subtransaction(), table));
+    }
+
+    /// Notes that the table's index has followed, or need not.
+    pub fn settle(&mut self, table: TableId) {
+        self.replaced.retain(|(_, replaced)| *replaced != table);
+    }
+
+    pub fn replaced(&self) -> impl Iterator<Item = TableId> {
+        self.replaced.iter().map(|(_, table)| *table)
     }
 
     pub fn note_other(&mut self) {
@@ -60,6 +76,7 @@ impl Edits {
 
     /// Forgets what a subtransaction did, and returns the generations that it made.
     pub fn roll_back(&mut self, subtransaction: Subtransaction) -> Vec<Generation> {
+        self.replaced.retain(|(within, _)| *within < subtransaction);
         self.edits.retain(|edit| edit.subtransaction < subtransaction);
         let undone = self.begun.extract_if(.., |(within, _)| *within >= subtransaction);
         undone.map(|(_, generation)| generation).collect()
@@ -86,7 +103,7 @@ impl Built {
     pub fn answers(&self, seen: &PgSnapshot, cid: Cid) -> Option<Option<&Snapshot>> {
         if cid <= self.cid {
             None
-        } else if self.scanned.as_ref().is_none_or(|scanned| seen.covers(scanned)) {
+        } else if seen.covers(&self.scanned) {
             Some(None)
         } else {
             self.in_place_of_own.as_ref().map(Some)

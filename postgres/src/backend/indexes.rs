@@ -7,7 +7,7 @@
 use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
-use super::build::{Build, Occasion};
+use super::build::Build;
 use super::{fitter, with_session};
 use crate::catalogue::{self, Entry};
 use crate::error::{OrRaise, no_index, raise, refuse};
@@ -28,7 +28,7 @@ pub fn create(name: &str, body: &str) {
         }
         describe(table, body);
     });
-    build(&table, body, None, |_| Occasion::Other);
+    build(&table, body, None, |_| false);
 }
 
 /// Builds a new generation beside the old, of which it needs nothing but the body.
@@ -43,11 +43,7 @@ pub fn rebuild(name: &str, body: Option<&str>) {
     };
     let retired = live_generation(&old);
     build(&table, body.unwrap_or(&old.body), retired, |new| {
-        if is_untouched && retired.is_some() && is_alike(new) {
-            Occasion::Alike
-        } else {
-            Occasion::Other
-        }
+        is_untouched && retired.is_some() && is_alike(new)
     });
 }
 
@@ -62,23 +58,22 @@ pub fn drop(name: &str) {
 /// Replaces the index of a table that has just been emptied.
 pub fn truncated(id: TableId) {
     let table = Table::open(id, Lock::Held).expect("it is being truncated");
-    catalogue::find(id).inspect(|entry| renew(&table, entry, Occasion::Truncated));
+    catalogue::find(id).inspect(|entry| renew(&table, entry));
 }
 
 /// Looks over what a command has just done.
 pub fn altered() {
-    let rewritten = with_session(|session| std::mem::take(&mut session.transaction.rewritten));
     for entry in catalogue::read(&Snapshot::latest()) {
         if entry.table.is_locked(Lock::Manage) {
             match Table::open(entry.table, Lock::Held) {
-                Some(table) => review(&table, &entry, rewritten.contains(&entry.table)),
+                Some(table) => review(&table, &entry),
                 None => forget(&entry),
             }
         }
     }
 }
 
-fn review(table: &Table, entry: &Entry, is_rewritten: bool) {
+fn review(table: &Table, entry: &Entry) {
     // A table that is being restored from a dump has its row, and no index to spoil.
     let fitting = triggers::fitting(table);
     let Some(old) = entry.descriptor.as_ref().filter(|_| fitting != Fitting::Absent) else {
@@ -88,7 +83,7 @@ fn review(table: &Table, entry: &Entry, is_rewritten: bool) {
         (Some(obstacle), _) => format!("the table then {obstacle}"),
         _ if fitting == Fitting::Partial => "it needs all its triggers, always enabled".into(),
         (_, Err(error)) => error.reason,
-        (_, Ok(_)) if is_rewritten => return renew(table, entry, Occasion::Other),
+        (_, Ok(_)) if is_replaced(table) => return renew(table, entry),
         (_, Ok((definition, shape))) if definition == *old.definition && shape == old.shape => {
             return;
         }
@@ -101,21 +96,26 @@ fn review(table: &Table, entry: &Entry, is_rewritten: bool) {
     );
 }
 
+fn is_replaced(table: &Table) -> bool {
+    with_session(|session| session.transaction.edits.replaced().any(|it| it == table.id()))
+}
+
 /// Rebuilds the index of a table that nobody else can use just now. A stale one stays stale.
-fn renew(table: &Table, entry: &Entry, occasion: Occasion) {
+fn renew(table: &Table, entry: &Entry) {
     if let Some(retired) = live_generation(entry) {
-        build(table, &entry.body, Some(retired), |_| occasion);
+        build(table, &entry.body, Some(retired), |_| false);
     }
+    with_session(|session| session.transaction.edits.settle(table.id()));
 }
 
 fn build(
     table: &Table,
     body: &str,
     retired: Option<Generation>,
-    occasion: impl FnOnce(&IndexDefinition) -> Occasion,
+    is_alike: impl FnOnce(&IndexDefinition) -> bool,
 ) {
     let (definition, shape) = describe(table, body);
-    let build = Build { table, body, occasion: occasion(&definition), definition, shape, retired };
+    let build = Build { table, body, is_alike: is_alike(&definition), definition, shape, retired };
     with_session(|session| build.run(session)).or_raise();
 }
 

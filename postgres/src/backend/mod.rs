@@ -25,7 +25,7 @@ use crate::error::{OrRaise, refuse};
 use crate::pg::shared::{self, Editing, Fence};
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::{Ending, TableId};
-use crate::spool;
+use crate::{catalogue, spool};
 
 thread_local! {
     static SESSION: RefCell<Session> = RefCell::default();
@@ -84,7 +84,9 @@ pub fn note_edit() {
     with_session(|session| session.transaction.edits.note_other());
 }
 
-/// Notes that the running command rewrites a table.
-pub fn note_rewrite(table: TableId) {
-    with_session(|session| session.transaction.rewritten.push(table));
+/// Notes that the running command truncates or rewrites a table.
+pub fn note_replaced(table: TableId) {
+    if catalogue::find(table).is_some() {
+        with_session(|session| session.transaction.edits.note_replaced(table));
+    }
 }

@@ -20,7 +20,7 @@ pub fn search(name: &str, body: &str) -> String {
     if !id.may_select() {
         refuse!(NO_PRIVILEGE, "permission denied for table {name}");
     }
-    if transaction::isolation() == Isolation::Serializable {
+    if transaction::must_declare_reads() {
         refuse!(
             NOT_SUPPORTED,
             "a search cannot be SERIALIZABLE, since PostgreSQL would not know what it read; use \
@@ -101,6 +101,12 @@ fn ask(session: &mut Session, table: &Table, body: &str) -> Result<String> {
 }
 
 fn view(session: &mut Session, snapshot: &Snapshot) -> View {
+    if session.transaction.edits.replaced().next().is_some() {
+        refuse!(
+            NOT_SUPPORTED,
+            "a trigger cannot search while its command truncates or rewrites an indexed table"
+        );
+    }
     let (command, hidden) = session.transaction.commands.seen_by(snapshot.cid());
     View { seen: snapshot.seen(), placed: session.transaction.imported.clone(), command, hidden }
 }

@@ -39,8 +39,6 @@ pub struct Transaction {
     stage: Stage,
     pub commands: Commands,
     pub edits: Edits,
-    /// The tables that the running command has rewritten.
-    pub rewritten: Vec<TableId>,
     /// If the relay holds snapshots for it, the furthest that any sees of its commands.
     pub holds: Option<Command>,
     /// Its snapshot's place in the feed, if it took that from a token.

@@ -20,6 +20,7 @@ pub struct Hooks {
     pub committing_prepared: fn(&str),
     /// `SET TRANSACTION SNAPSHOT` was given something that PostgreSQL did not export.
     pub importing: fn(&str),
+    pub truncating: fn(TableId),
     pub dropping_extension: fn(),
 }
 
@@ -170,12 +171,13 @@ unsafe extern "C-unwind" fn on_access(
         && is_ours()
     {
         (installed().hooks.dropping_extension)();
+    } else if access == pg_sys::ObjectAccessType::OAT_TRUNCATE {
+        (installed().hooks.truncating)(TableId(object.to_u32()));
     }
 }
 
 /// Not guarded as a whole, so that other commands' errors pass through it untouched. It has nothing
 /// to drop by the time that it runs them.
-#[expect(clippy::too_many_arguments)]
 unsafe extern "C-unwind" fn on_utility(
     planned: *mut pg_sys::PlannedStmt,
     text: *const c_char,

@@ -166,6 +166,8 @@ impl Table {
             Some("is not an ordinary table")
         } else if class.relpersistence as u8 != pg_sys::RELPERSISTENCE_PERMANENT {
             Some("is unlogged or temporary")
+        } else if self.key_place().is_none() {
+            Some("has no primary key of one column that is not DEFERRABLE")
         } else if class.relrowsecurity {
             Some("has row-level security, which a search would bypass")
         } else {

@@ -7,6 +7,7 @@ use crate::xid::Xid;
 
 unsafe extern "C" {
     static max_prepared_xacts: std::ffi::c_int;
+    fn ShareSerializableXact() -> *mut std::ffi::c_void;
 }
 
 /// A subtransaction's number. One that begins later has a higher.
@@ -15,11 +16,8 @@ pub struct Subtransaction(pub u32);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Isolation {
-    /// A snapshot for each statement.
     ReadCommitted,
-    /// One for the transaction. That is all there is to SERIALIZABLE READ ONLY DEFERRABLE too.
     RepeatableRead,
-    /// One for the transaction, whose reads PostgreSQL must know of.
     Serializable,
 }
 
@@ -41,12 +39,22 @@ pub fn subtransaction() -> Subtransaction {
 }
 
 pub fn isolation() -> Isolation {
-    // SAFETY: these are this process's own variables.
-    match unsafe { (pg_sys::XactIsoLevel as u32, pg_sys::XactReadOnly && pg_sys::XactDeferrable) } {
-        (pg_sys::XACT_SERIALIZABLE, false) => Isolation::Serializable,
-        (pg_sys::XACT_SERIALIZABLE | pg_sys::XACT_REPEATABLE_READ, _) => Isolation::RepeatableRead,
+    // SAFETY: it is this process's own variable.
+    match unsafe { pg_sys::XactIsoLevel } as u32 {
+        pg_sys::XACT_SERIALIZABLE => Isolation::Serializable,
+        pg_sys::XACT_REPEATABLE_READ => Isolation::RepeatableRead,
         _ => Isolation::ReadCommitted,
     }
+}
+
+/// Whether PostgreSQL must know what the transaction reads: it is SERIALIZABLE, and has not waited
+/// for a snapshot that no anomaly can touch.
+pub fn must_declare_reads() -> bool {
+    // SAFETY: these read this process's own state.
+    let is_safe = || unsafe {
+        pg_sys::XactDeferrable && pg_sys::XactReadOnly && ShareSerializableXact().is_null()
+    };
+    isolation() == Isolation::Serializable && !is_safe()
 }
 
 /// Has later snapshots see what the transaction has done so far.

@@ -28,7 +28,10 @@ pub fn run_fitter(table: TableId) -> bool {
     let (database, pid) = unsafe { (pg_sys::MyDatabaseId.to_u32(), pg_sys::MyProcPid) };
     let task = format!("{database} {}", table.0);
     let fitter = builder("snapdex fitter", "snapdex_fitter").set_extra(&task).set_notify_pid(pid);
-    fitter.load_dynamic().is_ok_and(|fitter| fitter.wait_for_shutdown().is_ok())
+    let has_run = fitter.load_dynamic().is_ok_and(|fitter| fitter.wait_for_shutdown().is_ok());
+    // SAFETY: any function may. Taking a lock that we have already would not bring this news.
+    unsafe { pg_sys::AcceptInvalidationMessages() };
+    has_run
 }
 
 /// Connects the fitter, with these settings, and returns its table.

@@ -8,7 +8,7 @@ use snapdex_mvcc::{Generation, Position, Snapshot};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::{ErrorKind, Result};
 
-use crate::catalogue::{Descriptor, Earlier, Entry, Origin};
+use crate::catalogue::{Descriptor, Entry, Origin};
 use crate::error::{no_index, too_early};
 use crate::pg::TableId;
 use crate::wire::Capture;
@@ -101,7 +101,7 @@ impl Generations {
         placed: &Snapshot,
     ) -> Result<Generation> {
         match self.served.iter().find(|it| it.table == table) {
-            Some(it) if answers(it, seen, placed) || matches!(it.earlier, Earlier::ShowsEmpty) => Ok(it.generation),
+            Some(it) if answers(it, seen, placed) => Ok(it.generation),
             Some(_) => Err(too_early(name)),
             None if self.stale.iter().any(|(stale, _)| *stale == table) => Err(ErrorKind::Unavailable.because(format!(
                 "index [{name}] is out of step with this database, which was restored or promoted, or lost its replication slot; call snapdex.rebuild_index"
@@ -110,8 +110,7 @@ impl Generations {
         }
     }
 
-    /// The indexes, as nodes hear of them with a snapshot. One snapshot has one answer, so a token
-    /// from before a `TRUNCATE` is refused.
+    /// The indexes, as nodes hear of them with a snapshot.
     pub fn entries(
         &self,
         seen: &PgSnapshot,
@@ -138,5 +137,5 @@ impl Generations {
 
 fn answers(descriptor: &Descriptor, seen: &PgSnapshot, placed: &Snapshot) -> bool {
     seen.includes(descriptor.builder)
-        || matches!(descriptor.earlier, Earlier::AnswersFrom(base) if placed.settled() >= base)
+        || descriptor.answers_since.is_some_and(|since| placed.settled() >= since)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use snapdex_link::{BaseSender, Index, Link, Token};
-use snapdex_mvcc::{Command, Commit, Generation, Position, RolledBack, Snapshot};
+use snapdex_mvcc::{Command, Commit, Generation, RolledBack, Snapshot};
 use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -260,16 +260,12 @@ impl Session {
         self.relay.ask(begin).await
     }
 
-    async fn complete_base(&mut self, scanned: Option<PgSnapshot>) -> Result<Snapshot> {
-        let (index, base) =
-            std::mem::replace(&mut self.base, Ok(None))?.expect("a build has begun");
-        base.finish().await?;
-        let snapshot = match scanned {
-            Some(seen) => self.relay.ask(move |clerk| clerk.place(&seen)).await?,
-            None => {
-                Snapshot { signature: self.relay.succession.signature, ..Snapshot::at(Position(0)) }
-            }
+    async fn complete_base(&mut self, scanned: PgSnapshot) -> Result<Snapshot> {
+        let Some((index, base)) = std::mem::replace(&mut self.base, Ok(None))? else {
+            return Err(ErrorKind::Invalid.because("no build has begun"));
         };
+        base.finish().await?;
+        let snapshot = self.relay.ask(move |clerk| clerk.place(&scanned)).await?;
         index.complete_base(&snapshot).await.map(|()| snapshot)
     }
 
