@@ -146,6 +146,10 @@ impl<'a> KeywordColumn<'a> {
         (self.terms.is_sorted() && !self.keywords.is_array()).then_some(self.keywords)
     }
 
+    pub fn terms(&self) -> Terms<'a> {
+        self.terms
+    }
+
     /// How many ordinals there are, not counting [`Ordinal::NULL`].
     pub fn ordinals(&self) -> usize {
         self.terms.len() as usize

@@ -26,14 +26,21 @@ use self::index::Index;
 static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;
 
 /// Requests that visit every row.
-const HEAVY: [(&str, &str); 6] = [
+const HEAVY: [(&str, &str); 11] = [
     ("finance report", FINANCE_REPORT),
     ("distinct dates", r#"{"size":0,"aggs":{"n":{"cardinality":{"field":"listed_at"}}}}"#),
     ("all brands", r#"{"size":0,"aggs":{"n":{"terms":{"field":"brand"}}}}"#),
     ("all tags", r#"{"size":0,"aggs":{"n":{"terms":{"field":"tags"}}}}"#),
     ("all sellers", r#"{"size":0,"aggs":{"n":{"terms":{"field":"seller_id"}}}}"#),
     ("page by _id", r#"{"size":10000,"sort":["_id"],"search_after":["500000"]}"#),
+    ("by stock", r#"{"sort":["stock"]}"#),
+    ("by condition", r#"{"sort":["condition"]}"#),
+    ("by brand", r#"{"sort":["brand"]}"#),
+    ("one week", r#"{"query":{"range":{"listed_at":{"gte":"2025-03-01","lt":"2025-03-08"}}}}"#),
+    ("dearest brands", DEAREST_BRANDS),
 ];
+const DEAREST_BRANDS: &str = r#"{"size":0,"query":{"range":{"price":{"lt":200}}},"aggs":{"n":{
+    "terms":{"field":"brand","order":{"mean":"desc"}},"aggs":{"mean":{"avg":{"field":"price"}}}}}}"#;
 
 #[derive(Parser)]
 struct Options {

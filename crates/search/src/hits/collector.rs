@@ -10,6 +10,7 @@ use snapdex_query::Request;
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
+use super::podium::Podium;
 use super::rank::Ranking;
 use super::source::write_sources;
 use super::values::SortValues;
@@ -30,6 +31,8 @@ pub(crate) struct Collector<'a> {
     max_score: Option<f32>,
     contenders: Best<'a, i64>,
     labelled: Best<'a, Label>,
+    /// It is begun once so many contenders have tied that some were labelled.
+    pub(super) podium: Option<Podium>,
     after: Option<(i64, Label)>,
     ranks: Vec<i64>,
 }
@@ -64,7 +67,7 @@ impl<'a> Collector<'a> {
             (ranking.of_scalar(values.first().and_then(Option::as_ref)), label)
         });
         let (contenders, labelled) = (Best::new(hits), Best::new(hits));
-        let (total, max_score, ranks) = Default::default();
+        let (total, max_score, podium, ranks) = Default::default();
         Collector {
             request,
             mapping,
@@ -73,6 +76,7 @@ impl<'a> Collector<'a> {
             max_score,
             contenders,
             labelled,
+            podium,
             after,
             ranks,
         }
@@ -139,7 +143,13 @@ impl<'a> Collector<'a> {
             Some((after, _)) if rank < *after => {}
             // It may be on an earlier page, so it must not push any contender out.
             Some((after, _)) if rank == *after => self.label(part, found),
-            _ => self.contenders.push(rank, found),
+            _ => {
+                let podium = self.podium.as_mut().filter(|_| self.ranking.is_exact(part, rank));
+                if podium.is_some_and(|podium| !podium.admits(rank, &part.keys, found.doc)) {
+                    return;
+                }
+                self.contenders.push(rank, found);
+            }
         }
         self.settle_ties(found.view, part, 2);
     }
@@ -156,6 +166,9 @@ impl<'a> Collector<'a> {
             self.contenders.drop_worst();
             let worst = self.contenders.worst;
             self.label_part(view, part, |rank| Some(rank) == worst);
+            if self.ranking.is_last && self.podium.is_none() {
+                self.podium = Some(Podium::new(self.contenders.wanted, true));
+            }
         }
     }
 

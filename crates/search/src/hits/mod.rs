@@ -12,6 +12,7 @@
 
 mod collector;
 mod part;
+mod podium;
 mod rank;
 mod shortlist;
 mod source;

@@ -1,12 +1,11 @@
 //! Offering one part's matches as hits, without looking at those that cannot be.
 
-use std::collections::BinaryHeap;
-
 use snapdex_query::{Query, Request, SortBy, SortKey};
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Keywords, Numbers, Ordinal, View};
+use snapdex_segment::{Doc, Keywords, Numbers, Ordinal, Terms, View};
 
 use super::collector::Collector;
+use super::podium::Podium;
 use super::rank::{Ranking, has_one_score};
 use super::values::SortValues;
 use crate::cache::Cache;
@@ -18,6 +17,8 @@ use crate::scoring::{Prospects, Scorer, Weights, needs_scores};
 
 /// Bounds are worth reading only if there are this many matches for each that must be read.
 const MATCHES_A_ZONE: u64 = 4;
+/// If one doc in so many matches, the first terms of a keyword are likely to have enough of them.
+const DENSE_RATIO: u64 = 16;
 /// Fewer matches than this are simply all offered.
 const FEW_MATCHES: u64 = 256;
 
@@ -68,7 +69,14 @@ pub(crate) fn offer_part<'a>(
         && let Some(Column::Keywords(column)) = ranking.column(&values)
         && let Some(ordinals) = column.sorted_ordinals()
     {
-        offers.best_ordinals(ordinals, offers.hits.wanted())?;
+        let (wanted, is_dense) =
+            (offers.hits.wanted(), DENSE_RATIO * count >= part.reader.len().into());
+        let podium = Podium::new(wanted, ranking.is_last);
+        if is_dense && has_one_score(scored) && ranking.has_values_first(view, count, wanted) {
+            offers.best_terms_first(column.terms(), podium)?;
+        } else {
+            offers.best_ordinals(ordinals, podium)?;
+        }
     } else {
         matches.each_block(deadline, |docs| offers.offer(docs))?;
     }
@@ -148,27 +156,43 @@ impl Offers<'_, '_, '_> {
     }
 
     /// Offers only the matches with the best ordinals so far, and NULLs, so that few texts are read.
-    fn best_ordinals(&mut self, column: Keywords, wanted: usize) -> Result<()> {
-        let (ranking, mut best) = (self.hits.ranking, BinaryHeap::with_capacity(wanted));
-        let (mut ordinals, mut docs, mut worst) = (Vec::new(), Vec::new(), i64::MAX);
+    fn best_ordinals(&mut self, column: Keywords, mut podium: Podium) -> Result<()> {
+        let (ranking, mut ordinals, mut docs) = (self.hits.ranking, Vec::new(), Vec::new());
         self.matches.each_block(self.deadline, |block| {
             column.gather(block, &mut ordinals);
             docs.clear();
             for (&doc, &ordinal) in block.iter().zip(&ordinals) {
                 let rank = ranking.of_number(Some(ordinal.0.into()));
-                if ordinal == Ordinal::NULL {
+                if ordinal == Ordinal::NULL || podium.admits(rank, &self.values.keys, doc) {
                     docs.push(doc);
-                } else if rank <= worst {
-                    docs.push(doc);
-                    best.push(rank);
-                    if best.len() > wanted {
-                        best.pop();
-                        worst = best.peek().copied().unwrap_or(worst);
-                    }
                 }
             }
             self.offer(&docs)
         })
+    }
+
+    /// Offers the matches among the docs of each term in turn, until there have been enough.
+    fn best_terms_first(&mut self, terms: Terms, mut podium: Podium) -> Result<()> {
+        let (ranking, keys, mut docs) = (self.hits.ranking, &self.values.keys, Vec::new());
+        let rank_of = |ordinal: u32| ranking.of_number(Some(ordinal.into()));
+        let is_reversed = rank_of(1) < rank_of(0);
+        for nth in 0..terms.len() {
+            let ordinal = if is_reversed { terms.len() - 1 - nth } else { nth };
+            let (rank, mut postings) = (rank_of(ordinal), terms.postings(Ordinal(ordinal)));
+            if rank > podium.worst_rank() {
+                break;
+            }
+            while postings.next_block() {
+                self.deadline.spend(postings.docs().len())?;
+                if podium.may_admit_any(rank, keys, postings.docs()) {
+                    postings.docs().clone_into(&mut docs);
+                    self.matches.retain(&mut docs);
+                    docs.retain(|&doc| podium.admits(rank, keys, doc));
+                    self.offer(&docs)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The zones from the first match to the last.
@@ -189,6 +213,9 @@ impl Offers<'_, '_, '_> {
         loop {
             let worst = self.hits.worst_rank().unwrap_or(i64::MAX);
             zones.retain(|&(rank, _)| rank <= worst);
+            if let Some(podium) = &self.hits.podium {
+                zones.retain(|&(rank, zone)| podium.may_admit(rank, &self.values.keys, zone));
+            }
             self.deadline.spend(zones.len())?;
             let Some(last) = batch.min(zones.len()).checked_sub(1) else { return Ok(()) };
             zones.select_nth_unstable(last);

@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 
 use snapdex_query::{Nulls, Query, Request, Scalar, SortBy, SortKey};
-use snapdex_segment::{Doc, KeyRef, number_to_double};
+use snapdex_segment::{Doc, KeyRef, View, number_to_double};
 
 use super::values::{SortValues, chosen_text};
 use crate::column::Column;
@@ -23,6 +23,8 @@ pub(super) struct Ranking<'a> {
     key: &'a SortKey,
     /// The key's place in the request's order.
     place: usize,
+    /// Whether docs that tie by that key are in the order of their primary keys.
+    pub is_last: bool,
 }
 
 impl<'a> Ranking<'a> {
@@ -31,7 +33,9 @@ impl<'a> Ranking<'a> {
         let scores_tie = request.search_after.is_none() && has_one_score(&request.query);
         let can_differ = |key: &SortKey| !(scores_tie && matches!(key.by, SortBy::Score));
         let place = request.sort.iter().position(can_differ).unwrap_or(request.sort.len());
-        Ranking { key: request.sort.get(place).unwrap_or(BY_KEY), place }
+        let is_by_key = |key: &SortKey| matches!(key.by, SortBy::Id) && !key.descending;
+        let is_last = request.sort.get(place + 1).is_none_or(is_by_key);
+        Ranking { key: request.sort.get(place).unwrap_or(BY_KEY), place, is_last }
     }
 
     /// Replaces `ranks` with those of `docs`.
@@ -75,6 +79,22 @@ impl<'a> Ranking<'a> {
     /// The column that ranks come from, if they come from one.
     pub fn column<'p, 'c>(self, part: &'p SortValues<'c>) -> Option<&'p Column<'c>> {
         part.columns.get(self.place)?.as_ref()
+    }
+
+    /// Whether all docs of this rank have the same value.
+    #[inline]
+    pub fn is_exact(self, part: &SortValues, rank: i64) -> bool {
+        let is_number = matches!(self.key.by, SortBy::Score)
+            || matches!(self.column(part), Some(Column::Numbers(_)));
+        is_number && rank != i64::MIN && rank != i64::MAX
+    }
+
+    /// Whether at least `wanted` of so many visible docs have a value, and come before all that lack it.
+    pub fn has_values_first(self, view: &View, docs: u64, wanted: usize) -> bool {
+        let SortBy::Field { values, .. } = &self.key.by else { return false };
+        let nulls = view.count() - view.totals(values.field).docs;
+        let are_last = values.missing.is_none() && matches!(self.key.nulls, Nulls::Last);
+        nulls == 0 || are_last && docs >= nulls + wanted as u64
     }
 
     /// The rank of a value of `search_after`.

@@ -82,14 +82,17 @@ pub fn body(random: &mut Random) -> Json {
         range,
     ];
     let mut body = json!({"query": pick(random, &queries), "size": pick(random, &[1, 10, 70])});
-    if random.percent(40) {
+    if random.percent(50) {
         let order = json!({
             "order": pick(random, &["asc", "desc"]),
             "missing": pick(random, &[json!("_first"), json!("_last"), json!(2)]),
         });
-        body["sort"] =
-            json!([{pick(random, &["count", "count", "small", "ratio", "code"]): order}, "_id"]);
-        if random.percent(30) && body["sort"][0]["code"].is_null() {
+        let field = pick(random, &["count", "count", "small", "small", "ratio", "code", "name"]);
+        let next =
+            pick(random, &[json!("_id"), json!("_id"), json!({"_id": "desc"}), json!("count")]);
+        let is_number = !matches!(field, "code" | "name");
+        body["sort"] = json!([{field: order}, next]);
+        if random.percent(30) && is_number && next != "count" {
             body["search_after"] =
                 json!([skewed(random, 40), random.below(ROWS as u64).to_string()]);
         }

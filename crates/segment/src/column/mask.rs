@@ -12,7 +12,12 @@ impl Lane<'_> {
     pub fn mask(&self, first: usize, words: &mut [u64], range: RangeInclusive<i64>) {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: the processor has AVX2.
-        if is_x86_feature_detected!("avx2") && unsafe { avx2::mask(self, first, words, &range) } {
+        if is_x86_feature_detected!("avx2")
+            && unsafe {
+                avx2::mask(self, first, words, &range)
+                    || avx2::mask_wide(self, first, words, &range)
+            }
+        {
             return;
         }
         self.mask_plainly(first, words, &range);
@@ -44,19 +49,19 @@ mod avx2 {
     const AHEAD_BYTES: usize = 1024;
 
     /// The codes just below and just above those in `range`, if codes order as their values do.
-    fn fences(lane: &Lane, range: &RangeInclusive<i64>) -> Option<[i32; 2]> {
+    fn fences(lane: &Lane, range: &RangeInclusive<i64>, widest_mask: u64) -> Option<[i64; 2]> {
         let most =
-            i64::try_from(lane.mask).ok().filter(|_| lane.mask <= WIDEST_MASK && lane.step > 0)?;
+            i64::try_from(lane.mask).ok().filter(|_| lane.mask <= widest_mask && lane.step > 0)?;
         lane.base.checked_add(lane.step.checked_mul(most)?)?;
         let code = |value: i128| (value - i128::from(lane.base)).div_euclid(lane.step.into());
         let fences = [code(i128::from(*range.start()) - 1), code((*range.end()).into()) + 1];
-        Some(fences.map(|code| code.clamp(-1, i128::from(most) + 1) as i32))
+        Some(fences.map(|code| code.clamp(-1, i128::from(most) + 1) as i64))
     }
 
     /// Says whether it could do it.
     #[target_feature(enable = "avx2")]
     pub fn mask(lane: &Lane, first: usize, words: &mut [u64], range: &RangeInclusive<i64>) -> bool {
-        let Some(fences) = fences(lane, range) else { return false };
+        let Some(fences) = fences(lane, range, WIDEST_MASK) else { return false };
         let eight_bytes = lane.stride_bits;
         let end_byte = 8 * (first + words.len()) * eight_bytes + lane.offset_bits / 8 + 4;
         if end_byte > lane.bytes.len() {
@@ -65,7 +70,7 @@ mod avx2 {
         let bits: [i32; 8] = from_fn(|at| (at * lane.stride_bits + lane.offset_bits) as i32);
         let [offsets, shifts]: [__m256i; 2] = cast([bits.map(|it| it / 8), bits.map(|it| it % 8)]);
         let [below, above, mask] =
-            [fences[0], fences[1], lane.mask as i32].map(|it| _mm256_set1_epi32(it));
+            [fences[0], fences[1], lane.mask as i64].map(|it| _mm256_set1_epi32(it as i32));
         for (word, at) in words.iter_mut().zip(first..).filter(|(word, _)| **word != 0) {
             let mut passed = 0;
             for eighth in 0..8 {
@@ -84,6 +89,53 @@ mod avx2 {
         }
         true
     }
+
+    /// The least and the greatest code in `range`, if codes are signed and order as their values do.
+    fn wide_codes(lane: &Lane, range: &RangeInclusive<i64>) -> Option<[i64; 2]> {
+        let is_whole_bytes = (lane.stride_bits | lane.offset_bits).is_multiple_of(8);
+        if (lane.mask, lane.base, lane.step) == (u64::MAX, 0, 1) && is_whole_bytes {
+            return Some([*range.start(), *range.end()]);
+        }
+        let [below, above] = fences(lane, range, u64::MAX >> 7)?;
+        Some([below + 1, above - 1])
+    }
+
+    /// The same by loads of 64 bits, as dates and a tail's numbers need.
+    #[target_feature(enable = "avx2")]
+    pub fn mask_wide(
+        lane: &Lane,
+        first: usize,
+        words: &mut [u64],
+        range: &RangeInclusive<i64>,
+    ) -> bool {
+        let Some([least, most]) = wide_codes(lane, range) else { return false };
+        let eight_bytes = lane.stride_bits;
+        if 8 * (first + words.len()) * eight_bytes + lane.offset_bits / 8 + 8 > lane.bytes.len() {
+            return false;
+        }
+        let bits: [i64; 8] = from_fn(|at| (at * lane.stride_bits + lane.offset_bits) as i64);
+        let [offsets, shifts]: [[__m256i; 2]; 2] =
+            cast([bits.map(|it| it / 8), bits.map(|it| it % 8)]);
+        let [least, most, mask] = [least, most, lane.mask as i64].map(|it| _mm256_set1_epi64x(it));
+        for (word, at) in words.iter_mut().zip(first..).filter(|(word, _)| **word != 0) {
+            let mut failed = 0;
+            for four in 0..16 {
+                let bytes = lane.bytes.as_ptr().wrapping_add((8 * at + four / 2) * eight_bytes);
+                _mm_prefetch::<_MM_HINT_T0>(bytes.wrapping_add(AHEAD_BYTES).cast());
+                // SAFETY: the last load of the last word ends within the bytes, as checked above.
+                let loaded =
+                    unsafe { _mm256_i64gather_epi64::<1>(bytes.cast(), offsets[four % 2]) };
+                let codes = _mm256_and_si256(_mm256_srlv_epi64(loaded, shifts[four % 2]), mask);
+                let is_out = _mm256_or_si256(
+                    _mm256_cmpgt_epi64(least, codes),
+                    _mm256_cmpgt_epi64(codes, most),
+                );
+                failed |= (_mm256_movemask_pd(cast(is_out)) as u64) << (4 * four);
+            }
+            *word &= !failed;
+        }
+        true
+    }
 }
 
 #[cfg(test)]
@@ -95,7 +147,7 @@ mod tests {
     use crate::column::Coding;
 
     fn number() -> impl Strategy<Value = i64> {
-        prop_oneof![4 => -300..300i64, 1 => any::<i64>(), 1 => Just(i64::MIN), 1 => Just(i64::MAX)]
+        prop_oneof![4 => -300..300i64, 2 => (any::<i64>(), 0..40).prop_map(|(bits, shift)| bits >> shift), 1 => Just(i64::MIN), 1 => Just(i64::MAX)]
     }
 
     proptest! {
@@ -103,9 +155,9 @@ mod tests {
 
         #[test]
         fn masking_is_testing_one_by_one(
-            bytes in vec(any::<u8>(), 0..2000),
-            (width_bits, gap_bits, offset_bits) in (0..30u8, 0..20u16, 0..20u16),
-            (base, step) in (number(), prop_oneof![1..5i64, number()]),
+            bytes in vec(any::<u8>(), 0..3000),
+            (width_bits, gap_bits, offset_bits) in prop_oneof![4 => (0..30u8, 0..20u16, 0..20u16), 2 => (26..=64u8, 0..20u16, 0..20u16), 1 => Just((64, 0, 0))],
+            (base, step) in prop_oneof![3 => (number(), prop_oneof![1..5i64, number()]), 1 => Just((0, 1))],
             (least, most) in (number(), number()),
             (first, words) in (0..3usize, vec(prop_oneof![Just(0), any::<u64>()], 0..4)),
         ) {
