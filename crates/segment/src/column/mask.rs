@@ -11,14 +11,15 @@ impl Lane<'_> {
     /// Clears the bits whose values are outside `range`. The first is for the place `64 × first`.
     pub fn mask(&self, first: usize, words: &mut [u64], range: RangeInclusive<i64>) {
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: the processor has AVX2.
-        if is_x86_feature_detected!("avx2")
-            && unsafe {
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the processor has AVX2.
+            let is_done = unsafe {
                 avx2::mask(self, first, words, &range)
                     || avx2::mask_wide(self, first, words, &range)
+            };
+            if is_done {
+                return;
             }
-        {
-            return;
         }
         self.mask_plainly(first, words, &range);
     }

@@ -35,7 +35,9 @@ const MOST_CELLS: usize = 1 << 21;
 /// So many cells are always worth filling. Beyond that, there must be a row for each.
 const FREE_CELLS: usize = 2048;
 /// Finding a slot's label costs about as much as so many rows do the general way.
-const ROWS_A_SLOT: usize = 32;
+const ROWS_A_SLOT: usize = 8;
+/// So many labels are always worth finding.
+const FREE_SLOTS: usize = 64;
 
 /// A `terms` or a histogram, with all that is inside it.
 pub(crate) struct Cube {
@@ -82,7 +84,7 @@ impl Cube {
 
     /// The cube of an aggregation that is inside so many cells.
     fn within(of: &Aggregation, outer: usize, room: &mut usize, ground: Ground) -> Option<Self> {
-        let most = *room / outer.max(ROWS_A_SLOT);
+        let most = (*room / outer).min(FREE_SLOTS + room.saturating_sub(FREE_CELLS) / ROWS_A_SLOT);
         let (axis, slots, mut groups) = match &of.kind {
             AggregationKind::Terms(terms) => of_terms(terms, most, ground)?,
             AggregationKind::Histogram(histogram) => of_steps(histogram, most, ground)?,
