@@ -46,6 +46,10 @@ pub fn row(table: &Table, id: i64, random: &mut Random) -> Row {
     }
     row.values[0] = Value::Text(title);
     row.values[1] = Value::Text(words(1 + skewed(random, 5), random));
+    if let Value::Text(code) = &mut row.values[3] {
+        // Texts with one head have one rank.
+        code.insert_str(0, pick(random, &["", "a common head", "the last head"]));
+    }
     if row.values[5] != Value::Null {
         // Some values are common enough to be a band by themselves, and some rise with the key.
         let choices = [skewed(random, 4) as i64, random.below(3000) as i64, id / 5];
