@@ -216,7 +216,12 @@ impl Cluster {
 
     /// Waits until every node says that health is green.
     pub fn wait_for_green(&self) -> Result<()> {
-        self.nodes().iter().try_for_each(|node| {
+        self.wait_for_green_at(usize::MAX)
+    }
+
+    /// The same of only the first so many nodes.
+    pub fn wait_for_green_at(&self, nodes: usize) -> Result<()> {
+        self.nodes().iter().take(nodes).try_for_each(|node| {
             wait_for("green health", || {
                 let health = Http::new(&node.address).get("/_cluster/health")?.ok()?;
                 ensure!(health["status"] == "green", "{} says {health}", node.name);

@@ -25,7 +25,7 @@ use crate::traffic::{Goal, Rates, Step};
 use crate::usage;
 
 const SEARCHES_PER_SECOND: u32 = 200;
-const WRITES_PER_SECOND: f64 = 1_000.0;
+const WRITES_PER_SECOND: f64 = 500.0;
 
 pub struct Wide;
 
@@ -181,7 +181,7 @@ async fn upkeep(system: &Fallible) -> Result<Value> {
 
 async fn fail_over(run: &Run, system: &Fallible, rates: Rates) -> Result<Value> {
     run.traffic.begin_part("faults");
-    system.watch_nodes();
+    system.greet_nodes();
     let mut faults = Map::new();
     for (role, victim, p99_limit_millis) in VICTIMS {
         for (fault, name) in FAULTS.into_iter().filter(|it| !matches!(it.0, Fault::CutOff)) {

@@ -22,7 +22,6 @@ use super::http::Http;
 use super::table::connect;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-const NODES_AN_INTERVAL: usize = 10;
 const PROBE_PATIENCE: Duration = Duration::from_millis(200);
 const PROBE: &str = r#"{"query": {"match_none": {}}}"#;
 
@@ -59,19 +58,16 @@ impl Balancer {
     /// Likewise, takes nodes out and puts them back.
     pub fn watch_nodes(self: &Arc<Self>, index: &str) {
         let (this, path) = (self.clone(), format!("/{index}/_count"));
-        // Each probe is a search of the whole cluster.
-        let interval =
-            PROBE_INTERVAL * self.is_in.borrow().len().div_ceil(NODES_AN_INTERVAL) as u32;
-        tokio::spawn(async move { this.probe_nodes((Method::POST, &path, PROBE), interval).await });
+        tokio::spawn(async move { this.probe_nodes((Method::POST, &path, PROBE)).await });
     }
 
     /// The same by a greeting, which costs a large cluster far less, but shows only that a node is up.
     pub fn greet_nodes(self: &Arc<Self>) {
         let this = self.clone();
-        tokio::spawn(async move { this.probe_nodes((Method::GET, "/", ""), PROBE_INTERVAL).await });
+        tokio::spawn(async move { this.probe_nodes((Method::GET, "/", "")).await });
     }
 
-    async fn probe_nodes(&self, (method, path, body): (Method, &str, &str), interval: Duration) {
+    async fn probe_nodes(&self, (method, path, body): (Method, &str, &str)) {
         let probe = async |node| {
             let began = Instant::now();
             let search = self.probing.send_to(node, method.clone(), path, body.into());
@@ -85,7 +81,7 @@ impl Balancer {
                 let now: Vec<bool> = times.iter().map(Option::is_some).collect();
                 self.is_in.send_if_modified(|is_in| std::mem::replace(is_in, now.clone()) != now);
             }
-            sleep(interval).await;
+            sleep(PROBE_INTERVAL).await;
         }
     }
 

@@ -18,6 +18,8 @@ use super::{Counters, Pin, Processes, Shape, Snapdex, System, Table};
 use crate::cores::{Cores, pin_this_thread};
 use crate::options::Options;
 
+const NODES_ASKED: usize = 3;
+
 /// What befalls a process.
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -74,6 +76,11 @@ impl Fallible {
     /// Has the balancer probe the nodes from now on.
     pub fn watch_nodes(&self) {
         self.balancer.watch_nodes(self.index);
+    }
+
+    /// The same in a way that suits many nodes, of which none will be cut off.
+    pub fn greet_nodes(&self) {
+        self.balancer.greet_nodes();
     }
 
     /// The body of a successful response from the first node.
@@ -144,7 +151,8 @@ impl Fallible {
                 Fault::Paused => cluster.resume(&name)?,
                 Fault::CutOff => {}
             }
-            cluster.wait_for_green()
+            // Each node that is asked asks all the others.
+            cluster.wait_for_green_at(NODES_ASKED)
         })
         .await?;
         self.is_hurt.store(false, Relaxed);

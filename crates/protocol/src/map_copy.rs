@@ -14,6 +14,8 @@ use crate::to_node::{LONG_POLL, WatchMap};
 use crate::{Member, MemberId, Network};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// With no map, this many nodes are asked. Each will send all of it, and the first is its maker.
+const FIRST_SOURCES: usize = 5;
 
 /// The latest map that this process has seen. Clones share it.
 #[derive(Clone, Default)]
@@ -48,7 +50,16 @@ impl MapCopy {
         for turn in 0_usize.. {
             let (held, nodes) = (self.get(), network.nodes());
             let mut sources: Vec<_> = match held.is_blank() {
-                true => nodes.iter().map(Member::id).collect(),
+                true => {
+                    let up = nodes.iter().map(Member::id).filter(|&node| !network.is_down(node));
+                    nodes
+                        .first()
+                        .map(Member::id)
+                        .into_iter()
+                        .chain(up.skip(1))
+                        .take(FIRST_SOURCES)
+                        .collect()
+                }
                 false => held.keepers.clone(),
             };
             let other = turn.checked_rem(nodes.len()).map(|at| nodes[at].id());

@@ -6,10 +6,13 @@
 //! have, the stores among them, which never change and remember the roster. Only if all answer, and no
 //! node has a map, is the cluster new. Then the first of them by name makes one, and the rest copy it.
 //!
+//! In a new cluster all would ask all, and each answer names them all. So a node that finds the first
+//! one up, and without a map, leaves the asking to it.
+//!
 //! Commands may still name a node that was removed. If the stores remember that, it is not waited for,
 //! nor does it make the map, since the others may go ahead without seeing it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +24,7 @@ use tokio::time::{Instant, sleep};
 use crate::placement;
 
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Every node asks every other, so in a large cluster they ask less often.
+/// Every node may be asking every other, so in a large cluster they ask less often.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -36,6 +39,10 @@ struct Roll {
 pub async fn found_if_new(directory: &Directory, me: MemberId) {
     let mut next_complaint = Instant::now() + COMPLAINT_INTERVAL;
     while directory.map.get().is_blank() {
+        if another_calls_the_roll(&directory.network, me).await {
+            sleep(PATIENCE / 4).await;
+            continue;
+        }
         match roll_call(&directory.network).await {
             Ok(roll) if roll.nodes.first().is_some_and(|first| first.member.id() == me) => {
                 tracing::info!("no node has a map, so the cluster is new");
@@ -50,13 +57,26 @@ pub async fn found_if_new(directory: &Directory, me: MemberId) {
     }
 }
 
+/// Whether the first node by name is another, which has no map either and is entitled to make one.
+async fn another_calls_the_roll(network: &Network, me: MemberId) -> bool {
+    let first = network.nodes().into_iter().next().filter(|first| first.id() != me);
+    let Some(first) = first else { return false };
+    let stores = &network.cluster().stores;
+    let asked = [std::slice::from_ref(&first), stores].concat();
+    let mut replies = network.survey(&asked, &Introduce, PATIENCE).await;
+    // A store that has a map may know of nodes that the first has yet to hear of, or has removed it.
+    replies.remove(&first.id()).is_some_and(|reply| reply.newcomer.is_some())
+        && replies.values().all(|store| store.removed.is_none())
+}
+
 /// Every node, if all are new; or else the members that have not shown that.
 async fn roll_call(network: &Network) -> Result<Roll, Vec<String>> {
     let stores = &network.cluster().stores;
     let asked = [&network.nodes()[..], stores].concat();
     let mut replies = network.survey(&asked, &Introduce, PATIENCE).await;
     let named = replies.values().flat_map(|reply| &reply.cluster.nodes);
-    named.for_each(|node| network.learn_unless_told(node));
+    let named: BTreeMap<_, _> = named.map(|node| ((&node.name, &node.address), node)).collect();
+    named.into_values().for_each(|node| network.learn_unless_told(node));
 
     let removed = removed(stores.iter().filter_map(|store| replies.get(&store.id())));
     let silent = stores.iter().filter(|store| !replies.contains_key(&store.id()));
