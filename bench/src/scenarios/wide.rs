@@ -1,7 +1,7 @@
 //! `wide`: many small nodes on one machine, to show what grows with their number.
 //!
 //! ```text
-//!   idle ─► searches alone ─► writes alone ─► both, while a node and a store fail ─► samples
+//!   idle ─► searches ─► with a slow node ─► writes ─► both, while processes fail ─► samples
 //! ```
 //!
 //! The nodes share the machine's cores, so the rates are fixed and low, and it is the costs that are
@@ -14,9 +14,11 @@ use anyhow::{Context, Result};
 use async_trait::async_trait;
 use serde_json::{Map, Value, json};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::failover::{FAULTS, VICTIMS, ride_out};
 use super::{Run, Script};
+use crate::cores::{pin_process, pin_this_thread};
 use crate::options::Options;
 use crate::report::Report;
 use crate::series::{Series, millis};
@@ -26,6 +28,7 @@ use crate::usage;
 
 const SEARCHES_PER_SECOND: u32 = 200;
 const WRITES_PER_SECOND: f64 = 500.0;
+const SPINNERS: usize = 16;
 
 pub struct Wide;
 
@@ -49,8 +52,7 @@ impl Script for Wide {
 
     async fn at_rest(&self, system: &dyn System, hold: Duration) -> Result<Value> {
         let fallible = system.fallible().context("wide runs only on Snapdex")?;
-        sleep(hold / 6).await;
-        let (idle, ()) = Period::of(system, sleep(hold / 6)).await?;
+        let idle = quietest(system, hold).await?;
         let nodes = system.processes()?.nodes.len() as f64;
         Ok(json!({"upkeep": upkeep(fallible).await?, "idle": {
             "cores_busy_at_each_node": idle.rate(|it| it.node_cpu_seconds) / nodes,
@@ -70,6 +72,8 @@ impl Script for Wide {
         let (searching, step) = measure(run, "searches", Rates { writes: 0.0, ..both }).await?;
         let (quiet, ()) = Period::of(system, sleep(run.hold / 6)).await?;
         report.add(json!({"searches": searching.of_a_search(&step, &quiet)}));
+        let slowed = beside_a_slow_node(run, Rates { writes: 0.0, ..both }).await?;
+        report.add(json!({"searches_beside_a_slow_node": slowed}));
         let (writing, step) = measure(run, "writes", Rates { searches: 0.0, ..both }).await?;
         report.add(json!({
             "writes": writing.costs(&step.commit_millis, &quiet),
@@ -79,6 +83,40 @@ impl Script for Wide {
         report.add(fail_over(run, system, both).await?);
         run.sample(both).await
     }
+}
+
+/// Waits out the merges that follow a build, until the nodes' use of the cores stops falling.
+async fn quietest(system: &dyn System, hold: Duration) -> Result<Period> {
+    let mut before = f64::INFINITY;
+    loop {
+        let (period, ()) = Period::of(system, sleep(hold / 6)).await?;
+        let cores = period.rate(|it| it.node_cpu_seconds);
+        if cores >= 0.8 * std::mem::replace(&mut before, cores) {
+            return Ok(period);
+        }
+    }
+}
+
+/// Searches while one node has a single core, and shares that with threads that only spin.
+async fn beside_a_slow_node(run: &Run, rates: Rates) -> Result<Value> {
+    let victim = *run.traffic.system().processes()?.nodes.last().context("there are no nodes")?;
+    let (all, spinning) = (&run.cores.driver, CancellationToken::new());
+    let (core, _stop) = ([all[all.len() - 1]], spinning.clone().drop_guard());
+    for spinning in vec![spinning; SPINNERS] {
+        std::thread::spawn(
+            move || {
+                while pin_this_thread(&core).is_ok() && !spinning.is_cancelled() {}
+            },
+        );
+    }
+    pin_process(victim, &core)?;
+    let (period, Step { search_millis, .. }) = measure(run, "slow_node", rates).await?;
+    pin_process(victim, all)?;
+    Ok(json!({
+        "p50_ms": search_millis.percentile(50),
+        "p99_ms": search_millis.percentile(99),
+        "hedges_per_second": period.rate(|it| it.counters.hedges),
+    }))
 }
 
 async fn measure(run: &Run, part: &'static str, rates: Rates) -> Result<(Period, Step)> {

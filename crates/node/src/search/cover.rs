@@ -2,9 +2,9 @@
 //!
 //! Three things are wanted. Few nodes should be asked, since each costs messages and may be the slow
 //! one. All should be equally busy, since a search waits for the busiest. And a query should go where
-//! it went before, since its counts are kept there. So each node has a *price*, which is its load and a
-//! little more that is drawn from the query. The shards are taken in turn, from one that the query
-//! picks. For each that is not yet covered, a holder is added that is cheap and has much of what is left:
+//! it went before, since its counts are kept there. So each node has a *price*, which is drawn from the
+//! query. The shards are taken in turn, from one that the query picks. For each that is not yet covered, a
+//! holder is added that is cheap and has much of what is left:
 //!
 //! ```text
 //!   shards   0 1 2 3 4 5 6 7 8
@@ -13,8 +13,11 @@
 //!   node c         ───────
 //!   node d           ━━━━━━━━━       and of those with shard 4, d has, unless it is dear
 //! ```
+//!
+//! That gives the query's *usual* nodes. Then it is done again, with each node's load added to its price
+//! and something off for the usual ones, so that a cover which steps round a busy node soon steps back.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -26,9 +29,11 @@ const TOLERANCE: Duration = Duration::from_millis(10);
 /// Or this much longer, whatever the ratio.
 const MAX_TOLERANCE: Duration = Duration::from_millis(200);
 /// The price of a node whose cores are all busy. Asking a node for only half of its shards costs 1.
-const FULL_PRICE: f32 = 8.0;
+const FULL_PRICE: f32 = 12.0;
 /// The most that a query adds to a price.
 const WHIM: f32 = 0.5;
+/// The most that it takes off for its usual nodes. Queries differ, so that some give way before others.
+const HABIT: f32 = 1.5;
 
 /// The shards that one node answers for.
 #[derive(Debug, PartialEq, Eq)]
@@ -67,7 +72,14 @@ pub fn choose(
     if offers.iter().any(|offer| offer.node == me && offer.places.len() == shards.len()) {
         return vec![Share { node: me, shards: shards.into() }];
     }
-    take_enough(&mut offers, shards.len(), query as usize % shards.len().max(1));
+    let first = query as usize % shards.len().max(1);
+    take_enough(&mut offers, shards.len(), first);
+    let habit = HABIT * fraction(query);
+    for offer in &mut offers {
+        let is_usual = std::mem::take(&mut offer.is_taken);
+        offer.price += FULL_PRICE * prospects.load(offer.node) - if is_usual { habit } else { 0.0 };
+    }
+    take_enough(&mut offers, shards.len(), first);
 
     // A shard that several of those nodes have goes to the cheapest.
     offers.retain(|offer| offer.is_taken);
@@ -95,8 +107,7 @@ fn offers(
         let bearable = least + (least + TOLERANCE).min(MAX_TOLERANCE);
         for (&node, _) in nodes.iter().zip(&waits).filter(|(_, wait)| **wait <= bearable) {
             let at = *by_node.entry(node).or_insert_with(|| {
-                let whim = FixedState::default().hash_one((query, node)) as f32 / u64::MAX as f32;
-                let price = FULL_PRICE * prospects.load(node) + WHIM * whim;
+                let price = WHIM * fraction((query, node));
                 offers.push(Offer { node, price, places: Vec::new(), is_taken: false });
                 offers.len() - 1
             });
@@ -104,6 +115,11 @@ fn offers(
         }
     }
     offers
+}
+
+/// A number from 0 to 1 that every node draws alike.
+fn fraction(from: impl Hash) -> f32 {
+    FixedState::default().hash_one(from) as f32 / u64::MAX as f32
 }
 
 /// Takes offers until they have every place between them, beginning with the `first`.
@@ -129,6 +145,7 @@ fn take_enough(offers: &mut [Offer], places: usize, first: usize) {
 #[cfg(test)]
 pub mod tests {
     use super::*;
+    use crate::search::outlook::LOAD_HALF_LIFE;
 
     /// The loads of some nodes, and a rule for waits.
     struct Given<F>(HashMap<MemberId, f32>, F);
@@ -156,22 +173,49 @@ pub mod tests {
         cover
     }
 
-    /// With nodes 80% busy on the whole, and loads that are told: how many nodes a search asks, and
-    /// how much more than the mean the busiest does. The node that is `down` counts in that mean.
-    pub fn spread(holders: &[Vec<MemberId>], down: Option<MemberId>) -> (f32, f32) {
+    /// How searches were spread over some nodes.
+    #[derive(Debug)]
+    pub struct Spread {
+        /// How many nodes a search asked.
+        pub asked: f32,
+        /// How many times the mean the busiest did. A node that is down counts in that mean.
+        pub busiest: f32,
+        /// How often a shard went to the same node as when the query last came.
+        pub loyalty: f32,
+    }
+
+    /// Runs searches of very uneven weight over nodes that are 80% busy on the whole.
+    pub fn spread(holders: &[Vec<MemberId>], down: Option<MemberId>) -> Spread {
+        const SEARCHES: u64 = 6000;
+        const SEARCHES_A_SECOND: f32 = 6000.0;
+        let memory = SEARCHES_A_SECOND * LOAD_HALF_LIFE.as_secs_f32() / std::f32::consts::LN_2;
         let loads = holders.iter().flatten().map(|&node| (node, 0.8)).collect();
         let mut given = Given(loads, |node, _| 1000 * u64::from(down == Some(MemberId(node))));
         let mean = holders.len() as f32 / given.0.len() as f32;
-        let (mut asked, mut work) = (0, HashMap::<_, usize>::default());
-        for query in 0..3000 {
-            given.0.values_mut().for_each(|load| *load -= *load / 300.0);
+        let (mut asked, mut loyal) = (0, 0);
+        let (mut work, mut went) = (HashMap::<_, f32>::default(), HashMap::default());
+        for search in 0..3 * SEARCHES {
+            given.0.values_mut().for_each(|load| *load -= *load / memory);
+            let weight = if fraction(search) < 0.05 { 12.0 } else { 0.42 };
+            let query = FixedState::default().hash_one(search % SEARCHES);
             for Share { node, shards } in cover(holders, query, &given) {
-                *given.0.entry(node).or_default() += 0.8 * shards.len() as f32 / mean / 300.0;
-                *work.entry(node).or_default() += shards.len();
-                asked += 1;
+                let load = 0.8 * weight * shards.len() as f32 / mean / memory;
+                *given.0.entry(node).or_default() += load;
+                let is_loyal = |&&shard: &&u16| went.insert((query, shard), node) == Some(node);
+                let again = shards.iter().filter(is_loyal).count();
+                if search >= 2 * SEARCHES {
+                    *work.entry(node).or_default() += load;
+                    (loyal, asked) = (loyal + again, asked + 1);
+                }
             }
         }
-        (asked as f32 / 3000.0, work.into_values().max().unwrap() as f32 / 3000.0 / mean)
+        let each = |total: usize| total as f32 / SEARCHES as f32;
+        let most = work.values().copied().fold(0.0, f32::max);
+        Spread {
+            asked: each(asked),
+            busiest: most * given.0.len() as f32 / work.values().sum::<f32>(),
+            loyalty: each(loyal) / holders.len() as f32,
+        }
     }
 
     /// Sixty shards on twelve nodes, in threes.

@@ -25,6 +25,6 @@ mod share;
 
 pub use coordinator::Coordinator;
 #[cfg(test)]
-pub use cover::tests::spread;
+pub use cover::tests::{Spread, spread};
 pub use deadline::Deadline;
 pub use share::Means;

@@ -17,10 +17,10 @@ use tokio::time::Instant;
 
 const WAIT_HALF_LIFE: Duration = Duration::from_millis(100);
 /// A load is a mean over about this long.
-pub const LOAD_HALF_LIFE: Duration = Duration::from_millis(350);
+pub const LOAD_HALF_LIFE: Duration = Duration::from_millis(1400);
 /// Until a node has been silent for this long, its load is taken to be as it said.
 const LOAD_GRACE: Duration = Duration::from_millis(100);
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(2);
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 const MAX_WAIT: Duration = Duration::from_secs(5);
 const MIN_LATENESS: Duration = Duration::from_millis(10);
 const MAX_LATENESS: Duration = Duration::from_millis(100);
@@ -142,7 +142,7 @@ mod tests {
         tokio::time::sleep(2 * WAIT_HALF_LIFE).await;
         outlook.note_wait(node, Duration::from_millis(10));
         let News { wait, load } = outlook.news()[&node];
-        assert!(matches!((wait.as_millis(), load), (99..=100, 0.8..0.85)));
+        assert!(matches!((wait.as_millis(), load), (99..=100, 0.94..0.96)));
         tokio::time::sleep(FORGOTTEN_AFTER).await;
         assert!(outlook.news().is_empty());
     }

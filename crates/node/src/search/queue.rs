@@ -363,12 +363,12 @@ mod tests {
     fn the_load_is_the_share_of_the_time_that_cores_are_busy() {
         let start = Instant::now();
         let mut queue = Queue::new(2, start);
-        for now in (0..1000).map(|at| start + STEP * 4 * at) {
+        for now in (0..5000).map(|at| start + STEP * 4 * at) {
             queue.join(now, (), now);
             queue.next();
             queue.finish(&Account::new(now), 3 * STEP, now + 3 * STEP);
         }
-        assert!(matches!(queue.load(start + STEP * 4000), 0.37..0.38));
+        assert!(matches!(queue.load(start + STEP * 20_000), 0.37..0.38));
     }
 
     #[test]
