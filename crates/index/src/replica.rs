@@ -291,7 +291,14 @@ impl Replica {
             return None;
         }
 
-        let plan = self.plan(inputs, Census::apart);
+        // What has just ended will be removable in a second or two, so it may as well stay. But one
+        // input is rewritten only to be rid of its waste, and would be chosen again and again.
+        let horizon = self.state.progress.horizon.position();
+        let lately = |input: &Arc<Ledger>| -> u64 {
+            input.history.after(horizon).map(|effect| effect.delta.ended.len()).sum()
+        };
+        let passing = if inputs.len() > 1 { inputs.iter().map(lately).sum() } else { 0 };
+        let plan = self.plan(inputs, |census, kept| census.apart(kept, passing));
         self.merging.extend(plan.inputs.iter().map(|input| input.id));
         self.merging.extend(plan.outputs.iter().map(|&(id, _)| id));
         Some(self.job(Task::Merge(plan)))

@@ -64,12 +64,14 @@ impl Census {
         (!kinds.is_empty()).then_some(kinds)
     }
 
-    /// A segment for each of the `kept` kinds of which there is enough.
-    pub fn apart(&self, kept: &[Kind]) -> Vec<Output> {
+    /// A segment for each of the `kept` kinds of which there is enough, not counting so many of the
+    /// pinned as are only `passing`.
+    pub fn apart(&self, kept: &[Kind], passing: u64) -> Vec<Output> {
+        let lasting = Census { pinned: self.pinned.saturating_sub(passing), ..*self };
         let mut outputs: Vec<Output> = Vec::new();
         for kind in self.together(kept).unwrap_or_default() {
             match outputs.last_mut() {
-                Some(last) if self.count(kind) * STAY_BELOW < self.count(last[0]) => {
+                Some(last) if lasting.count(kind) * STAY_BELOW < self.count(last[0]) => {
                     last.push(kind)
                 }
                 _ => outputs.push(vec![kind]),

@@ -1,11 +1,10 @@
 //! When to seal, and what to rewrite. Nothing here can change an answer.
 //!
-//! There are four reasons to rewrite segments, and the most pressing goes first:
+//! There are three reasons to rewrite segments, and the most pressing goes first:
 //!
 //! 1. Nobody reads one, so it can go without a byte being written.
 //! 2. There are too many of one kind: see [`tiers`].
 //! 3. Too much of one is *waste*, which its readers step over.
-//! 4. The replica is at rest, and a merge of less even segments would leave searches fewer to visit.
 //!
 //! Rewriting at a waste of one in n copies n versions for each that it clears. So a busy replica
 //! puts up with much more than one at rest, where the work is done once and the gain lasts. Once
@@ -16,7 +15,7 @@ mod census;
 mod tiers;
 
 pub use self::census::{Census, Kind, Output};
-use self::tiers::{BUILDING, BUSY, Patience, RESTING};
+use self::tiers::{BUILDING, HISTORY, LIVE, Patience};
 use crate::folder::FileId;
 
 /// The most waste in a segment while the replica is busy.
@@ -158,9 +157,9 @@ impl Policy {
         if is_building {
             return Kind::ALL.into_iter().find_map(|kind| merge(kind, BUILDING));
         }
-        (Kind::ALL.into_iter().find_map(|kind| merge(kind, BUSY)))
+        let patience = |kind| if kind == Kind::Live { LIVE } else { HISTORY };
+        (Kind::ALL.into_iter().find_map(|kind| merge(kind, patience(kind))))
             .or_else(|| Some(vec![self.most_wasteful(segments)?]))
-            .or_else(|| merge(Kind::Live, RESTING).filter(|_| self.is_resting(segments)))
     }
 
     fn is_resting(&self, segments: &[Holding]) -> bool {

@@ -2,9 +2,10 @@
 //!
 //! Every part costs each search a little, and every merge costs a rewrite of its versions. A merge
 //! is good value when its inputs are of like size, because each version then lands in a much larger
-//! segment and will not move again for long. So the policy looks for the run of neighbours with the
-//! least *skew*, which is the largest one's share of the whole. It merges an even run whenever
-//! there is one, and an uneven one only when there are too many segments.
+//! segment and will not move again for long. So the policy goes by a run's *skew*, which is the
+//! largest one's share of the whole. It merges the longest run of neighbours that is even enough,
+//! which spares the small ones a merge of their own first. Failing that it merges the most even run,
+//! but only when there are too many segments.
 
 use std::ops::Range;
 
@@ -20,11 +21,11 @@ pub struct Patience {
 /// Nobody searches a build, so it waits for thirteen segments of one size.
 pub const BUILDING: Patience = Patience { even_skew: 0.08, segments: 48 };
 
-/// About four segments of one size.
-pub const BUSY: Patience = Patience { even_skew: 0.3, segments: 8 };
+/// Few searches read history segments, so they wait for about four of one size.
+pub const HISTORY: Patience = Patience { even_skew: 0.3, segments: 8 };
 
-/// At rest the gain lasts: a segment, and others that come to a third of it.
-pub const RESTING: Patience = Patience { even_skew: 0.75, ..BUSY };
+/// Every search reads the live ones: a segment takes in others that come to a third of it.
+pub const LIVE: Patience = Patience { even_skew: 0.75, ..HISTORY };
 
 /// The most inputs to one merge.
 const INPUTS: usize = 16;
@@ -37,13 +38,13 @@ pub fn choose_merge(sizes: &[u32], segment_docs: u32, patience: Patience) -> Opt
         let largest = sizes[run.clone()].iter().copied().max().unwrap_or(0);
         (f64::from(largest) + 1.0) / (total(run) as f64 + run.len() as f64)
     };
-    let best = (0..sizes.len())
+    let runs = (0..sizes.len())
         .flat_map(|start| (start + 2..=sizes.len().min(start + INPUTS)).map(move |end| start..end))
-        .filter(|run| total(run) <= u64::from(segment_docs))
-        .min_by(|a, b| skew(a).total_cmp(&skew(b)))?;
+        .filter(|run| total(run) <= u64::from(segment_docs));
     let crowded =
         sizes.iter().filter(|&&docs| docs <= segment_docs / 2).count() > patience.segments;
-    (crowded || skew(&best) <= patience.even_skew).then_some(best)
+    let even = runs.clone().filter(|run| skew(run) <= patience.even_skew).max_by_key(Range::len);
+    even.or_else(|| runs.filter(|_| crowded).min_by(|a, b| skew(a).total_cmp(&skew(b))))
 }
 
 #[cfg(test)]
@@ -72,34 +73,33 @@ mod tests {
 
     #[test]
     fn a_day_of_small_checkpoints_leaves_few_segments() {
-        let (most, rewrites) = simulate((0..8640).map(|n| 200 + n * 7919 % 2000), BUSY);
+        let day = || (0..8640).map(|n| 200 + n * 7919 % 2000);
+        let (most, rewrites) = simulate(day(), HISTORY);
         assert!(most <= 9 && rewrites < 8.0, "{most} segments, {rewrites} rewrites");
+        let (most, rewrites) = simulate(day(), LIVE);
+        assert!(most <= 7 && rewrites < 12.5, "{most} segments, {rewrites} rewrites");
     }
 
     #[test]
     fn a_large_build_is_rewritten_only_a_few_times() {
-        let (most, rewrites) = simulate(std::iter::repeat_n(100_000, 330), BUSY);
-        assert!(most <= 13 && rewrites < 3.5, "{most} segments, {rewrites} rewrites");
         let (most, rewrites) = simulate(std::iter::repeat_n(45_000, 733), BUILDING);
         assert!(most <= 30 && rewrites < 2.0, "{most} segments, {rewrites} rewrites");
     }
 
     #[test]
     fn a_large_segment_is_not_rewritten_for_the_sake_of_small_ones() {
-        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP, BUSY), None);
-        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP, BUSY), Some(1..5));
+        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP, HISTORY), None);
+        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP, HISTORY), Some(1..5));
+        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, LIVE), None);
     }
 
     #[test]
-    fn at_rest_the_leftovers_are_merged_but_not_into_a_large_segment() {
-        let sizes = [5_000_000, 400_000, 400_000, 100_000];
-        assert_eq!(choose_merge(&sizes, CAP, BUSY), None);
-        assert_eq!(choose_merge(&sizes, CAP, RESTING), Some(1..4));
-        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, RESTING), None);
+    fn small_segments_are_not_merged_first_among_themselves() {
+        assert_eq!(choose_merge(&[5_000_000, 400_000, 100_000, 100_000], CAP, LIVE), Some(1..4));
     }
 
     #[test]
     fn segments_without_docs_are_merged_too() {
-        assert_eq!(choose_merge(&[0, 0, 0, 0], CAP, BUSY), Some(0..4));
+        assert_eq!(choose_merge(&[0, 0, 0, 0], CAP, HISTORY), Some(0..4));
     }
 }

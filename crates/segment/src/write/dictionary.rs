@@ -12,6 +12,7 @@ use super::Plan;
 use super::sink::Sink;
 use super::union::{Holder, Union};
 use crate::ids::{Doc, Ordinal};
+use crate::reader::Reader;
 use crate::segment::layout::{DictionaryLayout, TermsLayout};
 use crate::terms::{Decoder, ListWriter, Occurrence, Source, Terms};
 
@@ -54,7 +55,12 @@ impl<'a> Plan<'a> {
         field: FieldId,
     ) -> io::Result<(DictionaryLayout, OrdinalMap)> {
         let is_text = self.mapping.field(field).kind == FieldType::Text;
-        let (mut union, terms) = (Union::new(self.inputs, field), self.each(|it| it.terms(field)));
+        let terms = |(input, part): (usize, &'a Reader)| match self.order.map.takes_from(input) {
+            true => part.terms(field),
+            false => Terms::none(),
+        };
+        let terms: Vec<_> = self.inputs.iter().enumerate().map(terms).collect();
+        let mut union = Union::new(terms.clone());
         let unmapped =
             |terms: &Terms| vec![Ordinal::NULL; if is_text { 0 } else { terms.len() as usize }];
         let mut ordinals: OrdinalMap = terms.iter().map(unmapped).collect();

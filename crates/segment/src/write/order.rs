@@ -37,6 +37,11 @@ impl DocMap {
         self.0.get(input)?.get(doc.index()).copied().filter(|&doc| doc != DROPPED)
     }
 
+    /// Whether any doc of an input was kept.
+    pub(super) fn takes_from(&self, input: usize) -> bool {
+        self.0[input].iter().any(|&doc| doc != DROPPED)
+    }
+
     /// Renumbers the occurrences from `start` on, and leaves out those of docs that were not kept.
     /// No branch depends on a lookup, so their cache misses overlap.
     pub(super) fn renumber(&self, input: usize, occurrences: &mut Vec<Occurrence>, start: usize) {
@@ -184,7 +189,7 @@ impl<'a> Sort<'a> {
     fn new(mapping: &Mapping, inputs: &'a [Reader<'a>], sort: IndexSort) -> Self {
         let IndexSort { field, descending } = sort;
         let columns = if let FieldType::Keyword { .. } = mapping.field(field).kind {
-            let ranks = Union::new(inputs, field).ranks();
+            let ranks = Union::new(inputs.iter().map(|part| part.terms(field)).collect()).ranks();
             let column =
                 |(part, ranks): (&'a Reader, _)| Column::Keywords(part.keywords(field), ranks);
             inputs.iter().zip(ranks).map(column).collect()

@@ -4,10 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use snapdex_schema::FieldId;
-
 use crate::ids::Ordinal;
-use crate::reader::Reader;
 use crate::terms::Terms;
 
 /// A term as one input has it.
@@ -38,8 +35,7 @@ pub(super) struct Union<'a> {
 }
 
 impl<'a> Union<'a> {
-    pub fn new(inputs: &'a [Reader<'a>], field: FieldId) -> Self {
-        let terms: Vec<_> = inputs.iter().map(|part| part.terms(field)).collect();
+    pub fn new(terms: Vec<Terms<'a>>) -> Self {
         let mut queues: Vec<_> = terms.iter().map(in_byte_order).collect();
         let firsts = queues
             .iter_mut()
