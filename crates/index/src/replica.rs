@@ -128,6 +128,11 @@ impl Replica {
         self
     }
 
+    /// Sets the size at which a tail is due to be sealed, and in proportion how much may be unsealed.
+    pub fn set_tail_bytes(&mut self, tail_bytes: usize) {
+        self.state.limits = self.state.limits.with_tail_bytes(tail_bytes);
+    }
+
     /// Turns automatic cleanup on or off. The setting is not saved.
     pub fn set_cleanup(&mut self, cleanup: Cleanup) {
         self.policy.cleanup = cleanup;
@@ -291,13 +296,7 @@ impl Replica {
             return None;
         }
 
-        // What has just ended will be removable in a second or two, so it may as well stay. But one
-        // input is rewritten only to be rid of its waste, and would be chosen again and again.
-        let horizon = self.state.progress.horizon.position();
-        let lately = |input: &Arc<Ledger>| -> u64 {
-            input.history.after(horizon).map(|effect| effect.delta.ended.len()).sum()
-        };
-        let passing = if inputs.len() > 1 { inputs.iter().map(lately).sum() } else { 0 };
+        let passing = self.passing(&inputs);
         let plan = self.plan(inputs, |census, kept| census.apart(kept, passing));
         self.merging.extend(plan.inputs.iter().map(|input| input.id));
         self.merging.extend(plan.outputs.iter().map(|&(id, _)| id));
@@ -345,6 +344,14 @@ impl Replica {
         let outputs = divide(&census, self.policy.kept(oldest)).into_iter();
         let outputs = outputs.map(|kinds| (self.next_id(), kinds)).collect();
         Plan { inputs, position: self.state.position, outputs }
+    }
+
+    /// How many versions have ended so lately that they will be removable in a second or two. A lone
+    /// input is rewritten only to be rid of its waste, so none may be left in it on that account.
+    fn passing(&self, inputs: &[Arc<Ledger>]) -> u64 {
+        let horizon = self.state.progress.horizon.position();
+        let lately = inputs.iter().flat_map(|input| input.history.after(horizon));
+        if inputs.len() > 1 { lately.map(|effect| effect.delta.ended.len()).sum() } else { 0 }
     }
 
     fn forget_saved_news(&mut self) {

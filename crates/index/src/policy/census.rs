@@ -10,6 +10,9 @@ use std::iter::Sum;
 /// of their own would cost another pass over the inputs.
 const STAY_BELOW: u64 = 128;
 
+/// Versions that are about to go stay with this many times as many live ones.
+const PASSING_BELOW: u64 = 8;
+
 /// Who reads a segment, or the versions that belong in one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -64,9 +67,10 @@ impl Census {
         (!kinds.is_empty()).then_some(kinds)
     }
 
-    /// A segment for each of the `kept` kinds of which there is enough, not counting so many of the
-    /// pinned as are only `passing`.
+    /// A segment for each of the `kept` kinds of which there is enough, not counting those of the
+    /// pinned that are only `passing`, if they are few.
     pub fn apart(&self, kept: &[Kind], passing: u64) -> Vec<Output> {
+        let passing = if passing * PASSING_BELOW < self.current { passing } else { 0 };
         let lasting = Census { pinned: self.pinned.saturating_sub(passing), ..*self };
         let mut outputs: Vec<Output> = Vec::new();
         for kind in self.together(kept).unwrap_or_default() {

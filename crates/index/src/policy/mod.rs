@@ -47,6 +47,14 @@ pub struct Limits {
     pub queued_outcomes: usize,
 }
 
+impl Limits {
+    /// The same with tails of another size, of which as many may be unsealed.
+    pub(crate) fn with_tail_bytes(self, tail_bytes: usize) -> Self {
+        let tails = self.unsealed_bytes / self.tail_bytes.max(1);
+        Limits { tail_bytes, unsealed_bytes: tail_bytes * tails, ..self }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Limits {
@@ -159,7 +167,7 @@ impl Policy {
         }
         let patience = |kind| if kind == Kind::Live { LIVE } else { HISTORY };
         (Kind::ALL.into_iter().find_map(|kind| merge(kind, patience(kind))))
-            .or_else(|| Some(vec![self.most_wasteful(segments)?]))
+            .or_else(|| Some(with_juniors(segments, self.most_wasteful(segments)?, segment_docs)))
     }
 
     fn is_resting(&self, segments: &[Holding]) -> bool {
@@ -196,6 +204,23 @@ fn merge(
     let places = places(segments, |(_, census)| census.kind() == kind);
     let sizes: Vec<u32> = places.iter().map(|&at| segments[at].1.count(kind) as u32).collect();
     Some(places[tiers::choose_merge(&sizes, segment_docs, patience)?].to_vec())
+}
+
+/// A segment that is to be rewritten. If writes have worn it, the small ones of its kind that follow
+/// it go too: they add little to the work, and would otherwise soon have it rewritten again.
+fn with_juniors(segments: &[Holding], place: usize, segment_docs: u32) -> Vec<usize> {
+    let kind = segments[place].1.kind();
+    if segments[place].1.waste() <= RESTING_WASTE {
+        return vec![place];
+    }
+    let size = |at: usize| segments[at].1.count(kind);
+    let (mut total, most) = (0, u64::min(size(place) * 3 / 2, segment_docs.into()));
+    let run = places(segments, |(_, census)| census.kind() == kind).into_iter();
+    let fits = |&at: &usize| {
+        total += size(at);
+        at == place || total <= most
+    };
+    run.filter(|&at| at >= place).take_while(fits).collect()
 }
 
 fn places(segments: &[Holding], accept: impl Fn(&Holding) -> bool) -> Vec<usize> {

@@ -32,6 +32,7 @@ use tokio_util::sync::CancellationToken;
 use super::feed::{Inbox, Lull};
 use super::jobs::{JobSlots, Slots};
 use super::rest::{Bell, Rest};
+use super::tails::TailShare;
 use crate::database::Database;
 use crate::metrics::Stopwatch;
 
@@ -81,6 +82,7 @@ pub struct Driver {
     /// What is wrong with its files, from when that is found until they have been replaced.
     pub damage: Option<String>,
     pub slots: JobSlots,
+    pub tails: TailShare,
     pub lull: Lull,
     pub bell: Bell,
     pub feed_time: Stopwatch,
@@ -194,6 +196,7 @@ impl Driver {
         rest: &mut Rest,
     ) -> Result<bool> {
         rest.begin();
+        self.replica.set_tail_bytes(self.tails.bytes());
         let (mut next, mut bytes) = (Some(first).filter(|_| self.is_sound()), 0);
         while let Some(input) = next {
             match input {

@@ -11,6 +11,7 @@ mod hosted;
 mod jobs;
 mod mend;
 mod rest;
+mod tails;
 
 use std::fs;
 use std::path::PathBuf;
@@ -35,6 +36,7 @@ pub use self::feed::Feed;
 pub use self::hosted::Hosted;
 use self::jobs::JobSlots;
 use self::rest::{Bell, Demand};
+use self::tails::TailShare;
 use crate::database::Database;
 use crate::group;
 
@@ -50,6 +52,7 @@ pub struct Shards {
     consensus: Consensus,
     database: Database,
     slots: JobSlots,
+    tails: TailShare,
     pub feed: Feed,
     demand: Arc<Demand>,
     /// What the database last said of cleanup.
@@ -71,7 +74,7 @@ impl Shards {
         let (slots, cleanup) = (JobSlots::new(cores), watch::Sender::default());
         let (boot, feed, open, opened) =
             (Boot(rand::random()), Feed::default(), RwLock::default(), watch::Sender::new(()));
-        let demand = Arc::default();
+        let (demand, tails) = Default::default();
         Shards {
             dir,
             me,
@@ -80,6 +83,7 @@ impl Shards {
             consensus,
             database,
             slots,
+            tails,
             feed,
             demand,
             cleanup,
@@ -207,6 +211,7 @@ impl Shards {
             disk: self.disk.clone(),
             damage: None,
             slots: self.slots.clone(),
+            tails: self.tails.clone(),
             lull,
             bell,
             feed_time: self.feed.time.clone(),

@@ -13,6 +13,9 @@ use crate::ids::Doc;
 
 const DOCS_PER_BUCKET: usize = 4;
 
+const MOST_PASSES: usize = 3;
+const LEAST_PASS_BUCKETS: usize = if cfg!(test) { 8 } else { 1 << 18 };
+
 pub(super) struct KeyTable<'a> {
     pub buckets: u32,
     /// The filter in the high half, and the start in `docs` in the low. A last head marks the end.
@@ -37,27 +40,40 @@ impl KeyTable<'_> {
     }
 }
 
-/// The heads and docs of the table for `len` docs, given their keys' [`hash`]es in batches.
-pub(crate) fn build(
-    len: usize,
-    hashes: impl Iterator<Item = Vec<u64>> + Clone,
-) -> (Vec<u64>, Vec<Doc>) {
+/// The heads of the table for `len` docs, given their keys' [`hash`]es in batches.
+pub(crate) fn heads(len: usize, hashes: impl Iterator<Item = Vec<u64>>) -> Vec<u64> {
     let buckets = len.div_ceil(DOCS_PER_BUCKET).max(1);
-    let places = hashes.flatten().map(|hash| locate(hash, buckets as u32));
     let mut heads = vec![0u64; buckets + 1];
-    places.clone().for_each(|(bucket, filter)| heads[bucket] = (heads[bucket] + 1) | filter);
-    // Counts become ends here, and filling each bucket backwards leaves its head at its start.
-    let mut end = 0;
+    let places = hashes.flatten().map(|hash| locate(hash, buckets as u32));
+    places.for_each(|(bucket, filter)| heads[bucket] = (heads[bucket] + 1) | filter);
+    let mut start = 0;
     for head in &mut heads {
-        *head += end;
-        end = u64::from(*head as u32);
+        let docs = u64::from(*head as u32);
+        (*head, start) = (*head - docs + start, start + docs);
     }
-    let mut docs = vec![Doc(0); len];
-    places.zip(0..).for_each(|((bucket, _), doc)| {
-        heads[bucket] -= 1;
-        docs[heads[bucket] as u32 as usize] = Doc(doc);
-    });
-    (heads, docs)
+    heads
+}
+
+/// The docs of that table. Those of a large one are found in a few passes, each for some of the
+/// buckets, so as not to hold them all at once.
+pub(crate) fn docs(
+    heads: &[u64],
+    hashes: impl Iterator<Item = Vec<u64>> + Clone,
+) -> impl Iterator<Item = Doc> {
+    let buckets = heads.len() - 1;
+    let at_once = buckets.div_ceil(MOST_PASSES).max(LEAST_PASS_BUCKETS);
+    (0..buckets).step_by(at_once).flat_map(move |first| {
+        let heads = &heads[first..=buckets.min(first + at_once)];
+        let mut next: Vec<u32> = heads.iter().map(|&head| head as u32 - heads[0] as u32).collect();
+        let mut docs = vec![Doc(0); next.pop().unwrap_or(0) as usize];
+        hashes.clone().flatten().zip(0..).for_each(|(hash, doc)| {
+            if let Some(next) = next.get_mut(locate(hash, buckets as u32).0.wrapping_sub(first)) {
+                docs[*next as usize] = Doc(doc);
+                *next += 1;
+            }
+        });
+        docs
+    })
 }
 
 #[inline]
@@ -73,4 +89,28 @@ pub(crate) fn hash(key: KeyRef<'_>) -> u64 {
 fn locate(hash: u64, buckets: u32) -> (usize, u64) {
     let bit = |shift: u32| 1 << (32 + (hash >> shift) % 32);
     ((((hash >> 32) * u64::from(buckets)) >> 32) as usize, bit(0) | bit(5) | bit(10))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_doc_is_in_its_bucket_however_many_passes_it_takes(
+            hashes in prop::collection::vec(any::<u64>(), 0..300),
+        ) {
+            let batches = hashes.chunks(7).map(<[u64]>::to_vec);
+            let heads = heads(hashes.len(), batches.clone());
+            let docs: Vec<_> = docs(&heads, batches).collect();
+            prop_assert_eq!(docs.len(), hashes.len());
+            for (&hash, doc) in hashes.iter().zip(0..) {
+                let (bucket, filter) = locate(hash, heads.len() as u32 - 1);
+                let [start, end] = [bucket, bucket + 1].map(|at| heads[at] as u32 as usize);
+                prop_assert!(heads[bucket] & filter == filter && docs[start..end].contains(&Doc(doc)));
+            }
+        }
+    }
 }

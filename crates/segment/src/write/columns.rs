@@ -10,7 +10,9 @@ use super::ascending::Ascending;
 use super::dictionary::OrdinalMap;
 use super::sink::Sink;
 use super::window::Window;
-use crate::column::{Coding, Element, GrowingBounds, KeyRef, Keys, Keywords, Lane, Numbers, split};
+use crate::column::{
+    Coding, Element, GrowingBounds, KeyRef, Keys, Keywords, Lane, Numbers, split, width_of,
+};
 use crate::ids::Ordinal;
 use crate::reader::Reader;
 use crate::segment::key_table;
@@ -42,11 +44,12 @@ impl<'a> Plan<'a> {
         let (keys, hash) =
             (self.each(Reader::keys), |keys: &Keys, doc| key_table::hash(keys.get(doc)));
         let hashes = self.order.windows().map(|window| window.read(0, &keys, hash));
-        let (heads, docs) = key_table::build(self.order.docs, hashes);
+        let heads = key_table::heads(self.order.docs, hashes.clone());
+        let coding = Coding::packed(width_of(self.order.docs.saturating_sub(1) as u64));
         Ok(KeyTableLayout {
             buckets: heads.len() as u32 - 1,
             heads: sink.lane(heads.iter().map(|&head| head as i64))?,
-            docs: sink.lane(docs.iter().map(|doc| doc.0.into()))?,
+            docs: sink.coded(coding, key_table::docs(&heads, hashes).map(|doc| doc.0.into()))?,
         })
     }
 

@@ -5,7 +5,7 @@
 //! [window] at a time, straight from the inputs' columns.
 //!
 //! Nothing else lasts for long. Beside the map's four bytes a doc, the most that is held at once is
-//! the six of the table of keys, or about ten bytes for each term of one field.
+//! four for the table of keys or for the bands, or about ten bytes for each term of one field.
 //!
 //! The writer reads its inputs as a search does, so it cannot tell a tail from a segment either.
 
