@@ -24,6 +24,7 @@ pub extern "C-unwind" fn _PG_init() {
         rolled_back: backend::rolled_back,
         committing_prepared: backend::committing_prepared,
         importing: searches::import,
+        imported: searches::imported,
         truncating: backend::note_replaced,
         dropping_extension: backend::note_edit,
     });

@@ -26,7 +26,8 @@ impl Spool {
         Spool { xid, held: Vec::new(), file: Ok(None) }
     }
 
-    /// Adds a frame. A failure matters only to a transaction that is prepared, so it waits till then.
+    /// Adds a frame. A failure matters only to a transaction that is prepared, so it waits till
+    /// then.
     pub fn push(&mut self, frame: &[u8]) {
         self.held.extend(frame);
         if self.held.len() > MAX_HELD_BYTES {

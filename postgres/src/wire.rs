@@ -9,7 +9,7 @@ use snapdex_mvcc::{Command, Generation, Incarnation, RolledBack, Snapshot};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
-use crate::pg::TableId;
+use crate::pg::{Backend, TableId};
 use crate::shape::Shape;
 use crate::xid::{PgSnapshot, Xid};
 
@@ -56,8 +56,10 @@ pub enum Call {
     Search { target: Target, view: View, body: String },
     /// Opens a token: `Token`.
     Export { view: View, own_indexes: Vec<CatalogueEntry>, own_drops: Vec<Generation> },
-    /// Holds a token's snapshot for this transaction too: `(PgSnapshot, Snapshot)`.
-    Import(String),
+    /// Holds a token's snapshot for this transaction too: `PgSnapshot`.
+    Import(String, Backend),
+    /// Tells of the only snapshot that a transaction will have: `()`.
+    Register(PgSnapshot, Backend),
     /// Lets go of some builds, and of the tokens that include this command or a later; with no
     /// command, of all snapshots: `()`.
     Release { from: Option<Command>, builds: Vec<Generation> },
@@ -84,11 +86,13 @@ pub enum Target {
 }
 
 /// What a statement sees.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct View {
     pub seen: PgSnapshot,
-    /// The place in the feed to use for it, if the relay has given one already.
-    pub placed: Option<Snapshot>,
+    /// Who has it, if it is the only snapshot that they will ever have.
+    pub only_of: Option<Backend>,
+    /// A later snapshot that shows the same rows, and is to be used for it.
+    pub instead: Option<Snapshot>,
     /// Of its own transaction it sees the commands before this,
     pub command: Command,
     /// except these.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub struct Xid(pub u64);
 
 /// Which transactions a snapshot of PostgreSQL's takes to have ended.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PgSnapshot {
     /// All before this have.
     pub xmin: Xid,

@@ -5,8 +5,9 @@
 //! ```
 //!
 //! A writer that missed the start of the capture has ended by B, and so is in the base whole. Any
-//! other sends all its changes, and the shards apply them on top unless B includes it. The builder's
-//! own earlier changes go in the base, since they cannot be undone without undoing the build.
+//! other sends all its changes, and the shards apply them on top unless B includes it. The
+//! builder's own earlier changes go in the base, since they cannot be undone without undoing the
+//! build.
 
 use std::time::{Duration, Instant};
 

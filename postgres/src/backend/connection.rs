@@ -18,6 +18,9 @@ use crate::pg::transaction::{self, waiting};
 use crate::settings;
 use crate::wire::{self, Call, MAX_FRAME_BYTES, Request};
 
+/// For what the relay answers by itself, and is asked where a failure cannot be reported.
+pub const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
+
 const MOMENT: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// So much is gathered before it is written, unless something calls for it sooner.
@@ -45,6 +48,12 @@ pub fn shared() -> &'static Shared {
     shared::get().unwrap_or_else(|| {
         refuse!(WRONG_STATE, "add snapdex to shared_preload_libraries, and restart PostgreSQL");
     })
+}
+
+/// Whether a relay is serving this database just now.
+pub fn has_relay() -> bool {
+    shared::get().is_some_and(|shared| shared.incarnation().is_some())
+        && transaction::database_name() == settings::database()
 }
 
 /// The error for a writer whose relay has gone, and has taken its changes along.
@@ -191,14 +200,13 @@ impl Connection {
 
     fn judge(&mut self, outcome: io::Result<usize>, give_up: Instant) -> Result<()> {
         use io::ErrorKind::{Interrupted, WouldBlock};
-        match outcome {
+        match outcome.map_err(|error| error.kind()) {
             Ok(1..) => Ok(()),
-            Err(error) if matches!(error.kind(), Interrupted | WouldBlock) => match Instant::now() < give_up {
-                true => Ok(()),
-                false => Err(ErrorKind::Unavailable.because(
-                    "the search cluster did not answer within snapdex.timeout; run `snapdex status` to see which nodes are down",
-                )),
-            },
+            Err(Interrupted | WouldBlock) if Instant::now() < give_up => Ok(()),
+            Err(Interrupted | WouldBlock) => Err(ErrorKind::Unavailable.because(
+                "the search cluster did not answer within snapdex.timeout; run `snapdex status` \
+                 to see which nodes are down",
+            )),
             _ => Err(self.break_off()),
         }
     }

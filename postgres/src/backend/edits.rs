@@ -99,7 +99,8 @@ impl Edits {
 }
 
 impl Built {
-    /// Whether it shows what a snapshot at `cid` sees. If so, what to search at in that one's place.
+    /// Whether it shows what a snapshot at `cid` sees. If so, what to search at in that one's
+    /// place.
     pub fn answers(&self, seen: &PgSnapshot, cid: Cid) -> Option<Option<&Snapshot>> {
         if cid <= self.cid {
             None

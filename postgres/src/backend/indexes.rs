@@ -2,7 +2,8 @@
 //!
 //! No list of harmful commands is kept. After any command, each indexed table that the transaction
 //! has locked strongly enough to have changed is described afresh. If its index would no longer be
-//! the same, the command is refused; unless it rewrote the table, and then the index is rebuilt too.
+//! the same, the command is refused; unless it rewrote the table, and then the index is rebuilt
+//! too.
 
 use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
@@ -92,7 +93,8 @@ fn review(table: &Table, entry: &Entry) {
     let name = &old.definition.name;
     refuse!(
         NOT_SUPPORTED,
-        "this would break index [{name}]: {problem}; call snapdex.drop_index first, and create it again afterwards"
+        "this would break index [{name}]: {problem}; call snapdex.drop_index first, and create it \
+         again afterwards"
     );
 }
 

@@ -2,15 +2,16 @@
 
 use serde::Deserialize;
 use snapdex_link::Token;
-use snapdex_mvcc::{self as mvcc, Command, Position};
+use snapdex_mvcc::{Command, Position};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::Result;
 
+use super::connection::{BRIEF_PATIENCE, has_relay};
 use super::session::Session;
 use super::with_session;
 use crate::error::{OrRaise, no_index, raise, refuse, too_early};
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{self, Lock, Snapshot, Table, TableId};
+use crate::pg::{self, Backend, Lock, Snapshot, Table, TableId};
 use crate::wire::{Call, Target, View};
 use crate::xid::PgSnapshot;
 
@@ -74,13 +75,20 @@ pub fn import(token: &str) {
     }
     let find = |session: &mut Session| -> Result<PgSnapshot> {
         session.transaction.holds = Some(Command(0));
-        let (seen, placed): (_, mvcc::Snapshot) =
-            session.connection()?.call(Call::Import(token.into()))?;
-        session.transaction.imported = Some(placed);
-        Ok(seen)
+        session.connection()?.call(Call::Import(token.into(), Backend::current()))
     };
     if !pg::import_snapshot(|| with_session(find).or_raise()) {
         refuse!(ACTIVE_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
+    }
+}
+
+/// Registers a snapshot that came from `pg_export_snapshot`, while its exporter still keeps it. It
+/// may be `pg_dump`'s, which must not depend on the relay, so a failure is left for a search to
+/// find.
+pub fn imported() {
+    if has_relay() {
+        let register = Call::Register(Snapshot::of_transaction().seen(), Backend::current());
+        let _ = with_session(|it| it.connection()?.call_within::<()>(register, BRIEF_PATIENCE));
     }
 }
 
@@ -93,7 +101,7 @@ fn ask(session: &mut Session, table: &Table, body: &str) -> Result<String> {
             let built = edit.built.as_ref().ok_or_else(|| no_index(&table.name()))?;
             let instead =
                 built.answers(&view.seen, snapshot.cid()).ok_or_else(|| too_early(&built.name))?;
-            view.placed = instead.cloned().or(view.placed);
+            view.instead = instead.cloned();
             Target::Own(built.generation)
         }
     };
@@ -108,5 +116,9 @@ fn view(session: &mut Session, snapshot: &Snapshot) -> View {
         );
     }
     let (command, hidden) = session.transaction.commands.seen_by(snapshot.cid());
-    View { seen: snapshot.seen(), placed: session.transaction.imported.clone(), command, hidden }
+    let seen = snapshot.seen();
+    // A foreign key's action, and any trigger that it fires, can have a later one.
+    let is_only = transaction::isolation() != Isolation::ReadCommitted
+        && Snapshot::of_transaction().seen() == seen;
+    View { seen, only_of: is_only.then(Backend::current), instead: None, command, hidden }
 }

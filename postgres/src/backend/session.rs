@@ -5,13 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use snapdex_mvcc::{Command, Commit, Generation, Incarnation, Snapshot};
+use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
 use snapdex_schema::Result;
 
 use super::commands::Commands;
-use super::connection::{Connection, Offset, lost, shared};
+use super::connection::{BRIEF_PATIENCE, Connection, Offset, lost, shared};
 use super::edits::Edits;
 use crate::error::refuse;
 use crate::note::Note;
@@ -21,9 +21,6 @@ use crate::pg::{Cid, Ending, TableId, wal};
 use crate::spool::Spool;
 use crate::wire::{Call, Capture, Change, Request};
 use crate::xid::Xid;
-
-/// A rollback cannot be cancelled, so it waits no longer than this before it hangs up instead.
-const ROLLBACK_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Session {
@@ -41,8 +38,6 @@ pub struct Transaction {
     pub edits: Edits,
     /// If the relay holds snapshots for it, the furthest that any sees of its commands.
     pub holds: Option<Command>,
-    /// Its snapshot's place in the feed, if it took that from a token.
-    pub imported: Option<Snapshot>,
 }
 
 #[derive(Default)]
@@ -175,9 +170,7 @@ impl Session {
 
     fn release(&mut self, from: Option<Command>, builds: Vec<Generation>) {
         if let Some(connection) = self.connection.as_mut().filter(|it| it.is_sound())
-            && connection
-                .call_within::<()>(Call::Release { from, builds }, ROLLBACK_PATIENCE)
-                .is_err()
+            && connection.call_within::<()>(Call::Release { from, builds }, BRIEF_PATIENCE).is_err()
         {
             connection.break_off();
         }

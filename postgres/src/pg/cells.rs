@@ -1,7 +1,8 @@
 //! One stored row, and its values as an index takes them.
 //!
-//! A value is read only after the table has confirmed its column's type, so a [`Column`] that is out
-//! of date gives an error and never a wild pointer. Nothing is left allocated in PostgreSQL's memory.
+//! A value is read only after the table has confirmed its column's type, so a [`Column`] that is
+//! out of date gives an error and never a wild pointer. Nothing is left allocated in PostgreSQL's
+//! memory.
 
 use std::ffi::CStr;
 use std::ptr::null_mut;

@@ -8,7 +8,7 @@ use pgrx::pg_sys::{self, NodeTag, Oid};
 use pgrx::{is_a, pg_guard};
 
 use super::transaction::Subtransaction;
-use super::{TableId, elements, string};
+use super::{TableId, c_string, elements, string};
 use crate::error::refuse;
 
 /// What to call.
@@ -20,6 +20,8 @@ pub struct Hooks {
     pub committing_prepared: fn(&str),
     /// `SET TRANSACTION SNAPSHOT` was given something that PostgreSQL did not export.
     pub importing: fn(&str),
+    /// It was given something that PostgreSQL did, and has succeeded.
+    pub imported: fn(),
     pub truncating: fn(TableId),
     pub dropping_extension: fn(),
 }
@@ -237,9 +239,13 @@ unsafe extern "C-unwind" fn intercept(command: *mut pg_sys::Node) -> bool {
                 && string(command.name).as_deref() == Some("TRANSACTION SNAPSHOT")
                 && let Some(token) =
                     string((*elements::<pg_sys::A_Const>(command.args)[0]).val.sval.sval)
-                && !token.contains('-')
             {
-                (hooks.importing)(&token);
+                if token.contains('-') {
+                    pg_sys::ImportSnapshot(c_string(&token).as_ptr());
+                    (hooks.imported)();
+                } else {
+                    (hooks.importing)(&token);
+                }
                 return true;
             }
         }

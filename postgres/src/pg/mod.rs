@@ -4,8 +4,8 @@
 //!
 //! - All of this runs on a process's first thread. pgrx checks that at each call into PostgreSQL.
 //!   The exception is [`shared`], whose atomics any thread may use.
-//! - An error in PostgreSQL becomes a panic, so no frame of Rust is jumped over. While that unwinds,
-//!   destructors leave PostgreSQL's resources alone: the abort that follows frees them.
+//! - An error in PostgreSQL becomes a panic, so no frame of Rust is jumped over. While that
+//!   unwinds, destructors leave PostgreSQL's resources alone: the abort that follows frees them.
 //! - A [`Table`], a [`Snapshot`] or anything borrowed from them lives no longer than the call from
 //!   PostgreSQL in which it was made.
 //!
@@ -31,7 +31,7 @@ pub use self::hooks::{Ending, Hooks, Invocation, install_hooks, is_preloading, r
 pub use self::indexes_table::IndexesTable;
 pub use self::progress::Progress;
 pub use self::slot::Slot;
-pub use self::snapshot::{Cid, Process, Snapshot, import_snapshot, processes};
+pub use self::snapshot::{Backend, Cid, Process, Snapshot, import_snapshot, processes};
 pub use self::table::{Attribute, Lock, Table, TableId};
 
 /// Text that came from SQL, and so has no NUL.

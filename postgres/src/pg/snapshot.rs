@@ -3,6 +3,7 @@
 use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, TransactionId};
+use serde::{Deserialize, Serialize};
 
 use super::transaction::next_xid;
 use crate::xid::{PgSnapshot, Xid};
@@ -14,12 +15,27 @@ pub struct Cid(pub u32);
 /// A registered snapshot, whose rows `VACUUM` leaves alone.
 pub struct Snapshot(pub(super) pg_sys::Snapshot);
 
+/// A process in one of its transactions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Backend {
+    pub pid: i32,
+    /// The process's own number for it.
+    pub transaction: u32,
+}
+
 /// Another process that is connected to this database.
 pub struct Process {
-    pub pid: i32,
+    pub backend: Backend,
     /// The least `xmin` of its snapshots, if it has any.
     pub xmin: Option<Xid>,
     pub waits_for_lock: bool,
+}
+
+impl Backend {
+    pub fn current() -> Backend {
+        // SAFETY: only this process writes these.
+        unsafe { Backend { pid: pg_sys::MyProcPid, transaction: (*pg_sys::MyProc).lxid } }
+    }
 }
 
 impl Snapshot {
@@ -91,8 +107,8 @@ impl Drop for Snapshot {
     }
 }
 
-/// Makes what `find` returns the transaction's snapshot, or says that it is too late for that. Until
-/// this returns, somebody else must keep `VACUUM` behind its `xmin`.
+/// Makes what `find` returns the transaction's snapshot, or says that it is too late for that.
+/// Until this returns, somebody else must keep `VACUUM` behind its `xmin`.
 pub fn import_snapshot(find: impl FnOnce() -> PgSnapshot) -> bool {
     // SAFETY: these read this process's own state.
     let is_late = unsafe {
@@ -144,7 +160,7 @@ pub fn processes() -> Vec<Process> {
             let is_ours = (&raw const (*it).databaseId).read_volatile() == pg_sys::MyDatabaseId;
             let is_vacuum = u32::from((*it).statusFlags) & pg_sys::PROC_IN_VACUUM != 0;
             (is_ours && pid != 0 && it != pg_sys::MyProc && !is_vacuum).then(|| Process {
-                pid,
+                backend: Backend { pid, transaction: (&raw const (*it).lxid).read_volatile() },
                 xmin: (xmin != TransactionId::INVALID).then(|| next.nearest(xmin.into())),
                 waits_for_lock: !(&raw const (*it).waitLock).read_volatile().is_null(),
             })

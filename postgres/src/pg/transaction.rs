@@ -63,7 +63,8 @@ pub fn next_command() {
     unsafe { pg_sys::CommandCounterIncrement() }
 }
 
-/// Has the commit's record on disk before anybody sees the commit, whatever `synchronous_commit` is.
+/// Has the commit's record on disk before anybody sees the commit, whatever `synchronous_commit`
+/// is.
 pub fn commit_synchronously() {
     // SAFETY: it sets a flag.
     unsafe { pg_sys::ForceSyncCommit() }

@@ -67,8 +67,8 @@ pub struct Checkpoint {
 impl Chronicle {
     /// The beginning of a feed, in which no earlier index can be used.
     ///
-    /// The cluster hears only incarnations and positions beyond those that it has had, and the clock
-    /// supplies such numbers. If it is wrong, builds are refused; no answer depends on it.
+    /// The cluster hears only incarnations and positions beyond those that it has had, and the
+    /// clock supplies such numbers. If it is wrong, builds are refused; no answer depends on it.
     pub fn begin(origin: Origin, standing: Standing, feed: &Feed) -> Chronicle {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let (incarnation, head) =

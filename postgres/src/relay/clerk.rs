@@ -15,18 +15,19 @@ use std::time::{Duration, Instant};
 
 use snapdex_link::Link;
 use snapdex_mvcc::{Generation, Snapshot};
+use snapdex_protocol::status::OpenSnapshot;
 use snapdex_protocol::to_database::Grant;
 use snapdex_schema::{ErrorKind, Result};
 
 use super::Relay;
+use super::backends::Backends;
 use super::chronicle::Standing;
 use super::generations::Generations;
 use super::history::History;
 use super::holds::{Hold, Holder, Holds};
-use super::horizons::Horizons;
 use super::log::Log;
 use crate::note::Note;
-use crate::pg::{self, wal, worker};
+use crate::pg::{self, Backend, wal, worker};
 use crate::xid::PgSnapshot;
 use crate::{catalogue, spool};
 
@@ -44,7 +45,9 @@ pub struct Clerk {
     pub history: History,
     pub generations: Generations,
     pub holds: Holds,
-    pub horizons: Horizons,
+    pub backends: Backends,
+    /// The oldest that held back the last horizon.
+    pub held_by: Option<OpenSnapshot>,
     pub present: PgSnapshot,
     /// How many edits had ended before the snapshot with which the catalogue was last read.
     edits_read: Option<u64>,
@@ -54,9 +57,18 @@ impl Clerk {
     /// Reads the catalogue, and starts the link if this server may have one.
     pub fn new(relay: Arc<Relay>, log: Log) -> Clerk {
         let history = History::new(log.chronicle.succession, log.chronicle.highest);
-        let (generations, holds, horizons, present) = Default::default();
-        let mut clerk =
-            Clerk { relay, log, history, generations, holds, horizons, present, edits_read: None };
+        let (generations, holds, backends, held_by, present) = Default::default();
+        let mut clerk = Clerk {
+            relay,
+            log,
+            history,
+            generations,
+            holds,
+            backends,
+            held_by,
+            present,
+            edits_read: None,
+        };
         clerk.round([]);
         if clerk.log.chronicle.standing == Standing::Adopted {
             clerk.start_link();
@@ -97,6 +109,13 @@ impl Clerk {
         self.history.place(seen, &self.present, self.log.chronicle.head())
     }
 
+    /// The same for a backend's snapshot, which is registered if it is that transaction's only one.
+    pub fn place_for(&mut self, seen: &PgSnapshot, only_of: Option<Backend>) -> Result<Snapshot> {
+        let placed = self.backends.place(seen).map_or_else(|| self.place(seen), Ok)?;
+        only_of.inspect(|&backend| self.backends.register(backend, seen, &placed));
+        Ok(placed)
+    }
+
     /// Leave to search at the present.
     pub fn fresh(&self) -> Result<Grant> {
         let snapshot = self.place(&self.present)?;
@@ -118,7 +137,8 @@ impl Clerk {
         Ok(Grant { snapshot: placed.clone(), indexes: Arc::new(indexes), pinned_index })
     }
 
-    /// Keeps `VACUUM` away from what the holds can see. Call it before telling anybody of a new one.
+    /// Keeps `VACUUM` away from what the holds can see. Call it before telling anybody of a new
+    /// one.
     pub fn hold_vacuum(&self) {
         self.log.slot.hold(self.holds.xmin());
     }

@@ -66,11 +66,9 @@ impl Database for Relay {
 
     async fn renew(&self, lease: Lease) -> Result<Terms, Refusal> {
         self.leases.renew(lease, Instant::now());
-        self.ask(|clerk| {
-            let present = clerk.place(&clerk.present)?.settled();
-            Ok(Terms { present, cleanup: clerk.cleanup_status() })
-        })
-        .await
+        Ok(self
+            .ask(|clerk| Terms { present: clerk.settled(), cleanup: clerk.cleanup_status() })
+            .await)
     }
 
     async fn settle_horizon(&self) -> Result<Position, Refusal> {

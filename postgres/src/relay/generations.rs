@@ -6,7 +6,7 @@
 use snapdex_link::Link;
 use snapdex_mvcc::{Generation, Position, Snapshot};
 use snapdex_protocol::to_database::CatalogueEntry;
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::{Error, ErrorKind, Result};
 
 use crate::catalogue::{Descriptor, Entry, Origin};
 use crate::error::{no_index, too_early};
@@ -103,9 +103,7 @@ impl Generations {
         match self.served.iter().find(|it| it.table == table) {
             Some(it) if answers(it, seen, placed) => Ok(it.generation),
             Some(_) => Err(too_early(name)),
-            None if self.stale.iter().any(|(stale, _)| *stale == table) => Err(ErrorKind::Unavailable.because(format!(
-                "index [{name}] is out of step with this database, which was restored or promoted, or lost its replication slot; call snapdex.rebuild_index"
-            ))),
+            None if self.stale.iter().any(|(it, _)| *it == table) => Err(stale(name)),
             None => Err(no_index(name)),
         }
     }
@@ -133,6 +131,13 @@ impl Generations {
         let builds = self.builds.iter().map(|build| build.capture.generation);
         self.served.iter().map(|it| it.generation).chain(builds)
     }
+}
+
+fn stale(name: &str) -> Error {
+    ErrorKind::Unavailable.because(format!(
+        "index [{name}] is out of step with this database, which was restored or promoted, or lost \
+         its replication slot; call snapdex.rebuild_index"
+    ))
 }
 
 fn answers(descriptor: &Descriptor, seen: &PgSnapshot, placed: &Snapshot) -> bool {

@@ -71,16 +71,13 @@ impl History {
         };
         if seen.xmax <= self.highest_forgotten || seen.running.iter().any(may_be_forgotten) {
             return Err(ErrorKind::SnapshotClosed.because(
-                "this snapshot is too old: it is from before the Snapdex relay started, or millions \
-                 of commits have followed it; begin the transaction again",
+                "this snapshot is too old: it is from before the Snapdex relay started, or \
+                 millions of commits have followed it; begin the transaction again",
             ));
         }
         let last_included = self.commits.iter().rposition(|commit| seen.includes(commit.xid));
         let position = self.before(last_included.map_or(0, |last| last + 1), head);
-        let left_out = seen.running.iter().filter_map(|xid| self.positions.get(xid));
-        let since = left_out
-            .map(|at| Position(at.0 - 1))
-            .fold(self.before_any_from(seen.xmax, head), Position::min);
+        let since = self.settled(seen, head);
         let writer = |xid: Xid| Writer { incarnation: self.succession.incarnation, id: xid.0 };
         let running = (since < position).then(|| Running {
             since,
@@ -88,6 +85,14 @@ impl History {
             writers: seen.running.iter().copied().map(writer).collect(),
         });
         Ok(Snapshot { position, running, own: None, signature: self.succession.signature })
+    }
+
+    /// The last position before any commit that `seen` leaves out.
+    pub fn settled(&self, seen: &PgSnapshot, head: Position) -> Position {
+        let running = seen.running.iter().filter_map(|xid| self.positions.get(xid));
+        running
+            .map(|at| Position(at.0 - 1))
+            .fold(self.before_any_from(seen.xmax, head), Position::min)
     }
 
     /// The last position before any commit whose id is `xid` or higher.
@@ -141,14 +146,18 @@ mod tests {
                         history.push(head, xid);
                         log.insert(xid, head);
                     }
-                    (2..=4, Some(xid)) => (_, xmax) = (running.remove(&xid), xmax.max(Xid(xid.0 + 1))),
+                    (2..=4, Some(xid)) => {
+                        running.remove(&xid);
+                        xmax = xmax.max(Xid(xid.0 + 1));
+                    }
                     (5, _) if !open.is_empty() => _ = open.remove(pick.index(open.len())),
                     _ => {}
                 }
                 let listed: Vec<_> = running.range(..xmax).copied().collect();
-                let present = PgSnapshot { xmin: *listed.first().unwrap_or(&xmax), xmax, running: listed };
+                let xmin = *listed.first().unwrap_or(&xmax);
+                let present = PgSnapshot { xmin, xmax, running: listed };
                 open.extend((step == 6).then(|| present.clone()));
-                history.forget(open.iter().fold(present.xmin, |xmin, it| xmin.min(it.xmin)), &present);
+                history.forget(open.iter().fold(xmin, |xmin, it| xmin.min(it.xmin)), &present);
 
                 let latest = history.place(&present, &present, head).unwrap();
                 for seen in open.iter().chain([&present]) {

@@ -78,7 +78,10 @@ impl Holds {
 
     /// Releases the pins that are `unwanted`, by their tokens and ids.
     pub fn unpin(&mut self, unwanted: impl Fn(Token, u64) -> bool) {
-        let goes = |token: &Token, hold: &mut Hold| matches!(hold.holder, Holder::Pin { id, .. } if unwanted(*token, id));
+        let goes = |token: &Token, hold: &mut Hold| match hold.holder {
+            Holder::Pin { id, .. } => unwanted(*token, id),
+            Holder::Transaction { .. } => false,
+        };
         self.holds.extract_if(goes).for_each(|(token, _)| self.deadlines.release(token));
     }
 

@@ -1,8 +1,8 @@
 //! The relay's durable state: a checkpoint, and the WAL since, which its slot keeps.
 //!
-//! If either is missing, or they are from another timeline, there may be commits that the cluster has
-//! and this server has not, or the reverse. The relay then begins a new feed, in which every index
-//! is stale until it has been rebuilt.
+//! If either is missing, or they are from another timeline, there may be commits that the cluster
+//! has and this server has not, or the reverse. The relay then begins a new feed, in which every
+//! index is stale until it has been rebuilt.
 
 use std::io;
 use std::path::Path;

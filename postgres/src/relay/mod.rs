@@ -10,6 +10,7 @@
 //!
 //! The clerk is the process's first thread. The others are Tokio's, and never call PostgreSQL.
 
+mod backends;
 mod chronicle;
 mod clerk;
 mod database;

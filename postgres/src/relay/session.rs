@@ -20,7 +20,7 @@ use super::generations::Build;
 use super::holds::{Hold, Holder};
 use super::writer::{self, Writer};
 use crate::catalogue::Origin;
-use crate::pg::TableId;
+use crate::pg::{Backend, TableId};
 use crate::shape::Shape;
 use crate::wire::{self, Call, Capture, Request, Target, View};
 use crate::xid::{PgSnapshot, Xid};
@@ -129,7 +129,11 @@ impl Session {
                 let holder = Holder::Transaction { pid: self.pid, own_indexes, own_drops };
                 frame(number, self.export(view, holder).await)
             }
-            Call::Import(token) => frame(number, self.import(token).await),
+            Call::Import(token, backend) => frame(number, self.import(token, backend).await),
+            Call::Register(seen, backend) => {
+                let register = move |clerk: &mut Clerk| clerk.place_for(&seen, Some(backend));
+                frame(number, self.relay.ask(register).await.map(drop))
+            }
             Call::Release { from, builds } => {
                 self.base = Ok(None);
                 self.release(from, builds).await;
@@ -154,13 +158,13 @@ impl Session {
     }
 
     /// Works out, in the clerk's round, the snapshot at which the cluster shows what `view` sees.
-    fn locate(&self, view: &View) -> Result<impl FnOnce(&Clerk) -> Result<Snapshot> + use<>> {
+    fn locate(&self, view: &View) -> Result<impl FnOnce(&mut Clerk) -> Result<Snapshot> + use<>> {
+        let View { seen, only_of, instead, command, hidden } = view.clone();
         let writer = self.writer.as_ref().map_err(Error::clone)?.as_ref();
-        let own = writer.and_then(|writer| writer.own(view.command, view.hidden.clone()));
-        let (seen, placed, signature) =
-            (view.seen.clone(), view.placed.clone(), self.relay.succession.signature);
-        Ok(move |clerk: &Clerk| {
-            Ok(Snapshot { own, signature, ..placed.map_or_else(|| clerk.place(&seen), Ok)? })
+        let own = writer.and_then(|writer| writer.own(command, hidden));
+        Ok(move |clerk: &mut Clerk| {
+            let placed = instead.map_or_else(|| clerk.place_for(&seen, only_of), Ok)?;
+            Ok(Snapshot { own, ..placed })
         })
     }
 
@@ -193,21 +197,23 @@ impl Session {
     async fn export(&mut self, view: View, holder: Holder) -> Result<Token> {
         let (locate, token) = (self.locate(&view)?, self.new_token(view.command)?);
         let hold = move |clerk: &mut Clerk| {
-            clerk.holds.add(token, view.seen, locate(clerk)?, holder);
+            let placed = locate(clerk)?;
+            clerk.holds.add(token, view.seen, placed, holder);
             clerk.hold_vacuum();
             Ok(token)
         };
         self.relay.ask(hold).await
     }
 
-    async fn import(&mut self, theirs: String) -> Result<(PgSnapshot, Snapshot)> {
+    async fn import(&mut self, theirs: String, backend: Backend) -> Result<PgSnapshot> {
         let ours = self.new_token(Command(0))?;
         let holder = Holder::Transaction { pid: self.pid, own_indexes: vec![], own_drops: vec![] };
         let hold = move |clerk: &mut Clerk| {
             let Hold { seen, placed, .. } = clerk.holds.find(&theirs, Duration::ZERO)?;
             let (seen, placed) = (seen.clone(), Snapshot { own: None, ..placed.clone() });
-            clerk.holds.add(ours, seen.clone(), placed.clone(), holder);
-            Ok((seen, placed))
+            clerk.backends.register(backend, &seen, &placed);
+            clerk.holds.add(ours, seen.clone(), placed, holder);
+            Ok(seen)
         };
         self.relay.ask(hold).await
     }
