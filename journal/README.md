@@ -42,6 +42,11 @@ in the history, at the commit that its page names.
 - [Scores that are exact at a snapshot](exact-scores.md)
 - [Sharing the cores, and what a search costs outside the engine](serving-a-search.md)
 
+**PostgreSQL**
+
+- [Getting a feed out of PostgreSQL](postgres-feed.md)
+- [Capturing PostgreSQL's changes](postgres-capture.md)
+
 **Checks and measurements**
 
 - [One answer, from two implementations](one-answer.md)

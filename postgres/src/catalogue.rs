@@ -7,12 +7,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Generation, Position};
+use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
 use crate::pg::{IndexesTable, Snapshot, TableId};
 use crate::shape::Shape;
-use crate::xid::Xid;
+use crate::xid::{PgSnapshot, Xid};
 
 /// Tells one unbroken run of the feed from every other. It is drawn at random.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,10 +35,18 @@ pub struct Descriptor {
     pub generation: Generation,
     /// Snapshots that include this transaction have the index.
     pub builder: Xid,
-    /// If it took the place of one with the same mapping, so do those from here on.
-    pub answers_since: Option<Position>,
+    /// If it took the place of one with the same mapping, so do those that cover this, its base.
+    pub answers_since: Option<PgSnapshot>,
     pub definition: Arc<IndexDefinition>,
     pub shape: Shape,
+}
+
+impl Descriptor {
+    /// Whether the generation shows the table as `seen` does. Places in the feed cannot tell, since
+    /// the feed lacks what was done to the table before it had an index.
+    pub fn answers(&self, seen: &PgSnapshot) -> bool {
+        seen.includes(self.builder) || self.answers_since.as_ref().is_some_and(|it| seen.covers(it))
+    }
 }
 
 /// The rows that `snapshot` sees. Without the extension there are none.

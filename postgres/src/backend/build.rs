@@ -56,7 +56,7 @@ impl Build<'_> {
         send_base(connection, table, &snapshot, &shape, &progress)?;
         let scanned = snapshot.seen();
         let base: mvcc::Snapshot = connection.call(Call::CompleteBase(scanned.clone()))?;
-        let answers_since = is_alike.then_some(base.position);
+        let answers_since = is_alike.then(|| scanned.clone());
         let in_place_of_own = is_as_transaction_sees(table, &snapshot).then_some(base);
         let name = definition.name.clone();
         let built = Built { generation, name, cid: snapshot.cid(), scanned, in_place_of_own };

@@ -19,8 +19,12 @@ pub fn row(table: TableId, old: Option<Tid>, new: Option<Tid>) {
 }
 
 fn send(session: &mut Session, table: &Table, old: Option<Tid>, new: Option<Tid>) -> Result<()> {
+    let captures = session.captures(table.id())?;
+    if captures.is_empty() {
+        return Ok(());
+    }
     let (old, new) = (old.map(|tid| table.ended(tid)), new.map(|tid| table.made(tid)));
-    for Capture { generation, shape } in &*session.captures(table.id())? {
+    for Capture { generation, shape } in &*captures {
         let update = old.as_ref().zip(new.as_ref());
         let is_unchanged = update.is_some_and(|(old, new)| shape.is_unchanged(&old.0, &new.0));
         if is_unchanged || session.transaction.edits.retired().any(|it| it == *generation) {

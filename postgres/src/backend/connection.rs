@@ -18,9 +18,7 @@ use crate::pg::transaction::{self, waiting};
 use crate::settings;
 use crate::wire::{self, Call, MAX_FRAME_BYTES, Request};
 
-/// For what the relay answers by itself, and is asked where a failure cannot be reported.
-pub const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
-
+const MAX_BRIEF_PATIENCE: Duration = Duration::from_secs(5);
 const MOMENT: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// So much is gathered before it is written, unless something calls for it sooner.
@@ -48,6 +46,11 @@ pub fn shared() -> &'static Shared {
     shared::get().unwrap_or_else(|| {
         refuse!(WRONG_STATE, "add snapdex to shared_preload_libraries, and restart PostgreSQL");
     })
+}
+
+/// How long to wait where the wait cannot be cancelled, or its failure is not reported.
+pub fn brief_patience() -> Duration {
+    settings::timeout().min(MAX_BRIEF_PATIENCE)
 }
 
 /// Whether a relay is serving this database just now.

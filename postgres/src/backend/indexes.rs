@@ -19,17 +19,12 @@ use crate::shape::Shape;
 pub fn create(name: &str, body: &str) {
     let id = find_own(name, "snapdex.create_index");
     let table = fit(id, |table| {
-        let name = table.name();
-        let is_taken = |entry: &Entry| entry.table.name().as_ref() == Some(&name);
-        if catalogue::read(&Snapshot::latest()).iter().any(is_taken) {
-            refuse!(
-                DUPLICATE_TABLE,
-                "index [{name}] already exists; call snapdex.rebuild_index to replace it"
-            );
-        }
+        expect_namesakes(table, 0);
         describe(table, body);
     });
     build(&table, body, None, |_| false);
+    // The relay refuses a name that is being built. One may have committed just before we asked.
+    expect_namesakes(&table, 1);
 }
 
 /// Builds a new generation beside the old, of which it needs nothing but the body.
@@ -146,6 +141,17 @@ fn fit(id: TableId, check: impl Fn(&Table)) -> Table {
     check(&table);
     triggers::fit(&table);
     table
+}
+
+/// Fails if more indexes than these have the table's name, in whatever schemas.
+fn expect_namesakes(table: &Table, most: usize) {
+    let (name, entries) = (table.name(), catalogue::read(&Snapshot::latest()));
+    if entries.iter().filter(|it| it.table.name().as_ref() == Some(&name)).count() > most {
+        refuse!(
+            DUPLICATE_TABLE,
+            "index [{name}] already exists; call snapdex.rebuild_index to replace it"
+        );
+    }
 }
 
 fn describe(table: &Table, body: &str) -> (IndexDefinition, Shape) {

@@ -6,7 +6,7 @@ use snapdex_mvcc::{Command, Position};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::Result;
 
-use super::connection::{BRIEF_PATIENCE, has_relay};
+use super::connection::{brief_patience, has_relay};
 use super::session::Session;
 use super::with_session;
 use crate::error::{OrRaise, no_index, raise, refuse, too_early};
@@ -88,7 +88,7 @@ pub fn import(token: &str) {
 pub fn imported() {
     if has_relay() {
         let register = Call::Register(Snapshot::of_transaction().seen(), Backend::current());
-        let _ = with_session(|it| it.connection()?.call_within::<()>(register, BRIEF_PATIENCE));
+        let _ = with_session(|it| it.connection()?.call_within::<()>(register, brief_patience()));
     }
 }
 

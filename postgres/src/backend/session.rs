@@ -5,19 +5,20 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
 use snapdex_schema::Result;
 
 use super::commands::Commands;
-use super::connection::{BRIEF_PATIENCE, Connection, Offset, lost, shared};
+use super::connection::{Connection, Offset, brief_patience, lost, shared};
 use super::edits::Edits;
 use crate::error::refuse;
 use crate::note::Note;
 use crate::pg::shared::Fence;
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::{Cid, Ending, TableId, wal};
+use crate::settings;
 use crate::spool::Spool;
 use crate::wire::{Call, Capture, Change, Request};
 use crate::xid::Xid;
@@ -111,7 +112,7 @@ impl Session {
     /// Does all that must precede the commit's record. If the transaction is a writer, the fence
     /// must be kept until that has been written.
     pub fn prepare(&mut self, ending: Ending) -> Result<Option<Fence>> {
-        self.release_holds();
+        self.release_holds(settings::timeout());
         let Stage::Writing { xid, .. } = self.transaction.stage else {
             self.transaction.stage = Stage::Sealed;
             return Ok(None);
@@ -144,13 +145,13 @@ impl Session {
         let (from, builds) = (commands.roll_back(subtransaction), edits.roll_back(subtransaction));
         if *holds > Some(from) || !builds.is_empty() {
             *holds = holds.map(|furthest| furthest.min(from));
-            self.release(Some(from), builds);
+            self.release(Some(from), builds, brief_patience());
         }
     }
 
     /// Forgets the transaction. If it is still a writer, then it has aborted.
     pub fn end(&mut self) {
-        self.release_holds();
+        self.release_holds(brief_patience());
         if let Stage::Writing { start, .. } = std::mem::take(&mut self.transaction).stage
             && let Some(connection) = &mut self.connection
             && !connection.retract(start)
@@ -162,15 +163,17 @@ impl Session {
         }
     }
 
-    fn release_holds(&mut self) {
-        if self.transaction.holds.take().is_some() {
-            self.release(None, Vec::new());
+    fn release_holds(&mut self, patience: Duration) {
+        if self.transaction.holds.is_some() {
+            self.release(None, Vec::new(), patience);
+            self.transaction.holds = None;
         }
     }
 
-    fn release(&mut self, from: Option<Command>, builds: Vec<Generation>) {
+    /// Hanging up has the same effect, later.
+    fn release(&mut self, from: Option<Command>, builds: Vec<Generation>, patience: Duration) {
         if let Some(connection) = self.connection.as_mut().filter(|it| it.is_sound())
-            && connection.call_within::<()>(Call::Release { from, builds }, BRIEF_PATIENCE).is_err()
+            && connection.call_within::<()>(Call::Release { from, builds }, patience).is_err()
         {
             connection.break_off();
         }

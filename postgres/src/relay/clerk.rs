@@ -119,14 +119,14 @@ impl Clerk {
     /// Leave to search at the present.
     pub fn fresh(&self) -> Result<Grant> {
         let snapshot = self.place(&self.present)?;
-        let indexes = Arc::new(self.generations.entries(&self.present, &snapshot).collect());
+        let indexes = Arc::new(self.generations.entries(&self.present).collect());
         Ok(Grant { snapshot, indexes, pinned_index: None })
     }
 
     /// Leave to search at a token's snapshot.
     pub fn resolve(&self, token: &str, keep_alive: Duration) -> Result<Grant> {
         let Hold { seen, placed, holder, .. } = self.holds.find(token, keep_alive)?;
-        let committed = self.generations.entries(seen, placed);
+        let committed = self.generations.entries(seen);
         let (indexes, pinned_index) = match holder {
             Holder::Pin { index, .. } => (committed.collect(), Some(index.clone())),
             Holder::Transaction { own_indexes, own_drops, .. } => {

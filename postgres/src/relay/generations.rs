@@ -4,7 +4,7 @@
 //! its base is scanned until no row names it and its builder has ended.
 
 use snapdex_link::Link;
-use snapdex_mvcc::{Generation, Position, Snapshot};
+use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::{Error, ErrorKind, Result};
 
@@ -93,15 +93,9 @@ impl Generations {
     }
 
     /// The generation that shows `table` as a statement sees it.
-    pub fn serving(
-        &self,
-        table: TableId,
-        name: &str,
-        seen: &PgSnapshot,
-        placed: &Snapshot,
-    ) -> Result<Generation> {
+    pub fn serving(&self, table: TableId, name: &str, seen: &PgSnapshot) -> Result<Generation> {
         match self.served.iter().find(|it| it.table == table) {
-            Some(it) if answers(it, seen, placed) => Ok(it.generation),
+            Some(it) if it.answers(seen) => Ok(it.generation),
             Some(_) => Err(too_early(name)),
             None if self.stale.iter().any(|(it, _)| *it == table) => Err(stale(name)),
             None => Err(no_index(name)),
@@ -109,15 +103,11 @@ impl Generations {
     }
 
     /// The indexes, as nodes hear of them with a snapshot.
-    pub fn entries(
-        &self,
-        seen: &PgSnapshot,
-        placed: &Snapshot,
-    ) -> impl Iterator<Item = CatalogueEntry> {
+    pub fn entries(&self, seen: &PgSnapshot) -> impl Iterator<Item = CatalogueEntry> {
         let served = self.served.iter().map(|it| CatalogueEntry {
             name: it.definition.name.clone(),
             generation: it.generation,
-            since: Position(if answers(it, seen, placed) { 0 } else { u64::MAX }),
+            since: Position(if it.answers(seen) { 0 } else { u64::MAX }),
         });
         let stale = |(_, name): &(_, String)| CatalogueEntry {
             name: name.clone(),
@@ -138,9 +128,4 @@ fn stale(name: &str) -> Error {
         "index [{name}] is out of step with this database, which was restored or promoted, or lost \
          its replication slot; call snapdex.rebuild_index"
     ))
-}
-
-fn answers(descriptor: &Descriptor, seen: &PgSnapshot, placed: &Snapshot) -> bool {
-    seen.includes(descriptor.builder)
-        || descriptor.answers_since.is_some_and(|since| placed.settled() >= since)
 }

@@ -177,7 +177,7 @@ impl Session {
                 let snapshot = locate(clerk)?;
                 match target {
                     Target::Committed(table, name) => {
-                        Ok((clerk.generations.serving(table, &name, &seen, &snapshot)?, snapshot))
+                        Ok((clerk.generations.serving(table, &name, &seen)?, snapshot))
                     }
                     Target::Own(generation) => Ok((generation, snapshot)),
                 }

@@ -1,0 +1,40 @@
+# Capturing PostgreSQL's changes
+
+**The problem.** A side record names a key, so a writer's changes must reach the shards in the order in which they
+were made. And a search must see what its own statement's earlier commands did. AFTER triggers give neither: they
+fire when the statement ends, and a statement that one of them runs has its own triggers fired first.
+
+| option | why not |
+|---|---|
+| AFTER triggers, and refuse a search while any is pending | Nested changes still arrive out of order. Sorting by command id does not mend that: an outer statement can insert a key that an inner, later-numbered one has just freed. |
+| BEFORE triggers | Another trigger, a conflict or a concurrent update may yet change or skip the row. |
+| An index access method | It hears of neither deletes nor HOT updates. |
+| Wrapping the table access method | The heap's own code checks that it is not wrapped. |
+| **The `WHEN` condition of an AFTER trigger** | Chosen. |
+
+PostgreSQL evaluates the condition straight after the row is written, to decide whether to queue the event. Ours
+captures the row and says no. It is given `ctid`s and not rows, because a whole row as a value has all its large
+columns read in, mapped or not. With the stored tuples in hand, an update that changed no mapped column is seen by
+comparing bytes, and is not sent.
+
+**PostgreSQL's command ids are not stamps.** After `ROLLBACK TO`, the next statement can have the id of the one that
+failed, so a rolled-back range of ids would take it along. We number commands ourselves.
+
+**Adding the triggers.** That takes a lock which keeps writers out until the transaction ends, and `create_index` is a
+function inside the caller's transaction. Scanning first and catching up under the lock would hold writers up for a
+second scan. So a worker adds them in a transaction of its own, and which generations they feed is a matter for the
+relay, outside any transaction. We first missed that taking a lock which one already has brings no news of the
+catalogues: a caller that had read the table never saw the worker's triggers.
+
+**`TRUNCATE`.** PostgreSQL shows an older snapshot an empty table, and the first version (2bb4789) answered likewise.
+A reviewer pointed out that `COPY FREEZE` then shows that snapshot the new rows. Such snapshots are now refused.
+
+**Two-phase commit.** Shards drop open writers when an incarnation ends, and a prepared transaction survives that.
+Keeping the incarnation alive would need streams that resume, which is a change to the cluster. Finding the changes
+again in the heap would need a scan of each table. So each writer keeps a copy of what it sent, in memory up to a
+mebibyte, and only where `max_prepared_transactions` allows any to be prepared.
+
+**The horizon.** The first version (2bb4789) held it at the least `xmin` of any backend. That is `VACUUM`'s rule, and has
+both its faults: one report keeps every version since it began, and one open writer holds back every other backend's
+`xmin`. Now a REPEATABLE READ transaction registers its snapshot when it first searches, and a backend that had no
+snapshot at the last survey is known to have none older.
