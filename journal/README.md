@@ -38,6 +38,7 @@ in the history, at the commit that its page names.
 - [Matching, and hits by bounds](matching-and-hits.md)
 - [Counting in slots](counting-in-slots.md)
 - [Cached counts](cached-counts.md)
+- [Notes from one search to the next](notes.md)
 - [Exact top terms](exact-top-terms.md)
 - [Scores that are exact at a snapshot](exact-scores.md)
 - [Sharing the cores, and what a search costs outside the engine](serving-a-search.md)

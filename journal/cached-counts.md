@@ -49,7 +49,8 @@ It then had 81% of the queries that were large enough, and those had 95% of thei
 | top brands | 37 | 1.7 |
 
 At 50 M rows in five shards, with the machine's load near 300, a search cost 1,790 µs without the cache, 941 with it, and 616 with no facets: one run each. There the
-cache is full. Given 1 GiB it took 675 MB over 115,000 searches, and had 136,000 hits where it had had 122,000. That was not thought worth the memory.
+cache is full. Given 1 GiB it took 675 MB over 115,000 searches, and had 136,000 hits where it had had 122,000. That was not thought worth the memory, until
+[more was kept](notes.md).
 
 ## What we learnt
 

@@ -76,13 +76,41 @@ same rows and searches, in four segments with one doc in 53 hidden, 100 searches
 - Words go unread while together they could give half of a hit's score. Shares of 0.25, 0.4 and 0.55 gave 5.0, 3.5 and
   2.9 ms for sentences, and made no difference to the first row.
 
+## ORs and phrases again
+
+On a node, OpenSearch still won on ORs with no facets, and tied on phrases. The engine alone, over 2 M such passages in four
+segments, 400 searches of each kind, four times over. Both binaries ran on one core at once, and the answers were equal.
+
+| CPU seconds | before | after |
+|---|---|---|
+| any of 10 to 50 words | 4.42 | 3.03 |
+| any word of a sentence | 3.48 | 2.06 |
+| a phrase of 3 words | 3.35 | 1.71 |
+
+- **A phrase goes a word at a time.** The rarest word's occurrences are thinned out by each other word in turn, and a block's
+  frequencies are summed once. Before, every doc was sought three times in every word.
+- **Three ceilings** in place of real scores for every posting: see `scoring/prospects.rs`. Alone, they gained next to nothing,
+  and nor did any of eight settings of which words go unread.
+- **A first bar.** Handing the search its own final bar took a third off, which showed where the time went: the bar rose too
+  slowly. So the docs that score most by the rarest words are now scored first, and a bar is set before anything is offered.
+- Bitmap blocks are united straight from the file, and postings are prefetched six blocks ahead, which gave up to 5%.
+  A few docs are merged into one long list without a sort.
+
 ## Other shapes
 
 Thirty-seven requests of other shapes, at 10 M rows, best of three each. Three common ones were mended: zones of the
 primary key took `match_all` from 37 ms to 1.8 and a page by `_id` from 48 to 5.0, and working `must_not` out on whole
-words of the bitmap took it from 74 to 1.9. These remain slow: all rows sorted by a field of ten values (110 ms, since a
+words of the bitmap took it from 74 to 1.9. These remained slow: all rows sorted by a field of ten values (110 ms, since a
 million ties are labelled) or by a keyword (38 ms); a range of dates with no other clause (27 ms, since dates have no
-bands); and `terms` ordered by a metric, over 183,000 matches (162 ms).
+bands); and `terms` ordered by a metric, over 183,000 matches (162 ms). They were mended later:
+
+| ms at 50 M rows, no cache | before | after | how |
+|---|---|---|---|
+| all rows by a number with ten values | 537 | 12 | ties are told apart by rank and key, and whole zones by their least key |
+| by a keyword with five | 2,432 | 16 | the same, over the postings of the first terms |
+| by a keyword with 50,000 | 197 | 22 | the same |
+| one week of dates | 141 | 61 | numbers of over 25 bits are scanned four at a time. Repeated, it takes 12. |
+| 50,000 terms by a metric, over a million matches | 503, 632 | 76, 74 | a cube needed 32 rows a term, and now needs 8 |
 
 ## Can the tests fail?
 
