@@ -13,7 +13,7 @@ use snapdex_schema::Result;
 
 use crate::json::read_object;
 use crate::memo::Known;
-use crate::options::{Options, text};
+use crate::options::{Options, member, text};
 
 /// JSON within the limits on size and depth, not yet bound to a mapping.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -121,7 +121,7 @@ impl Body {
     }
 
     fn get(&self, name: &str) -> Option<&Value> {
-        self.members.get(name).filter(|value| !value.is_null())
+        member(&self.members, name)
     }
 
     fn source_with(&self, side: &str, patterns: Value) -> Value {

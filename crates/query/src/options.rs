@@ -9,6 +9,8 @@ use snapdex_schema::Result;
 
 use crate::limits::MAX_REPEATED_BYTES;
 
+const FEW_MEMBERS: usize = 16;
+
 /// An object whose members are all known.
 #[derive(Clone, Copy)]
 pub struct Options<'a> {
@@ -42,7 +44,7 @@ impl<'a> Options<'a> {
     }
 
     pub fn get(self, name: &str) -> Option<&'a Value> {
-        self.members.get(name).filter(|value| !value.is_null())
+        member(self.members, name)
     }
 
     pub fn require(self, name: &str) -> Result<&'a Value> {
@@ -78,6 +80,15 @@ impl<'a> Options<'a> {
             _ => Ok(()),
         }
     }
+}
+
+/// An object's member, unless it is `null`. Among a few, looking at each is quicker than hashing.
+pub fn member<'a>(members: &'a Map<String, Value>, name: &str) -> Option<&'a Value> {
+    let found = match members.len() {
+        ..=FEW_MEMBERS => members.iter().find(|(other, _)| *other == name).map(|(_, value)| value),
+        _ => members.get(name),
+    };
+    found.filter(|value| !value.is_null())
 }
 
 pub fn object<'a>(name: &str, value: &'a Value) -> Result<&'a Map<String, Value>> {

@@ -48,17 +48,22 @@ impl Json {
         self.text(itoa::Buffer::new().format(number));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn string(&mut self, text: &str) {
-        // Without an early way out, this is vectorised, or worked out while compiling.
-        let is_special = |byte| (byte < b' ') | (byte == b'"') | (byte == b'\\');
-        if text.bytes().fold(false, |any, byte| any | is_special(byte)) {
-            return self.raw(serde_json::Value::from(text));
-        }
+        if is_plain(text) { self.plain_string(text) } else { self.escaped_string(text) }
+    }
+
+    #[inline(always)]
+    fn plain_string(&mut self, text: &str) {
         self.separate();
         self.0.push('"');
         self.0.push_str(text);
         self.0.push('"');
+    }
+
+    #[cold]
+    fn escaped_string(&mut self, text: &str) {
+        self.raw(serde_json::Value::from(text));
     }
 
     /// A number as [`number_text`] gives it, which is a string if it is not finite.
@@ -71,9 +76,17 @@ impl Json {
     }
 
     /// Begins a member, whose value must follow.
-    #[inline]
+    #[inline(always)]
     pub fn name(&mut self, name: &str) -> &mut Self {
         self.string(name);
+        self.0.push(':');
+        self
+    }
+
+    /// As [`name`](Self::name), for one that [`is_plain`].
+    #[inline(always)]
+    pub fn plain_name(&mut self, name: &str) -> &mut Self {
+        self.plain_string(name);
         self.0.push(':');
         self
     }
@@ -91,6 +104,24 @@ impl Json {
         self.0.push(open);
         inside(self);
         self.0.push(close);
+    }
+}
+
+/// Whether a text needs no escapes. For a literal, that is worked out while compiling.
+#[inline(always)]
+pub(crate) fn is_plain(text: &str) -> bool {
+    const ONES: u64 = u64::MAX / 255;
+    // Some byte's high bit is set in this if, and only if, one of the word's is under the limit.
+    let under = |word: u64, limit: u8| word.wrapping_sub(ONES * u64::from(limit)) & !word;
+    let is_plain_word = |word: &[u8; 8]| {
+        let word = u64::from_le_bytes(*word);
+        let equal = |byte: u8| under(word ^ (ONES * u64::from(byte)), 1);
+        (under(word, b' ') | equal(b'"') | equal(b'\\')) & (ONES << 7) == 0
+    };
+    let bytes = text.as_bytes();
+    match bytes.last_chunk() {
+        Some(last) => is_plain_word(last) && bytes.as_chunks().0.iter().all(is_plain_word),
+        None => bytes.iter().all(|&byte| byte >= b' ' && byte != b'"' && byte != b'\\'),
     }
 }
 
@@ -142,7 +173,20 @@ fn exact_text(units: impl Display, field: FieldType) -> String {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
+
+    proptest! {
+        #[test]
+        fn a_string_is_as_the_library_writes_it(text in "[ !#\\[\\]aé\u{7f}\u{a2}]{0,20}[\0\u{1f}\"\\\\]?[a é]{0,12}") {
+            let mut json = Json::default();
+            json.string(&text);
+            let expected = serde_json::to_string(&text).unwrap();
+            prop_assert_eq!(is_plain(&text), expected.len() == text.len() + 2);
+            prop_assert_eq!(json.finish(), expected);
+        }
+    }
 
     #[test]
     fn exact_numbers_have_their_own_digits() {

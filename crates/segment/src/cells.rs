@@ -1,17 +1,19 @@
 //! One field's values as they were written, for putting rows together again.
 //!
 //! A page of hits is a few hundred values, each behind a chain of two or three cache misses. Read
-//! row by row, the misses come one after another. So a caller first [warms](Cells::warm) each field
-//! for all its docs, in loops short enough for the processor to overlap their loads.
+//! row by row, the misses come one after another. So a caller first [warms](Cells::warm) the first
+//! link of every chain, of all fields and docs, then the second, and so on, and each link's overlap.
 
 use std::borrow::Cow;
-use std::hint::black_box;
 
 use snapdex_schema::{FieldType, Value};
 
 use crate::column::{Keywords, Lengths, Numbers, Stored, text_of, value_of};
 use crate::ids::{Doc, Ordinal};
+use crate::simd::prefetch;
 use crate::terms::Terms;
+
+const FEW_TERMS: u32 = 256;
 
 /// One field of one part.
 #[derive(Clone, Copy)]
@@ -37,15 +39,31 @@ pub enum Cell<'a, Elements> {
 }
 
 impl<'a> Cells<'a> {
-    /// Brings the values of `docs` into the cache.
-    pub fn warm(&self, docs: impl Iterator<Item = Doc>) {
-        let touch = |bytes: &[u8]| _ = black_box(bytes.first().copied());
-        match &self.0 {
-            Kind::Numbers(numbers, _) => docs.for_each(|doc| _ = black_box(numbers.narrow(doc))),
-            Kind::Text(_, stored) => docs.for_each(|doc| touch(stored.texts.get(doc.index()))),
-            Kind::Keyword(keywords, terms) | Kind::Array(_, keywords, terms) => {
-                docs.for_each(|doc| keywords.each(doc, |ordinal| touch(terms.bytes(ordinal))));
+    /// The longest chain of loads that leads to a value.
+    pub const LINKS: usize = 3;
+
+    /// Asks for one link of the chain to each doc's value. The links before it should have been.
+    pub fn warm(&self, docs: &[Doc], link: usize) {
+        let places = docs.iter().map(|doc| doc.index());
+        match (&self.0, link) {
+            (Kind::Numbers(numbers, _), 0) => places.for_each(|at| numbers.low.prefetch(at)),
+            (Kind::Text(_, stored), 0) => places.for_each(|at| stored.texts.spans.prefetch(at)),
+            (Kind::Text(_, stored), 1) => places.for_each(|at| prefetch::<2>(stored.texts.get(at))),
+            (Kind::Keyword(keywords, _), 0) => places.for_each(|at| keywords.codes.prefetch(at)),
+            (Kind::Array(_, Keywords { spans: Some(spans), .. }, _), 0) => {
+                places.for_each(|at| spans.prefetch(at));
             }
+            (Kind::Array(_, Keywords { spans: Some(spans), codes, .. }, _), 1) => {
+                places.for_each(|at| codes.prefetch(spans.end(at).saturating_sub(1)));
+            }
+            // Of few terms, most are in the cache already.
+            (Kind::Keyword(keywords, terms) | Kind::Array(_, keywords, terms), 2)
+                if terms.len() > FEW_TERMS =>
+            {
+                let touch = |ordinal| prefetch::<1>(terms.bytes(ordinal));
+                docs.iter().for_each(|&doc| keywords.each(doc, touch));
+            }
+            _ => {}
         }
     }
 

@@ -42,5 +42,5 @@ impl Format {
 
 /// An instant as `_source` shows it: `2027-01-04T10:30:00.000Z`, with six decimals if need be.
 pub fn iso_8601(micros: i64) -> String {
-    print::iso(micros, &TimeZone::UTC)
+    print::usual_iso(micros).unwrap_or_else(|| print::iso(micros, &TimeZone::UTC))
 }

@@ -1,9 +1,11 @@
 //! Writing dates.
 
 use std::fmt::{self, Write};
+use std::ops::Range;
 
+use jiff::Timestamp;
 use jiff::civil::DateTime;
-use jiff::tz::TimeZone;
+use jiff::tz::{Offset, TimeZone};
 
 use super::layout::{DateFormat, Layout, MONTHS, Token, WEEKDAYS};
 use crate::calendar::bring_near;
@@ -37,6 +39,26 @@ pub(super) fn iso(micros: i64, zone: &TimeZone) -> String {
         Letter('S', if micros % 1000 == 0 { 3 } else { 6 }),
         Letter('X', 3),
     ])
+}
+
+/// As [`iso`] in UTC, for a year of four digits. Every date in a hit's source is printed like this.
+pub(super) fn usual_iso(micros: i64) -> Option<String> {
+    let clock = Offset::UTC.to_datetime(Timestamp::from_microsecond(micros).ok()?);
+    let mut text = *b"0000-00-00T00:00:00.000000Z";
+    let mut put = |places: Range<usize>, mut number: u32| {
+        for digit in text[places].iter_mut().rev() {
+            (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+        }
+    };
+    put(0..4, clock.year().try_into().ok()?);
+    let parts = [clock.month(), clock.day(), clock.hour(), clock.minute(), clock.second()];
+    for (at, part) in (5..).step_by(3).zip(parts) {
+        put(at..at + 2, part as u32);
+    }
+    put(20..26, micros.rem_euclid(1_000_000) as u32);
+    let end = if micros % 1000 == 0 { 23 } else { 26 };
+    text[end] = b'Z';
+    String::from_utf8(text[..=end].into()).ok()
 }
 
 /// An instant on a local clock.
@@ -124,4 +146,21 @@ fn write_padded(out: &mut String, number: u32, width: usize) -> fmt::Result {
     let digits = digits.format(number);
     out.extend(std::iter::repeat_n('0', width.saturating_sub(digits.len())));
     out.write_str(digits)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_usual_form_is_the_general_one(micros: i64, shift in 0..24, unit in 0..3_u32) {
+            let micros = (micros >> shift) / 1000_i64.pow(unit) * 1000_i64.pow(unit);
+            let general = iso(micros, &TimeZone::UTC);
+            prop_assert_eq!(usual_iso(micros).unwrap_or(general.clone()), general);
+            prop_assert!(shift < 8 || usual_iso(micros).is_some());
+        }
+    }
 }

@@ -2,11 +2,11 @@
 
 use snapdex_query::iso_8601;
 use snapdex_schema::{FieldId, FieldType, Mapping, Result, Value};
-use snapdex_segment::{Cell, Doc, Reader};
+use snapdex_segment::{Cell, Cells, Doc, Reader};
 
 use crate::deadline::Deadline;
 use crate::round::Hit;
-use crate::text::{Json, double_text, number_text};
+use crate::text::{Json, double_text, is_plain, number_text};
 
 /// How many rows' values are brought into the cache together.
 const AT_ONCE: usize = 64;
@@ -21,15 +21,22 @@ pub(super) fn write_sources(
     deadline: &Deadline,
 ) -> Result<()> {
     let columns: Vec<_> = fields.iter().map(|&id| (mapping.field(id), reader.cells(id))).collect();
+    let are_names_plain = columns.iter().all(|(field, _)| is_plain(&field.name));
     let (mut buffer, mut size_bytes) = (Vec::new(), 32 * fields.len());
     for (docs, hits) in docs.chunks(AT_ONCE).zip(hits.chunks_mut(AT_ONCE)) {
         deadline.spend(64 * docs.len())?;
-        columns.iter().for_each(|(_, cells)| cells.warm(docs.iter().copied()));
+        for link in 0..Cells::LINKS {
+            columns.iter().for_each(|(_, cells)| cells.warm(docs, link));
+        }
         for (&doc, hit) in docs.iter().zip(hits) {
             let mut json = Json::with_capacity(size_bytes);
             json.object(|json| {
                 for (field, cells) in &columns {
-                    write_cell(json.name(&field.name), cells.get(doc, &mut buffer), field.kind);
+                    let json = match are_names_plain {
+                        true => json.plain_name(&field.name),
+                        false => json.name(&field.name),
+                    };
+                    write_cell(json, cells.get(doc, &mut buffer), field.kind);
                 }
             });
             hit.source = json.finish();

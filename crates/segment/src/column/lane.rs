@@ -13,6 +13,7 @@
 use std::ops::Range;
 
 use super::bits::Coding;
+use crate::simd::prefetch;
 
 /// A lane does not know its length. Reading past its end gives some integer, and never panics.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,6 +50,13 @@ impl<'a> Lane<'a> {
     #[inline]
     pub fn as_constant(&self) -> Option<i64> {
         (self.mask == 0).then_some(self.base)
+    }
+
+    /// Asks for an integer to be brought into the cache, without waiting for it.
+    #[inline]
+    pub fn prefetch(&self, index: usize) {
+        let bit = index * self.stride_bits + self.offset_bits;
+        prefetch::<1>(self.bytes.get(bit / 8..).unwrap_or(self.bytes));
     }
 
     #[inline]

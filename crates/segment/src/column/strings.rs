@@ -27,6 +27,19 @@ impl<'a> Spans<'a> {
         index.checked_sub(1).map_or(0, |before| self.end(before))..self.end(index)
     }
 
+    /// Asks for what [`get`](Self::get) will read.
+    #[inline]
+    pub fn prefetch(&self, index: usize) {
+        self.bases.prefetch(index / Self::BLOCK);
+        self.ends.prefetch(index);
+    }
+
+    /// Where a span ends, and the next begins.
+    #[inline]
+    pub fn end(&self, index: usize) -> usize {
+        self.bases.get(index / Self::BLOCK).wrapping_add(self.ends.get(index)) as usize
+    }
+
     /// All that lies in some spans, one after another, unless 32 bits cannot number it.
     pub fn places(&self, spans: &[u32]) -> Option<Vec<u32>> {
         // Most spans are no longer than this. Writing so many places for each, and stepping back
@@ -58,11 +71,6 @@ impl<'a> Spans<'a> {
         ends.iter_mut().zip(bases).for_each(|(end, base)| *end = end.wrapping_add(base));
         ends
     }
-
-    #[inline]
-    fn end(&self, index: usize) -> usize {
-        self.bases.get(index / Self::BLOCK).wrapping_add(self.ends.get(index)) as usize
-    }
 }
 
 /// Byte strings.
@@ -88,6 +96,10 @@ impl<'a> Strings<'a> {
 /// Text from a file, which is UTF-8 unless the file is damaged.
 #[inline]
 pub(crate) fn text_of(bytes: &[u8]) -> Cow<'_, str> {
+    if bytes.is_ascii() {
+        // SAFETY: ASCII is UTF-8. For a short text this check is several times quicker than the full one.
+        return Cow::Borrowed(unsafe { str::from_utf8_unchecked(bytes) });
+    }
     str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)
 }
 
