@@ -8,16 +8,13 @@
 //! So every lasting thread must [`release`] now and then. Those with a loop of their own call it
 //! there, and the workers of a [`runtime`] are woken for it.
 
-mod allocator;
-
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use mimalloc::MiMalloc as Allocator;
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Builder, Handle, Runtime};
-
-pub use self::allocator::Allocator;
 
 /// How often a thread should release.
 pub const PERIOD: Duration = Duration::from_secs(2);
@@ -35,13 +32,7 @@ pub fn machine_bytes() -> u64 {
 
 /// Gives up this thread's empty pages. They go back to the system within a period.
 pub fn release() {
-    allocator::empty_hands();
     mimalloc::collect(false);
-}
-
-fn release_at_once() {
-    allocator::empty_hands();
-    mimalloc::collect(true);
 }
 
 /// Builds a runtime that is to last as long as the process. Its workers release when it is idle, and
@@ -63,9 +54,9 @@ fn keep_releasing(runtime: Handle) -> io::Result<()> {
             let earlier = time_worked(&runtime);
             std::thread::sleep(PERIOD / 2);
             if time_worked(&runtime).saturating_sub(earlier) < IDLE_WORK {
-                on_each_worker(&runtime, release_at_once, ROLL_CALL);
+                on_each_worker(&runtime, || mimalloc::collect(true), ROLL_CALL);
             }
-            release_at_once();
+            mimalloc::collect(true);
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(releasing).map(drop)
