@@ -4,9 +4,11 @@
 //! was half written or half read then stays in its buffer, so the connection is still good.
 
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
+use nix::poll::{PollFd, PollFlags, poll};
 use serde::de::DeserializeOwned;
 use snapdex_mvcc::Incarnation;
 use snapdex_schema::{Error, ErrorKind, Result};
@@ -192,8 +194,13 @@ impl Connection {
     }
 
     fn receive(&mut self, give_up: Instant) -> Result<()> {
-        let mut buffer = [0; 8 << 10];
+        let mut buffer = [0; 2 << 10];
         let outcome = waiting(|| {
+            // A read that blocked would also be woken, for nothing, when the relay read our request.
+            let readable = PollFd::new(self.socket.as_fd(), PollFlags::POLLIN);
+            if poll(&mut [readable], MOMENT.as_millis() as u16)? == 0 {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
             let count = self.socket.read(&mut buffer)?;
             self.incoming.extend(&buffer[..count]);
             Ok(count)
@@ -235,7 +242,6 @@ fn expect_relay() {
 /// With a timeout set, a signal ends a wait whatever its handler's flags.
 fn connect() -> io::Result<UnixStream> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
-    socket.set_read_timeout(Some(MOMENT))?;
     socket.set_write_timeout(Some(MOMENT))?;
     socket.connect(&SockAddr::unix(wire::SOCKET)?)?;
     Ok(socket.into())

@@ -46,7 +46,7 @@ use crate::pg::{Snapshot, worker};
 use crate::xid::Xid;
 use crate::{catalogue, settings, spool, wire};
 
-const MAX_THREADS: usize = 4;
+const MAX_THREADS: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// What the relay's threads share.
