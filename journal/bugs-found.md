@@ -18,3 +18,4 @@
 | If the database was restored from a backup under a running node, while one of its replicas was reading the feed by itself, what the node had dealt of the old history could carry that replica past commits of the new: a wrong answer. It was never seen to happen. | review | A replica that learns of an incarnation from elsewhere believes nothing that was dealt before. | `feed::what_is_doubted_moves_no_replica`, which does not run the driver |
 | A Raft log that was cut short under a running process made the engine panic at the next read, and the process exit. | the check of the promises, seed 21016 | A short read is an error, so the log is set aside. | `damage::a_leader_whose_log_is_cut_short_starts_again_without_it` |
 | A node came back with a disk from before every node's folder was lost, and health stayed yellow. Its log of the old map shared a Raft group with the new map's. | the check of the promises, seed 21023 | Each founding of a map has a group of its own. | `lost_disks::a_disk_from_before_every_node_was_emptied_catches_up` |
+| Under 25,000 transactions a second, a node that had lost its disk never came back. Each copy of a shard took 110 s, the feed was kept for 40, and so it copied again, for ever. Only replicas that were being *moved* had their feed kept. | `bench/run full` on five machines; see [full-size.md](full-size.md) | A shard's feed is kept for any replica whose node answers. | `retention::the_feed_is_kept_for_a_replica_that_is_filled_again_however_busy_the_others_are` |

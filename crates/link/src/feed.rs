@@ -98,10 +98,20 @@ impl Feed {
     /// Forgets the records that are not needed.
     pub fn trim(&self, trim: Trim) {
         let image = &mut *self.image.lock();
-        image.trimmed = image.trimmed.and(&Trim { through: trim.through.min(image.head), ..trim });
-        let old = image.records.drain(..image.count_through(image.trimmed.through));
+        let trimmed = image.trimmed.and(&Trim { through: trim.through.min(image.head), ..trim });
+        let before = std::mem::replace(&mut image.trimmed, trimmed);
+        // Commits wait for this, so what was spared is not gone through again for nothing.
+        let stays =
+            before.spared.iter().all(|(&shard, &at)| image.trimmed.floor(Some(shard)) == at);
+        let start = if stays { image.count_through(before.through) } else { 0 };
+        let end = image.count_through(image.trimmed.through);
+        let old = image.records.drain(start..end);
         let (spared, needless): (Vec<_>, Vec<_>) = old.partition(|it| image.trimmed.spares(it));
-        spared.into_iter().rev().for_each(|record| image.records.push_front(record));
+        if !spared.is_empty() {
+            let mut later = image.records.split_off(start);
+            image.records.extend(spared);
+            image.records.append(&mut later);
+        }
         if needless.len() > MOST_RECORDS_FREED_INLINE {
             // If there is no thread to be had, they are freed here after all.
             let _ = std::thread::Builder::new().spawn(move || drop(needless));

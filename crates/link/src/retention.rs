@@ -7,22 +7,23 @@
 //! That cost is bounded too. A shard whose majority is down or stuck takes no more commits, so it
 //! is spared the few records that concern it, and the feed is trimmed as if it were not there.
 //!
-//! A replica that is being made needs the feed from the checkpoint that it is copying, and would never
-//! finish if that went meanwhile. So its shard is spared too, while its node answers. That shard does
-//! take commits, so there is a limit, beyond which the copy must be made again.
+//! A replica that is being made, or made again on a disk that was lost, needs the feed from the
+//! checkpoint that it is copying, and would never finish if that went meanwhile. So its shard is spared
+//! too, while its node answers. That shard does take commits, so there is a limit, beyond which the
+//! copy must be made again.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::{ClusterMap, Stage, Subject};
+use snapdex_protocol::map::{ClusterMap, Subject};
 use snapdex_protocol::status::NodeReport;
 
 use crate::{Feed, Trim};
 
 /// A minority that is further behind than this is not waited for.
 const MAX_RECORDS_FOR_STRAGGLERS: usize = 1 << 20;
-/// Nor is a replica that is being made, once so many times as much is kept.
+/// Nor is a replica whose node answers, once so many times as much is kept.
 const STRAGGLERS_A_NEWCOMER: usize = 4;
 
 /// The position that each replica last said it had made durable.
@@ -68,14 +69,20 @@ impl Retention {
                 if up <= nodes.len() / 2 || is_far_back(majority) {
                     spared.insert(shard, slowest);
                 } else {
-                    (all, majorities) = (all.min(slowest), majorities.min(majority));
+                    // One that has nothing will copy a peer in any case, so only its shard waits.
+                    let waited_for = positions.iter().find(|&&position| position > layout.start);
+                    all = all.min(waited_for.map_or(majority, |&position| position.min(majority)));
+                    majorities = majorities.min(majority);
                 }
-                if let Some(Stage::Copying { to, .. }) = map.stage(Subject::Shard(shard))
-                    && self.answered.contains(&to)
-                    && feed.records_after(durable(to)) <= newcomer_records
-                {
-                    let floor = spared.entry(shard).or_insert(durable(to));
-                    *floor = durable(to).min(*floor);
+                for node in map.hosts(Subject::Shard(shard)) {
+                    let is_awaited = match self.answered.contains(&node) {
+                        true => feed.records_after(durable(node)) <= newcomer_records,
+                        false => nodes.contains(&node) && !is_far_back(durable(node)),
+                    };
+                    if is_awaited {
+                        let floor = spared.entry(shard).or_insert(durable(node));
+                        *floor = durable(node).min(*floor);
+                    }
                 }
             }
         }
@@ -90,7 +97,7 @@ mod tests {
     use std::sync::Arc;
 
     use snapdex_mvcc::{Event, FeedRecord, Generation, Succession};
-    use snapdex_protocol::map::{Boot, Layout, Move};
+    use snapdex_protocol::map::{Boot, Layout, Move, Stage};
     use snapdex_protocol::status::{GroupReport, ReplicaReport};
     use snapdex_schema::{IndexDefinition, KeyType, Mapping};
 
@@ -226,13 +233,24 @@ mod tests {
     }
 
     #[test]
+    fn the_feed_is_kept_for_a_replica_that_is_filled_again_however_busy_the_others_are() {
+        let mut retention = Retention { straggler_records: 100, ..Retention::default() };
+        let (feed, at) = (feed(300), Some(300));
+        for (third, kept_after) in [(None, START.0), (Some(START.0), START.0), (Some(50), 50)] {
+            let heard = [(1, at), (2, at), (3, third)];
+            assert_eq!(needless(&mut retention, &feed, &heard), Position(kept_after));
+            assert_eq!(retention.needless(&map(), &feed).through, feed.head());
+        }
+    }
+
+    #[test]
     fn a_minority_that_is_far_behind_is_left_but_a_majority_never() {
         let head = MAX_RECORDS_FOR_STRAGGLERS as u64 + 100;
         let (mut retention, feed) = (Retention::default(), feed(head));
         let mut after = |heard: &[_]| needless(&mut retention, &feed, heard);
         assert_eq!(after(&[(1, Some(head)), (2, Some(500)), (3, Some(100))]), Position(100));
         assert_eq!(after(&[(3, Some(99))]), Position(99), "a majority is down, so all is spared");
-        assert_eq!(after(&[(2, Some(500)), (3, Some(99))]), Position(500));
+        assert_eq!(after(&[(1, Some(head)), (2, Some(500))]), Position(500));
         assert_eq!(after(&[(2, Some(20)), (3, Some(30))]), Position(20));
         assert_eq!(retention.needless(&map(), &feed).through, feed.head(), "it holds up no other");
     }
