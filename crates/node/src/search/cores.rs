@@ -27,8 +27,6 @@ const SLICE: Duration = Duration::from_millis(2);
 const ASLEEP_PER_CORE: usize = BENCH_PER_CORE + 8;
 /// How soon a search that is asleep notices that nobody wants it any more.
 const NAP: Duration = Duration::from_millis(100);
-/// A search is due when it reached the cluster, but no longer ago than this.
-const MAX_HEAD_START: Duration = Duration::from_millis(100);
 
 /// A node's cores, as searches share them.
 #[derive(Clone)]
@@ -121,9 +119,8 @@ impl Cores {
     ) -> Result<T> {
         let (interest, (reply, result)) = (Interest(Arc::default()), oneshot::channel());
         let now = Instant::now();
-        let due = now.checked_sub(age.min(MAX_HEAD_START)).unwrap_or(now);
         let work = Box::new(move |turn| drop(reply.send(work(turn))));
-        let mut job = Job { account: Account::new(due), signals: interest.0.clone(), work };
+        let mut job = Job { account: Account::aged(age, now), signals: interest.0.clone(), work };
         {
             let mut state = self.0.state.lock();
             if is_writer {

@@ -35,6 +35,9 @@ const HEAD_START: Duration = Duration::from_secs(1);
 const CORES_PER_FAVOURED_CORE: u32 = 4;
 const FAVOURS_AT_ONCE_PER_CORE: u32 = 2;
 
+/// A heavy search may be old through its own work, so no more of its age counts than this.
+const MOST_AGE_IF_HEAVY: Duration = Duration::from_millis(100);
+
 const BURST: Duration = Duration::from_secs(5);
 const IN_A_BURST: Limit = Limit { wait: Duration::from_secs(2), searches_per_core: 16 << 10 };
 const STANDING: Limit = Limit { wait: Duration::from_millis(500), searches_per_core: 512 };
@@ -78,6 +81,8 @@ pub struct Account {
     worked: Duration,
     has_place: bool,
     is_favoured: bool,
+    /// The part of its age that counts only while it is short.
+    loan: Duration,
 }
 
 /// What a search does after a slice.
@@ -90,7 +95,15 @@ pub enum Verdict {
 
 impl Account {
     pub fn new(due: Instant) -> Account {
-        Account { due, worked: Duration::ZERO, has_place: false, is_favoured: false }
+        let (worked, loan) = Default::default();
+        Account { due, worked, has_place: false, is_favoured: false, loan }
+    }
+
+    /// For a round of a search that reached the cluster `age` ago. In a backlog, its later rounds
+    /// must come before the first rounds of newer searches, or none would end until all had begun.
+    pub fn aged(age: Duration, now: Instant) -> Account {
+        let Some(due) = now.checked_sub(age.min(BURST)) else { return Account::new(now) };
+        Account { loan: age.min(BURST).saturating_sub(MOST_AGE_IF_HEAVY), ..Account::new(due) }
     }
 
     pub fn due(&self) -> Instant {
@@ -199,6 +212,9 @@ impl<T> Queue<T> {
         account.worked += slice;
         if account.is_favoured && account.worked >= SHORT {
             (account.due, account.is_favoured) = (account.due + HEAD_START, false);
+        }
+        if account.worked >= SHORT {
+            account.due += std::mem::take(&mut account.loan);
         }
         // Work done on an idle node is not held against it.
         account.due = account.due.min(now) + slice * self.rate(account);
@@ -348,6 +364,18 @@ mod tests {
             }
         }
         outcome
+    }
+
+    #[test]
+    fn an_old_search_goes_first_until_it_proves_heavy() {
+        let (now, millis) = (Instant::now() + BURST, Duration::from_millis);
+        let (mut queue, mut old) = (Queue::new(1, now), Account::aged(millis(900), now));
+        queue.join(Account::aged(millis(800), now).due(), "newer", now);
+        queue.join(old.due(), "old", now);
+        assert_eq!(queue.next(), Some("old"));
+        let mut work = || queue.charge(&mut old, SHORT / 2, true, || "old", now).unwrap();
+        assert_eq!(work(), Verdict::GoOn);
+        assert!(matches!(work(), Verdict::Wait(_)));
     }
 
     #[test]
