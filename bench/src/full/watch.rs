@@ -3,6 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -47,11 +48,11 @@ fn read(watcher: &str, folder: &Path) -> Result<Usage> {
     })
 }
 
-/// A file that is deleted meanwhile counts for nothing.
+/// A file that is being copied to a peer has two names, and one that is deleted meanwhile has none.
 fn size_bytes(folder: &Path) -> u64 {
     let size = |entry: fs::DirEntry| match entry.metadata() {
         Ok(found) if found.is_dir() => size_bytes(&entry.path()),
-        found => found.map_or(0, |found| found.len()),
+        found => found.map_or(0, |found| found.len() / found.nlink().max(1)),
     };
     fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
 }
