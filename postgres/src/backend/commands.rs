@@ -66,11 +66,25 @@ impl Commands {
     /// given any of those commands.
     pub fn seen_by(&mut self, cid: Cid) -> (Command, RolledBack) {
         self.is_open = false;
-        let end = self.runs.iter().rposition(|run| run.cid < cid).map_or(0, |last| last + 1);
+        let end = self.end_for(cid);
         let all_seen = self.runs[..end].partition_point(|run| run.highest < cid);
         let later = (all_seen..end).filter(|&at| self.runs[at].cid >= cid);
         let hidden = later.map(|at| at as u32..at as u32 + 1).chain(self.undone.iter().cloned());
         (Command(end as u32), gather(hidden.collect()))
+    }
+
+    /// Just after the last command that a snapshot at `cid` sees. A token is closed by a rollback to
+    /// before here, so what has been undone already must not count.
+    fn end_for(&self, cid: Cid) -> usize {
+        let mut end = self.runs.len();
+        for undone in self.undone.iter().rev().chain([&(0..0)]) {
+            let kept = &self.runs[undone.end as usize..end];
+            match kept.iter().rposition(|run| run.cid < cid) {
+                Some(last) => return undone.end as usize + last + 1,
+                None => end = undone.start as usize,
+            }
+        }
+        0
     }
 }
 
@@ -109,6 +123,7 @@ mod tests {
                     }
                     3 => {
                         let (end, hidden) = commands.seen_by(Cid(cid));
+                        prop_assert!(end.0 == 0 || !hidden.contains(Command(end.0 - 1)));
                         for &(command, made_by, is_undone) in &changes {
                             let is_seen = command < end && !hidden.contains(command);
                             prop_assert_eq!(is_seen, made_by < cid && !is_undone);
