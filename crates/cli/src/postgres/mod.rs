@@ -165,6 +165,9 @@ impl Server {
         settings.write_all(b"include '../store.conf'\n")?;
         settings.sync_all()?;
 
+        // Without a postmaster it would get a built-in object's id, and be left out of dumps.
+        let mut renumber = self.command("pg_resetwal", "data.new");
+        finish(renumber.args(["--next-oid=16384", &self.path("data.new")]))?;
         let mut statement = tempfile::tempfile_in(&self.dir)?;
         statement.write_all(b"CREATE EXTENSION snapdex\n")?;
         statement.rewind()?;
