@@ -33,8 +33,7 @@ fn main() -> Result<ExitCode> {
         for database in databases(name, &text) {
             let text = text.clone();
             let test = move || run(&text, database).map_err(|error| format!("{error:#}").into());
-            let trial = Trial::test(format!("{}@{database}", name.display()), test);
-            trials.push(trial.with_ignored_flag(database != Database::StandIn));
+            trials.push(Trial::test(format!("{}@{database}", name.display()), test));
         }
     }
     Ok(libtest_mimic::run(&arguments, trials).exit_code())

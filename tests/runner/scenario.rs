@@ -117,7 +117,7 @@ impl Scenario {
 
     fn session(&mut self, who: &str) -> Result<&mut Session> {
         if !self.sessions.contains_key(who) {
-            let (mut sql, mut backend) = (self.stage.cluster.sql()?, None);
+            let (mut sql, mut backend) = (self.stage.connect()?, None);
             if self.stage.cluster.is_postgres() {
                 let name = format!("SET application_name = '{who}'; SELECT pg_backend_pid()");
                 backend = Some(sql.value(&name)?.parse()?);

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use snapdex_tests::{Cluster, Database, Http, PATIENCE};
+use snapdex_tests::{Cluster, Database, Http, PATIENCE, Sql};
 
 use crate::command::Fault;
 
@@ -22,6 +22,14 @@ impl Stage {
     pub fn start(database: Database) -> Result<Stage> {
         let (killed, paused) = Default::default();
         Ok(Stage { cluster: database.start(Cluster::options())?, killed, paused, leader: None })
+    }
+
+    /// A session, once the database takes one. PostgreSQL has no follower, so it is restarted.
+    pub fn connect(&mut self) -> Result<Sql> {
+        if self.cluster.is_postgres() && self.killed.remove("store-1") {
+            self.cluster.restart("store-1")?;
+        }
+        self.cluster.sql()
     }
 
     /// The nodes that are up.

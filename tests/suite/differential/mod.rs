@@ -119,20 +119,17 @@ fn sixty_shards_on_seven_nodes() -> Result<()> {
 }
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn postgres_one_shard() -> Result<()> {
     check(Shape { database: Database::POSTGRES[0], seed: 5, key_count: 150, ..PLAIN })
 }
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn postgres_asynchronous_six_shards_rebuilt_under_writers() -> Result<()> {
     let (database, keys, routing_column) = (Database::POSTGRES[3], KeyType::Text, "brand");
     check(Shape { database, seed: 6, shards: 6, keys, routing_column, builds: 12, ..PLAIN })
 }
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn postgres_asynchronous_repeatable_read_without_copies() -> Result<()> {
     let (database, routing_column) = (Database::POSTGRES[1], "views");
     check(Shape { database, seed: 7, nodes: 4, shards: 6, replicas: 0, routing_column, ..PLAIN })

@@ -13,7 +13,6 @@ const ROWS: u64 = 300_000;
 const WRITERS: u64 = 4;
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn a_build_under_writes_shows_its_progress_and_misses_nothing() -> Result<()> {
     let (cluster, mut sql) = with_items(ROWS)?;
     let (commits, is_built) = (AtomicU64::new(0), AtomicBool::new(false));

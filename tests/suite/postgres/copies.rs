@@ -27,7 +27,6 @@ fn fail_over_to_a_standby(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
 }
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn a_standby_refuses_until_it_is_promoted_and_the_index_is_built_again() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
@@ -51,12 +50,12 @@ fn a_standby_refuses_until_it_is_promoted_and_the_index_is_built_again() -> Resu
 }
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn a_restored_dump_takes_writes_and_is_refused_until_it_is_indexed_again() -> Result<()> {
     let (source, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
     sql.run("DROP FUNCTION snapdex.scan")?;
     let cluster = Cluster::options().postgres().start()?;
+    cluster.sql()?.run("DROP SCHEMA snapdex CASCADE")?;
     let (from, to) = (source.connection_string(), cluster.connection_string());
     let restore = format!("pg_dump '{from}' | psql -X --set=ON_ERROR_STOP=1 '{to}'");
     printed(Command::new("bash").args(["-o", "pipefail", "-c", &restore]).output()?)?;
@@ -66,12 +65,11 @@ fn a_restored_dump_takes_writes_and_is_refused_until_it_is_indexed_again() -> Re
     assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
     sql.run("SELECT snapdex.rebuild_index('items')")?;
     sql.run("DELETE FROM items WHERE id = 2")?;
-    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 8);
-    Ok(())
+    assert_eq!(sql.search("items", "{}")?["hits"]["total"]["value"], 8);
+    cluster.verify("items")
 }
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn another_database_of_the_server_is_refused() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;

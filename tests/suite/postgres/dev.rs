@@ -11,7 +11,6 @@ use super::{create_index, with_items};
 use crate::command_line::{assert_refused, printed, try_everything};
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn what_the_demo_suggests_works_in_a_private_folder() -> Result<()> {
     let parent = tempfile::tempdir()?;
     fs::set_permissions(&parent, fs::Permissions::from_mode(0o700))?;
@@ -28,7 +27,6 @@ fn what_the_demo_suggests_works_in_a_private_folder() -> Result<()> {
 }
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn dev_stops_postgres_under_its_clients_and_resumes_with_its_data() -> Result<()> {
     let (cluster, mut sql) = with_items(100)?;
     create_index(&mut sql)?;
@@ -50,7 +48,6 @@ fn dev_stops_postgres_under_its_clients_and_resumes_with_its_data() -> Result<()
 }
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn dev_says_what_is_missing() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let dev = |pg_config: &std::path::Path| {
@@ -74,7 +71,6 @@ fn dev_says_what_is_missing() -> Result<()> {
 }
 
 #[test]
-#[ignore = "the extension is not finished"]
 fn verify_reads_keys_bytewise_whatever_their_collation() -> Result<()> {
     let cluster = Cluster::options().postgres().start()?;
     let mut sql = cluster.sql()?;
