@@ -102,6 +102,9 @@ fn run_script(
         }
         report.add(script.at_rest(&*system, options.hold()).await?);
         let traffic = Traffic::start(system.clone(), catalogue, seed, options.hold()).await?;
+        if script.begins_with_pins() {
+            traffic.start_pinning().await?;
+        }
         let (hold, fixed_rate, parts) = (options.hold(), options.rate, options.parts.clone());
         play(script, Run { traffic, cores, hold, fixed_rate, parts }, report).await
     })

@@ -54,7 +54,7 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
     crate::drive(&cores.driver, || system.logs(), async {
         report.add(system.load(&Table::listings(&catalogue)).await?);
         let watch = Watch {
-            traffic: Traffic::start_unpinned(system.clone(), catalogue, seed, minute).await?,
+            traffic: Traffic::start(system.clone(), catalogue, seed, minute).await?,
             pin: system.pin().await?,
             system: &system,
             cores: &cores,

@@ -61,6 +61,11 @@ pub trait Script {
     /// The set-up that it needs.
     fn shape(&self, options: &Options) -> Shape;
 
+    /// Whether the report runs from the start. If not, the script starts it.
+    fn begins_with_pins(&self) -> bool {
+        true
+    }
+
     /// Figures of the loaded system, from before there is any traffic.
     async fn at_rest(&self, _: &dyn System, _hold: Duration) -> Result<Value> {
         Ok(json!({}))

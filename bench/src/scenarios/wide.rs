@@ -1,18 +1,19 @@
 //! `wide`: many small nodes on one machine, to show what grows with their number.
 //!
 //! ```text
-//!   idle ─► searches ─► with a slow node ─► writes ─► both, while processes fail ─► samples
+//!   idle ─► searches ─► beside a slow node ─► beside reports ─► writes ─► faults ─► samples
 //! ```
 //!
 //! The nodes share the machine's cores, so the rates are fixed and low, and it is the costs that are
 //! compared from one `--nodes` to another. There are as many shards to a node as in the target. What
-//! the cluster uses with only the auditors at work is taken off the cost of a search or a commit.
+//! the cluster uses with only the probes at work is taken off the cost of a search or a commit.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use async_trait::async_trait;
 use serde_json::{Map, Value, json};
+use snapdex_larkspur::FINANCE_REPORT;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -50,6 +51,10 @@ impl Script for Wide {
         Shape { nodes: nodes.into(), stores: 3, shards: nodes * 3 / 2, copies: 3 }
     }
 
+    fn begins_with_pins(&self) -> bool {
+        false
+    }
+
     async fn at_rest(&self, system: &dyn System, hold: Duration) -> Result<Value> {
         let fallible = system.fallible().context("wide runs only on Snapdex")?;
         let idle = quietest(system, hold).await?;
@@ -74,12 +79,15 @@ impl Script for Wide {
         report.add(json!({"searches": searching.of_a_search(&step, &quiet)}));
         let slowed = beside_a_slow_node(run, Rates { writes: 0.0, ..both }).await?;
         report.add(json!({"searches_beside_a_slow_node": slowed}));
+        let reporting = beside_reports(run, Rates { writes: 0.0, ..both }).await?;
+        report.add(json!({"searches_beside_reports": reporting}));
         let (writing, step) = measure(run, "writes", Rates { searches: 0.0, ..both }).await?;
         report.add(json!({
             "writes": writing.costs(&step.commit_millis, &quiet),
             "feed_messages_per_second_at_each_node": step.used.feed_messages / step.seconds,
             "each_node": what_each_node_holds(system)?,
         }));
+        run.traffic.start_pinning().await?;
         report.add(fail_over(run, system, both).await?);
         run.sample(both).await
     }
@@ -95,6 +103,27 @@ async fn quietest(system: &dyn System, hold: Duration) -> Result<Period> {
             return Ok(period);
         }
     }
+}
+
+/// Searches while the finance report is asked for again and again.
+async fn beside_reports(run: &Run, rates: Rates) -> Result<Value> {
+    let mut report_millis = Vec::new();
+    let reporting = async {
+        loop {
+            let began = Instant::now();
+            run.traffic.system().search(FINANCE_REPORT, None).await?;
+            report_millis.push(millis(began.elapsed()));
+        }
+    };
+    let (_, Step { search_millis, .. }) = tokio::select! {
+        measured = measure(run, "reports", rates) => measured?,
+        failed = reporting => return failed,
+    };
+    Ok(json!({
+        "p50_ms": search_millis.percentile(50),
+        "p99_ms": search_millis.percentile(99),
+        "report_p50_ms": Series::from_iter(report_millis).percentile(50),
+    }))
 }
 
 /// Searches while one node has a single core, and shares that with threads that only spin.

@@ -48,20 +48,8 @@ pub struct Still {
 }
 
 impl Traffic {
-    /// Opens the sessions and pins the report's snapshot. `minute` is how long a seller takes.
+    /// Opens the sessions. `minute` is how long a seller takes.
     pub async fn start(
-        system: Arc<dyn System>,
-        catalogue: Catalogue,
-        seed: u64,
-        minute: Duration,
-    ) -> Result<Traffic> {
-        let traffic = Traffic::start_unpinned(system, catalogue, seed, minute).await?;
-        auditors::start_pinning(&traffic.0).await?;
-        Ok(traffic)
-    }
-
-    /// The same without the report and the samples, whose pins would hold cleanup back.
-    pub async fn start_unpinned(
         system: Arc<dyn System>,
         catalogue: Catalogue,
         seed: u64,
@@ -89,6 +77,11 @@ impl Traffic {
         auditors::start_probing(&market).await?;
         market.tasks.spawn(sellers::follow_the_write_rate(market.clone()));
         Ok(Traffic(market))
+    }
+
+    /// Starts the report and the samples, whose pins hold cleanup back.
+    pub async fn start_pinning(&self) -> Result<()> {
+        auditors::start_pinning(&self.0).await
     }
 
     /// Names the steps that follow.
