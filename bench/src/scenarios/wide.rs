@@ -6,7 +6,7 @@
 //!
 //! The nodes share the machine's cores, so the rates are fixed and low, and it is the costs that are
 //! compared from one `--nodes` to another. There are as many shards to a node as in the target. What
-//! the cluster uses with only the probes at work is taken off the cost of a search or a commit.
+//! an idle cluster uses is taken off the cost of a search or a commit.
 
 use std::time::{Duration, Instant};
 
@@ -48,7 +48,7 @@ struct Period([Reading; 2]);
 #[async_trait(?Send)]
 impl Script for Wide {
     fn shape(&self, &Options { nodes, .. }: &Options) -> Shape {
-        Shape { nodes: nodes.into(), stores: 3, shards: nodes * 3 / 2, copies: 3 }
+        Shape { nodes: nodes.into(), stores: 3, shards: shards_for(nodes.into()), copies: 3 }
     }
 
     fn begins_with_pins(&self) -> bool {
@@ -71,15 +71,16 @@ impl Script for Wide {
         let system = run.traffic.system().fallible().context("wide runs only on Snapdex")?;
         let searches = run.fixed_rate.unwrap_or(SEARCHES_PER_SECOND).into();
         let both = Rates { searches, writes: WRITES_PER_SECOND };
+        let searches_alone = Rates { writes: 0.0, ..both };
         run.traffic.begin_part("warm_up");
-        run.traffic.step(both, run.hold / 6, Goal::None).await?;
+        run.traffic.step(searches_alone, run.hold / 6, Goal::None).await?;
 
-        let (searching, step) = measure(run, "searches", Rates { writes: 0.0, ..both }).await?;
+        let (searching, step) = measure(run, "searches", searches_alone).await?;
         let (quiet, ()) = Period::of(system, sleep(run.hold / 6)).await?;
         report.add(json!({"searches": searching.of_a_search(&step, &quiet)}));
-        let slowed = beside_a_slow_node(run, Rates { writes: 0.0, ..both }).await?;
+        let slowed = beside_a_slow_node(run, searches_alone).await?;
         report.add(json!({"searches_beside_a_slow_node": slowed}));
-        let reporting = beside_reports(run, Rates { writes: 0.0, ..both }).await?;
+        let reporting = beside_reports(run, searches_alone).await?;
         report.add(json!({"searches_beside_reports": reporting}));
         let (writing, step) = measure(run, "writes", Rates { searches: 0.0, ..both }).await?;
         report.add(json!({
@@ -91,6 +92,10 @@ impl Script for Wide {
         report.add(fail_over(run, system, both).await?);
         run.sample(both).await
     }
+}
+
+fn shards_for(nodes: usize) -> u16 {
+    (nodes * 3).div_ceil(2) as u16
 }
 
 /// Waits out the merges that follow a build, until the nodes' use of the cores stops falling.
@@ -235,7 +240,7 @@ fn what_each_node_holds(system: &Fallible) -> Result<Value> {
     }))
 }
 
-/// What an operator's questions cost.
+/// What an operator's questions cost, and making an index that has nothing to build.
 async fn upkeep(system: &Fallible) -> Result<Value> {
     let mut figures = json!({"map_bytes": system.map_bytes()?});
     for (name, path) in [("health", "/_cluster/health"), ("status", "/_status")] {
@@ -243,13 +248,21 @@ async fn upkeep(system: &Fallible) -> Result<Value> {
         let size_bytes = system.get(path).await?.len();
         figures[name] = json!({"ms": millis(began.elapsed()), "bytes": size_bytes});
     }
+    let (session, shards) = (system.session().await?, shards_for(system.processes()?.nodes.len()));
+    let index = json!({"settings": {"number_of_shards": shards},
+        "mappings": {"properties": {"n": {"type": "long"}}}});
+    session.batch_execute("CREATE TABLE empty (id bigint PRIMARY KEY, n bigint)").await?;
+    let began = Instant::now();
+    session.batch_execute(&format!("SELECT snapdex.create_index('empty', '{index}')")).await?;
+    figures["empty_index_ms"] = millis(began.elapsed()).into();
+    session.batch_execute("DROP TABLE empty").await?;
     Ok(figures)
 }
 
 async fn fail_over(run: &Run, system: &Fallible, rates: Rates) -> Result<Value> {
     run.traffic.begin_part("faults");
     system.greet_nodes();
-    let mut faults = Map::new();
+    let (failed_before, mut faults) = (system.failed_searches(), Map::new());
     for (role, victim, p99_limit_millis) in VICTIMS {
         for (fault, name) in FAULTS.into_iter().filter(|it| !matches!(it.0, Fault::CutOff)) {
             println!("{victim} {name}");
@@ -257,5 +270,5 @@ async fn fail_over(run: &Run, system: &Fallible, rates: Rates) -> Result<Value> 
             faults.insert(format!("{victim}_{name}"), figures);
         }
     }
-    Ok(json!({"failed_searches": system.failed_searches(), "faults": faults}))
+    Ok(json!({"failed_searches": system.failed_searches() - failed_before, "faults": faults}))
 }

@@ -157,6 +157,13 @@ pub(crate) fn are_plain_numbers(values: &Values, mapping: &Mapping) -> bool {
         && !matches!(kind, FieldType::Keyword { .. } | FieldType::ScaledFloat { .. })
 }
 
+impl Round {
+    /// How many questions about aggregations it has.
+    pub fn asks(&self) -> usize {
+        self.asks.list.len()
+    }
+}
+
 impl Partial {
     /// Whether the share that gave this is sure to be asked again, for its hits.
     pub fn awaits_statistics(&self) -> bool {

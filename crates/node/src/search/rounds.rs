@@ -3,6 +3,9 @@
 //! A share that others took over stays with them for the later rounds. If nobody can take it over, the
 //! search starts again with a new cover.
 
+use std::future::poll_fn;
+use std::ops::ControlFlow::{Break, Continue};
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,6 +19,7 @@ use snapdex_query::Body;
 use snapdex_schema::{Error, Result};
 use snapdex_search::{Gather, Partial, Round, Step, query_key};
 use snapdex_segment::View;
+use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use super::cover::{self, Prospects, Share};
@@ -26,6 +30,8 @@ use super::question::{Answered, Question};
 use super::share::{CallOff, Order, SearchShare, Setback};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A round that has so many asks, over all its shares, takes milliseconds to send and to add up.
+const LARGE_ROUND_ASKS: usize = 10_000;
 /// The wait that is expected of a replica that is down or far behind.
 pub const UNPROMISING: Duration = Duration::from_secs(60);
 /// The same for each time that it has let this search down, so that they take turns.
@@ -118,10 +124,18 @@ impl Search<'_> {
         let (mut gather, mut round) = self.gather(posts.len());
         let mut is_first = true;
         loop {
-            let partials = self.ask_all(&mut gather, &mut posts, &round, is_first).await?;
-            match gather.absorb(partials)? {
-                Step::Again(next) => (round, is_first) = (next, false),
-                Step::Done(answer) => return Ok(self.question.print(&answer)),
+            let is_large = round.asks() * posts.len() > LARGE_ROUND_ASKS;
+            let (gather, posts) = (&mut gather, &mut posts);
+            let taking = async move {
+                let partials = self.ask_all(gather, posts, Arc::new(round), is_first).await?;
+                Ok::<_, Setback>(match gather.absorb(partials)? {
+                    Step::Again(next) => Continue(next),
+                    Step::Done(answer) => Break(self.question.print(&answer)),
+                })
+            };
+            match aside_if(is_large, taking).await? {
+                Continue(next) => (round, is_first) = (next, false),
+                Break(answered) => return Ok(answered),
             }
         }
     }
@@ -131,7 +145,7 @@ impl Search<'_> {
         &self,
         gather: &mut Gather<'_>,
         posts: &mut Vec<Arc<Post>>,
-        round: &Round,
+        round: Arc<Round>,
         is_first: bool,
     ) -> Result<Vec<Partial>, Setback> {
         let asked = gather.asked().to_vec();
@@ -186,7 +200,7 @@ impl Search<'_> {
         let (mut gather, mut round) = self.gather(1);
         let mut is_first = true;
         loop {
-            let partial = self.ask(errand.clone(), round, is_first).await?;
+            let partial = self.ask(errand.clone(), round.into(), is_first).await?;
             match gather.absorb(vec![partial])? {
                 Step::Again(next) => (round, is_first) = (next, false),
                 Step::Done(answer) => return Ok(self.question.print(&answer)),
@@ -197,7 +211,7 @@ impl Search<'_> {
     async fn ask(
         &self,
         errand: Arc<Errand>,
-        round: Round,
+        round: Arc<Round>,
         is_first: bool,
     ) -> Result<Partial, Setback> {
         let Crew { me, network, executor, outlook, .. } = self.crew;
@@ -255,6 +269,15 @@ impl Prospects for Expectations<'_> {
 
     fn load(&self, node: MemberId) -> f32 {
         self.news.get(&node).map_or(0.0, |news| news.load)
+    }
+}
+
+/// Has the runtime give its other tasks, such as reading from peers, to another thread meanwhile.
+async fn aside_if<T>(is_slow: bool, work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    match is_slow {
+        true => poll_fn(|context| block_in_place(|| work.as_mut().poll(context))).await,
+        false => work.await,
     }
 }
 

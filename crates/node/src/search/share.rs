@@ -54,7 +54,7 @@ pub struct SearchShare {
     /// The request's JSON, which the node parses within the same limits as the coordinator did.
     pub body: Arc<str>,
     pub now_micros: i64,
-    pub round: Round,
+    pub round: Arc<Round>,
     pub timeout: Duration,
 }
 
@@ -171,7 +171,7 @@ impl Executor {
         &self,
         order: &Order,
         is_under_way: &AtomicBool,
-        round: Round,
+        round: Arc<Round>,
         question: impl FnOnce() -> Result<Arc<Question>> + Send + 'static,
     ) -> Result<Partial, Setback> {
         let (id, interlude) = (order.share, self.interlude.clone());

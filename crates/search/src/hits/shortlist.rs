@@ -122,10 +122,11 @@ impl<'a> Shortlist<'a> {
 }
 
 /// How many of `wanted` hits to ask of a share that has this `part` of the matches. One more than
-/// it supplies shows that it has no others.
+/// it supplies shows that it has no others. To save only a few is not worth the risk.
 fn likely_hits(wanted: usize, part: f64) -> usize {
     let mean = wanted as f64 * part;
-    wanted.min(((mean + MARGIN * (mean * (1.0 - part)).sqrt()).ceil() as usize).saturating_add(1))
+    let likely = (mean + MARGIN * (mean * (1.0 - part)).sqrt()).ceil() + 1.0;
+    if likely < 0.75 * wanted as f64 { likely as usize } else { wanted }
 }
 
 #[cfg(test)]
@@ -134,7 +135,7 @@ mod tests {
 
     #[test]
     fn the_more_shares_there_are_the_fewer_hits_each_is_asked_for() {
-        assert_eq!([1.0, 2.0, 14.0, 300.0].map(|it| likely_hits(20, 1.0 / it)), [20, 19, 7, 2]);
+        assert_eq!([1.0, 2.0, 14.0, 300.0].map(|it| likely_hits(20, 1.0 / it)), [20, 20, 7, 2]);
         assert_eq!([0, 1, 10_000].map(|wanted| likely_hits(wanted, 1.0 / 14.0)), [0, 1, 806]);
     }
 }
