@@ -2,7 +2,8 @@
 //!
 //! A share that is late is hedged if its node is silent, or is still waiting for a proof. One that is
 //! under way may be late because it is heavy, and would be no lighter elsewhere. The other shares of the
-//! round show whether that is so, and it is hedged only if they have left it far behind.
+//! round show whether that is so, and it is hedged only if they have left it far behind. While most of
+//! them are late too, the trouble is not with one node, and hedges would only add to it.
 //!
 //! The *relief* is a cover of the same shards by other nodes, so the other shares' work stands. Each
 //! part of it may need relief in its turn. Whichever side loses the race is called off.
@@ -56,7 +57,7 @@ pub struct Errands<'a, C> {
 }
 
 /// Sums over the errands that have succeeded.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Finished {
     errands: u32,
     shards: u32,
@@ -163,7 +164,7 @@ where
         !self.is_indivisible || relief.len() == 1
     }
 
-    /// Ends when an errand is late, and is either left behind or not said to be under way.
+    /// Ends when an errand is later than most, and is either left behind or not said to be under way.
     async fn stalls(&self, errand: &Errand) {
         let (crew, node) = (self.search.crew, errand.post.share.node);
         if node == crew.me && self.shares == 1 && errand.is_under_way.load(Relaxed) {
@@ -172,7 +173,10 @@ where
         let mut interval = crew.outlook.lateness();
         loop {
             sleep(interval).await;
-            if self.finished.lock().have_left_behind(errand, self.shares) {
+            let finished = *self.finished.lock();
+            if !finished.are_half_of(self.shares) {
+                continue;
+            } else if finished.have_left_behind(errand) {
                 return;
             } else if node != crew.me {
                 let enquiry = IsUnderWay(errand.id);
@@ -188,11 +192,16 @@ where
 }
 
 impl Finished {
-    /// Whether they are at least half of the `shares`, and took far less, even allowing for their size.
-    fn have_left_behind(&self, errand: &Errand, shares: usize) -> bool {
+    /// Whether they are about half of so many shares. Half of one is none.
+    fn are_half_of(self, shares: usize) -> bool {
+        self.errands as usize >= shares / 2
+    }
+
+    /// Whether they took far less than `errand` has, even allowing for their size.
+    fn have_left_behind(self, errand: &Errand) -> bool {
         let shards = errand.post.share.shards.len() as u32;
         let usual = || (self.took / self.errands).max(self.took / self.shards.max(1) * shards);
-        2 * self.errands as usize >= shares && errand.given.elapsed() > LEFT_BEHIND * usual()
+        self.errands > 0 && errand.given.elapsed() > LEFT_BEHIND * usual()
     }
 }
 
@@ -215,7 +224,8 @@ mod tests {
         sleep(Duration::from_millis(100)).await;
         let is_left = |errands: u32, shards_each: u32, millis_each| {
             let took = errands * Duration::from_millis(millis_each);
-            Finished { errands, shards: errands * shards_each, took }.have_left_behind(&errand, 14)
+            let finished = Finished { errands, shards: errands * shards_each, took };
+            finished.are_half_of(14) && finished.have_left_behind(&errand)
         };
         assert!(is_left(7, 4, 20));
         assert!(!is_left(0, 4, 20) && !is_left(6, 4, 20));
