@@ -18,6 +18,7 @@ use crate::folder::{Folder, discard};
 use crate::ledger::Ledger;
 use crate::rewrite::{Plan, Rewrite};
 use crate::saved::{SavedLedger, Saving};
+use crate::tables::make_tables;
 
 /// A checkpoint or a merge. [`run`](Job::run) it, and hand the result to
 /// [`Replica::finish`](crate::Replica::finish): until then no other of its kind can start.
@@ -30,7 +31,7 @@ pub struct Job {
 
 pub(crate) enum Task {
     Checkpoint(Box<Capture>),
-    Merge(Plan),
+    Merge { plan: Plan, is_ready: bool },
     Discard(Vec<PathBuf>),
 }
 
@@ -65,7 +66,11 @@ impl Job {
         let Job { folder, scribe, task } = self;
         let report = match task {
             Task::Checkpoint(capture) => Report::Checkpoint(capture.save(&folder, &scribe)),
-            Task::Merge(plan) => Report::Merge(Rewrite::run(&folder, &scribe, &plan)),
+            Task::Merge { plan, is_ready } => {
+                let merged = Rewrite::run(&folder, &scribe, &plan);
+                make_tables(merged.iter().filter(|_| is_ready).flat_map(|it| &it.outputs));
+                Report::Merge(merged)
+            }
             Task::Discard(strays) => {
                 discard(&strays);
                 Report::Discarded
@@ -83,7 +88,11 @@ impl Capture {
         let horizon = &manifest.progress.horizon;
         let saving = Saving { folder, manifest: manifest.id, horizon, manifest_docs };
         let new = sealed.iter().flat_map(|sealed| &sealed.outputs);
-        for ledger in segments.iter().map(Arc::as_ref).chain(new) {
+        let ledgers = segments.iter().map(Arc::as_ref).chain(new);
+        if !manifest.progress.is_building() {
+            make_tables(ledgers.clone());
+        }
+        for ledger in ledgers {
             let (saved, through) = match previous.ledger(ledger.id) {
                 Some(saved) => (saved.clone(), previous.outcomes.applied()),
                 None => (SavedLedger::new(ledger.id), Position(0)),

@@ -21,7 +21,7 @@
 //! | which dead versions must stay, and how old snapshots see them | `history`, `delta`, `rewind` |
 //! | what a writer's changes add up to | `replay` |
 //! | when a replica may answer, and with what | `state` |
-//! | how parts are sealed, merged and cleaned meanwhile | `replica`, `job`, `rewrite`, `policy` |
+//! | how parts are sealed, merged and cleaned meanwhile | `replica`, `job`, `rewrite`, `policy`, `tables` |
 //! | what is on disk | `checkpoint`, `saved`, `folder` |
 //!
 //! There are no threads or clocks here. The node calls a [`Replica`], publishes its [`State`] to
@@ -48,6 +48,7 @@ mod rewrite;
 mod saved;
 mod state;
 mod streams;
+mod tables;
 mod unresolved;
 
 pub use checkpoint::Checkpoint;

@@ -29,6 +29,7 @@ use crate::outcomes::Outcomes;
 use crate::policy::{Census, Cleanup, Holding, Kind, Limits, Output, Policy};
 use crate::rewrite::Plan;
 use crate::state::State;
+use crate::tables::make_tables;
 use crate::unresolved::Unresolved;
 
 /// One copy of one shard.
@@ -117,6 +118,9 @@ impl Replica {
             spent: Vec::new(),
             room_bytes: u64::MAX,
         };
+        if replica.state.is_ready() {
+            make_tables(replica.state.ledgers.iter().map(Arc::as_ref));
+        }
         discard(&replica.strays());
         replica.start_tail();
         replica
@@ -300,7 +304,7 @@ impl Replica {
         let plan = self.plan(inputs, |census, kept| census.apart(kept, passing));
         self.merging.extend(plan.inputs.iter().map(|input| input.id));
         self.merging.extend(plan.outputs.iter().map(|&(id, _)| id));
-        Some(self.job(Task::Merge(plan)))
+        Some(self.job(Task::Merge { plan, is_ready: self.state.is_ready() }))
     }
 
     /// Takes in what a job did. If it failed, nothing is lost and the work can be started again. A

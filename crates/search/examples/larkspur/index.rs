@@ -123,5 +123,7 @@ fn segment(path: &Path, catalogue: &Catalogue, mapping: &Arc<Mapping>, ids: &[i6
     };
     let build =
         |_| merge(path, &ids.par_chunks(SEAL_ROWS).enumerate().map(seal).collect::<Vec<_>>());
-    Part::Segment(Arc::new(Segment::open(path, mapping.clone()).unwrap_or_else(build)))
+    let segment = Segment::open(path, mapping.clone()).unwrap_or_else(build);
+    segment.make_tables();
+    Part::Segment(Arc::new(segment))
 }

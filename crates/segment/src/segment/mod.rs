@@ -18,7 +18,7 @@ mod tripwire;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use memmap2::Mmap;
 use snapdex_schema::{FieldId, Key, Mapping};
@@ -42,7 +42,7 @@ pub struct Segment {
     path: PathBuf,
     tripwire: Tripwire,
     /// For each field.
-    tables: Vec<Option<TermTable>>,
+    tables: OnceLock<Vec<Option<TermTable>>>,
 }
 
 impl Segment {
@@ -62,10 +62,14 @@ impl Segment {
         if layout.mapping != *mapping || layout.fields.len() != mapping.fields.len() {
             return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));
         }
-        let mut segment =
-            Segment { bytes, layout, mapping, path: path.into(), tripwire, tables: Vec::new() };
-        segment.tables = segment.mapping.iter().map(|(field, _)| segment.table(field)).collect();
-        Ok(segment)
+        Ok(Segment { bytes, layout, mapping, path: path.into(), tripwire, tables: OnceLock::new() })
+    }
+
+    /// Makes the tables by which searches find terms soonest, unless it has them. They take time and
+    /// heap, and a segment that is seldom searched does well enough without.
+    pub fn make_tables(&self) {
+        self.tables
+            .get_or_init(|| self.mapping.iter().map(|(field, _)| self.table(field)).collect());
     }
 
     /// Keywords that are nearly unique get no table, since it would grow as the docs do.
@@ -161,7 +165,7 @@ impl Segment {
     pub(crate) fn terms(&self, field: FieldId) -> Terms<'_> {
         self.terms_layout(field).map_or(Terms::none(), |TermsLayout { dictionary, .. }| {
             let (texts, lists) = (self.strings(dictionary.texts), self.strings(dictionary.lists));
-            let table = self.tables[field.index()].as_ref();
+            let table = self.tables.get().and_then(|tables| tables[field.index()].as_ref());
             Terms::sealed(dictionary.len, texts, self.lane(dictionary.guide), lists, table)
         })
     }

@@ -1,4 +1,4 @@
-//! A hash table of a segment's terms, made when it is opened.
+//! A hash table of a segment's terms, made once it is to be searched.
 //!
 //! A search looks each word up in every part, and with many shards that is hundreds of lookups. A
 //! segment's sorted terms answer one in a dozen cache misses, and this table in three, or one if the part lacks

@@ -52,14 +52,15 @@ struct Plan<'a> {
     order: &'a Order,
 }
 
-/// [Writes](Scribe::write) a segment by itself.
+/// [Writes](Scribe::write) a segment by itself, and [makes its tables](Segment::make_tables).
 pub fn write(
     path: &Path,
     mapping: &Arc<Mapping>,
     inputs: &[Part],
     keep: impl Fn(usize, Doc) -> bool,
 ) -> Result<(Segment, DocMap), SegmentError> {
-    Scribe::new(mapping.clone()).write(path, inputs, keep)
+    let written = Scribe::new(mapping.clone()).write(path, inputs, keep);
+    written.inspect(|(segment, _)| segment.make_tables())
 }
 
 impl Scribe {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use snapdex_schema::{FieldId, IndexSort, Key, Mapping, Row, Value};
-use snapdex_segment::{Doc, Part, Scribe, double_to_number, number_to_double, write};
+use snapdex_segment::{Doc, Part, Scribe, Segment, double_to_number, number_to_double, write};
 
 use crate::model::{check, compare};
 use crate::rows::{many_rows, mapping, plain_mapping, rows, tail_of};
@@ -37,6 +37,10 @@ fn merge(inputs: &[Modelled], keep: impl Fn(usize, Doc) -> bool) -> Modelled {
     let part = Part::Segment(Arc::new(segment));
     let rows: Vec<_> = kept.into_iter().map(|(_, row)| row).collect();
     check(&part, &rows);
+    if rows.len() < 1000 {
+        let without_tables = Segment::open(&dir.path().join("segment"), mapping.clone()).unwrap();
+        check(&Part::Segment(Arc::new(without_tables)), &rows);
+    }
     (part, rows)
 }
 
