@@ -32,8 +32,7 @@ impl Cores {
     /// and the driver less than a quarter of the machine. If there is not one each, all share them all.
     pub fn share_out(all: &[usize], nodes: usize) -> Cores {
         let spare = all.len().saturating_sub((all.len() / 4).max(2));
-        let of_nodes = std::env::var("SNAPDEX_TRIAL_CORES").map_or(MAX_CORES_OF_NODES, |_| 24);
-        let each = (spare.min(of_nodes) / nodes).min(CORES_A_NODE);
+        let each = (spare.min(MAX_CORES_OF_NODES) / nodes).min(CORES_A_NODE);
         if each == 0 {
             return Cores::in_common(all, nodes);
         }

@@ -216,16 +216,13 @@ struct Driver {
     outgoing: HashMap<MemberId, Vec<(GroupId, Envelope)>>,
     /// When what was left in `outgoing` must go.
     held_until: Option<Instant>,
-    hold: Duration,
     vouched: bool,
     ticks: u64,
 }
 
 /// Runs turns until told to stop.
 pub fn run(around: &Surroundings, inputs: &Receiver<Input>) {
-    let hold = LONGEST_HOLD * snapdex_priority::trial("HOLD", 1) as u32;
-    let mut driver = Driver { hold, ..Driver::default() };
-    let pause = PAUSE * snapdex_priority::trial("PAUSE", 250) as u32 / 250;
+    let mut driver = Driver::default();
     let mut next_tick = Instant::now() + TICK;
     loop {
         let idle = driver.touched.is_empty();
@@ -249,8 +246,8 @@ pub fn run(around: &Surroundings, inputs: &Receiver<Input>) {
             next_tick = Instant::now() + TICK;
         }
         driver.flush(around);
-        if crowd >= CROWDED_TURN && !pause.is_zero() && driver.touched.is_empty() {
-            std::thread::sleep(pause);
+        if crowd >= CROWDED_TURN && driver.touched.is_empty() {
+            std::thread::sleep(PAUSE);
         }
     }
 }
@@ -376,7 +373,7 @@ impl Driver {
 
     fn send(&mut self, around: &Surroundings) {
         let now = Instant::now();
-        let until = self.held_until.unwrap_or(now + self.hold);
+        let until = self.held_until.unwrap_or(now + LONGEST_HOLD);
         let may_wait = |envelopes: &[(GroupId, Envelope)]| {
             now < until && envelopes.len() > 1 && envelopes.iter().all(|(_, it)| it.is_news())
         };

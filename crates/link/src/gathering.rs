@@ -7,16 +7,22 @@
 //! So a batch waits until the one before it has come back.
 //!
 //! - A lone caller finds nothing ahead, and never waits. Nor do clients that have all come.
+//! - Where a round is quick, a batch that carried several is still followed by a little *spacing*.
+//!   That feeds on itself only above 2,000 items a second, where rounds begin to cost whole cores.
 //! - The busier the cluster, the longer a round takes, and the more the next one carries.
 //! - A batch that is slow, or stuck, is waited for only so long.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
+
+/// The spacing behind a batch, for each item beyond its first, and at most.
+const SPACING_AN_ITEM: Duration = Duration::from_micros(500);
+const MOST_SPACING: Duration = Duration::from_millis(2);
 
 /// Items from many callers, for one taker. Each caller waits for the outcome of its item, which is
 /// what bounds the queue.
@@ -39,10 +45,10 @@ struct Waiting<T> {
     items: VecDeque<T>,
     /// The batch that `items` will be, and the last that left.
     next: Arc<Batch>,
-    ahead: std::sync::Weak<Batch>,
-    /// When `ahead` is no longer waited for.
-    due: Instant,
+    ahead: Weak<Batch>,
+    /// When the next batch may leave if `ahead` is back, and when even if it is not.
     earliest: Instant,
+    latest: Instant,
     is_closed: bool,
 }
 
@@ -53,8 +59,8 @@ impl<T> Gathering<T> {
         let waiting = Waiting {
             items: VecDeque::new(),
             next: Arc::new(Batch(stirred.clone())),
-            ahead: std::sync::Weak::new(),
-            due: Instant::now(),
+            ahead: Weak::new(),
+            latest: Instant::now(),
             earliest: Instant::now(),
             is_closed: false,
         };
@@ -81,22 +87,11 @@ impl<T> Gathering<T> {
     pub async fn next(&self, mut fills: impl FnMut(&T) -> bool) -> Vec<T> {
         loop {
             let due = {
-                let (waiting, now) = (&mut *self.waiting.lock(), Instant::now());
-                let Waiting { items, ahead, due, earliest, .. } = waiting;
-                let due = if ahead.strong_count() == 0 { *earliest } else { *due };
-                if !items.is_empty() && due <= now {
-                    let count = items.iter().position(&mut fills).map_or(items.len(), |at| at + 1);
-                    let batch: Vec<T> = items.drain(..count).collect();
-                    if items.is_empty() {
-                        let next = Arc::new(Batch(self.stirred.clone()));
-                        waiting.ahead = Arc::downgrade(&std::mem::replace(&mut waiting.next, next));
-                        waiting.due = now + self.longest_wait;
-                        waiting.earliest =
-                            now + (*SPACING * (count as u32 - 1)).min(self.longest_wait);
-                    }
-                    return batch;
+                let (mut waiting, now) = (self.waiting.lock(), Instant::now());
+                match waiting.due() {
+                    Some(due) if due <= now => return self.take(&mut waiting, &mut fills, now),
+                    later => later,
                 }
-                (!items.is_empty()).then_some(due)
             };
             match due {
                 Some(due) => drop(timeout_at(due, self.stirred.notified()).await),
@@ -110,10 +105,32 @@ impl<T> Gathering<T> {
         let mut waiting = self.waiting.lock();
         (waiting.items, waiting.is_closed) = (VecDeque::new(), true);
     }
+
+    fn take(
+        &self,
+        waiting: &mut Waiting<T>,
+        fills: impl FnMut(&T) -> bool,
+        now: Instant,
+    ) -> Vec<T> {
+        let Waiting { items, next, ahead, earliest, latest, .. } = waiting;
+        let count = items.iter().position(fills).map_or(items.len(), |at| at + 1);
+        if count == items.len() {
+            *ahead =
+                Arc::downgrade(&std::mem::replace(next, Arc::new(Batch(self.stirred.clone()))));
+            let spacing = SPACING_AN_ITEM.saturating_mul(count as u32 - 1).min(MOST_SPACING);
+            (*earliest, *latest) = (now + spacing.min(self.longest_wait), now + self.longest_wait);
+        }
+        items.drain(..count).collect()
+    }
 }
 
-static SPACING: std::sync::LazyLock<Duration> =
-    std::sync::LazyLock::new(|| Duration::from_micros(snapdex_priority::trial("SPACING", 0)));
+impl<T> Waiting<T> {
+    /// When the items are to go, as things stand, if there are any.
+    fn due(&self) -> Option<Instant> {
+        let due = if self.ahead.strong_count() == 0 { self.earliest } else { self.latest };
+        (!self.items.is_empty()).then_some(due)
+    }
+}
 
 impl Drop for Batch {
     fn drop(&mut self) {
@@ -152,12 +169,23 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_batch_leaves_when_all_of_the_last_are_back() {
-        let ((gathering, [first, second]), began) = (behind_a_batch(), Instant::now());
+        let (gathering, [first, second]) = behind_a_batch();
+        tokio::time::advance(SPACING_AN_ITEM).await;
+        let began = Instant::now();
         let _present = [7, 8].map(|item| gathering.push(item));
         drop(first);
         assert_eq!(at_once(&gathering), None);
         let (batch, ()) = tokio::join!(biased; gathering.next(|_| false), async { drop(second) });
         assert_eq!((batch, began.elapsed()), (vec![7, 8], Duration::ZERO));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_quick_batch_of_several_is_followed_by_spacing() {
+        let (gathering, _) = behind_a_batch();
+        let _present = gathering.push(7);
+        assert_eq!(at_once(&gathering), None);
+        tokio::time::advance(SPACING_AN_ITEM).await;
+        assert_eq!(at_once(&gathering), Some(vec![7]));
     }
 
     #[tokio::test(start_paused = true)]

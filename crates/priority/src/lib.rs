@@ -4,15 +4,20 @@
 //! that wakes wait until the running one has had its slice, which it notices only at a tick. So on a
 //! node that is busy with searches and merges, a commit spends most of its time waiting for a core.
 //!
-//! Two things mend that, and neither needs a privilege. A thread that asks for short slices may
-//! interrupt one with longer ones (since Linux 6.12). And it may do so only while it has had less than
-//! its share, which is nearly always if the others are *nicer*.
+//! But since Linux 6.12 a thread that asks for short slices may interrupt one with longer ones, and
+//! asking needs no privilege. So there are three lengths. Only background work is also *nicer*, and
+//! only a little: niceness counts against other programs too, and seals must not starve.
 
 use std::io;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
+
+/// The system's usual slice lies between these, at one to three milliseconds.
+const SHORT_SLICE: Duration = Duration::from_micros(300);
+const LONG_SLICE: Duration = Duration::from_millis(10);
+/// Such a thread gets half as much of a core as one that it shares the core with.
+const BACKGROUND_NICENESS: i32 = 3;
 
 /// What a thread is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,26 +30,15 @@ pub enum Priority {
     Background,
 }
 
-/// A setting that is being tried out, from the environment.
-pub fn trial(name: &str, usual: u64) -> u64 {
-    std::env::var(format!("SNAPDEX_TRIAL_{name}"))
-        .ok()
-        .and_then(|it| it.parse().ok())
-        .unwrap_or(usual)
-}
-
 impl Priority {
     /// Gives this thread, and those that it starts, this priority. A thread cannot become less nice
     /// again. If the system refuses, the thread goes on as it was.
     pub fn adopt(self) {
-        let (niceness, slice) = match self {
-            Priority::Prompt => (0, Duration::from_micros(trial("SLICE", 300))),
-            Priority::Ordinary => (trial("ORDINARY", 0), Duration::ZERO),
-            Priority::Background => {
-                (trial("BACKGROUND", 3), Duration::from_millis(trial("LONG", 10)))
-            }
-        };
-        schedule(niceness as i32, slice);
+        match self {
+            Priority::Prompt => schedule(0, SHORT_SLICE),
+            Priority::Ordinary => schedule(0, Duration::ZERO),
+            Priority::Background => schedule(BACKGROUND_NICENESS, LONG_SLICE),
+        }
     }
 }
 
@@ -66,6 +60,8 @@ pub async fn in_background<T: Send + 'static>(
 /// system's usual one.
 #[cfg(target_os = "linux")]
 fn schedule(niceness: i32, slice: Duration) {
+    use std::sync::LazyLock;
+
     use nix::libc;
 
     // The first thread to come here is still as the process began.
@@ -75,7 +71,7 @@ fn schedule(niceness: i32, slice: Duration) {
     });
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: if niceness == 20 { libc::SCHED_IDLE } else { libc::SCHED_OTHER } as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
         sched_flags: 0,
         sched_nice: *OF_PROCESS + niceness,
         sched_priority: 0,

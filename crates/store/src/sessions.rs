@@ -23,7 +23,7 @@ struct Threads(Option<Runtime>);
 /// How many workers the runtime that is given to [`run`](crate::run) needs. Sessions have others.
 pub fn workers() -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    snapdex_priority::trial("WORKERS", (cores / CORES_A_WORKER).clamp(2, 4) as u64) as usize
+    (cores / CORES_A_WORKER).clamp(2, 4)
 }
 
 /// Serves SQL on a thread for each core, until the future is dropped.
@@ -32,9 +32,6 @@ pub fn serve(
     host: Arc<dyn Host>,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
     let mut builder = Builder::new_multi_thread();
-    if let threads @ 1.. = snapdex_priority::trial("SESSIONS", 0) {
-        builder.worker_threads(threads as usize);
-    }
     builder.on_thread_start(|| Priority::Ordinary.adopt());
     let runtime = snapdex_memory::runtime(builder.thread_name("session").enable_all())?;
     let serving = runtime.spawn(snapdex_sql::serve(listener, host));

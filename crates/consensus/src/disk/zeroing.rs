@@ -64,7 +64,7 @@ impl<W: WriteExt> WriteExt for Zeroing<W> {
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
         self.plain.allocate(offset, size)?;
-        self.reserved_to = (offset + size) as u64 * snapdex_priority::trial("ZERO", 1);
+        self.reserved_to = (offset + size) as u64;
         Ok(())
     }
 }

@@ -18,9 +18,6 @@ const MAX_BYTES: usize = 64 << 20;
 const MAX_DIRECT_BYTES: usize = 64 << 10;
 const KEPT_ROOM_BYTES: usize = 256 << 10;
 
-static YIELDS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("SNAPDEX_TRIAL_NO_YIELD").is_err());
-
 #[derive(Default)]
 pub struct Outbox {
     queue: Mutex<Queue>,
@@ -87,9 +84,7 @@ impl Outbox {
             if writing.is_empty() {
                 self.filled.notified().await;
                 // A task that is woken runs next, ahead of others that have more for this peer.
-                if *YIELDS {
-                    tokio::task::yield_now().await;
-                }
+                tokio::task::yield_now().await;
             }
             write_all(&writer, &writing).await?;
             writing.clear();

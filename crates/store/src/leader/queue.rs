@@ -30,7 +30,7 @@ pub struct Queue(Gathering<(Operation, Receipt)>);
 
 impl Queue {
     pub fn new() -> Queue {
-        Queue(Gathering::new(LONGEST_WAIT * snapdex_priority::trial("LOG", 1) as u32))
+        Queue(Gathering::new(LONGEST_WAIT))
     }
 
     /// Queues `operation` at once. The future resolves when this store has applied it.
