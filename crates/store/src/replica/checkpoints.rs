@@ -149,10 +149,12 @@ impl Checkpoints {
         let items = std::mem::replace(&mut self.items, items);
         let draft = Draft { path: self.dir.join(DRAFT), log_index: frozen.log_index() };
         let (disk, expected_bytes) = (self.disk.clone(), self.size_bytes);
+        let applied = frozen.applied();
         move || {
             let began = Instant::now();
             let write = || {
-                let mut out = PacedFile::new(File::create(&draft.path)?, disk, expected_bytes);
+                let mut out =
+                    PacedFile::new(File::create(&draft.path)?, disk, expected_bytes, applied);
                 frozen.write(&mut out)?;
                 out.finish()
             };

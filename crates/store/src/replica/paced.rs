@@ -1,12 +1,21 @@
 //! A large file, written so as to leave the log its share of the disk's time and room.
+//!
+//! It leaves commits their cores too. All stores have the same log, so their checkpoints fall due
+//! together, and each would take a whole core for seconds. So while entries are being applied, the
+//! writer rests for longer than it works. A nicer thread would not do: it holds tables' locks.
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::time::{Duration, Instant};
 
 use snapdex_disk::Disk;
+use tokio::sync::watch;
 
 /// Flushing this often keeps the log's own fsyncs from queueing behind a gigabyte of ours.
 const SYNC_EVERY_BYTES: usize = 8 << 20;
+/// After a spell of work in which an entry was applied, it rests.
+const SPELL: Duration = Duration::from_millis(2);
+const REST: Duration = Duration::from_millis(8);
 
 /// It ends with its checksum, for the scrubber.
 pub struct PacedFile {
@@ -16,21 +25,41 @@ pub struct PacedFile {
     expected_bytes: u64,
     unsynced_bytes: usize,
     sum: crc32fast::Hasher,
+    /// The last entry applied.
+    applied: watch::Receiver<u64>,
+    spell_began: Instant,
 }
 
 impl PacedFile {
-    pub fn new(file: File, disk: Disk, expected_bytes: u64) -> PacedFile {
-        PacedFile { file, disk, expected_bytes, unsynced_bytes: 0, sum: Default::default() }
+    pub fn new(
+        file: File,
+        disk: Disk,
+        expected_bytes: u64,
+        applied: watch::Receiver<u64>,
+    ) -> PacedFile {
+        let (sum, spell_began) = (Default::default(), Instant::now());
+        PacedFile { file, disk, expected_bytes, unsynced_bytes: 0, sum, applied, spell_began }
     }
 
     pub fn finish(mut self) -> io::Result<()> {
         self.file.write_all(&self.sum.finalize().to_le_bytes())?;
         self.file.sync_all()
     }
+
+    fn rest_if_due(&mut self) {
+        if self.spell_began.elapsed() >= SPELL {
+            if self.applied.has_changed().unwrap_or(false) {
+                self.applied.mark_unchanged();
+                std::thread::sleep(REST);
+            }
+            self.spell_began = Instant::now();
+        }
+    }
 }
 
 impl Write for PacedFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.rest_if_due();
         if self.unsynced_bytes >= SYNC_EVERY_BYTES {
             self.flush()?;
         }

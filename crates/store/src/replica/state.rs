@@ -112,6 +112,7 @@ pub struct Frozen {
     _pinned: Vec<Snapshot>,
     rest: Rest,
     pieces: Vec<Bytes>,
+    applied: watch::Receiver<u64>,
 }
 
 /// The state as a checkpoint held it.
@@ -285,7 +286,8 @@ impl State {
         let (database, owner) = (self.database(), Arc::<str>::from("checkpoint"));
         let hold = |pin: &Pin| database.snapshot_at(pin.snapshot.position(), owner.clone());
         let _pinned = pins.values().map(hold).collect();
-        Frozen { tables: Checkpoint::begin(&database), _pinned, rest, pieces }
+        let applied = self.applied.subscribe();
+        Frozen { tables: Checkpoint::begin(&database), _pinned, rest, pieces, applied }
     }
 
     /// Replaces everything with a checkpoint's contents.
@@ -328,6 +330,11 @@ impl PinDetails {
 impl Frozen {
     pub fn log_index(&self) -> u64 {
         self.rest.log_index
+    }
+
+    /// The last entry that the state has applied, as it moves on from here.
+    pub fn applied(&self) -> watch::Receiver<u64> {
+        self.applied.clone()
     }
 
     pub fn write(mut self, out: &mut impl Write) -> io::Result<()> {
