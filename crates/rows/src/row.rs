@@ -89,6 +89,19 @@ impl Row {
         Row(bytes.into())
     }
 
+    /// This row with other values in some columns, which are in order.
+    pub(crate) fn with(&self, changes: &[(usize, Datum)]) -> Row {
+        let mut bytes = Vec::with_capacity(2 * self.size_bytes());
+        let mut changes = changes.iter().peekable();
+        for (place, kept) in self.packed().enumerate() {
+            match std::iter::from_fn(|| changes.next_if(|(at, _)| *at == place)).last() {
+                Some((_, value)) => pack(value, &mut bytes),
+                None => append(&kept, &mut bytes),
+            }
+        }
+        Row(bytes.into())
+    }
+
     pub(crate) fn from_bytes(bytes: &[u8]) -> Row {
         Row(bytes.into())
     }
@@ -161,5 +174,39 @@ impl Packed<'_> {
 impl fmt::Debug for Row {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.values().fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn datum() -> impl Strategy<Value = Datum> {
+        prop_oneof![
+            Just(Datum::Null),
+            any::<bool>().prop_map(Datum::Bool),
+            any::<i64>().prop_map(Datum::Int),
+            any::<i64>().prop_map(Datum::Timestamp),
+            any::<u64>().prop_map(|bits| Datum::Double(f64::from_bits(bits))),
+            any::<(i128, i8)>()
+                .prop_map(|(digits, scale)| Datum::Numeric((digits, i64::from(scale)).into())),
+            any::<String>().prop_map(Datum::Text),
+            prop::collection::vec(any::<Option<String>>(), 0..3).prop_map(Datum::TextArray),
+        ]
+    }
+
+    proptest! {
+        #[test]
+        fn changing_some_columns_is_as_packing_them_all(
+            columns in prop::collection::vec((datum(), prop::option::of(datum())), 1..8),
+        ) {
+            let (old, new): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
+            let changes = new.iter().enumerate().filter_map(|(at, new)| Some((at, new.clone()?)));
+            let changed = Row::pack(&old).with(&Vec::from_iter(changes));
+            let all = old.into_iter().zip(new).map(|(old, new)| new.unwrap_or(old));
+            prop_assert_eq!(changed.bytes(), &*Row::pack(&Vec::from_iter(all)).0);
+        }
     }
 }

@@ -54,20 +54,29 @@ impl Schema {
         for (column, value) in self.columns.iter().zip(&mut values) {
             column.kind.fit(value)?;
         }
-        for (place, (column, value)) in self.columns.iter().zip(&values).enumerate() {
-            if matches!(value, Datum::Null) && (column.not_null || place == self.key) {
-                return Err(SqlState::NOT_NULL_VIOLATION.because(format!(
-                    "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
-                    column.name, self.name
-                )));
-            }
+        values.iter().enumerate().try_for_each(|(place, value)| self.allow(place, value))?;
+        within_limit(Row::pack(&values))
+    }
+
+    /// As [`Schema::row`], for `old` with new values in some columns. The others are not unpacked.
+    pub fn changed_row(&self, old: &Row, mut changes: Vec<(usize, Datum)>) -> Result<Row> {
+        changes.sort_by_key(|(place, _)| *place);
+        for (place, value) in &mut changes {
+            self.columns[*place].kind.fit(value)?;
         }
-        let row = Row::pack(&values);
-        match row.size_bytes() {
-            ..=MAX_ROW_BYTES => Ok(row),
-            size => Err(SqlState::PROGRAM_LIMIT_EXCEEDED
-                .because(format!("row is too big: size {size}, maximum size {MAX_ROW_BYTES}"))),
+        changes.iter().try_for_each(|(place, value)| self.allow(*place, value))?;
+        within_limit(old.with(&changes))
+    }
+
+    fn allow(&self, place: usize, value: &Datum) -> Result<()> {
+        let column = &self.columns[place];
+        if matches!(value, Datum::Null) && (column.not_null || place == self.key) {
+            return Err(SqlState::NOT_NULL_VIOLATION.because(format!(
+                "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                column.name, self.name
+            )));
         }
+        Ok(())
     }
 
     pub(crate) fn check(&self) -> Result<()> {
@@ -86,5 +95,13 @@ impl Schema {
             _ => Err(SqlState::FEATURE_NOT_SUPPORTED
                 .because("a table needs a primary key of one bigint or text column")),
         }
+    }
+}
+
+fn within_limit(row: Row) -> Result<Row> {
+    match row.size_bytes() {
+        ..=MAX_ROW_BYTES => Ok(row),
+        size => Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+            .because(format!("row is too big: size {size}, maximum size {MAX_ROW_BYTES}"))),
     }
 }

@@ -154,9 +154,9 @@ fn updated_row(
     values: &[Value],
     env: &Env,
 ) -> Result<Row> {
-    let mut datums = old.values();
-    for (place, value) in &update.assignments {
-        datums[*place] = value.eval(values, env)?.into_datum(table.schema().columns[*place].kind);
-    }
-    table.schema().row(datums)
+    let schema = table.schema();
+    let changes = update.assignments.iter().map(|(place, value)| {
+        Ok((*place, value.eval(values, env)?.into_datum(schema.columns[*place].kind)))
+    });
+    schema.changed_row(old, changes.collect::<Result<_>>()?)
 }
