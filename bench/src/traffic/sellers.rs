@@ -4,6 +4,7 @@
 //! tag. After each step the seller searches for that tag. Nobody else has it, so the total must be
 //! exactly the number of rows edited so far, and every such search is checked for that.
 
+use std::f64::consts::GOLDEN_RATIO;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,25 +51,28 @@ fn has_room(write_rate: f64, place: u32) -> bool {
 
 async fn keep_selling(market: Arc<Market>, place: u32) {
     let mut rate = market.write_rate.subscribe();
+    // Sellers that begin together would all commit together for ever, so each one's first is shorter.
+    let mut length = market.minute.mul_f64(1.0 - (f64::from(place) * GOLDEN_RATIO).fract());
     loop {
         let wanted = rate.wait_for(|&rate| has_room(rate, place));
         if market.closing.run_until_cancelled(wanted).await.is_none() {
             return;
         }
-        if market.tolerate(sell_slowly(&market, place).await).is_none() {
+        if market.tolerate(sell_slowly(&market, place, length).await).is_none() {
             sleep(PAUSE_AFTER_FAILURE).await;
         }
+        length = market.minute;
     }
 }
 
-/// One transaction of a minute. It ends early if the rate of writes leaves no room for it.
-async fn sell_slowly(market: &Market, place: u32) -> Result<()> {
+/// One transaction of this `length`. It ends early if the rate of writes leaves no room for it.
+async fn sell_slowly(market: &Market, place: u32, length: Duration) -> Result<()> {
     let (began, mut rate) = (Instant::now(), market.write_rate.subscribe());
-    let mut lasts_until = async |share_of_minute: f64| {
+    let mut lasts_until = async |share: f64| {
         tokio::select! {
             biased;
             _ = rate.wait_for(|&rate| !has_room(rate, place)) => false,
-            () = sleep_until(began + market.minute.mul_f64(share_of_minute)) => true,
+            () = sleep_until(began + length.mul_f64(share)) => true,
         }
     };
     let mut sale = Sale::begin(market).await?;
