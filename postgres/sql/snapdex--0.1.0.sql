@@ -25,6 +25,9 @@ CREATE FUNCTION snapdex.rebuild_index("table" text, body text) RETURNS void
 CREATE FUNCTION snapdex.drop_index("table" text) RETURNS void
     STRICT LANGUAGE c AS 'MODULE_PATHNAME', 'drop_index_wrapper';
 
+CREATE FUNCTION snapdex.start_over() RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'start_over_wrapper';
+
 CREATE FUNCTION snapdex.search("table" text, body text) RETURNS json
     STRICT LANGUAGE c AS 'MODULE_PATHNAME', 'search_wrapper';
 

@@ -63,6 +63,11 @@ fn drop_index(table: &str) {
 }
 
 #[pg_extern]
+fn start_over() {
+    indexes::start_over();
+}
+
+#[pg_extern]
 fn search(table: &str, body: &str) -> String {
     searches::search(table, body)
 }

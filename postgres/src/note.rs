@@ -20,4 +20,6 @@ pub enum Note {
     },
     /// This server speaks for the cluster from now on.
     Adopted,
+    /// A superuser has given this feed up.
+    StartOver,
 }

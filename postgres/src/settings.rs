@@ -37,6 +37,7 @@ pub fn define() {
         GucContext::Userset,
         GucFlags::UNIT_MS,
     );
+    crate::pg::reserve_settings(c"snapdex");
 }
 
 pub fn database() -> String {

@@ -73,8 +73,8 @@ impl Commands {
         (Command(end as u32), gather(hidden.collect()))
     }
 
-    /// Just after the last command that a snapshot at `cid` sees. A token is closed by a rollback to
-    /// before here, so what has been undone already must not count.
+    /// Just after the last command that a snapshot at `cid` sees. A token is closed by a rollback
+    /// to before here, so what has been undone already must not count.
     fn end_for(&self, cid: Cid) -> usize {
         let mut end = self.runs.len();
         for undone in self.undone.iter().rev().chain([&(0..0)]) {

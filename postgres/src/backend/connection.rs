@@ -25,6 +25,7 @@ const MOMENT: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// So much is gathered before it is written, unless something calls for it sooner.
 const BUFFER_BYTES: usize = 64 << 10;
+const SHORT_REPLY_BYTES: usize = 512;
 /// A long statement asks this often whether it is still of any use.
 const CHECK_BYTES: u64 = 8 << 20;
 
@@ -194,9 +195,10 @@ impl Connection {
     }
 
     fn receive(&mut self, give_up: Instant) -> Result<()> {
-        let mut buffer = [0; 2 << 10];
+        let mut buffer = vec![0; self.incoming.len().clamp(SHORT_REPLY_BYTES, 4 * BUFFER_BYTES)];
         let outcome = waiting(|| {
-            // A read that blocked would also be woken, for nothing, when the relay read our request.
+            // A read that blocked would also be woken, for nothing, when the relay read our
+            // request.
             let readable = PollFd::new(self.socket.as_fd(), PollFlags::POLLIN);
             if poll(&mut [readable], MOMENT.as_millis() as u16)? == 0 {
                 return Err(io::ErrorKind::WouldBlock.into());

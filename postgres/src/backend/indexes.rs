@@ -9,6 +9,7 @@ use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
 use super::build::Build;
+use super::session::Session;
 use super::{fitter, with_session};
 use crate::catalogue::{self, Entry};
 use crate::error::{OrRaise, no_index, raise, refuse};
@@ -49,6 +50,15 @@ pub fn drop(name: &str) {
     let table = Table::open(id, Lock::Exclusive).unwrap_or_else(|| raise(no_index(name)));
     forget(&catalogue::find(id).unwrap_or_else(|| raise(no_index(name))));
     triggers::remove(&table);
+}
+
+/// Makes every index stale, and begins a feed that the cluster will hear whatever it has heard
+/// before.
+pub fn start_over() {
+    if !transaction::is_superuser() {
+        refuse!(NO_PRIVILEGE, "only a superuser may call snapdex.start_over");
+    }
+    with_session(Session::start_over).or_raise();
 }
 
 /// Replaces the index of a table that has just been emptied.

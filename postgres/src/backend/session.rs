@@ -140,6 +140,15 @@ impl Session {
         shared().fence(connection.incarnation()).ok_or_else(lost)
     }
 
+    /// Ends the relay's feed, and waits for the next relay.
+    pub fn start_over(&mut self) -> Result<()> {
+        let connection = self.connection()?;
+        wal::flush(wal::write(&Note::StartOver));
+        // The clerk reads the note before it does any job, so the only answer is a closed socket.
+        let _ = connection.call::<()>(Call::Release { from: None, builds: Vec::new() });
+        self.connection().map(|_| ())
+    }
+
     pub fn roll_back(&mut self, subtransaction: Subtransaction) {
         let Transaction { commands, edits, holds, .. } = &mut self.transaction;
         let (from, builds) = (commands.roll_back(subtransaction), edits.roll_back(subtransaction));

@@ -1,6 +1,6 @@
 //! Being called by PostgreSQL: as transactions end, around two commands, and from triggers.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
@@ -49,6 +49,12 @@ static INSTALLED: OnceLock<Installed> = OnceLock::new();
 pub fn is_preloading() -> bool {
     // SAFETY: it is this process's own variable.
     unsafe { pg_sys::process_shared_preload_libraries_in_progress }
+}
+
+/// Has PostgreSQL refuse settings with this prefix that we have not defined.
+pub fn reserve_settings(prefix: &CStr) {
+    // SAFETY: it copies the string.
+    unsafe { pg_sys::MarkGUCPrefixReserved(prefix.as_ptr()) }
 }
 
 pub fn install_hooks(hooks: Hooks) {

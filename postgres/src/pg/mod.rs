@@ -27,7 +27,9 @@ pub mod worker;
 use std::ffi::{CStr, CString, c_char};
 
 pub use self::cells::{Cells, Column, Kind, Tid};
-pub use self::hooks::{Ending, Hooks, Invocation, install_hooks, is_preloading, rewritten_table};
+pub use self::hooks::{
+    Ending, Hooks, Invocation, install_hooks, is_preloading, reserve_settings, rewritten_table,
+};
 pub use self::indexes_table::IndexesTable;
 pub use self::progress::Progress;
 pub use self::slot::Slot;

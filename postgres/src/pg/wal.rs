@@ -129,6 +129,7 @@ impl Reader {
         in_lasting_memory(|| {
             while self.next < flushed && self.advance()? {
                 self.decode(near)?.map_or(Ok(()), &mut take)?;
+                pgrx::check_for_interrupts!();
             }
             Ok(())
         })

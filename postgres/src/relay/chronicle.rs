@@ -90,10 +90,10 @@ impl Chronicle {
         self.undecided.get(&xid).map(|undecided| &undecided.commit)
     }
 
-    /// Takes in the next record. An error means that the indexes have missed a commit.
+    /// Takes in the next record. An error means that this feed is over.
     pub fn apply(&mut self, record: Record) -> Result<Option<FeedRecord>, String> {
         let event = match record {
-            Record::Note(note) => self.note(note),
+            Record::Note(note) => self.note(note)?,
             Record::Prepared(xid) => {
                 self.undecided.entry(xid).and_modify(|it| it.is_prepared = true);
                 None
@@ -107,7 +107,7 @@ impl Chronicle {
         }))
     }
 
-    fn note(&mut self, note: Note) -> Option<Event> {
+    fn note(&mut self, note: Note) -> Result<Option<Event>, String> {
         match note {
             Note::IfCommitted(xid, commit) => {
                 let is_prepared = self.undecided.remove(&xid).is_some_and(|it| it.is_prepared);
@@ -121,16 +121,17 @@ impl Chronicle {
                     signature: Signature { since: self.next(), random },
                     follows: self.succession.signature,
                 };
-                return Some(Event::Incarnation(self.succession));
+                return Ok(Some(Event::Incarnation(self.succession)));
             }
             Note::Horizon(horizon) => {
                 self.horizon = horizon.clone();
-                return Some(Event::Horizon(horizon));
+                return Ok(Some(Event::Horizon(horizon)));
             }
             Note::SetCleanup { automatic } => self.is_cleanup_off = !automatic,
             Note::Adopted => self.standing = Standing::Adopted,
+            Note::StartOver => return Err("snapdex.start_over was called".into()),
         }
-        None
+        Ok(None)
     }
 
     fn commit(&mut self, xid: Xid) -> Result<Option<Event>, String> {

@@ -78,13 +78,28 @@ impl History {
         let last_included = self.commits.iter().rposition(|commit| seen.includes(commit.xid));
         let position = self.before(last_included.map_or(0, |last| last + 1), head);
         let since = self.settled(seen, head);
-        let writer = |xid: Xid| Writer { incarnation: self.succession.incarnation, id: xid.0 };
+        let matters = |xid: &&Xid| self.positions.get(xid).is_some_and(|at| *at <= position);
         let running = (since < position).then(|| Running {
             since,
-            from: writer(seen.xmax),
-            writers: seen.running.iter().copied().map(writer).collect(),
+            from: self.writer(seen.xmax),
+            writers: seen.running.iter().filter(matters).map(|&xid| self.writer(xid)).collect(),
         });
         Ok(Snapshot { position, running, own: None, signature: self.succession.signature })
+    }
+
+    /// The same for a build's base. It lists even those running writers that have yet to commit,
+    /// so that a replica can tell that a later snapshot which leaves them out too covers it.
+    pub fn place_base(
+        &self,
+        seen: &PgSnapshot,
+        present: &PgSnapshot,
+        head: Position,
+    ) -> Result<Snapshot> {
+        let mut base = self.place(seen, present, head)?;
+        if let Some(running) = &mut base.running {
+            running.writers = seen.running.iter().map(|&xid| self.writer(xid)).collect();
+        }
+        Ok(base)
     }
 
     /// The last position before any commit that `seen` leaves out.
@@ -114,6 +129,10 @@ impl History {
         self.commits.shrink_to(4 * self.commits.len().max(1024));
     }
 
+    fn writer(&self, xid: Xid) -> Writer {
+        Writer { incarnation: self.succession.incarnation, id: xid.0 }
+    }
+
     fn before(&self, place: usize, head: Position) -> Position {
         self.commits.get(place).map_or(head, |commit| Position(commit.position.0 - 1))
     }
@@ -136,7 +155,7 @@ mod tests {
             let mut history = History::new(Succession::default(), Xid(0));
             let (mut next, mut xmax, mut head) = (1, Xid(1), Position(0));
             let (mut running, mut log) = (BTreeSet::<Xid>::new(), BTreeMap::new());
-            let mut open: Vec<PgSnapshot> = Vec::new();
+            let (mut open, mut bases): (Vec<PgSnapshot>, Vec<Snapshot>) = Default::default();
             for (step, pick) in steps {
                 let chosen = running.iter().nth(pick.index(running.len().max(1))).copied();
                 match (step, chosen) {
@@ -159,10 +178,11 @@ mod tests {
                 open.extend((step == 6).then(|| present.clone()));
                 history.forget(open.iter().fold(xmin, |xmin, it| xmin.min(it.xmin)), &present);
 
+                bases.push(history.place_base(&present, &present, head).unwrap());
                 let latest = history.place(&present, &present, head).unwrap();
+                prop_assert!(bases.iter().all(|base| latest.covers(base)));
                 for seen in open.iter().chain([&present]) {
                     let placed = history.place(seen, &present, head).unwrap();
-                    prop_assert!(latest.covers(&placed));
                     prop_assert!(history.before_any_from(seen.xmin, head) <= placed.settled());
                     for (&xid, &position) in &log {
                         let writer = Writer { incarnation: Default::default(), id: xid.0 };

@@ -29,6 +29,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
 use snapdex_link::{Feed, Leases, Link, Transaction};
 use snapdex_mvcc::Succession;
@@ -105,6 +106,9 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
             .build()?,
     ));
     let _within = runtime.enter();
+    // It has a socket for each backend, and PostgreSQL has allowed for none of them.
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    let _ = setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files);
     let _ = tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).try_init();
     worker::begin_relay(&settings::database());
 

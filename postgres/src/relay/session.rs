@@ -271,7 +271,10 @@ impl Session {
             return Err(ErrorKind::Invalid.because("no build has begun"));
         };
         base.finish().await?;
-        let snapshot = self.relay.ask(move |clerk| clerk.place(&scanned)).await?;
+        let place = move |clerk: &mut Clerk| {
+            clerk.history.place_base(&scanned, &clerk.present, clerk.log.chronicle.head())
+        };
+        let snapshot = self.relay.ask(place).await?;
         index.complete_base(&snapshot).await.map(|()| snapshot)
     }
 
