@@ -118,6 +118,11 @@ pub trait System: Send + Sync {
         false
     }
 
+    /// Whether its database is PostgreSQL, where each session is a process.
+    fn has_postgres(&self) -> bool {
+        self.is_peer()
+    }
+
     /// The ways of searching that an expert would choose among by trying them. It begins with the
     /// first, which takes the least CPU.
     fn ways(&self) -> Vec<&'static str> {

@@ -168,6 +168,10 @@ impl System for Snapdex {
         call(session, self.index, ["search", "scan"], body).await
     }
 
+    fn has_postgres(&self) -> bool {
+        self.cluster.is_postgres()
+    }
+
     fn use_result_cache(&self, is_on: bool) {
         self.passes_cache_by.store(!is_on, Ordering::Relaxed);
     }

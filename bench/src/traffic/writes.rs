@@ -17,7 +17,7 @@ use crate::system::System;
 /// freed is used first, so the rest cost nothing until they are needed.
 const SESSIONS: usize = 1_000;
 /// PostgreSQL has a process for each, and pays for those that are idle.
-const SESSIONS_OF_A_PEER: usize = 500;
+const SESSIONS_OF_POSTGRES: usize = 500;
 const ROLLBACK_PERCENT: u64 = 2;
 /// Stock wraps round at ten.
 const ONE_LESS: i32 = 9;
@@ -105,7 +105,8 @@ pub struct Sessions {
 
 impl Sessions {
     pub async fn open(system: Arc<dyn System>, seat: Seat) -> Result<Sessions> {
-        let count = if system.is_peer() { SESSIONS_OF_A_PEER } else { SESSIONS } / seat.of as usize;
+        let count =
+            if system.has_postgres() { SESSIONS_OF_POSTGRES } else { SESSIONS } / seat.of as usize;
         let opening = stream::iter(0..count).map(|_| Session::open(&*system));
         let idle = Mutex::new(opening.buffer_unordered(16).try_collect().await?);
         Ok(Sessions { system, idle, places: Semaphore::new(count) })
