@@ -47,6 +47,7 @@ in the history, at the commit that its page names.
 
 - [Getting a feed out of PostgreSQL](postgres-feed.md)
 - [Capturing PostgreSQL's changes](postgres-capture.md)
+- [What an index costs a PostgreSQL commit](postgres-commit-cost.md)
 
 **Checks and measurements**
 
