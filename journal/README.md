@@ -35,6 +35,7 @@ in the history, at the commit that its page names.
 - [The segment format](segment-format.md)
 - [The tail, and the bitmap of a view](tail.md)
 - [What building and writing cost a replica](what-a-replica-costs.md)
+- [What a write costs a node](what-a-write-costs.md)
 - [Matching, and hits by bounds](matching-and-hits.md)
 - [Counting in slots](counting-in-slots.md)
 - [Cached counts](cached-counts.md)

@@ -45,7 +45,7 @@ timer for its ticks.
 |---|---|
 | always | that nobody reads, which only deletes it |
 | busy | above 20% dead |
-| at rest: two ticks, each with less than a change for 10,000 rows | above 3%; it also [merges less even runs](dead-versions.md) |
+| at rest: two ticks, each with less than a change for 10,000 rows | above 3%; it also [merges less even runs](dead-versions.md), as [a busy one now does too](what-a-write-costs.md#when-to-seal-and-merge) |
 | silent | with anything removable, once each tick of silence has paid for copying 100,000 versions |
 | asked by an operator | with anything removable |
 

@@ -15,7 +15,7 @@ mod census;
 mod tiers;
 
 pub use self::census::{Census, Kind, Output};
-use self::tiers::{BUILDING, HISTORY, LIVE, Patience};
+use self::tiers::{BUILDING, BUSY, HISTORY, Patience, RESTING};
 use crate::folder::FileId;
 
 /// The most waste in a segment while the replica is busy.
@@ -165,7 +165,8 @@ impl Policy {
         if is_building {
             return Kind::ALL.into_iter().find_map(|kind| merge(kind, BUILDING));
         }
-        let patience = |kind| if kind == Kind::Live { LIVE } else { HISTORY };
+        let live = if self.is_resting(segments) { RESTING } else { BUSY };
+        let patience = |kind| if kind == Kind::Live { live } else { HISTORY };
         (Kind::ALL.into_iter().find_map(|kind| merge(kind, patience(kind))))
             .or_else(|| Some(with_juniors(segments, self.most_wasteful(segments)?, segment_docs)))
     }

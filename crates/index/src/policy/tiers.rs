@@ -14,18 +14,25 @@ use std::ops::Range;
 pub struct Patience {
     /// The most skew in an even run.
     even_skew: f64,
+    /// The same for a run of more than [`LARGE_DOCS`].
+    large_skew: f64,
     /// The most segments, apart from those that are too large to merge with their like.
     segments: usize,
 }
 
 /// Nobody searches a build, so it waits for thirteen segments of one size.
-pub const BUILDING: Patience = Patience { even_skew: 0.08, segments: 48 };
+pub const BUILDING: Patience = Patience { even_skew: 0.08, large_skew: 0.08, segments: 48 };
 
 /// Few searches read history segments, so they wait for about four of one size.
-pub const HISTORY: Patience = Patience { even_skew: 0.3, segments: 8 };
+pub const HISTORY: Patience = Patience { even_skew: 0.3, large_skew: 0.3, segments: 8 };
 
 /// Every search reads the live ones: a segment takes in others that come to a third of it.
-pub const LIVE: Patience = Patience { even_skew: 0.75, ..HISTORY };
+pub const RESTING: Patience = Patience { even_skew: 0.75, large_skew: 0.75, ..HISTORY };
+
+/// Beside traffic, a large one waits for its like: a part is not worth half a minute of a core.
+pub const BUSY: Patience = Patience { large_skew: 0.55, ..RESTING };
+
+const LARGE_DOCS: u64 = 1 << 20;
 
 /// The most inputs to one merge.
 const INPUTS: usize = 16;
@@ -43,7 +50,8 @@ pub fn choose_merge(sizes: &[u32], segment_docs: u32, patience: Patience) -> Opt
         .filter(|run| total(run) <= u64::from(segment_docs));
     let crowded =
         sizes.iter().filter(|&&docs| docs <= segment_docs / 2).count() > patience.segments;
-    let even = runs.clone().filter(|run| skew(run) <= patience.even_skew).max_by_key(Range::len);
+    let most_skew = |docs| if docs > LARGE_DOCS { patience.large_skew } else { patience.even_skew };
+    let even = runs.clone().filter(|run| skew(run) <= most_skew(total(run))).max_by_key(Range::len);
     even.or_else(|| runs.filter(|_| crowded).min_by(|a, b| skew(a).total_cmp(&skew(b))))
 }
 
@@ -76,8 +84,8 @@ mod tests {
         let day = || (0..8640).map(|n| 200 + n * 7919 % 2000);
         let (most, rewrites) = simulate(day(), HISTORY);
         assert!(most <= 9 && rewrites < 8.0, "{most} segments, {rewrites} rewrites");
-        let (most, rewrites) = simulate(day(), LIVE);
-        assert!(most <= 7 && rewrites < 12.5, "{most} segments, {rewrites} rewrites");
+        let (most, rewrites) = simulate(day(), BUSY);
+        assert!(most <= 9 && rewrites < 12.0, "{most} segments, {rewrites} rewrites");
     }
 
     #[test]
@@ -90,12 +98,14 @@ mod tests {
     fn a_large_segment_is_not_rewritten_for_the_sake_of_small_ones() {
         assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP, HISTORY), None);
         assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP, HISTORY), Some(1..5));
-        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, LIVE), None);
+        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, RESTING), None);
+        assert_eq!(choose_merge(&[5_000_000, 2_000_000], CAP, RESTING), Some(0..2));
+        assert_eq!(choose_merge(&[5_000_000, 2_000_000], CAP, BUSY), None);
     }
 
     #[test]
     fn small_segments_are_not_merged_first_among_themselves() {
-        assert_eq!(choose_merge(&[5_000_000, 400_000, 100_000, 100_000], CAP, LIVE), Some(1..4));
+        assert_eq!(choose_merge(&[5_000_000, 400_000, 100_000, 100_000], CAP, BUSY), Some(1..4));
     }
 
     #[test]
