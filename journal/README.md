@@ -29,6 +29,7 @@ in the history, at the commit that its page names.
 - [Disks that fill, fail and change files](disks.md)
 - [Many commits a second](many-commits.md)
 - [Hedging, and failing over in a second](hedging-and-failover.md)
+- [What grew with the number of nodes](many-nodes.md)
 
 **Storage and search**
 
@@ -43,6 +44,8 @@ in the history, at the commit that its page names.
 - [Exact top terms](exact-top-terms.md)
 - [Scores that are exact at a snapshot](exact-scores.md)
 - [Sharing the cores, and what a search costs outside the engine](serving-a-search.md)
+- [A search over many nodes](many-shares.md)
+- [Keeping the nodes equally busy](even-covers.md)
 
 **PostgreSQL**
 

@@ -47,6 +47,8 @@ The walk along the postings is only a third of the round. The rest goes on findi
 two words that round is over half of the search. Fewer and larger parts, or remembering where a word is, would do
 more than any cleverness about counting.
 
+The round has since been made to do the matching too: see [a search over many nodes](many-shares.md).
+
 ## Options not built
 
 - **Keeping each word's count up to date** as docs are shown and hidden. Every commit would pay for every word of

@@ -21,7 +21,7 @@ is hedged. We reasoned this out, and did not build the plain rule to compare.
 
 Shares keep nothing between rounds, so a node with the same shards can take over one share of one round.
 Where no node has them all, the search starts again. A share cannot be split halfway, since the merger's
-bounds on top terms are for each share.
+bounds on top terms are for each share. (That was wrong: see [a search over many nodes](many-shares.md).)
 
 ## What we had missed
 

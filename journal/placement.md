@@ -37,6 +37,7 @@ with four nodes the tiers have 2, 1 and 1, so the fourth node would relieve only
 - **That the ring was the best start.** When the number of nodes is not a multiple of the copies, the
   threes slip by one at each lap. On 40 nodes the greedy cover was then 16.0, worse than a cluster that had
   grown there one node at a time. A generation is now dealt to 39, and the planner gives the fortieth its share.
+  That was wrong in its turn: see [keeping the nodes equally busy](even-covers.md).
 - **That a drain would copy just what the node held.** The property test found five nodes and 18 shards. The
   node's two companions already hold all its shards, so they can take none, and get their part by a second
   move. That is the price of keeping company; the test allows half as much again.
