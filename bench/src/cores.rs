@@ -52,14 +52,6 @@ impl Cores {
         self.nodes.iter().flatten().collect::<BTreeSet<_>>().len()
     }
 
-    /// Lets running processes use any core but the driver's, and returns how many those are. That
-    /// suits a figure for the whole machine: one process's burst can then use another's idle core.
-    pub fn pool(&self, pids: &[u32]) -> Result<usize> {
-        let pooled = BTreeSet::from_iter(self.nodes.iter().flatten().chain(&self.stores).copied());
-        let pooled = Vec::from_iter(pooled);
-        pids.iter().try_for_each(|&pid| pin_process(pid, &pooled)).map(|()| pooled.len())
-    }
-
     /// Whether the nodes have their cores to themselves.
     pub fn are_separate(&self) -> bool {
         self.stores != self.driver

@@ -38,9 +38,7 @@ pub use crate::options::Options;
 use crate::options::SystemName;
 pub use crate::report::Report;
 use crate::scenarios::{Run, Scenario, Script};
-use crate::system::{
-    Fallible, Host, OpenSearch, Postgres, Processes, Shape, Snapdex, System, Table,
-};
+use crate::system::{Fallible, Host, OpenSearch, Postgres, Shape, Snapdex, System, Table};
 use crate::traffic::Traffic;
 
 /// Starts a system, runs a scenario against it, and removes it again.
@@ -141,13 +139,6 @@ fn start(options: &Options, shape: Shape, report: &mut Report) -> Result<(Arc<dy
         SystemName::Postgres => Arc::new(Postgres::start(options, &cores)?),
     };
     report.add(json!({"start_seconds": began.elapsed().as_secs_f64()}));
-    let is_stand_in = matches!(options.system, SystemName::Snapdex) && !options.postgres;
-    if matches!(options.scenario, Scenario::Writes) && is_stand_in && !options.separate_cores {
-        let Processes { nodes, stores } = system.processes()?;
-        let pooled = cores.pool(&[nodes, stores].concat())?;
-        println!("the nodes and the stores pool their {pooled} cores");
-        report.add(json!({"pinned": false, "pooled_cores": pooled}));
-    }
     Ok((system, cores))
 }
 

@@ -65,9 +65,6 @@ pub struct Options {
     /// Nodes in the cluster, for wide
     #[arg(long, value_name = "N", default_value_t = 40, value_parser = value_parser!(u16).range(4..=200))]
     pub(crate) nodes: u16,
-    /// In writes, keep each node and the stores to their own cores, as other scenarios do
-    #[arg(long)]
-    pub(crate) separate_cores: bool,
     /// Where to put the system's folder, which is deleted afterwards
     #[arg(long, value_name = "PATH", env = "SNAPDEX_BENCH_DIR")]
     #[arg(default_value_os_t = std::env::temp_dir())]
