@@ -10,7 +10,10 @@ use snapdex_tests::promises::Fault::{self, *};
 use snapdex_tests::promises::{self, Plan, Record, Schedule, Tally};
 
 fn check(seed: u64, faults: &[Fault]) -> Record {
-    let plan = Plan { seed, schedule: Schedule::Listed(faults.to_vec()) };
+    run(Plan { seed, schedule: Schedule::Listed(faults.to_vec()), postgres: false })
+}
+
+fn run(plan: Plan) -> Record {
     let keep = Path::new(env!("CARGO_TARGET_TMPDIR")).join("promises");
     let record = promises::check(&plan, &keep).unwrap_or_else(|error| panic!("{error:#}"));
     println!("{plan}: {}", Tally::of(&record));

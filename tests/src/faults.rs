@@ -116,7 +116,7 @@ impl Cluster {
 }
 
 /// On a busy machine its other threads run on until the one that got the signal has a turn.
-fn wait_until_stopped(pid: i32) -> Result<()> {
+pub(crate) fn wait_until_stopped(pid: i32) -> Result<()> {
     wait_for("every thread to stop", || {
         for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten() {
             let status = fs::read_to_string(thread?.path().join("status"))?;

@@ -27,17 +27,20 @@ static int diary = -1;
 static volatile struct machine *machine = &untouched;
 
 __attribute__((constructor)) static void attach(int count, char **arguments) {
-    for (int at = 1; at + 1 < count; at++) {
-        if (strcmp(arguments[at], "--name") != 0) continue;
-        char path[4096];
-        snprintf(path, sizeof path, "%s/%s", getenv("SNAPDEX_MACHINES"), arguments[at + 1]);
-        int file = open(path, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
-        if (file < 0 || ftruncate(file, sizeof untouched) != 0) abort();
-        machine = mmap(NULL, sizeof untouched, PROT_READ, MAP_SHARED, file, 0);
-        close(file);
-        strcat(path, ".diary");
-        diary = open(path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
-    }
+    // A store that turns into PostgreSQL loses its arguments, and may become another user.
+    for (int at = 1; at + 1 < count; at++)
+        if (strcmp(arguments[at], "--name") == 0) setenv("SNAPDEX_MACHINE", arguments[at + 1], 1);
+    if (!getenv("SNAPDEX_MACHINE")) return;
+    char path[4096];
+    snprintf(path, sizeof path, "%s/%s", getenv("SNAPDEX_MACHINES"), getenv("SNAPDEX_MACHINE"));
+    int file = open(path, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+    if (file < 0 || ftruncate(file, sizeof untouched) != 0) abort();
+    machine = mmap(NULL, sizeof untouched, PROT_READ, MAP_SHARED, file, 0);
+    strcat(path, ".diary");
+    diary = open(path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+    fchmod(file, 0666);
+    fchmod(diary, 0666);
+    close(file);
 }
 
 // Sets `real` to the function that this one stands in for.

@@ -9,7 +9,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::UNIX_EPOCH;
@@ -53,6 +53,10 @@ impl Machines {
         fs::write(dir.path().join("machines.c"), include_str!("machines.c"))?;
         let flags = ["-shared", "-fPIC", "-O1", "-o", "machines.so", "machines.c", "-ldl"];
         ensure!(Command::new("cc").args(flags).current_dir(&dir).status()?.success());
+        // Root runs PostgreSQL as another user.
+        for path in [dir.path(), &dir.path().join("machines.so")] {
+            fs::set_permissions(path, fs::Permissions::from_mode(0o755))?;
+        }
         Ok(Machines(dir))
     }
 

@@ -30,6 +30,9 @@ struct Arguments {
     /// These faults in place of drawn ones, such as KillAll,EmptyDisk.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// With PostgreSQL as the database, in place of the stand-in.
+    #[arg(long)]
+    postgres: bool,
     /// Where the record, the timeline and the logs of a run that fails are kept.
     #[arg(long, default_value = "target/promises")]
     keep: PathBuf,
@@ -39,7 +42,7 @@ struct Arguments {
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { seed, runs, jobs, seconds, faults, keep, judge } = Arguments::parse();
+    let Arguments { seed, runs, jobs, seconds, faults, postgres, keep, judge } = Arguments::parse();
     if let Some(path) = judge {
         return judge_again(&path);
     }
@@ -53,7 +56,7 @@ fn main() -> Result<ExitCode> {
             scope.spawn(|| {
                 let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
                 for seed in seeds.take_while(|next| *next < seed + runs) {
-                    let plan = Plan { seed, schedule: schedule.clone() };
+                    let plan = Plan { seed, schedule: schedule.clone(), postgres };
                     check(&plan, &keep).map(|tally| sender.send(tally));
                 }
             });

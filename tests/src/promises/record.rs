@@ -1,6 +1,6 @@
 //! What the clients sent and got back, and when. It is plain data, so it can be kept and doctored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,43 @@ pub struct Record {
     pub failures: Vec<String>,
     /// The database's rows when all was over.
     pub last_rows: Vec<Row>,
+    /// What more there is to know if the database was PostgreSQL.
+    #[serde(default)]
+    pub postgres: Option<Postgres>,
+}
+
+/// What happens only with PostgreSQL.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Postgres {
+    /// Each time that the relay was made to end, alone or with the server.
+    pub restarts: Vec<Restart>,
+    /// The relay's pid, each time that the cluster had recovered.
+    pub relays: Vec<(Micros, i32)>,
+    /// When the server's disk may have been full or failing.
+    pub bad_disks: Vec<Span>,
+    /// When `VACUUM` ran and succeeded, in order.
+    pub vacuums: Vec<Span>,
+    /// When a commit was certainly in the log, and certainly not yet visible.
+    pub stalls: BTreeMap<Stamp, Span>,
+    /// When each `PREPARE TRANSACTION` was acknowledged.
+    pub prepared: BTreeMap<Stamp, Micros>,
+    /// The transactions that had `synchronous_commit` off.
+    pub unsynced: BTreeSet<Stamp>,
+    /// Those whose commit failed to serialise after its note was logged, which follows the shards' word.
+    pub failed_late: BTreeSet<Stamp>,
+    /// How many backends were killed, ended or paused in the middle of a commit.
+    pub commits_struck: usize,
+}
+
+/// The end of one relay, and the start of the next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Restart {
+    /// Nothing had been done to the old one before this.
+    pub began: Micros,
+    /// It had certainly gone by then.
+    pub gone: Micros,
+    /// A new one certainly served by then.
+    pub back: Micros,
 }
 
 /// One fault, or one part of a fault that has several.
@@ -281,6 +318,11 @@ impl Refusal {
 }
 
 impl Record {
+    /// Whether `read` named a pin.
+    pub fn is_pinned(&self, read: &Read) -> bool {
+        read.token.and_then(|token| self.tokens.get(&token)).is_some_and(|it| it.maker.is_none())
+    }
+
     /// The reads that were answered.
     pub fn answers(&self) -> impl Iterator<Item = (&Read, &Answer)> {
         self.reads.iter().filter_map(|read| Some((read, read.reply.as_ref().ok()?)))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use super::record::{Outcome, Question, Read, Record, Refusal, Step, Via};
+use super::record::{Outcome, Postgres, Question, Read, Record, Refusal, Span, Step, Via};
 use super::table::Change;
 
 /// The least of each thing that a run must have. It goes on until it has.
@@ -28,6 +28,15 @@ const ENOUGH: [(&str, usize); 20] = [
     ("pinned answers across a cleanup", 10),
     ("transactions' answers across a cleanup", 3),
     ("faults", 1),
+];
+/// What a run against PostgreSQL must have as well.
+const ENOUGH_OF_POSTGRES: [(&str, usize); 6] = [
+    ("serialisation failures after the shards' word", 3),
+    ("prepared commits", 10),
+    ("prepared rollbacks", 2),
+    ("commits with synchronous_commit off", 20),
+    ("searches that pass over a logged commit", 20),
+    ("pinned selects across a vacuum", 3),
 ];
 const BULK_ROWS: u64 = 500;
 
@@ -57,14 +66,51 @@ impl Tally {
             }
         }
         record.reads.iter().for_each(|read| tally.count_read(record, read));
+        record.postgres.iter().for_each(|postgres| tally.count_postgres(record, postgres));
         tally
     }
 
     /// What there is too little of.
     pub fn shortfalls(&self) -> Vec<String> {
-        let had = |name| self.0.get(name).copied().unwrap_or(0);
-        let short = ENOUGH.iter().filter(|(name, least)| had(name) < *least);
+        let had = |name: &str| self.get(name);
+        let counted = ENOUGH_OF_POSTGRES.iter().filter(|_| self.0.contains_key("relay restarts"));
+        let short = ENOUGH.iter().chain(counted).filter(|(name, least)| had(name) < *least);
         short.map(|(name, least)| format!("{name}: {}, not {least}", had(name))).collect()
+    }
+
+    /// How many there were of one thing.
+    pub fn get(&self, name: &str) -> usize {
+        self.0.get(name).copied().unwrap_or(0)
+    }
+
+    fn count_postgres(&mut self, record: &Record, postgres: &Postgres) {
+        self.0.insert("relay restarts", postgres.restarts.len());
+        self.0.insert("backends struck within a commit", postgres.commits_struck);
+        self.0.insert("serialisation failures after the shards' word", postgres.failed_late.len());
+        let mut commits_sent = BTreeMap::new();
+        for transaction in &record.transactions {
+            let (stamp, sent) = (transaction.stamp, transaction.end.from);
+            let committed = transaction.outcome == Outcome::Acknowledged;
+            let prepared = postgres.prepared.get(&stamp);
+            let outlived = |at| postgres.restarts.iter().any(|it| at < it.began && it.gone < sent);
+            let outlived = prepared.copied().is_some_and(outlived);
+            self.count("prepared commits", prepared.is_some() && committed);
+            self.count("prepared rollbacks", prepared.is_some() && !committed);
+            self.count("prepared commits across a restart", outlived && committed);
+            let unsynced = postgres.unsynced.contains(&stamp);
+            self.count("commits with synchronous_commit off", unsynced && committed);
+            commits_sent.insert(stamp, sent);
+        }
+        for (read, answer) in record.answers() {
+            let (taken, own) = (read.snapshot.taken, read.snapshot.own.map(|(stamp, _)| stamp));
+            let heads = answer.lanes.values().map(|it| it.head).filter(|it| Some(*it) != own);
+            let latest = heads.filter_map(|head| commits_sent.get(&head).copied()).max();
+            let passes = |stall: &Span| Some(stall.from) < latest && taken.until < stall.until;
+            let passes = read.via != Via::Select && postgres.stalls.values().any(passes);
+            self.count("searches that pass over a logged commit", passes);
+            let across = record.is_pinned(read) && lies_across(read, &postgres.vacuums);
+            self.count("pinned selects across a vacuum", across && read.via == Via::Select);
+        }
     }
 
     fn count_step(&mut self, step: &Step) {
@@ -82,11 +128,8 @@ impl Tally {
             let behind = matches!(refusal, Refusal::Http(503, _)) || refusal.is("57014");
             return self.count("reads that timed out", behind);
         }
-        let token = read.token.and_then(|token| record.tokens.get(&token));
-        let pinned = token.is_some_and(|token| token.maker.is_none());
+        let (pinned, cleaned) = (record.is_pinned(read), lies_across(read, &record.cleanups));
         let (http, own) = (matches!(read.via, Via::Http(_)), read.snapshot.own.is_some());
-        let next = record.cleanups.partition_point(|it| it.from < read.snapshot.taken.until);
-        let cleaned = record.cleanups.get(next).is_some_and(|it| it.until < read.span.from);
         self.count("answers", true);
         self.count("ranked answers", read.question == Question::Ranked);
         self.count("pinned answers across a cleanup", cleaned && pinned);
@@ -102,6 +145,12 @@ impl Tally {
     fn count(&mut self, name: &'static str, happened: bool) {
         *self.0.entry(name).or_default() += usize::from(happened);
     }
+}
+
+/// Whether one of `spans`, which are in order, lies between a read's snapshot and its question.
+fn lies_across(read: &Read, spans: &[Span]) -> bool {
+    let next = spans.partition_point(|it| it.from < read.snapshot.taken.until);
+    spans.get(next).is_some_and(|it| it.until < read.span.from)
 }
 
 impl std::iter::Sum for Tally {

@@ -2,12 +2,14 @@
 //!
 //! [`model`] replays the clients' statements, and [`contents`] compares every answer with it.
 //! [`chains`] finds which transactions committed, and [`order`] asks whether each answer shows the
-//! right ones. [`refusals`] looks at everything that was not an answer.
+//! right ones. [`refusals`] looks at everything that was not an answer, and [`postgres`] at what
+//! only that database promises.
 
 mod chains;
 mod contents;
 mod model;
 mod order;
+mod postgres;
 mod refusals;
 
 use std::fmt;
@@ -68,6 +70,7 @@ pub fn judge(record: &Record) -> Vec<Violation> {
         order::check(record, &model, &chains, &mut verdict);
     }
     refusals::check(record, &mut verdict);
+    record.postgres.iter().for_each(|it| postgres::check(record, it, &mut verdict));
     record.failures.iter().for_each(|failure| verdict.broken(Promise::Recovers, failure));
     let shortfalls = Tally::of(record).shortfalls();
     shortfalls.iter().for_each(|shortfall| verdict.broken(Promise::Enough, shortfall));

@@ -1,6 +1,6 @@
 //! Whether the cluster refused what it had to, nothing that it must not, and in documented words.
 
-use super::{Promise, Verdict};
+use super::{Promise, Verdict, postgres};
 use crate::promises::record::{
     Outcome, Read, Record, Refusal, Request, Span, Token, Transaction, Via,
 };
@@ -11,7 +11,8 @@ pub fn check(record: &Record, verdict: &mut Verdict) {
         let rebuilding = record.rebuilds.iter().any(|span| span.contains(*at));
         let no_room = refusal.is("53100") && record.shortages.iter().any(|it| it.contains(*at));
         let no_index = *request == Request::Pin && refusal.is_not_found() && rebuilding;
-        if !is_documented(*request, refusal) && !no_index && !no_room {
+        let bad_disk = postgres::blames_the_disk(record, *at, refusal);
+        if !is_documented(*request, refusal) && !no_index && !no_room && !bad_disk {
             verdict.broken_at(Promise::Errors, *at, format!("{request:?} got {refusal:?} at {at}"));
         }
     }
@@ -32,6 +33,7 @@ fn check_read(record: &Record, read: &Read, verdict: &mut Verdict) {
             verdict.broken_by(Promise::Tokens, read, format!("{token:?} was answered"));
         }
         Ok(_) => {}
+        Err(refusal) if postgres::excuses(record, read, refusal) => {}
         Err(refusal) if refusal.is_not_found() => {
             let (taken, answered) = (read.snapshot.taken.from, read.span.until);
             let meets = |span: &Span| span.from < answered && taken < span.until;

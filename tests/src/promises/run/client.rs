@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use super::wire::{Reply, Wire};
 use super::{Plan, question};
 use crate::promises::record::{
-    Answer, Micros, Question, Read, Record, Refusal, Request, Snapshot, Span, Via,
+    Answer, Micros, Postgres, Question, Read, Record, Refusal, Request, Snapshot, Span, Via,
 };
 use crate::promises::table::LANES;
 use crate::{Cluster, Http, Process, binary, wait_for};
@@ -35,6 +35,10 @@ pub struct Shared<'a> {
     pub stopping: AtomicBool,
     /// While set, clients begin nothing new.
     pub resting: AtomicBool,
+    /// Set while the index may be missing, so that nothing makes a commit wait for PostgreSQL's disk.
+    pub unindexed: AtomicBool,
+    /// While set, writers prepare their transactions and leave them so.
+    pub doubting: AtomicBool,
     /// The latest tokens of transactions, for others to use while they end and afterwards.
     offered: Mutex<VecDeque<Held>>,
     record: Mutex<Record>,
@@ -63,10 +67,22 @@ pub struct Client<'a> {
 
 impl<'a> Shared<'a> {
     pub fn new(cluster: &'a Cluster, plan: &'a Plan, spare: Option<String>) -> Self {
-        let (indexed, stopping, resting, offered, record) = Default::default();
-        let (numbers, start) = (AtomicU64::new(1), Instant::now());
-        let spare = Mutex::new(spare);
-        Shared { cluster, plan, spare, indexed, stopping, resting, offered, record, numbers, start }
+        let record =
+            Record { postgres: plan.postgres.then(Postgres::default), ..Record::default() };
+        Shared {
+            cluster,
+            plan,
+            spare: Mutex::new(spare),
+            indexed: false.into(),
+            stopping: false.into(),
+            resting: false.into(),
+            unindexed: true.into(),
+            doubting: false.into(),
+            offered: Mutex::default(),
+            record: Mutex::new(record),
+            numbers: AtomicU64::new(1),
+            start: Instant::now(),
+        }
     }
 
     pub fn spare(&self) -> MutexGuard<'_, Option<String>> {
@@ -143,6 +159,23 @@ impl<'a> Shared<'a> {
 
     pub fn record(&self) -> MutexGuard<'_, Record> {
         self.record.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Reads or adds to what is recorded of PostgreSQL, if that is the database.
+    pub fn postgres<T>(&self, note: impl FnOnce(&mut Postgres) -> T) -> Option<T> {
+        self.record().postgres.as_mut().map(note)
+    }
+
+    /// Records a request for a snapshot or at one, which is judged as a read is.
+    pub fn note_read(
+        &self,
+        from: Micros,
+        snapshot: Snapshot,
+        token: Option<u64>,
+        reply: Result<Answer, Refusal>,
+    ) {
+        let (via, question, span) = (Via::Select, Question::Sorted, self.since(from));
+        self.record().reads.push(Read { via, snapshot, token, question, lane: 0, span, reply });
     }
 
     pub fn offered(&self) -> MutexGuard<'_, VecDeque<Held>> {

@@ -11,6 +11,7 @@
 
 mod client;
 mod faults;
+mod janitor;
 mod network;
 mod plan;
 mod question;
@@ -50,18 +51,38 @@ const PROBE_LANE: Lane = 8;
 const LARGE_KEYS: u64 = 24_000;
 const LARGE_CACHE_HITS: u64 = 20;
 
-const SHORT: Habit =
-    Habit { keys: 30, widest: 4, steps: 3, think_ms: 0, searches: 0.08, mishaps: 0.15 };
+const SHORT: Habit = Habit {
+    keys: 30,
+    widest: 4,
+    steps: 3,
+    think_ms: 0,
+    searches: 0.08,
+    mishaps: 0.15,
+    ventures: true,
+};
 const LONG: Habit =
-    Habit { keys: 200, widest: 40, steps: 25, think_ms: 120, searches: 0.6, mishaps: 0.4 };
-const BULK: Habit =
-    Habit { keys: 4000, widest: 3500, steps: 4, think_ms: 400, searches: 0.7, mishaps: 0.35 };
-const PROBE: Habit = Habit { steps: 1, searches: 0.0, mishaps: 0.0, ..SHORT };
+    Habit { keys: 200, widest: 40, steps: 25, think_ms: 120, searches: 0.6, mishaps: 0.4, ..SHORT };
+const BULK: Habit = Habit {
+    keys: 4000,
+    widest: 3500,
+    steps: 4,
+    think_ms: 400,
+    searches: 0.7,
+    mishaps: 0.35,
+    ..SHORT
+};
+const PROBE: Habit = Habit { steps: 1, searches: 0.0, mishaps: 0.0, ventures: false, ..SHORT };
 
 /// Carries out `plan`. It fails only if it cannot begin: later trouble goes in the record.
 pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
-    let machines = Machines::new()?;
-    let mut cluster = machines.host(Cluster::options().nodes(plan.nodes())).start()?;
+    let misfit = plan.faults().into_iter().find(|fault| !fault.applies(plan.postgres));
+    ensure!(misfit.is_none(), "{misfit:?} cannot be done to this database");
+    let (machines, options) = (Machines::new()?, Cluster::options().nodes(plan.nodes()));
+    let mut cluster =
+        machines.host(if plan.postgres { options.postgres() } else { options }).start()?;
+    if plan.postgres {
+        janitor::set_up(&mut cluster.sql()?)?;
+    }
     cluster.kill_all()?;
     let founders = cluster.processes().to_vec();
     let spare = plan.needs_a_spare().then(|| cluster.spare_node(None)).transpose()?;
@@ -77,22 +98,7 @@ pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
         shared.record().cache_hits_due = LARGE_CACHE_HITS;
     }
 
-    let mut pins = Vec::new();
-    let outcome = thread::scope(|scope| {
-        start_writers(scope, &shared, plan);
-        let outcome = build_index(&mut Client::new(&shared, 0, PATIENCE), plan).and_then(|()| {
-            shared.indexed.store(true, Ordering::SeqCst);
-            start_readers(scope, &shared, plan, &mut pins);
-            sabotage(Saboteur::new(&shared, &network, &machines))
-        });
-        shared.stopping.store(true, Ordering::SeqCst);
-        if outcome.is_err() {
-            let status = cluster.status().map_or_else(|it| it.to_string(), |it| it.to_string());
-            _ = std::fs::write(cluster.dir().join("status.json"), status);
-        }
-        outcome
-    });
-    if let Err(failure) = outcome.and_then(|()| finish(&shared, &pins)) {
+    if let Err(failure) = janitor::beside(&shared, || exercise(&shared, &network, &machines)) {
         let mut failures = vec![format!("{failure:#}")];
         let spare = shared.spare().clone();
         let members = cluster.processes().iter().filter(|it| Some(&it.name) != spare.as_ref());
@@ -103,6 +109,27 @@ pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
     let record = std::mem::take(&mut *shared.record());
     cluster.kill_all()?;
     Ok((cluster, record))
+}
+
+/// Sets the clients to work and the saboteur on the cluster, and then has the last word.
+fn exercise(shared: &Shared, network: &Network, machines: &Machines) -> Result<()> {
+    let (cluster, plan, mut pins) = (shared.cluster, shared.plan, Vec::new());
+    thread::scope(|scope| {
+        start_writers(scope, shared, plan);
+        let outcome = build_index(&mut Client::new(shared, 0, PATIENCE), plan).and_then(|()| {
+            shared.indexed.store(true, Ordering::SeqCst);
+            start_readers(scope, shared, plan, &mut pins);
+            sabotage(Saboteur::new(shared, network, machines))
+        });
+        shared.stopping.store(true, Ordering::SeqCst);
+        if outcome.is_err() {
+            let status = cluster.status().map_or_else(|it| it.to_string(), |it| it.to_string());
+            _ = std::fs::write(cluster.dir().join("status.json"), status);
+            janitor::keep_activity(shared);
+        }
+        outcome
+    })?;
+    finish(shared, &pins)
 }
 
 /// Starts a client that does `turn` again and again, idling up to `think_ms` in between.
@@ -166,6 +193,9 @@ fn start_readers<'a>(
     start(scope, client(26, HASTY), 1500, |client| client.clean());
     start(scope, client(22, HASTY), 30, |client| client.read_offered());
     start(scope, client(23, HASTY), 40, |client| client.tend_pins(pins, 4, plan.keeps_a_pin()));
+    if plan.postgres {
+        start(scope, client(27, PATIENT), 1500, |client| client.vacuum());
+    }
 }
 
 /// Makes the index while the table is written, trying again if a fault gets in the way.
@@ -177,7 +207,9 @@ fn build_index(client: &mut Client, plan: &Plan) -> Result<()> {
             Err(refusal) if !refusal.is("42P07") => bail!("{refusal:?}"),
             _ => Ok(()),
         }
-    })
+    })?;
+    client.shared.unindexed.store(false, Ordering::SeqCst);
+    Ok(())
 }
 
 fn sabotage(mut saboteur: Saboteur) -> Result<()> {

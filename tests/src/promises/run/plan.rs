@@ -17,6 +17,8 @@ pub struct Plan {
     pub seed: u64,
     /// The faults.
     pub schedule: Schedule,
+    /// Whether the database is PostgreSQL, and not the stand-in.
+    pub postgres: bool,
 }
 
 /// Which faults there are, and so how long a run is.
@@ -29,7 +31,7 @@ pub enum Schedule {
 }
 
 /// Something that is done to a green cluster, and then undone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, ValueEnum)]
 #[value(rename_all = "verbatim")]
 pub enum Fault {
     /// `kill -9` of each process in turn.
@@ -112,6 +114,34 @@ pub enum Fault {
     Weather,
     /// A store and a node lose data, while other disks fail, ways are cut and processes struck.
     PileUp,
+    /// `kill -9` of any of PostgreSQL's backends. This and the rest are for PostgreSQL alone.
+    KillBackend,
+    /// `kill -9` of a backend that is in the middle of a commit.
+    KillCommitter,
+    /// `kill -9` of the relay.
+    KillRelay,
+    /// SIGTERM of the relay, a few times over, which leaves the backends running.
+    StopRelay,
+    /// SIGSTOP of the relay, which then goes on, or is ended.
+    PauseRelay,
+    /// SIGTERM and SIGINT of backends, many of them in the middle of a commit.
+    StopBackends,
+    /// SIGSTOP of backends, likewise.
+    PauseBackends,
+    /// A backend sleeps in the middle of its commit while the relay is replaced.
+    Fence,
+    /// Transactions stay prepared through two other faults, a checkpoint and a cleanup.
+    InDoubt,
+    /// PostgreSQL is shut down in good order, perhaps with the nodes out of reach.
+    Shutdown,
+    /// PostgreSQL loses power.
+    DatabasePower,
+    /// Its disk is full, or fails every sync.
+    DatabaseDisk,
+    /// It comes back without its slot or the relay's folder, and `snapdex rebuild` is run.
+    LoseFeed,
+    /// The table is rewritten by `VACUUM FULL` or `CLUSTER`, under pins.
+    Rewrite,
 }
 
 impl Fault {
@@ -135,6 +165,11 @@ impl Fault {
         Fault::Tangle,
         Fault::Rebuild,
     ];
+
+    /// Whether it can be done to a cluster with that database.
+    pub(super) fn applies(self, postgres: bool) -> bool {
+        if postgres { self != Fault::NoStoreMajority } else { self < Fault::KillBackend }
+    }
 }
 
 impl Plan {
@@ -150,11 +185,16 @@ impl Plan {
 
     /// The faults that it may have.
     pub(super) fn faults(&self) -> Vec<Fault> {
-        match &self.schedule {
-            Schedule::Listed(faults) => faults.clone(),
+        let mut faults = match &self.schedule {
+            Schedule::Listed(faults) => return faults.clone(),
             Schedule::Drawn(_) if self.is_wide() => Fault::value_variants()[1..].to_vec(),
             Schedule::Drawn(_) => Fault::NARROW.to_vec(),
-        }
+        };
+        // PostgreSQL's own are in the deck twice, since the others are also run without it.
+        let own = Fault::value_variants().iter().filter(|fault| !fault.applies(false));
+        faults.extend(own);
+        faults.retain(|fault| fault.applies(self.postgres));
+        faults
     }
 
     pub(super) fn needs_a_spare(&self) -> bool {
@@ -201,6 +241,7 @@ impl fmt::Display for Plan {
         let (seed, nodes, shards) = (self.seed, self.nodes(), self.shards());
         let routing = if self.is_routed() { "zone" } else { "key" };
         let size = if self.is_large() { ", large" } else { "" };
-        write!(out, "seed {seed} ({nodes} nodes, {shards} shards by {routing}{size})")
+        let database = if self.postgres { "PostgreSQL, " } else { "" };
+        write!(out, "seed {seed} ({database}{nodes} nodes, {shards} shards by {routing}{size})")
     }
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::client::{Client, Held};
 use super::question;
-use crate::promises::record::{Micros, Question, Read, Refusal, Request, Snapshot, Token, Via};
+use crate::promises::record::{Micros, Refusal, Request, Snapshot, Token, Via};
 
 impl Client<'_> {
     /// Reads in SQL: one statement, or several at one REPEATABLE READ snapshot.
@@ -70,6 +70,12 @@ impl Client<'_> {
     /// Reads one of `pins` again, and now and then makes or releases one. Of the `most` that it
     /// keeps, the first is held to the end if `keep_first`.
     pub fn tend_pins(&mut self, pins: &mut Vec<Held>, most: usize, keep_first: bool) {
+        // Pins end with PostgreSQL's relay. They are asked a few more times, and then forgotten.
+        if let Some(ended) = pins.iter().position(|pin| self.may_have_ended(pin))
+            && self.dice.random_bool(0.15)
+        {
+            self.release(&pins.remove(ended));
+        }
         if pins.is_empty() || self.dice.random_bool(0.03) {
             pins.extend(self.pin());
         }
@@ -91,6 +97,12 @@ impl Client<'_> {
         self.session.is_some()
     }
 
+    fn may_have_ended(&self, pin: &Held) -> bool {
+        let made = pin.snapshot.taken.from;
+        self.shared.postgres(|it| it.restarts.iter().any(|restart| made < restart.gone))
+            == Some(true)
+    }
+
     fn read_somehow(&mut self, token: &Held) {
         if self.dice.random_bool(0.75) {
             let node = self.any_node();
@@ -105,8 +117,11 @@ impl Client<'_> {
 
     fn begin_repeatable(&mut self) -> Option<Snapshot> {
         let from = self.shared.now();
-        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM items WHERE id = 0";
-        self.sql(Request::Statement, begin).ok().map(|_| self.shared.snapshot_since(from))
+        let deferrable = self.shared.plan.postgres && self.dice.random_bool(0.15);
+        let level =
+            if deferrable { "SERIALIZABLE READ ONLY DEFERRABLE" } else { "REPEATABLE READ" };
+        let begin = format!("BEGIN ISOLATION LEVEL {level}; SELECT id FROM items WHERE id = 0");
+        self.sql(Request::Statement, &begin).ok().map(|_| self.shared.snapshot_since(from))
     }
 
     /// Begins at a token's snapshot, which leaves out its maker's writes. The snapshot then
@@ -116,17 +131,8 @@ impl Client<'_> {
         let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT";
         let reply = self.try_sql(&format!("{begin} '{}'; {}", token.text, question::SELECT));
         let reply = reply.and_then(|reply| question::selected(&reply));
-        let (span, imported) = (self.shared.since(from), reply.is_ok());
-        let token = Some(token.number);
-        self.shared.record().reads.push(Read {
-            via: Via::Select,
-            snapshot,
-            token,
-            question: Question::Sorted,
-            lane: 0,
-            span,
-            reply,
-        });
+        let imported = reply.is_ok();
+        self.shared.note_read(from, snapshot, Some(token.number), reply);
         imported.then_some(snapshot)
     }
 
@@ -157,7 +163,8 @@ impl Client<'_> {
             let response = self.nodes[node].request("DELETE", "/_search/point_in_time", &body);
             match question::body(response) {
                 Ok(_) => token.closed_from = Some(self.shared.now()),
-                Err(refusal) if refusal.is_not_found() && attempt > 0 => {}
+                Err(refusal)
+                    if refusal.is_not_found() && (attempt > 0 || self.may_have_ended(pin)) => {}
                 Err(refusal) => {
                     self.shared.note_error(Request::Pin, &refusal);
                     self.think(300);

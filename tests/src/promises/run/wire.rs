@@ -11,7 +11,11 @@ use crate::promises::record::Refusal;
 /// A paused store accepts a connection and says nothing, so it is not waited for long.
 const GREETING_PATIENCE: Duration = Duration::from_secs(1);
 
-pub struct Wire(BufReader<TcpStream>);
+pub struct Wire {
+    stream: BufReader<TcpStream>,
+    /// Whether the last reply broke off, as it does after a fatal error.
+    pub is_broken: bool,
+}
 
 /// What some statements returned. NULL is the empty string.
 #[derive(Default)]
@@ -28,10 +32,10 @@ impl Wire {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(GREETING_PATIENCE))?;
         stream.set_write_timeout(Some(patience))?;
-        let mut wire = Wire(BufReader::new(stream));
+        let mut wire = Wire { stream: BufReader::new(stream), is_broken: false };
         wire.write(b"", b"\0\x03\0\0user\0postgres\0database\0postgres\0")?;
         wire.receive()?;
-        wire.0.get_ref().set_read_timeout(Some(patience))?;
+        wire.stream.get_ref().set_read_timeout(Some(patience))?;
         Ok(wire)
     }
 
@@ -46,13 +50,14 @@ impl Wire {
 
     fn write(&mut self, kind: &[u8], body: &[u8]) -> io::Result<()> {
         let length = (body.len() as u32 + 5).to_be_bytes();
-        self.0.get_mut().write_all(&[kind, &length, body, b"\0"].concat())
+        self.stream.get_mut().write_all(&[kind, &length, body, b"\0"].concat())
     }
 
     fn receive(&mut self) -> Result<Reply, Refusal> {
         let (mut reply, mut error) = (Reply::default(), None);
         loop {
             let Ok((kind, body)) = self.message() else {
+                self.is_broken = true;
                 return Err(error.unwrap_or(Refusal::Silence));
             };
             match kind {
@@ -71,10 +76,10 @@ impl Wire {
 
     fn message(&mut self) -> io::Result<(u8, Vec<u8>)> {
         let mut header = [0; 5];
-        self.0.read_exact(&mut header)?;
+        self.stream.read_exact(&mut header)?;
         let [kind, length @ ..] = header;
         let mut body = vec![0; u32::from_be_bytes(length).saturating_sub(4) as usize];
-        self.0.read_exact(&mut body)?;
+        self.stream.read_exact(&mut body)?;
         Ok((kind, body))
     }
 }

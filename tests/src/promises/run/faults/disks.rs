@@ -12,10 +12,11 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+use super::postgres::ending_the_relay;
 use super::{Saboteur, copy_folder, names, ways, without};
-use crate::Disk;
 use crate::promises::record::Condition;
 use crate::promises::run::{Fault, HASTY};
+use crate::{Disk, Signal};
 
 const BAD_DISKS: [Disk; 3] = [Disk::Low, Disk::Full, Disk::SyncFails];
 
@@ -51,7 +52,7 @@ impl Saboteur<'_> {
         self.note(fault, victims);
         match fault {
             Fault::Blackout => self.kill_all()?,
-            _ => victims.iter().try_for_each(|name| self.kill(name))?,
+            _ => victims.iter().try_for_each(|name| self.switch_off(name))?,
         }
         victims.iter().try_for_each(|name| self.lose_unsynced(name))?;
         self.restart_slowly(victims)
@@ -60,7 +61,7 @@ impl Saboteur<'_> {
     /// The last commits are on two members of three. One of those forgets them and the other is cut
     /// off, so if the first votes, the member that never had them can be elected.
     pub(super) fn amnesia(&mut self, all: &[&str]) -> Result<()> {
-        let (one, empty) = (self.aim()?, self.dice.random_bool(0.3));
+        let (one, empty) = (self.aim_at_a_disk()?, self.dice.random_bool(0.3));
         let mut peers = self.peers_of(one);
         peers.shuffle(&mut self.dice);
         let (laggard, forgetter, keepers) = (peers[0], peers[1], &peers[2..]);
@@ -94,14 +95,14 @@ impl Saboteur<'_> {
     }
 
     pub(super) fn damage_down(&mut self) -> Result<()> {
-        let name = self.aim()?;
+        let name = self.aim_at_a_disk()?;
         self.kill(name)?;
         self.damage(Fault::DamageDown, name)?;
         self.restart_slowly(&[name])
     }
 
     pub(super) fn damage_running(&mut self) -> Result<()> {
-        let name = self.aim()?;
+        let name = self.aim_at_a_disk()?;
         // A search that ends within another program's write is known to be unprotected.
         self.pause(name)?;
         self.damage(Fault::DamageRunning, name)?;
@@ -116,7 +117,7 @@ impl Saboteur<'_> {
 
     pub(super) fn bad_disk(&mut self) -> Result<()> {
         let (name, disk, power_cut) =
-            (self.aim()?, self.pick(&BAD_DISKS), self.dice.random_bool(0.3));
+            (self.aim_at_a_disk()?, self.pick(&BAD_DISKS), self.dice.random_bool(0.3));
         self.note(Fault::BadDisk, &[&format!("{disk:?}"), name]);
         if power_cut {
             self.machines.watch(name)?;
@@ -136,6 +137,7 @@ impl Saboteur<'_> {
     pub(super) fn bad_disks(&mut self, nodes: &[&str]) -> Result<()> {
         let (of_stores, disk, witness) =
             (self.dice.random(), self.pick(&BAD_DISKS), self.witness());
+        let of_stores = of_stores && !self.shared.plan.postgres;
         let mut group = if of_stores { names(self.cluster.stores()) } else { nodes.to_vec() };
         group.shuffle(&mut self.dice);
         let (victims, from) = (&group[self.dice.random_range(0..2)..], self.shared.now());
@@ -161,11 +163,14 @@ impl Saboteur<'_> {
     pub(super) fn pile_up(&mut self, nodes: &[&str], all: &[&str]) -> Result<()> {
         let mut stores = names(self.cluster.stores());
         stores.shuffle(&mut self.dice);
-        let (losers, failing) = ([stores[0], nodes[0]], self.pick(&[stores[1], nodes[1]]));
+        let (losers, failing) = match self.shared.plan.postgres {
+            true => (vec![nodes[0]], nodes[1]),
+            false => (vec![stores[0], nodes[0]], self.pick(&[stores[1], nodes[1]])),
+        };
         let disk = self.pick(&BAD_DISKS);
         let (from, mut cut) = (self.shared.now(), ways(all, all));
         cut.retain(|_| self.dice.random_bool(0.15));
-        for name in losers {
+        for &name in &losers {
             self.kill(name)?;
             if self.dice.random() {
                 self.damage(Fault::PileUp, name)?;
@@ -186,6 +191,19 @@ impl Saboteur<'_> {
             self.shared.record().shortages.push(self.shared.since(from));
         }
         recovered
+    }
+
+    /// Kills a process, and PostgreSQL's children before they can notice.
+    fn switch_off(&self, name: &str) -> Result<()> {
+        if !self.is_postgres(name) {
+            return self.kill(name);
+        }
+        ending_the_relay(self.shared, || {
+            self.pause(name)?;
+            self.cluster.process(name)?.signal_children(Signal::SIGKILL);
+            self.mark(name, Condition::Down);
+            self.cluster.kill(name)
+        })
     }
 
     fn lose_unsynced(&mut self, name: &str) -> Result<()> {

@@ -8,10 +8,11 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde_json::Value;
 
+use super::postgres::ending_the_relay;
 use super::{Saboteur, names};
 use crate::promises::record::{Blow, Condition, Outcome, Via};
 use crate::promises::run::network::Way;
-use crate::promises::run::{Fault, PROBE, PROBE_LANE};
+use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
 use crate::{Disk, wait_for};
 
 impl<'a> Saboteur<'a> {
@@ -56,6 +57,16 @@ impl<'a> Saboteur<'a> {
         }
     }
 
+    /// The same, among those whose peers can give back what they lose.
+    pub(super) fn aim_at_a_disk(&mut self) -> Result<&'a str> {
+        let name = self.aim()?;
+        Ok(if self.is_postgres(name) { self.pick(&self.nodes()) } else { name })
+    }
+
+    pub(super) fn is_postgres(&self, name: &str) -> bool {
+        self.cluster.process(name).is_ok_and(|process| process.is_postgres())
+    }
+
     pub(super) fn status(&self) -> Result<Value> {
         self.ask("GET", "/_status", "")
     }
@@ -70,14 +81,19 @@ impl<'a> Saboteur<'a> {
 
     /// Kills a process, even one that is starting itself again and has let go of its folder.
     pub(super) fn kill(&self, name: &str) -> Result<()> {
-        wait_for("a process to kill", || self.cluster.kill(name))?;
+        let kill = || wait_for("a process to kill", || self.cluster.kill(name));
+        if self.is_postgres(name) {
+            ending_the_relay(self.shared, kill)?
+        } else {
+            kill()?
+        }
         self.mark(name, Condition::Down);
         Ok(())
     }
 
     pub(super) fn kill_all(&self) -> Result<()> {
         self.members().iter().for_each(|name| self.mark(name, Condition::Down));
-        self.cluster.kill_all()
+        ending_the_relay(self.shared, || self.cluster.kill_all())
     }
 
     pub(super) fn restart(&self, name: &str) -> Result<()> {
@@ -116,14 +132,24 @@ impl<'a> Saboteur<'a> {
         self.unmark(Condition::BadNetwork);
     }
 
-    /// Waits for a commit, and for an answer from each node that is not `away`.
+    /// Waits for a commit, and for an answer from each node that is not `away`. With PostgreSQL
+    /// away, it is rather that nothing may commit.
     pub(super) fn progress(&mut self, away: &[&str]) -> Result<()> {
+        let from = self.shared.now();
+        if away.iter().any(|name| self.is_postgres(name)) {
+            self.probe.write(&[PROBE_LANE], PROBE);
+            thread::sleep(HASTY / 2);
+            self.shared.record().outages.push(self.shared.since(from));
+            return Ok(());
+        }
         wait_for(&format!("a commit without {away:?}"), || {
             self.probe.session = None;
             let outcome = self.probe.write(&[PROBE_LANE], PROBE);
             ensure!(outcome == Outcome::Acknowledged, "the last attempt was {outcome:?}");
             Ok(())
         })?;
+        let now = self.shared.now();
+        self.shared.postgres(|it| it.restarts.iter_mut().for_each(|it| it.back = it.back.min(now)));
         let nodes = self.shared.serving().into_iter().map(|(node, it)| (node, it.name.as_str()));
         nodes.filter(|(_, name)| !away.contains(name)).try_for_each(|(node, name)| {
             wait_for(&format!("an answer from {name} without {away:?}"), || {

@@ -4,12 +4,13 @@
 //! a write and answered a search. The others are held for a time that the seed draws. Either way
 //! the cluster must then turn green again.
 //!
-//! The plainest faults are here. The rest are in [`links`], [`disks`] and [`roster`], and [`hands`]
-//! has the single acts that all are made of.
+//! The plainest faults are here. The rest are in [`links`], [`disks`], [`roster`] and [`postgres`],
+//! and [`hands`] has the single acts that all are made of.
 
 mod disks;
 mod hands;
 mod links;
+mod postgres;
 mod roster;
 
 use std::fs;
@@ -57,6 +58,8 @@ impl<'a> Saboteur<'a> {
         let (one, leader) = (all[0], self.store_leader()?);
         let mut nodes = self.nodes();
         nodes.shuffle(&mut self.dice);
+        // PostgreSQL has no peer to give it back what it has lost.
+        let loser = if self.is_postgres(one) { nodes[0] } else { one };
         match fault {
             Fault::KillEach => all.iter().try_for_each(|name| self.kill_one(fault, name)),
             Fault::KillOne => self.kill_one(fault, one),
@@ -76,16 +79,16 @@ impl<'a> Saboteur<'a> {
             Fault::PauseOne => self.pause_one(fault, one),
             Fault::PauseLeader => self.pause_one(fault, leader),
             Fault::EmptyDisk => {
-                self.note(fault, &[one]);
-                self.kill(one).and_then(|()| cluster.wipe(one))?;
-                self.restart_slowly(&[one])
+                self.note(fault, &[loser]);
+                self.kill(loser).and_then(|()| cluster.wipe(loser))?;
+                self.restart_slowly(&[loser])
             }
-            Fault::OlderDisk => self.restore(one),
+            Fault::OlderDisk => self.restore(loser),
             Fault::Relapse => {
-                self.note(fault, &[one]);
-                self.kill(one).and_then(|()| cluster.wipe(one))?;
-                self.restart(one)?;
-                let peers = self.peers_of(one);
+                self.note(fault, &[loser]);
+                self.kill(loser).and_then(|()| cluster.wipe(loser))?;
+                self.restart(loser)?;
+                let peers = self.peers_of(loser);
                 self.idle(150);
                 (0..3).try_for_each(|_| self.gust(&peers, &all))
             }
@@ -125,6 +128,7 @@ impl<'a> Saboteur<'a> {
             Fault::Drain | Fault::Remove | Fault::Desert => self.swap_nodes(fault),
             Fault::Weather => self.weather(&all),
             Fault::PileUp => self.pile_up(&nodes, &all),
+            _ => self.strike_postgres(fault, leader, &all),
         }
         .and_then(|()| self.recover())
         .with_context(|| format!("after {fault:?}, at {}", self.shared.now()))
@@ -135,6 +139,7 @@ impl<'a> Saboteur<'a> {
         self.shared.wait_for_green()?;
         self.progress(&[])?;
         self.idle(700);
+        self.note_relay()?;
         self.shared.note_cache_hits();
         Ok(())
     }
@@ -268,6 +273,7 @@ impl<'a> Saboteur<'a> {
         let (plan, shared, from) = (self.shared.plan, self.shared, self.shared.now());
         let mut builder = Client::new(shared, self.dice.random(), PATIENCE);
         self.note(Fault::Rebuild, &[victim]);
+        shared.unindexed.store(true, Ordering::SeqCst);
         let dropped = wait_for("the index to be dropped", || {
             ensure!(builder.connect(), "no store gives a session");
             match builder.try_sql("SELECT snapdex.drop_index('items')") {

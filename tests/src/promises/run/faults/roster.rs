@@ -62,6 +62,10 @@ impl<'a> Saboteur<'a> {
             true => self.hold_outage(witness, |_| Ok(()))?,
             false => thread::sleep(2 * HASTY),
         }
+        self.rebuild_by_command()
+    }
+
+    pub(super) fn rebuild_by_command(&self) -> Result<()> {
         let from = self.shared.now();
         let rebuilt =
             wait_for("`snapdex rebuild` to succeed", || self.shared.command(&["rebuild", "items"]));

@@ -1,5 +1,7 @@
 //! One transaction, from its first lock to its end, with the searches and tokens along its way.
 
+mod postgres;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
@@ -29,6 +31,8 @@ pub struct Habit {
     pub searches: f64,
     /// The chance that it ends with anything but a plain `COMMIT`.
     pub mishaps: f64,
+    /// Whether it takes the further ways to begin and to commit that PostgreSQL has.
+    pub ventures: bool,
 }
 
 struct Writer<'a, 'b> {
@@ -43,6 +47,7 @@ struct Writer<'a, 'b> {
     tokens: Vec<(Held, usize)>,
     /// When the last statement that succeeded was sent. The transaction was open until then.
     open_until: Micros,
+    serialisable: bool,
 }
 
 impl Client<'_> {
@@ -73,10 +78,24 @@ impl Client<'_> {
             return Outcome::Aborted;
         }
         let (transaction, indexed) = (self.begin(), self.shared.indexed.load(Ordering::SeqCst));
-        let habit = Habit { searches: if indexed { habit.searches } else { 0.0 }, ..habit };
+        let ventures = habit.ventures && self.shared.plan.postgres;
+        let serialisable = ventures && self.dice.random_bool(0.12);
+        let habit = Habit {
+            searches: if indexed && !serialisable { habit.searches } else { 0.0 },
+            ventures,
+            ..habit
+        };
         let (repeatable, savepoints, tokens, open_until) = Default::default();
-        let mut writer =
-            Writer { client: self, habit, transaction, repeatable, savepoints, tokens, open_until };
+        let mut writer = Writer {
+            client: self,
+            habit,
+            transaction,
+            repeatable,
+            savepoints,
+            tokens,
+            open_until,
+            serialisable,
+        };
         let worked = writer.lock(lanes).and_then(|()| work(&mut writer));
         writer.end(worked.is_ok())
     }
@@ -95,11 +114,21 @@ impl Client<'_> {
         transaction.outcome = match self.sql(Request::Commit, &update) {
             Ok(reply) if reply.rows_touched == 0 => Outcome::Aborted,
             Ok(_) => Outcome::Acknowledged,
-            Err(refusal) => outcome_of(&refusal),
+            Err(refusal) => self.outcome_of(&refusal),
         };
         transaction.parents.insert(lane, parent);
         transaction.end = self.shared.since(transaction.began);
         self.shared.record().transactions.push(transaction);
+    }
+
+    /// What an error in reply to a commit means. PostgreSQL says why it closes a connection.
+    fn outcome_of(&self, refusal: &Refusal) -> Outcome {
+        let broken = self.session.as_ref().is_some_and(|session| session.is_broken);
+        match refusal {
+            _ if broken && self.shared.plan.postgres => Outcome::Unknown,
+            Refusal::Sql(code, _) if code != "08007" => Outcome::Aborted,
+            _ => Outcome::Unknown,
+        }
     }
 
     fn begin(&self) -> Transaction {
@@ -121,7 +150,11 @@ impl Client<'_> {
 impl Writer<'_, '_> {
     fn lock(&mut self, lanes: &[Lane]) -> Result<(), Refusal> {
         let repeatable = self.client.dice.random_bool(0.25);
-        self.run(if repeatable { "BEGIN ISOLATION LEVEL REPEATABLE READ" } else { "BEGIN" })?;
+        self.run(match (self.serialisable, repeatable) {
+            (true, _) => "BEGIN ISOLATION LEVEL SERIALIZABLE",
+            (_, true) => "BEGIN ISOLATION LEVEL REPEATABLE READ",
+            _ => "BEGIN",
+        })?;
         for &lane in lanes {
             let (stamp, key) = (self.transaction.stamp, head_key(lane));
             let reply = self.run(&format!(
@@ -227,7 +260,7 @@ impl Writer<'_, '_> {
             0..4 => drop(self.client.read(Via::Search, None, at)?),
             4 => drop(self.client.read(Via::Select, None, at)?),
             _ => {
-                let text = self.run("SELECT snapdex.snapshot()")?.value()?.into();
+                let text = self.take_token(at)?;
                 let token = Held { number: shared.number(), text, snapshot: at(self.open_until) };
                 shared.offer(token.clone());
                 self.tokens.push((token, steps));
@@ -242,11 +275,26 @@ impl Writer<'_, '_> {
         Ok(())
     }
 
+    /// PostgreSQL may refuse a token as it would a search at the same snapshot.
+    fn take_token(&mut self, at: impl Fn(Micros) -> Snapshot) -> Result<String, Refusal> {
+        let (shared, sent) = (self.client.shared, self.client.shared.now());
+        let reply = self.client.try_sql("SELECT snapdex.snapshot()");
+        match &reply {
+            Ok(_) => self.open_until = sent,
+            Err(it) if shared.plan.postgres => {
+                shared.note_read(sent, at(sent), None, Err(it.clone()))
+            }
+            Err(refusal) => shared.note_error(Request::Statement, refusal),
+        }
+        Ok(reply?.value()?.into())
+    }
+
     fn end(mut self, worked: bool) -> Outcome {
         let dice = &mut self.client.dice;
         let mishap = dice.random_bool(self.habit.mishaps).then(|| dice.random_range(0..5));
-        let from = self.client.shared.now();
+        let mut from = self.client.shared.now();
         let (outcome, confirmed) = match mishap.filter(|_| worked) {
+            None if worked && self.habit.ventures => self.venture(&mut from),
             None if worked => self.commit(from),
             None | Some(0..2) => (Outcome::Aborted, self.client.roll_back()),
             Some(2..4) => {
@@ -277,7 +325,7 @@ impl Writer<'_, '_> {
                 (Outcome::Acknowledged, true)
             }
             Ok(_) => (Outcome::Aborted, true),
-            Err(refusal) => (outcome_of(&refusal), false),
+            Err(refusal) => (self.client.outcome_of(&refusal), false),
         }
     }
 
@@ -304,13 +352,5 @@ impl Writer<'_, '_> {
         let refusal = Refusal::Malformed(what);
         self.client.shared.note_error(Request::Statement, &refusal);
         refusal
-    }
-}
-
-/// What an error in reply to a commit means.
-fn outcome_of(refusal: &Refusal) -> Outcome {
-    match refusal {
-        Refusal::Sql(code, _) if code != "08007" => Outcome::Aborted,
-        _ => Outcome::Unknown,
     }
 }
