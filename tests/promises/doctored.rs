@@ -18,7 +18,7 @@ fn expect(promise: Promise, words: &str, doctor: impl FnOnce(&mut Record)) {
 }
 
 #[track_caller]
-fn expect_of(record: &Record, promise: Promise, words: &str, doctor: impl FnOnce(&mut Record)) {
+pub fn expect_of(record: &Record, promise: Promise, words: &str, doctor: impl FnOnce(&mut Record)) {
     let mut record = record.clone();
     doctor(&mut record);
     let found = judge(&record);
@@ -26,12 +26,12 @@ fn expect_of(record: &Record, promise: Promise, words: &str, doctor: impl FnOnce
     assert!(told, "expected {promise:?} with {words:?}, not {:#?}", &found[..found.len().min(5)]);
 }
 
-fn is_fresh(read: &Read) -> bool {
+pub fn is_fresh(read: &Read) -> bool {
     matches!(read.via, Via::Http(_)) && read.token.is_none()
 }
 
 /// The last read of a kind that was answered.
-fn last(record: &mut Record, kind: impl Fn(&Read) -> bool) -> &mut Read {
+pub fn last(record: &mut Record, kind: impl Fn(&Read) -> bool) -> &mut Read {
     record.reads.iter_mut().rfind(|read| read.reply.is_ok() && kind(read)).unwrap()
 }
 

@@ -1,8 +1,9 @@
 //! The promises, checked under faults with fixed seeds. Between them they have every kind of fault
-//! but `Lull`, which is slow.
+//! but `Lull`, which is slow. Those with PostgreSQL as the database are in [`postgres`].
 //! `docs/promises.md` says how to run others, and what to do with a failure.
 
 mod doctored;
+mod postgres;
 
 use std::path::Path;
 

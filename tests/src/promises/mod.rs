@@ -17,6 +17,7 @@
 //! lane 1:  0 ── 5 ── 7 ──── 11        one with (3, 5), asked after 7's commit, is stale
 //! ```
 
+pub mod aside;
 mod judge;
 pub mod record;
 mod run;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::aside::Aside;
 use super::table::{Edit, Lane, Row};
 
 /// Microseconds since the run began, on the one monotonic clock that all clients share.
@@ -11,6 +12,9 @@ pub type Micros = u64;
 
 /// A transaction's number, which it writes into the heads of its lanes. The set-up is 0.
 pub type Stamp = u64;
+
+/// Stands for the score of a hit that has none.
+pub const NO_SCORE: f64 = -1.0;
 
 /// A stretch of time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -50,6 +54,9 @@ pub struct Record {
     pub cache_hits: u64,
     /// The fewest such that make the run mean what it should.
     pub cache_hits_due: u64,
+    /// The fewest answers to asides that do.
+    #[serde(default)]
+    pub asides_due: usize,
     /// Whatever the cluster failed to do in time: to make progress, to turn green, to verify.
     pub failures: Vec<String>,
     /// The database's rows when all was over.
@@ -194,6 +201,9 @@ pub struct Read {
     pub span: Span,
     /// What came back.
     pub reply: Result<Answer, Refusal>,
+    /// What else it asked at the same snapshot and within the same span, and what came of that.
+    #[serde(default)]
+    pub aside: Option<(Aside, Result<Page, Refusal>)>,
 }
 
 /// The things to ask. Each sums, lane by lane, the rows that it matches, and the heads match.

@@ -131,6 +131,7 @@ impl Tally {
         let (pinned, cleaned) = (record.is_pinned(read), lies_across(read, &record.cleanups));
         let (http, own) = (matches!(read.via, Via::Http(_)), read.snapshot.own.is_some());
         self.count("answers", true);
+        self.count("asides", matches!(read.aside, Some((_, Ok(_)))));
         self.count("ranked answers", read.question == Question::Ranked);
         self.count("pinned answers across a cleanup", cleaned && pinned);
         self.count("transactions' answers across a cleanup", cleaned && !pinned);

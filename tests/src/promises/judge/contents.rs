@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::model::{Model, State};
-use super::{Promise, Verdict};
+use super::{Promise, Verdict, asides};
 use crate::promises::record::{Answer, Page, Question, Read, Record, Via};
 use crate::promises::run::{HITS, ZONES_SHOWN};
 use crate::promises::table::{LANES, Row, TITLES, ZONES, zone_name};
@@ -38,6 +38,10 @@ fn check_answer(model: &Model, read: &Read, answer: &Answer) -> Result<(), (Prom
         }
         states.extend(state);
     }
+    if let Some((aside, Ok(page))) = &read.aside {
+        let wrong = |what| (Promise::Exact, format!("of {}, {what}", aside.body()));
+        asides::check(aside, page, &states).map_err(wrong)?;
+    }
     match &answer.page {
         Some(page) => check_page(page, read, &states),
         None if read.via == Via::Select => Ok(()),
@@ -66,8 +70,12 @@ fn check_page(page: &Page, read: &Read, states: &[&State]) -> Result<(), String>
         return Err(format!("the hits are {:?}, not {top:?}", page.hits));
     }
 
-    let count = |zone: u8| all.iter().map(|lane| lane.zones[zone as usize]).sum::<u64>();
-    let mut zones: Vec<_> = (0..ZONES).map(|zone| (zone_name(zone), count(zone))).collect();
+    check_zones(page, |zone| all.iter().map(|lane| lane.zones[zone]).sum())?;
+    check_scores(page, score_of)
+}
+
+pub fn check_zones(page: &Page, count: impl Fn(usize) -> u64) -> Result<(), String> {
+    let mut zones: Vec<_> = (0..ZONES).map(|zone| (zone_name(zone), count(zone.into()))).collect();
     zones.retain(|(_, count)| *count > 0);
     zones.sort_by_key(|(_, count)| Reverse(*count));
     let others: u64 = zones.drain(ZONES_SHOWN.min(zones.len())..).map(|(_, count)| count).sum();
@@ -75,22 +83,26 @@ fn check_page(page: &Page, read: &Read, states: &[&State]) -> Result<(), String>
     if found != expected {
         return Err(format!("the zones are {found:?}, not {expected:?}"));
     }
+    Ok(())
+}
 
+pub fn check_scores(page: &Page, score_of: impl Fn(&Row) -> f64) -> Result<(), String> {
     page.hits.iter().try_for_each(|(row, score)| match score_of(row) {
-        expected if (score - expected).abs() <= expected * SCORE_TOLERANCE => Ok(()),
+        expected if (score - expected).abs() <= expected.abs() * SCORE_TOLERANCE => Ok(()),
         expected => Err(format!("{row:?} scores {score}, not {expected}")),
     })
 }
 
-/// What a word adds to the score of a title, in an index that has `rows` rows with each.
-fn bm25(word: &str, title: usize, rows: &[u64; TITLES.len()]) -> f64 {
+/// What a word or a phrase adds to the score of a title, in an index that has `rows` rows with each.
+pub fn bm25(text: &str, title: usize, rows: &[u64; TITLES.len()]) -> f64 {
     let length = |title: usize| TITLES[title].split(' ').count() as f64;
-    let frequency = |title: usize| TITLES[title].matches(word).count() as f64;
+    let count = |text: &str, title: usize| TITLES[title].matches(text).count() as f64;
     let sum = |each: &dyn Fn(usize) -> f64| -> f64 {
         rows.iter().enumerate().map(|(title, &rows)| rows as f64 * each(title)).sum()
     };
-    let (all, matching) = (sum(&|_| 1.0), sum(&|title| frequency(title).min(1.0)));
-    let rarity = (1.0 + (all - matching + 0.5) / (matching + 0.5)).ln();
+    let (all, frequency) = (sum(&|_| 1.0), count(text, title));
+    let matching = text.split(' ').map(|word| sum(&|title| count(word, title).min(1.0)));
+    let rarity: f64 = matching.map(|rows| (1.0 + (all - rows + 0.5) / (rows + 0.5)).ln()).sum();
     let damping = 1.2 * (0.25 + 0.75 * length(title) * all / sum(&length));
-    rarity * frequency(title) / (frequency(title) + damping)
+    rarity * frequency / (frequency + damping)
 }

@@ -1,10 +1,12 @@
 //! Holds a record against each promise. Nothing here touches a cluster or a clock.
 //!
-//! [`model`] replays the clients' statements, and [`contents`] compares every answer with it.
+//! [`model`] replays the clients' statements, and [`contents`] and [`asides`] compare every answer
+//! with it.
 //! [`chains`] finds which transactions committed, and [`order`] asks whether each answer shows the
 //! right ones. [`refusals`] looks at everything that was not an answer, and [`postgres`] at what
 //! only that database promises.
 
+mod asides;
 mod chains;
 mod contents;
 mod model;
@@ -72,8 +74,12 @@ pub fn judge(record: &Record) -> Vec<Violation> {
     refusals::check(record, &mut verdict);
     record.postgres.iter().for_each(|it| postgres::check(record, it, &mut verdict));
     record.failures.iter().for_each(|failure| verdict.broken(Promise::Recovers, failure));
-    let shortfalls = Tally::of(record).shortfalls();
-    shortfalls.iter().for_each(|shortfall| verdict.broken(Promise::Enough, shortfall));
+    let tally = Tally::of(record);
+    if tally.get("asides") < record.asides_due {
+        let evidence = format!("asides: {}, not {}", tally.get("asides"), record.asides_due);
+        verdict.broken(Promise::Enough, evidence);
+    }
+    tally.shortfalls().iter().for_each(|shortfall| verdict.broken(Promise::Enough, shortfall));
     if record.cache_hits < record.cache_hits_due {
         let evidence = format!("cache hits: {}, not {}", record.cache_hits, record.cache_hits_due);
         verdict.broken(Promise::Enough, evidence);

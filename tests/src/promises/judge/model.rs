@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use super::asides::{Class, classes};
 use super::{Promise, Verdict};
 use crate::promises::record::{Outcome, Question, Record, Stamp, Step, Sums, Transaction};
 use crate::promises::run::HITS;
@@ -15,6 +16,7 @@ pub struct State {
     pub all: Summary,
     /// Of the rows that [`Question::Ranked`] matches.
     pub ranked: Summary,
+    pub classes: Vec<Class>,
 }
 
 /// Some rows, boiled down.
@@ -103,7 +105,8 @@ impl State {
         let matches = TITLES.map(|title| title.split(' ').any(|word| words.contains(&word)));
         let matching = || rows.values().filter(|row| matches[row.title as usize]);
         let firsts = |title| matching().filter(move |row| row.title == title).take(HITS);
-        State { all, ranked: Summary::of(matching(), (0..TITLES.len() as u8).flat_map(firsts)) }
+        let ranked = Summary::of(matching(), (0..TITLES.len() as u8).flat_map(firsts));
+        State { all, ranked, classes: classes(rows) }
     }
 
     /// The rows that `question` matches.

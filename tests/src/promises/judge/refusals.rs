@@ -7,6 +7,11 @@ use crate::promises::record::{
 
 pub fn check(record: &Record, verdict: &mut Verdict) {
     record.reads.iter().for_each(|read| check_read(record, read, verdict));
+    for read in &record.reads {
+        if let Some((_, Err(refusal))) = &read.aside {
+            check_read(record, &Read { reply: Err(refusal.clone()), ..read.clone() }, verdict);
+        }
+    }
     for (at, request, refusal) in &record.errors {
         let rebuilding = record.rebuilds.iter().any(|span| span.contains(*at));
         let no_room = refusal.is("53100") && record.shortages.iter().any(|it| it.contains(*at));

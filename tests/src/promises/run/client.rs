@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 
 use super::wire::{Reply, Wire};
 use super::{Plan, question};
+use crate::promises::aside::Aside;
 use crate::promises::record::{
     Answer, Micros, Postgres, Question, Read, Record, Refusal, Request, Snapshot, Span, Via,
 };
@@ -175,7 +176,16 @@ impl<'a> Shared<'a> {
         reply: Result<Answer, Refusal>,
     ) {
         let (via, question, span) = (Via::Select, Question::Sorted, self.since(from));
-        self.record().reads.push(Read { via, snapshot, token, question, lane: 0, span, reply });
+        self.record().reads.push(Read {
+            via,
+            snapshot,
+            token,
+            question,
+            lane: 0,
+            span,
+            reply,
+            aside: None,
+        });
     }
 
     pub fn offered(&self) -> MutexGuard<'_, VecDeque<Held>> {
@@ -262,14 +272,24 @@ impl<'a> Client<'a> {
         let ranked = via != Via::Select && self.shared.plan.is_wide() && self.dice.random();
         let question = if ranked { Question::Ranked } else { Question::Sorted };
         let (search, from) = (question::search(question, lane), self.shared.now());
-        let reply = match via {
-            Via::Http(node) => self.ask_node(node, search, token),
-            Via::Search => self.ask_store(&search),
-            Via::Select => self.try_sql(question::SELECT).and_then(|it| question::selected(&it)),
+        // Two requests share a snapshot only by a token, and two calls by being in one statement.
+        let shares = via == Via::Search || token.is_some();
+        let aside = (shares && self.shared.plan.is_varied()).then(|| Aside::draw(&mut self.dice));
+        let searches = [Some(search), aside.map(|aside| aside.body())].into_iter().flatten();
+        let responses = match via {
+            Via::Http(node) => searches.map(|it| self.ask_node(node, it, token)).collect(),
+            Via::Search => self.ask_store(&Vec::from_iter(searches)),
+            Via::Select => Vec::new(),
         };
+        let mut responses = responses.into_iter();
+        let reply = match responses.next() {
+            Some(response) => response.and_then(|it| question::searched(&it)),
+            None => self.try_sql(question::SELECT).and_then(|it| question::selected(&it)),
+        };
+        let aside = aside.zip(responses.next().map(|it| question::paged(&it?)));
         let (span, snapshot) = (self.shared.since(from), snapshot(from));
         let token = token.map(|token| token.number);
-        let read = Read { via, snapshot, token, question, lane, span, reply: reply.clone() };
+        let read = Read { via, snapshot, token, question, lane, span, reply: reply.clone(), aside };
         self.shared.record().reads.push(read);
         reply
     }
@@ -283,9 +303,16 @@ impl<'a> Client<'a> {
         self.read(Via::Http(node), Some(token), |_| token.snapshot)
     }
 
-    fn ask_store(&mut self, search: &Value) -> Result<Answer, Refusal> {
-        let call = format!("SELECT snapdex.search('items', '{search}')");
-        question::searched(&self.try_sql(&call)?.value()?.parse().unwrap_or(Value::Null))
+    /// A response for each search, or one refusal.
+    fn ask_store(&mut self, searches: &[Value]) -> Vec<Result<Value, Refusal>> {
+        let calls = searches.iter().map(|search| format!("snapdex.search('items', '{search}')"));
+        match self.try_sql(&format!("SELECT {}", Vec::from_iter(calls).join(", "))) {
+            Ok(reply) => {
+                let cell = |at| reply.rows.first()?.get(at).and_then(|it: &String| it.parse().ok());
+                (0..searches.len()).map(|at| Ok(cell(at).unwrap_or(Value::Null))).collect()
+            }
+            Err(refusal) => vec![Err(refusal)],
+        }
     }
 
     fn ask_node(
@@ -293,21 +320,21 @@ impl<'a> Client<'a> {
         node: usize,
         mut search: Value,
         at: Option<&Held>,
-    ) -> Result<Answer, Refusal> {
+    ) -> Result<Value, Refusal> {
         let node = &self.nodes[node];
         if let Some(token) = at {
             search["pit"] = json!({"id": token.text});
         }
         if self.dice.random_bool(0.9) {
             let path = "/items/_search?timeout=2s";
-            return question::searched(&question::body(node.post(path, &search.to_string()))?);
+            return question::body(node.post(path, &search.to_string()));
         }
         search["timeout"] = "2s".into();
         let lines = format!("{}\n{search}\n", json!({"index": "items"}));
         let response = &question::body(node.post("/_msearch", &lines))?["responses"][0];
         match response["status"].as_u64() {
             Some(status @ 201..) => Err(question::error(status as u16, response)),
-            _ => question::searched(response),
+            _ => Ok(response.clone()),
         }
     }
 }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 0 to 4 | four clients that contend for them, one or two lanes at a time, in short transactions |
 //! | 5, 6 | a client each, in long transactions with many savepoints and searches |
-//! | 7 | a client that edits thousands of rows at a time, of 24,000 in a large run |
+//! | 7 | a client that edits thousands of rows at a time, of up to 72,000 in a large run |
 //! | 8 | the saboteur, to learn whether the cluster can commit |
 //!
 //! Some clients are hasty, and move on to a new leader. Others are patient, and stay with the old.
@@ -48,8 +48,8 @@ const SHORT_LANES: Lane = 5;
 const BULK_LANE: Lane = 7;
 const PROBE_LANE: Lane = 8;
 
-const LARGE_KEYS: u64 = 24_000;
 const LARGE_CACHE_HITS: u64 = 20;
+const VARIED_ASIDES: usize = 500;
 
 const SHORT: Habit = Habit {
     keys: 30,
@@ -92,11 +92,12 @@ pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
     shared.wait_for_green()?;
     let mut sql = cluster.sql()?;
     table::create().iter().try_for_each(|statement| sql.run(statement).map(drop))?;
-    if plan.is_large() {
-        let filled = Client::new(&shared, 0, PATIENCE).fill(BULK_LANE, LARGE_KEYS);
+    if let Some(keys) = plan.filling() {
+        let filled = Client::new(&shared, 0, PATIENCE).fill(BULK_LANE, keys);
         ensure!(filled == Outcome::Acknowledged, "the table could not be filled");
-        shared.record().cache_hits_due = LARGE_CACHE_HITS;
     }
+    shared.record().cache_hits_due = if plan.is_large() { LARGE_CACHE_HITS } else { 0 };
+    shared.record().asides_due = if plan.is_varied() { VARIED_ASIDES } else { 0 };
 
     if let Err(failure) = janitor::beside(&shared, || exercise(&shared, &network, &machines)) {
         let mut failures = vec![format!("{failure:#}")];
@@ -163,7 +164,7 @@ fn start_writers<'a>(scope: &'a Scope<'a, '_>, shared: &'a Shared, plan: &Plan) 
             }
         });
     }
-    let bulk = if plan.is_large() { Habit { keys: LARGE_KEYS, ..BULK } } else { BULK };
+    let bulk = Habit { keys: plan.filling().unwrap_or(BULK.keys), ..BULK };
     for (lane, patience, habit) in
         [(5, HASTY, LONG), (6, PATIENT, LONG), (BULK_LANE, PATIENT, bulk)]
     {
@@ -193,6 +194,9 @@ fn start_readers<'a>(
     start(scope, client(26, HASTY), 1500, |client| client.clean());
     start(scope, client(22, HASTY), 30, |client| client.read_offered());
     start(scope, client(23, HASTY), 40, |client| client.tend_pins(pins, 4, plan.keeps_a_pin()));
+    if plan.is_varied() {
+        start(scope, client(28, HASTY), 10, |client| client.browse());
+    }
     if plan.postgres {
         start(scope, client(27, PATIENT), 1500, |client| client.vacuum());
     }
@@ -233,7 +237,8 @@ fn sabotage(mut saboteur: Saboteur) -> Result<()> {
         shared.note_cache_hits();
         let record = shared.record();
         ensure!(record.cache_hits >= record.cache_hits_due);
-        ensure!(Tally::of(&record).shortfalls().is_empty());
+        let tally = Tally::of(&record);
+        ensure!(tally.shortfalls().is_empty() && tally.get("asides") >= record.asides_due);
         Ok(())
     });
     shared.command(&["verify", "items"]).context("verify, under load")

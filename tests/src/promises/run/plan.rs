@@ -9,6 +9,8 @@ use serde_json::{Value, json};
 
 /// Seeds below this keep the meaning that they had when there were fewer faults and one question.
 const FIRST_WIDE_SEED: u64 = 10_000;
+/// And those below this, the meaning that they had before there were asides.
+const FIRST_VARIED_SEED: u64 = 30_000;
 
 /// One run.
 #[derive(Clone, Debug)]
@@ -183,6 +185,20 @@ impl Plan {
         self.is_wide() && self.shards() <= 6 && self.seed % 4 != 3
     }
 
+    /// Whether its reads have asides.
+    pub(super) fn is_varied(&self) -> bool {
+        self.seed >= FIRST_VARIED_SEED
+    }
+
+    /// How many rows its bulk lane is filled with at the start, if it is.
+    pub(super) fn filling(&self) -> Option<u64> {
+        match self.seed % 4 {
+            0 if self.is_varied() => Some(72_000),
+            1 | 2 if self.is_varied() => Some(24_000),
+            _ => self.is_large().then_some(24_000),
+        }
+    }
+
     /// The faults that it may have.
     pub(super) fn faults(&self) -> Vec<Fault> {
         let mut faults = match &self.schedule {
@@ -240,7 +256,7 @@ impl fmt::Display for Plan {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let (seed, nodes, shards) = (self.seed, self.nodes(), self.shards());
         let routing = if self.is_routed() { "zone" } else { "key" };
-        let size = if self.is_large() { ", large" } else { "" };
+        let size = self.filling().map(|rows| format!(", {rows} rows")).unwrap_or_default();
         let database = if self.postgres { "PostgreSQL, " } else { "" };
         write!(out, "seed {seed} ({database}{nodes} nodes, {shards} shards by {routing}{size})")
     }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::wire::Reply;
 use crate::Response;
-use crate::promises::record::{Answer, Page, Question, Refusal, Sums};
+use crate::promises::record::{Answer, NO_SCORE, Page, Question, Refusal, Sums};
 use crate::promises::table::{LANES, Lane, Row, TITLES};
 
 /// How many hits a search asks for.
@@ -62,6 +62,11 @@ pub fn searched(response: &Value) -> Result<Answer, Refusal> {
     parse_search(response).ok_or_else(|| Refusal::Malformed(response.to_string()))
 }
 
+/// The answer to an aside.
+pub fn paged(response: &Value) -> Result<Page, Refusal> {
+    parse_page(response).ok_or_else(|| Refusal::Malformed(response.to_string()))
+}
+
 pub fn selected(reply: &Reply) -> Result<Answer, Refusal> {
     let lanes = reply.rows.iter().map(|row| {
         let numbers: Vec<u64> = row.iter().map(|text| text.parse().ok()).collect::<Option<_>>()?;
@@ -79,21 +84,29 @@ pub fn selected_row(columns: &[String]) -> Option<Row> {
 }
 
 fn parse_search(response: &Value) -> Option<Answer> {
-    let (hits, zones) = (&response["hits"], &response["aggregations"]["zones"]);
-    let whole_answer = response["timed_out"] == false
-        && response["_shards"]["failed"] == 0
-        && hits["total"]["relation"] == "eq"
-        && zones["doc_count_error_upper_bound"] == 0;
     let lane = |bucket: &Value| {
         let [head, ids, amounts] = ["head", "ids", "amounts"].map(|it| whole(&bucket[it]["value"]));
         let rows = whole(&bucket["doc_count"])?;
         Some((whole(&bucket["key"])?, Sums { head: head?, rows, ids: ids?, amounts: amounts? }))
     };
+    let lanes = each(&response["aggregations"]["lanes"]["buckets"], lane)?;
+    Some(Answer { lanes, page: Some(parse_page(response)?) })
+}
+
+/// A facet that is not given is empty.
+fn parse_page(response: &Value) -> Option<Page> {
+    let none = json!({"buckets": [], "sum_other_doc_count": 0, "doc_count_error_upper_bound": 0});
+    let (hits, zones) = (&response["hits"], response["aggregations"].get("zones").unwrap_or(&none));
+    let whole_answer = response["timed_out"] == false
+        && response["_shards"]["failed"] == 0
+        && hits["total"]["relation"] == "eq"
+        && zones["doc_count_error_upper_bound"] == 0;
     let hit = |hit: &Value| {
         let source = &hit["_source"];
         let [id, stamp, amount] = ["id", "stamp", "amount"].map(|name| whole(&source[name]));
         let row = row([id?, stamp?, amount?], source["zone"].as_str(), source["title"].as_str()?)?;
-        (hit["_id"].as_str()?.parse() == Ok(row.id)).then_some((row, hit["_score"].as_f64()?))
+        let score = hit["_score"].as_f64().unwrap_or(NO_SCORE);
+        (hit["_id"].as_str()?.parse() == Ok(row.id)).then_some((row, score))
     };
     let zone = |it: &Value| Some((it["key"].as_str()?.to_string(), whole(&it["doc_count"])?));
     let page = Page {
@@ -102,8 +115,7 @@ fn parse_search(response: &Value) -> Option<Answer> {
         zones: each(&zones["buckets"], zone)?,
         other_zones: whole(&zones["sum_other_doc_count"])?,
     };
-    let lanes = each(&response["aggregations"]["lanes"]["buckets"], lane)?;
-    whole_answer.then_some(Answer { lanes, page: Some(page) })
+    whole_answer.then_some(page)
 }
 
 fn row([id, stamp, amount]: [u64; 3], zone: Option<&str>, title: &str) -> Option<Row> {

@@ -51,6 +51,14 @@ impl Client<'_> {
         self.roll_back();
     }
 
+    /// Asks a few times at a pin that is only just made, which is how an aside gets a fresh snapshot.
+    pub fn browse(&mut self) {
+        let Some(pin) = self.pin() else { return };
+        let node = self.any_node();
+        (0..4).for_each(|_| _ = self.read_token(node, &pin));
+        self.release(&pin);
+    }
+
     /// Has every process remove all that it can, now.
     pub fn clean(&mut self) {
         let from = self.shared.now();
