@@ -24,6 +24,10 @@ pub fn set_up(sql: &mut Sql) -> Result<()> {
         "CREATE EXTENSION pg_walinspect; CREATE TABLE flushes (n int)",
         "CREATE TABLE skew (id bigint PRIMARY KEY, n bigint)",
         &format!("INSERT INTO skew SELECT n, 0 FROM generate_series(0, 2 * {LANES}) n"),
+        // After a crash every file is synced, one by one, and most of them are the templates'.
+        "ALTER DATABASE template0 IS_TEMPLATE false; ALTER DATABASE template1 IS_TEMPLATE false",
+        "DROP DATABASE template0",
+        "DROP DATABASE template1",
         "ALTER SYSTEM SET synchronous_commit = local",
         "ALTER SYSTEM SET synchronous_standby_names = 'nobody'",
         "ALTER SYSTEM SET min_wal_size = '32MB'",
