@@ -161,6 +161,10 @@ impl Session {
     /// Forgets the transaction. If it is still a writer, then it has aborted.
     pub fn end(&mut self) {
         self.release_holds(brief_patience());
+        // The relay takes a moment to notice an aborted build, whose columns may be gone already.
+        if self.transaction.edits.are_made() {
+            self.captures.clear();
+        }
         if let Stage::Writing { start, .. } = std::mem::take(&mut self.transaction).stage
             && let Some(connection) = &mut self.connection
             && !connection.retract(start)

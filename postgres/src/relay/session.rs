@@ -107,21 +107,13 @@ impl Session {
     /// The reply's frame.
     async fn answer(&mut self, number: u64, call: Call) -> Vec<u8> {
         match call {
-            Call::Captures(table) => frame(
-                number,
-                Ok(self.relay.ask(move |clerk| clerk.generations.captures(table)).await),
-            ),
+            Call::Captures(table) => {
+                let captures = self.relay.ask(move |clerk| clerk.generations.captures(table));
+                frame(number, Ok(captures.await))
+            }
             Call::Check => frame(number, self.check()),
             Call::Prepare(rolled_back) => frame(number, self.prepare(rolled_back).await),
-            Call::Resume(xid) => {
-                let resumed = tokio::spawn(writer::resume(self.relay.clone(), xid)).await;
-                frame(
-                    number,
-                    resumed.unwrap_or_else(|error| {
-                        Err(ErrorKind::Unavailable.because(error.to_string()))
-                    }),
-                )
-            }
+            Call::Resume(xid) => frame(number, writer::resume(&self.relay, xid).await),
             Call::Search { target, view, body } => {
                 frame(number, self.search(target, view, &body).await)
             }
@@ -256,10 +248,8 @@ impl Session {
         let build =
             Build { builder: self.xid, table, name, capture: Capture { generation, shape } };
         let begin = move |clerk: &mut Clerk| {
-            clerk
-                .generations
-                .begin(build)
-                .inspect_err(|_| clerk.drop_generations(&[generation]))?;
+            let begun = clerk.generations.begin(build);
+            begun.inspect_err(|_| clerk.drop_generations(&[generation]))?;
             clerk.relay.shared.captures_changed();
             Ok((generation, clerk.log.chronicle.origin))
         };

@@ -63,9 +63,14 @@ impl Writer {
     }
 }
 
-/// Sends a prepared transaction's changes again, if they were sent in an earlier incarnation. Once
-/// begun it must run to its end, or they could be sent twice.
-pub async fn resume(relay: Arc<Relay>, xid: Xid) -> Result<()> {
+/// Sends a prepared transaction's changes again, if they were sent in an earlier incarnation. That
+/// runs to its end even if nobody waits for it, or they could be sent twice.
+pub async fn resume(relay: &Arc<Relay>, xid: Xid) -> Result<()> {
+    let resumed = tokio::spawn(send_again(relay.clone(), xid)).await;
+    resumed.map_err(|error| ErrorKind::Unavailable.because(error.to_string()))?
+}
+
+async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
     let noted = || relay.ask(move |clerk| clerk.log.chronicle.undecided(xid).cloned());
     let is_forgotten = |commit: &Commit| commit.writer.incarnation < relay.succession.incarnation;
     if !noted().await.as_ref().is_some_and(is_forgotten) {
