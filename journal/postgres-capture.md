@@ -24,7 +24,9 @@ failed, so a rolled-back range of ids would take it along. We number commands ou
 function inside the caller's transaction. Scanning first and catching up under the lock would hold writers up for a
 second scan. So a worker adds them in a transaction of its own, and which generations they feed is a matter for the
 relay, outside any transaction. We first missed that taking a lock which one already has brings no news of the
-catalogues: a caller that had read the table never saw the worker's triggers.
+catalogues: a caller that had read the table never saw the worker's triggers. And the worker first waited 0.3 s for its
+lock each time, which under the promise checker's overlapping writers took 10 s and more to succeed. It now doubles its
+patience; beside seven writers of a second each, a build of 500,000 rows then took 4.9 s in all.
 
 **`TRUNCATE`.** PostgreSQL shows an older snapshot an empty table, and the first version (2bb4789) answered likewise.
 A reviewer pointed out that `COPY FREEZE` then shows that snapshot the new rows. Such snapshots are now refused.

@@ -2,15 +2,20 @@
 //!
 //! A trigger is added under a lock that lasts until its transaction ends, and nobody uses it before
 //! then. So a worker, the *fitter*, adds them in a short transaction of its own. Writers queue
-//! behind it while it waits for the lock, so it soon gives up, and is run again later.
+//! behind it while it waits for the lock, so it soon gives up. It is run again, with twice the
+//! patience, once the writers that were in its way have ended.
 //!
 //! If the build then fails, the triggers stay. They find nothing to capture for.
+
+use std::time::Duration;
 
 use crate::error::refuse;
 use crate::pg::triggers::{self, Fitting};
 use crate::pg::{Lock, Table, TableId, worker};
 
-const MAX_ATTEMPTS: usize = 40;
+const FIRST_PATIENCE: Duration = Duration::from_millis(300);
+const MAX_DOUBLINGS: u32 = 4;
+const MAX_ATTEMPTS: u32 = 12;
 
 /// Has the triggers fitted, unless they are there or this transaction's own locks are in the way.
 pub fn send_for(table: TableId) {
@@ -23,7 +28,7 @@ pub fn send_for(table: TableId) {
             // This wait holds up nobody, and PostgreSQL sees it if it is part of a deadlock.
             table.wait_for_writers();
         }
-        if !worker::run_fitter(table) {
+        if !worker::run_fitter(table, FIRST_PATIENCE * (1 << attempt.min(MAX_DOUBLINGS))) {
             pgrx::warning!(
                 "no worker is free, so writers will wait for this build; raise max_worker_processes"
             );
@@ -38,13 +43,5 @@ pub fn send_for(table: TableId) {
 
 /// The fitter's life.
 pub fn run() {
-    // The second is how soon an autovacuum is told to make way.
-    let settings = [
-        (c"lock_timeout", c"300ms"),
-        (c"deadlock_timeout", c"100ms"),
-        (c"synchronous_commit", c"local"),
-        (c"default_transaction_read_only", c"off"),
-    ];
-    let table = worker::begin_fitter(&settings);
-    worker::in_transaction(|| Table::open(table, Lock::AddTriggers).as_ref().map(triggers::fit));
+    worker::be_fitter(|table| _ = Table::open(table, Lock::AddTriggers).inspect(triggers::fit));
 }

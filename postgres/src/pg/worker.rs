@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use pgrx::bgworkers::{BackgroundWorker, BackgroundWorkerBuilder};
 use pgrx::pg_sys::{self, Oid};
+use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
 use super::{TableId, c_string, shared};
 
@@ -22,11 +23,12 @@ pub fn register_relay() {
     builder("snapdex relay", "snapdex_relay").set_restart_time(Some(RESTART_PAUSE)).load();
 }
 
-/// Runs the fitter for `table` to its end. Returns false if there is no room for another worker.
-pub fn run_fitter(table: TableId) -> bool {
+/// Runs the fitter for `table` to its end, with so much patience for locks. Returns false if there
+/// is no room for another worker.
+pub fn run_fitter(table: TableId, patience: Duration) -> bool {
     // SAFETY: these are set when the session begins.
     let (database, pid) = unsafe { (pg_sys::MyDatabaseId.to_u32(), pg_sys::MyProcPid) };
-    let task = format!("{database} {}", table.0);
+    let task = format!("{database} {} {}", table.0, patience.as_millis());
     let fitter = builder("snapdex fitter", "snapdex_fitter").set_extra(&task).set_notify_pid(pid);
     let has_run = fitter.load_dynamic().is_ok_and(|fitter| fitter.wait_for_shutdown().is_ok());
     // SAFETY: any function may. Taking a lock that we have already would not bring this news.
@@ -34,19 +36,22 @@ pub fn run_fitter(table: TableId) -> bool {
     has_run
 }
 
-/// Connects the fitter, with these settings, and returns its table.
-pub fn begin_fitter(settings: &[(&CStr, &CStr)]) -> TableId {
-    let mut task = BackgroundWorker::get_extra().split(' ').map(|number| number.parse::<u32>());
-    let (Some(Ok(database)), Some(Ok(table))) = (task.next(), task.next()) else {
-        unreachable!("run_fitter wrote two numbers")
-    };
+/// The fitter's life: one transaction, which ends quietly if a lock cannot be had in time.
+pub fn be_fitter(work: fn(TableId)) {
+    let task: Vec<u32> = BackgroundWorker::get_extra().split(' ').flat_map(str::parse).collect();
+    let [database, table, patience_ms] = task[..] else { unreachable!("run_fitter wrote those") };
     take_signals();
-    // SAFETY: this is a worker that has not connected yet, and the strings are copied.
-    unsafe {
-        pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, 0);
-        settings.iter().for_each(|(name, value)| set(name, value));
-    }
-    TableId(table)
+    // SAFETY: this is a worker that has not connected yet.
+    unsafe { pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, 0) };
+    set(c"lock_timeout", &c_string(&patience_ms.to_string()));
+    // This is how soon an autovacuum is told to make way.
+    set(c"deadlock_timeout", c"100ms");
+    set(c"synchronous_commit", c"local");
+    set(c"default_transaction_read_only", c"off");
+    // The process then exits, which aborts the transaction.
+    PgTryBuilder::new(|| in_transaction(|| work(TableId(table))))
+        .catch_when(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, |_| ())
+        .execute();
 }
 
 /// Connects the relay. Threads that were started before this take none of PostgreSQL's signals,
