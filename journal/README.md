@@ -28,6 +28,7 @@ in the history, at the commit that its page names.
 - [A database that comes back from a backup](restored-database.md)
 - [Disks that fill, fail and change files](disks.md)
 - [Many commits a second](many-commits.md)
+- [Commits that wait less](commits-without-waiting.md)
 - [Hedging, and failing over in a second](hedging-and-failover.md)
 - [What grew with the number of nodes](many-nodes.md)
 

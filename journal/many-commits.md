@@ -1,5 +1,7 @@
 # Many commits a second
 
+*This is the first round. [The second](commits-without-waiting.md) reached the target.*
+
 The target is 25,000 transactions a second over 60 shards × 3 on one machine, with commit p99 ≤ 25 ms for a minute.
 [The baseline](baseline.md) held about 4,300. **The target is not met.** At 10 M rows, 25,000 a second now stay within the limit
 for the first 10 to 20 s of a run. Then the nodes fill up with merges and dearer searches, and p99 passes it.
