@@ -61,7 +61,7 @@ took 0.5 ms, and a statement in a block waited 0.8 ms for its leader to be confi
 - There are **1,000 sessions**. With 500, the driver could not carry the rate once transactions took 20 ms, which the limit allows.
 - **Sellers are spread over the minute** (800fac1). Those that began together all committed just after a hold at a fixed rate, which hid
   their cost. This makes the first minute harder: it has every seller's commit, and more than its share of edits. The first six runs above lack it.
-- The cores are split as before. Pooling them (6c83bb3, since removed) used 13% more CPU, and giving the nodes four each starved the sessions.
+- The cores are split as before. Pooling them (6c83bb3, since removed) used 12% more CPU, and giving the nodes four each starved the sessions.
 - Each second's p99 is printed and reported.
 
 ## Designs that we did not build
