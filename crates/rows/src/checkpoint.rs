@@ -22,11 +22,14 @@ use crate::{Database, Position, Row, Snapshot, Table};
 /// The last two bytes are the format's version.
 const MAGIC: [u8; 8] = *b"SDXROW01";
 
-/// The most slots that are read under one hold of a table's lock.
-const CHUNK: u32 = 256;
+/// The most slots that are read under one hold of a table's lock. A commit takes that lock for each
+/// of its rows, and statements queue behind it, so a hold must be about as short as one of theirs.
+const CHUNK: u32 = 8;
+/// Those of computed rows lie side by side, and are far quicker to read.
+const ENDED_CHUNK: usize = 256;
 
 /// A frame ends with the version that takes it past this size.
-const FRAME_BYTES: usize = 1 << 20;
+const FRAME_BYTES: usize = 256 << 10;
 
 /// What a key held from a position on: a row, or none.
 type Stored = (Position, Option<Row>);
@@ -109,8 +112,7 @@ impl Checkpoint {
     fn write_ended(&self, table: &Table, out: &mut impl Write) -> io::Result<()> {
         let mut next = Slot(0);
         loop {
-            let chunk =
-                Vec::from_iter(table.heap.read().computed.ended(next..).take(CHUNK as usize));
+            let chunk = Vec::from_iter(table.heap.read().computed.ended(next..).take(ENDED_CHUNK));
             let Some((last, _)) = chunk.last() else { return Ok(()) };
             next = Slot(last.0 + 1);
             let ended = chunk.into_iter().filter(|(_, at)| *at <= self.snapshot.position());
