@@ -162,7 +162,7 @@ fn several(
     random: &mut Random,
     draw: impl Fn(&mut Random) -> u32,
 ) -> Vec<u32> {
-    (0..random.within(count)).map(|_| draw(random)).collect()
+    (0..random.within(count) as usize).map(|_| draw(random)).collect()
 }
 
 #[cfg(test)]

@@ -110,7 +110,10 @@ impl fmt::Display for Name {
 
 impl From<Name> for String {
     fn from(name: Name) -> String {
-        name.pieces().concat()
+        match name.pieces() {
+            [whole, "", _] => whole.into(),
+            pieces => pieces.concat(),
+        }
     }
 }
 
@@ -169,15 +172,17 @@ pub fn origin(rank: u32) -> Name {
 
 /// One of 1,024,000 words of three syllables.
 fn invent(rank: u32) -> [u8; 7] {
-    const CONSONANTS: &[u8] = b"bcdfghklmnprstvz";
-    const VOWELS: &[u8] = b"aeiou";
+    const CONSONANTS: &[u8; 16] = b"bcdfghklmnprstvz";
+    const VOWELS: &[u8; 5] = b"aeiou";
     // The factor is prime to the number of words, and keeps neighbouring ranks from looking alike.
     let mut rest = rank as usize * 632_867 % 1_024_000;
-    [CONSONANTS, VOWELS, CONSONANTS, VOWELS, CONSONANTS, VOWELS, b"nk"].map(|letters| {
-        let letter = letters[rest % letters.len()];
-        rest /= letters.len();
-        letter
-    })
+    let mut letters = [0; 7];
+    for syllable in letters.as_chunks_mut().0 {
+        *syllable = [CONSONANTS[rest % 16], VOWELS[rest / 16 % 5]];
+        rest /= 16 * 5;
+    }
+    letters[6] = b"nk"[rest % 2];
+    letters
 }
 
 #[cfg(test)]

@@ -14,6 +14,9 @@ use snapdex_schema::Key;
 
 use crate::{Datum, Position};
 
+/// Room for so many values saves most rows from growing their list.
+const USUAL_COLUMNS: usize = 16;
+
 /// The values of one version, cheap to clone. [`Schema::row`](crate::Schema::row) makes one.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Row(Arc<[u8]>);
@@ -54,7 +57,9 @@ enum Packed<'a> {
 impl Row {
     /// Every value, in the order of the columns.
     pub fn values(&self) -> Vec<Datum> {
-        self.packed().map(Packed::unpack).collect()
+        let mut values = Vec::with_capacity(USUAL_COLUMNS);
+        values.extend(self.packed().map(Packed::unpack));
+        values
     }
 
     /// Calls `each` with the place and value of each of these columns, which are in order.
