@@ -64,5 +64,6 @@ in the history, at the commit that its page names.
 - [Separate hosts, and cutting their power](power-loss.md)
 - [The first time under load](first-benchmark.md)
 - [The baseline](baseline.md)
+- [On the way to two billion rows](full-size.md)
 - [Bugs that fault checks found](bugs-found.md)
 - [The peers, and being fair to them](peers.md)
