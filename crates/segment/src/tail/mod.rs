@@ -7,6 +7,9 @@
 //! One lock guards it all. A waiting appender shuts a gate in front of it, so that a stream of
 //! searches cannot starve the writes. That would deadlock a thread which reads twice with an appender
 //! arriving in between, so a thread that is already reading any tail goes round the gate.
+//!
+//! Either side spins for a moment before it sleeps. Most appends are over in tens of microseconds,
+//! while a thread that has slept often wakes on a busy core, and waits there for milliseconds.
 
 mod fields;
 
@@ -25,6 +28,8 @@ use crate::terms::GrowingTerms;
 
 /// How many rows have their terms looked up together.
 const ROWS_AT_ONCE: usize = 3;
+/// These take one or two tenths of a millisecond.
+const SPINS: u32 = 4000;
 
 /// An append-only part, for one appender and many concurrent readers.
 pub struct Tail {
@@ -84,7 +89,8 @@ impl Tail {
     /// Appends several versions, and waits only once. They are numbered from the doc returned.
     pub fn extend<'a>(&self, rows: impl IntoIterator<Item = &'a Row>) -> Doc {
         let _shut = self.gate.write();
-        let mut contents = self.contents.write();
+        let mut contents =
+            spin(|| self.contents.try_write()).unwrap_or_else(|| self.contents.write());
         let first = Doc(contents.keys.len());
         let mut rows = rows.into_iter();
         while let few = SmallVec::<[_; ROWS_AT_ONCE]>::from_iter(rows.by_ref().take(ROWS_AT_ONCE))
@@ -125,9 +131,20 @@ impl Tail {
 
     pub(crate) fn read(&self) -> Guard<'_> {
         let is_first = GUARDS_HELD.replace(GUARDS_HELD.get() + 1) == 0;
-        let _passing = is_first.then(|| self.gate.read());
+        let _passing =
+            is_first.then(|| spin(|| self.gate.try_read()).unwrap_or_else(|| self.gate.read()));
         Guard(self.contents.read())
     }
+}
+
+/// Tries for a lock for about as long as it is usually held.
+fn spin<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
+    (0..SPINS).find_map(|_| {
+        attempt().or_else(|| {
+            std::hint::spin_loop();
+            None
+        })
+    })
 }
 
 thread_local! {
