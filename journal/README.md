@@ -45,6 +45,7 @@ in the history, at the commit that its page names.
 - [Exact top terms](exact-top-terms.md)
 - [Scores that are exact at a snapshot](exact-scores.md)
 - [Sharing the cores, and what a search costs outside the engine](serving-a-search.md)
+- [What a search pays for writes, and what a seller waits for](searching-under-writes.md)
 - [A search over many nodes](many-shares.md)
 - [Keeping the nodes equally busy](even-covers.md)
 

@@ -83,3 +83,20 @@ hand-over is cheapest just when it matters.
 search and not the few tens that we wanted. No function has over 2.5% of it. With 60 shards on 6 nodes,
 at 500 searches a second, waking threads was the largest cost outside the engine. A share still proves its
 snapshot and makes its views again in each round, and we did not try keeping them.
+
+## A second try at the fixed costs
+
+We set out to halve them, and did not. At 10 M rows the network's threads took 53 µs of a search's 262, a third of that in the
+kernel, and fetching and printing took about 40. The profile is flat: between two searches the index sweeps the processor's
+cache, so all this code runs cold. One node on four cores of a busy machine, builds in turns of one second:
+
+| tried | CPU a search | |
+|---|---|---|
+| fetching sources a link of the chain at a time; cheaper names, texts and dates | not told from the noise | kept: `from_utf8` and date printing left the profile |
+| a few freed blocks at each thread's hand, in front of mimalloc (commit 0bb9ebe) | −3% | too little for 200 lines of `unsafe`. The allocator is 9% on an EPYC too, where we did not try it |
+| the network's threads pause while every core has a queue | 0 to −2% | there were only 0.6 switches a search to save |
+| one thread for the network | no gain | |
+| fat LTO and one codegen unit | −7% | the build took 9 minutes there, against about 2 |
+
+The last is not the default, since everybody who tries Snapdex builds it first. For a binary that will be deployed, set
+`CARGO_PROFILE_RELEASE_LTO=fat` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.
