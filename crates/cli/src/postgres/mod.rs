@@ -18,11 +18,12 @@ mod installation;
 use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{Seek, Write};
+use std::io::{self, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -38,6 +39,7 @@ use crate::retry::retry;
 
 /// The backends of a postmaster that was killed end when they next have to wait.
 const LOCK_PATIENCE: Duration = Duration::from_secs(30);
+const SYNCS_AT_ONCE: usize = 64;
 
 const SETTINGS: [(&str, &str); 8] = [
     ("shared_preload_libraries", "snapdex"),
@@ -160,10 +162,9 @@ impl Server {
         fs::create_dir(&draft)?;
         self.hand_over("data.new")?;
         let options = ["--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C"];
-        finish(self.command("initdb", "data.new").args(options))?;
+        finish(self.command("initdb", "data.new").args(options).arg("--no-sync"))?;
         let mut settings = File::options().append(true).open(draft.join("postgresql.conf"))?;
         settings.write_all(b"include '../store.conf'\n")?;
-        settings.sync_all()?;
 
         // Without a postmaster it would get a built-in object's id, and be left out of dumps.
         let mut renumber = self.command("pg_resetwal", "data.new");
@@ -172,7 +173,8 @@ impl Server {
         statement.write_all(b"CREATE EXTENSION snapdex\n")?;
         statement.rewind()?;
         let mut alone = self.command("postgres", "data.new");
-        finish(alone.args(["--single", "--exit_on_error=on", "postgres"]).stdin(statement))?;
+        finish(alone.args(["--single", "-F", "--exit_on_error=on", "postgres"]).stdin(statement))?;
+        sync_everything(&draft)?;
         fs::rename(draft, self.dir.join("data"))?;
         Ok(self.handle.sync_all()?)
     }
@@ -209,6 +211,26 @@ fn unprivileged_user() -> Result<Option<User>> {
     }
     let user = User::from_name("nobody")?;
     user.map(Some).context("PostgreSQL cannot run as root, and there is no user called nobody")
+}
+
+/// Puts a folder and all within it on disk. `initdb` would wait for its thousand files one after
+/// another, which on a busy disk took over half a minute.
+fn sync_everything(folder: &Path) -> io::Result<()> {
+    let (mut paths, mut listed) = (vec![folder.to_owned()], 0);
+    while let Some(path) = paths.get(listed) {
+        if path.is_dir() {
+            for entry in fs::read_dir(path)? {
+                paths.push(entry?.path());
+            }
+        }
+        listed += 1;
+    }
+    let sync = |some: &[PathBuf]| some.iter().try_for_each(|path| File::open(path)?.sync_all());
+    thread::scope(|scope| {
+        let shares = paths.chunks(paths.len().div_ceil(SYNCS_AT_ONCE));
+        let threads: Vec<_> = shares.map(|some| scope.spawn(move || sync(some))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
+    })
 }
 
 /// Runs a command to its end, and fails with what it said unless it succeeds.
