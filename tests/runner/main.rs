@@ -53,13 +53,13 @@ fn scripts(folder: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 fn databases(name: &Path, text: &str) -> Vec<Database> {
-    if name.starts_with("postgres") {
-        Database::POSTGRES[..2].into()
-    } else if text.contains("\n# Not on PostgreSQL: ") {
-        vec![Database::StandIn]
-    } else {
-        [Database::StandIn].into_iter().chain(Database::POSTGRES).collect()
-    }
+    let stand_in = (!name.starts_with("postgres")).then_some(Database::StandIn);
+    let set_ups = match std::env::var_os("SNAPDEX_EVERY_SETTING") {
+        _ if text.contains("\n# Not on PostgreSQL: ") => 0,
+        None => 2,
+        Some(_) => Database::POSTGRES.len(),
+    };
+    stand_in.into_iter().chain(Database::POSTGRES.into_iter().take(set_ups)).collect()
 }
 
 /// There is no way to record a script's output: what it expects must be worked out.

@@ -6,6 +6,8 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use snapdex_tests::{Cluster, Database, Http, PATIENCE, Sql};
 
 use crate::command::Fault;
@@ -43,6 +45,11 @@ impl Stage {
         match fault {
             Fault::Kill(victim) if victim == "relay" => {
                 self.cluster.kill_child(self.cluster.relay_pid()?)
+            }
+            Fault::Pause(victim) if victim == "relay" => {
+                // Resuming PostgreSQL resumes all its children.
+                self.paused.insert("store-1".into());
+                Ok(kill(Pid::from_raw(self.cluster.relay_pid()?), Signal::SIGSTOP)?)
             }
             Fault::Kill(victims) => self.victims(victims)?.into_iter().try_for_each(|name| {
                 self.killed.insert(name.clone());

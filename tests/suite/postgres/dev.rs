@@ -3,9 +3,12 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::thread;
 
-use anyhow::Result;
-use snapdex_tests::{Cluster, Signal, binary};
+use anyhow::{Context, Result};
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
+use snapdex_tests::{Cluster, Signal, binary, wait_for};
 
 use super::{create_index, with_items};
 use crate::command_line::{assert_refused, printed, try_everything};
@@ -45,6 +48,25 @@ fn dev_stops_postgres_under_its_clients_and_resumes_with_its_data() -> Result<()
     cluster.signal_dev(Signal::SIGKILL)?;
     cluster.restart_all()?;
     cluster.verify("items")
+}
+
+#[test]
+fn postgres_shuts_down_while_a_commit_waits_for_a_silent_cluster() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    cluster.nodes().iter().try_for_each(|node| cluster.pause(&node.name))?;
+    let writer = thread::spawn(move || sql.run("SET snapdex.timeout = '1h'; DELETE FROM items"));
+    let waiting = "SELECT pid FROM pg_stat_activity \
+        WHERE backend_type = 'client backend' AND wait_event_type = 'Extension'";
+    let mut watcher = cluster.sql()?;
+    wait_for("the commit to wait", || watcher.value(waiting))?;
+
+    let store = cluster.process("store-1")?;
+    kill(Pid::from_raw(store.pid()?), Signal::SIGINT)?;
+    wait_for("PostgreSQL to end", || (!store.is_alive()).then_some(()).context("it runs on"))?;
+    assert!(writer.join().unwrap().is_err());
+    assert!(cluster.logs().contains("database system is shut down"));
+    Ok(())
 }
 
 #[test]
