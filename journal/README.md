@@ -60,6 +60,7 @@ in the history, at the commit that its page names.
 - [One answer, from two implementations](one-answer.md)
 - [Checking the stand-in's SQL against PostgreSQL](sql-against-postgres.md)
 - [Can the scenarios fail?](scenarios.md)
+- [Testing beside PostgreSQL](testing-beside-postgres.md)
 - [The model check](model-check.md)
 - [Simulating the whole cluster](simulation.md)
 - [Separate hosts, and cutting their power](power-loss.md)

@@ -19,3 +19,7 @@
 | A Raft log that was cut short under a running process made the engine panic at the next read, and the process exit. | the check of the promises, seed 21016 | A short read is an error, so the log is set aside. | `damage::a_leader_whose_log_is_cut_short_starts_again_without_it` |
 | A node came back with a disk from before every node's folder was lost, and health stayed yellow. Its log of the old map shared a Raft group with the new map's. | the check of the promises, seed 21023 | Each founding of a map has a group of its own. | `lost_disks::a_disk_from_before_every_node_was_emptied_catches_up` |
 | Under 25,000 transactions a second, a node that had lost its disk never came back. Each copy of a shard took 110 s, the feed was kept for 40, and so it copied again, for ever. Only replicas that were being *moved* had their feed kept. | `bench/run full` on five machines; see [full-size.md](full-size.md) | A shard's feed is kept for any replica whose node answers. | `retention::the_feed_is_kept_for_a_replica_that_is_filled_again_however_busy_the_others_are` |
+| Beside PostgreSQL, a token was closed by a second rollback over commands that it already left out, and another stayed open after the rollback of an update that had changed nothing. | the differential test | A token reaches only to the last command that it sees, and every update is a command. | `tokens/closed_by_a_savepoint` |
+| Beside PostgreSQL, a snapshot from before a `TRUNCATE` was shown an empty index, though `COPY FREEZE` shows it the new rows: a wrong answer. | review | Such a snapshot is refused. | `postgres/tables/truncate_and_old_snapshots` |
+| Beside PostgreSQL, another table's trigger could search a table that had been truncated before its index was: a wrong answer. | review | It is refused. | `postgres/tables/truncate_with_triggers` |
+| A SERIALIZABLE DEFERRABLE transaction could write, become READ ONLY, and search without predicate locks. | review | The test is whether PostgreSQL is tracking its reads. | `postgres/traps/11_serializable` |
