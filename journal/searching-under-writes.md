@@ -44,8 +44,8 @@ with no writes too. Views took 5 µs of 280. A search that queues rewinds no fur
 it proved. Searches at one snapshot now share a view all the same, which also spares the log of flips that the caches
 read. We could not measure a gain from that.
 
-Stopping the writes took a search from 277 µs only to 262, where a fresh index had cost 183. So most of the cost is the
-shape that writes leave:
+Stopping the writes took a search from 277 µs only to 262, where a fresh index had cost 183 at a quieter time. So
+most of the cost is the shape that writes leave:
 
 - Each small segment costs every search. There are fewer now.
 - Once a segment has one dead version, a word's frequency must be counted through the view. That was 5% of a node, and is

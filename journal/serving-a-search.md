@@ -96,7 +96,7 @@ cache, so all this code runs cold. One node on four cores of a busy machine, bui
 | a few freed blocks at each thread's hand, in front of mimalloc (commit 0bb9ebe) | −3% | too little for 200 lines of `unsafe`. The allocator is 9% on an EPYC too, where we did not try it |
 | the network's threads pause while every core has a queue | 0 to −2% | there were only 0.6 switches a search to save |
 | one thread for the network | no gain | |
-| fat LTO and one codegen unit | −7% | the build took 9 minutes there, against about 2 |
+| fat LTO and one codegen unit | −7% | the build took 9 minutes there from scratch, most of them in one thread |
 
 The last is not the default, since everybody who tries Snapdex builds it first. For a binary that will be deployed, set
 `CARGO_PROFILE_RELEASE_LTO=fat` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.
