@@ -144,6 +144,8 @@ pub enum Fault {
     LoseFeed,
     /// The table is rewritten by `VACUUM FULL` or `CLUSTER`, under pins.
     Rewrite,
+    /// One of the relay's files is damaged while transactions are prepared, and `snapdex rebuild` is run.
+    DamageRelay,
 }
 
 impl Fault {

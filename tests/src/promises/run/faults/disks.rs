@@ -235,7 +235,7 @@ impl Saboteur<'_> {
 }
 
 /// Changes a file, cuts it short or deletes it, and says which, unless it is empty.
-fn spoil(path: &Path, dice: &mut StdRng) -> Result<Option<String>> {
+pub(super) fn spoil(path: &Path, dice: &mut StdRng) -> Result<Option<String>> {
     let bytes = fs::read(path)?;
     // A log's file may end in a long run of zeros, which is room and not data.
     let Some(last) = bytes.iter().rposition(|byte| *byte != 0) else { return Ok(None) };

@@ -10,9 +10,11 @@ use std::thread;
 use anyhow::{Context, Result, anyhow, ensure};
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
-use rand::RngExt;
-use rand::seq::SliceRandom;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
 
+use super::disks::spoil;
 use super::{Saboteur, ways};
 use crate::faults::wait_until_stopped;
 use crate::promises::record::{Condition, Micros, Outcome, Restart};
@@ -54,6 +56,7 @@ impl<'a> Saboteur<'a> {
             Fault::DatabasePower => self.cut_power(fault, &[name]),
             Fault::DatabaseDisk => self.spoil_disk(server),
             Fault::LoseFeed => self.lose_feed(server),
+            Fault::DamageRelay => self.damage_relay(server),
             _ => {
                 let rewrite = self.pick(&["VACUUM FULL items", "CLUSTER items USING items_pkey"]);
                 self.insist(rewrite)
@@ -141,8 +144,8 @@ impl<'a> Saboteur<'a> {
         self.recover()
     }
 
-    fn in_doubt(&mut self) -> Result<()> {
-        use Fault::*;
+    /// Has the writers prepare their transactions, and leave them so until `doubting` is cleared.
+    fn sow_doubt(&mut self) -> Result<()> {
         let shared = self.shared;
         let count = || shared.postgres(|it| it.prepared.len()).unwrap_or(0);
         shared.doubting.store(true, Ordering::SeqCst);
@@ -152,6 +155,12 @@ impl<'a> Saboteur<'a> {
             Ok(())
         });
         self.idle(1500);
+        prepared
+    }
+
+    fn in_doubt(&mut self) -> Result<()> {
+        use Fault::*;
+        let (shared, prepared) = (self.shared, self.sow_doubt());
         let first =
             self.pick(&[KillRelay, StopRelay, KillLeader, DatabasePower, Blackout, Shutdown]);
         let second = self.pick(&[KillRelay, StopRelay, KillAll, DatabasePower, EmptyDisk, Storm]);
@@ -211,6 +220,30 @@ impl<'a> Saboteur<'a> {
         self.kill(&server.name)?;
         fs::remove_dir_all(server.dir.join("data").join(lost))?;
         self.restart(&server.name)?;
+        self.write_and_rebuild()
+    }
+
+    /// The relay may mend the damage or call the index stale, but must not overlook it. It may have to
+    /// start again to do so, as late as the last prepared transaction's commit.
+    fn damage_relay(&mut self, server: &Process) -> Result<()> {
+        let (shared, name) = (self.shared, server.name.as_str());
+        let folder = format!("data/snapdex/{}", self.pick(&["feed", "prepared/"]));
+        let mut dice = StdRng::from_rng(&mut self.dice);
+        self.sow_doubt()?;
+        ending_the_relay(shared, || {
+            self.cluster.kill(name)?;
+            let mut files = server.files();
+            files.retain(|path| path.to_string_lossy().contains(&folder));
+            let file = files.choose(&mut dice).context("the relay has no such file")?;
+            let how = spoil(file, &mut dice)?;
+            self.note(Fault::DamageRelay, &[&format!("{}: {how:?}", file.display())]);
+            self.restart(name)?;
+            shared.doubting.store(false, Ordering::SeqCst);
+            self.write_and_rebuild()
+        })
+    }
+
+    fn write_and_rebuild(&mut self) -> Result<()> {
         wait_for("a commit beside a stale index", || {
             ensure!(self.probe.write(&[PROBE_LANE], PROBE) == Outcome::Acknowledged);
             Ok(())
