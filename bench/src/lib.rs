@@ -35,9 +35,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cores::Cores;
 pub use crate::options::Options;
+use crate::options::Scenario;
 use crate::options::SystemName;
 pub use crate::report::Report;
-use crate::scenarios::{Run, Scenario, Script};
+use crate::scenarios::{Run, Script};
 use crate::system::{Fallible, Host, OpenSearch, Postgres, Shape, Snapdex, System, Table};
 use crate::traffic::Traffic;
 

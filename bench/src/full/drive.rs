@@ -21,9 +21,9 @@ use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::options::{Order, Round};
 use super::record::{Audit, Moment, Record, Records, Sample, StepRecord, now};
 use crate::check::Kind;
+use crate::options::{Order, Round};
 use crate::peak::{self, Start};
 use crate::scenarios::FIRST_SHARE;
 use crate::series::millis;

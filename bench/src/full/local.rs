@@ -13,10 +13,9 @@ use snapdex_tests::{Cluster, Process, Role, built_binary};
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 
-use super::options::{Order, Round};
 use super::record::{Records, now};
 use super::{build, drive, watch};
-use crate::options::Options;
+use crate::options::{Options, Order, Round};
 use crate::report::Report;
 use crate::system::Hosts;
 use crate::traffic::Seat;

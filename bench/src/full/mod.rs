@@ -15,7 +15,6 @@
 mod build;
 mod drive;
 mod local;
-mod options;
 mod oracle;
 mod record;
 mod summary;
@@ -25,10 +24,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use snapdex_larkspur::Catalogue;
 
-pub use self::options::FullOptions;
-use self::options::Stage;
 use self::record::Records;
-use crate::options::Options;
+use crate::options::{Options, Stage};
 use crate::report::Report;
 use crate::system::Hosts;
 

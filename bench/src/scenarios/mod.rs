@@ -8,17 +8,15 @@ mod slice;
 mod wide;
 mod writes;
 
-use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use async_trait::async_trait;
-use clap::ValueEnum;
 use serde_json::{Value, json};
 
-pub use self::slice::{FIRST_SHARE, Part, shards_for};
+pub use self::slice::{FIRST_SHARE, shards_for};
 use crate::cores::Cores;
-use crate::options::Options;
+use crate::options::{Options, Part, Scenario};
 use crate::peak::{self, Attempt, Start};
 use crate::report::Report;
 use crate::system::{Counters, Shape, System};
@@ -33,27 +31,6 @@ const DRIVER_LATE_MILLIS: f64 = 10.0;
 const IDLE_CORES: f64 = 0.5;
 const IDLE_GLANCES: u32 = 4;
 const MOST_GLANCES: u32 = 60;
-
-/// The scenarios, by name.
-#[derive(Clone, Copy, Debug, ValueEnum)]
-pub enum Scenario {
-    /// One node's share of the target: the search rate rises until p99 breaks
-    Slice,
-    /// 60 shards on 6 nodes: the write rate rises until commit p99 breaks
-    Writes,
-    /// One shard with 50 M dead versions, against the same shard clean
-    Dead,
-    /// A pinned report under writes, with cleanup and a restart: do memory and disk level off?
-    Report,
-    /// Real text with text keys, unique queries and wide facets: CPU a search, by kind
-    Text,
-    /// Slice at 60% of its peak, while a node and then the leading store is killed, paused, cut off
-    Failover,
-    /// Many small nodes on one machine: what each costs when idle, under load, and when one fails
-    Wide,
-    /// The target itself, in stages on a list of hosts, or else small on this machine
-    Full,
-}
 
 /// What a scenario does.
 #[async_trait(?Send)]
@@ -85,15 +62,6 @@ pub struct Run {
 }
 
 impl Scenario {
-    /// The name of its table, and so of its index.
-    pub fn table_name(self) -> &'static str {
-        if self.has_writes() { snapdex_larkspur::table::NAME } else { "passages" }
-    }
-
-    pub fn has_writes(self) -> bool {
-        !matches!(self, Scenario::Text)
-    }
-
     pub fn script(self) -> Result<&'static dyn Script> {
         match self {
             Scenario::Slice => Ok(&slice::Slice),
@@ -102,12 +70,6 @@ impl Scenario {
             Scenario::Wide => Ok(&wide::Wide),
             _ => bail!("{self} runs only with --system snapdex"),
         }
-    }
-}
-
-impl fmt::Display for Scenario {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
     }
 }
 

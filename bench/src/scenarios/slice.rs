@@ -10,12 +10,11 @@
 
 use anyhow::Result;
 use async_trait::async_trait;
-use clap::ValueEnum;
 use serde_json::{Value, json};
 
 use super::sellers::{measure_open_edits, time_sellers};
 use super::{Run, Script, held_rate};
-use crate::options::Options;
+use crate::options::{Options, Part};
 use crate::peak::Start;
 use crate::report::Report;
 use crate::system::Shape;
@@ -34,19 +33,6 @@ const HOLDS_A_PEAK: u32 = 2;
 const QUIET_HOLDS_A_HOLD: u32 = 3;
 /// Shoppers go on at this share of their peak while sellers are measured.
 const SHARE_BESIDE_SELLERS: f64 = 0.8;
-
-/// What can be measured besides the peak with writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Part {
-    /// The peak with no writes
-    Quiet,
-    /// A seller's search after an edit, and what 100 open edits cost shoppers
-    Sellers,
-    /// The peak with writes again, with the result cache off
-    Uncached,
-    /// Nothing more
-    None,
-}
 
 pub struct Slice;
 

@@ -15,7 +15,7 @@ use flate2::read::GzDecoder;
 use serde_json::json;
 use snapdex_larkspur::{Random, Rows};
 
-use crate::scenarios::Scenario;
+use crate::options::Scenario;
 use crate::system::Table;
 
 const DICTIONARIES: [&str; 2] = ["gcide", "wn"];

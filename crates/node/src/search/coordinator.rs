@@ -17,8 +17,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Deadline;
 use super::crew::{Busy, Crew};
+use super::expectations::Search;
 use super::question::{Answered, Question};
-use super::rounds::Search;
 use super::share::{CallOff, Executor, IsUnderWay, Means, SearchShare, Setback};
 use crate::database::Database;
 use crate::lease::InFlight;

@@ -22,8 +22,8 @@ use snapdex_schema::ErrorKind;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cover::Share;
+use super::expectations::{Search, UNPROMISING};
 use super::interlude::ShareId;
-use super::rounds::{Search, UNPROMISING};
 use super::share::{ErrandId, IsUnderWay, Setback};
 
 const MAX_ENQUIRY_INTERVAL: Duration = Duration::from_millis(200);

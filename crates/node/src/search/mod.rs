@@ -16,6 +16,7 @@ mod cover;
 mod crew;
 mod deadline;
 mod errands;
+mod expectations;
 mod interlude;
 mod outlook;
 mod question;

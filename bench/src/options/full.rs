@@ -14,19 +14,19 @@ use crate::traffic::Seat;
 pub struct FullOptions {
     /// The one stage to run here [default: all, with a small cluster on this machine]
     #[arg(long)]
-    pub(super) stage: Option<Stage>,
+    pub(crate) stage: Option<Stage>,
     /// Where stages leave their files, and find those of earlier ones
     #[arg(long, value_name = "PATH")]
-    pub(super) records: Option<PathBuf>,
+    pub(crate) records: Option<PathBuf>,
     /// Where the nodes serve searches
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
-    pub(super) http: Vec<String>,
+    pub(crate) http: Vec<String>,
     /// Where the stores take sessions
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
-    pub(super) sql: Vec<String>,
+    pub(crate) sql: Vec<String>,
     /// The folders of the processes to watch
     #[arg(long, value_name = "PATH,…", value_delimiter = ',')]
-    pub(super) folders: Vec<PathBuf>,
+    pub(crate) folders: Vec<PathBuf>,
     /// Which driver this is, from 1, and of how many. The first must be where the build was run
     #[arg(long, value_name = "N/N", default_value = "1/1")]
     driver: Seat,
@@ -35,10 +35,10 @@ pub struct FullOptions {
     start_at: Option<u64>,
     /// Rates a second for all drivers together. SEARCHES may be `most`, or `peak` with one driver
     #[arg(long, value_name = "SEARCHES/WRITES/SECONDS,…", value_delimiter = ',')]
-    pub(super) steps: Vec<Order>,
+    pub(crate) steps: Vec<Order>,
     /// The most sampled searches to judge
     #[arg(long, value_name = "N", default_value_t = 600)]
-    pub(super) most_samples: usize,
+    pub(crate) most_samples: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -72,7 +72,7 @@ pub struct Round {
 }
 
 impl FullOptions {
-    pub(super) fn round(&self, minute: Duration) -> Result<Round> {
+    pub(crate) fn round(&self, minute: Duration) -> Result<Round> {
         let (seat, orders) = (self.driver, self.steps.clone());
         ensure!(!orders.is_empty(), "give --steps");
         let seeks_peak = orders.iter().any(|order| order.searches.is_none());

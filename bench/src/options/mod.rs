@@ -1,13 +1,15 @@
 //! What a run is asked to do.
 
+mod full;
+
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum, value_parser};
 
-use crate::full::FullOptions;
-use crate::scenarios::{Part, Scenario};
+use self::full::FullOptions;
+pub use self::full::{Order, Round, Stage};
 
 /// Run one scenario of the Larkspur benchmark
 ///
@@ -76,6 +78,40 @@ pub struct Options {
     pub(crate) full: FullOptions,
 }
 
+/// The scenarios, by name.
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Scenario {
+    /// One node's share of the target: the search rate rises until p99 breaks
+    Slice,
+    /// 60 shards on 6 nodes: the write rate rises until commit p99 breaks
+    Writes,
+    /// One shard with 50 M dead versions, against the same shard clean
+    Dead,
+    /// A pinned report under writes, with cleanup and a restart: do memory and disk level off?
+    Report,
+    /// Real text with text keys, unique queries and wide facets: CPU a search, by kind
+    Text,
+    /// Slice at 60% of its peak, while a node and then the leading store is killed, paused, cut off
+    Failover,
+    /// Many small nodes on one machine: what each costs when idle, under load, and when one fails
+    Wide,
+    /// The target itself, in stages on a list of hosts, or else small on this machine
+    Full,
+}
+
+/// What `slice` can measure besides the peak with writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Part {
+    /// The peak with no writes
+    Quiet,
+    /// A seller's search after an edit, and what 100 open edits cost shoppers
+    Sellers,
+    /// The peak with writes again, with the result cache off
+    Uncached,
+    /// Nothing more
+    None,
+}
+
 /// The systems that the benchmark compares.
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum SystemName {
@@ -93,8 +129,25 @@ impl Options {
     }
 }
 
+impl Scenario {
+    /// The name of its table, and so of its index.
+    pub fn table_name(self) -> &'static str {
+        if self.has_writes() { snapdex_larkspur::table::NAME } else { "passages" }
+    }
+
+    pub fn has_writes(self) -> bool {
+        !matches!(self, Scenario::Text)
+    }
+}
+
 fn setting(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("it has no =")
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+    }
 }
 
 impl fmt::Display for SystemName {
