@@ -23,3 +23,6 @@
 | Beside PostgreSQL, a snapshot from before a `TRUNCATE` was shown an empty index, though `COPY FREEZE` shows it the new rows: a wrong answer. | review | Such a snapshot is refused. | `postgres/tables/truncate_and_old_snapshots` |
 | Beside PostgreSQL, another table's trigger could search a table that had been truncated before its index was: a wrong answer. | review | It is refused. | `postgres/tables/truncate_with_triggers` |
 | A SERIALIZABLE DEFERRABLE transaction could write, become READ ONLY, and search without predicate locks. | review | The test is whether PostgreSQL is tracking its reads. | `postgres/traps/11_serializable` |
+| On PostgreSQL, a token outlived the rollback of a command that it included, if that command had sent nothing: its table had no live index. Answers were exact. | the check of the promises, seed 30007 | A subtransaction's every writing command is numbered, whatever it writes. | `postgres/searching/tokens_and_other_tables` |
+| On PostgreSQL, a new snapshot was refused as too old while a transaction that was prepared before the relay started came to its end. | the check of the promises, seed 30305 | The relay remembers which old ids it has seen running, and asks whether the others committed. | `history::a_snapshot_that_may_leave_out_a_forgotten_commit_is_refused` |
+| A backend that waited for the relay did not notice that the postmaster had been killed, and kept PostgreSQL from starting for 15 s. | the check of the promises, seed 30007 | It looks between two waits. | the same check |

@@ -22,6 +22,7 @@ pub extern "C-unwind" fn _PG_init() {
     pg::install_hooks(Hooks {
         ending: backend::ending,
         rolled_back: backend::rolled_back,
+        writing: backend::note_writing,
         committing_prepared: backend::committing_prepared,
         importing: searches::import,
         imported: searches::imported,
@@ -112,5 +113,6 @@ fn rewriting() {
 
 #[pg_extern]
 fn altered() {
+    backend::note_writing();
     indexes::altered();
 }

@@ -9,7 +9,7 @@ use snapdex_schema::Result;
 use super::session::Session;
 use super::with_session;
 use crate::error::OrRaise;
-use crate::pg::{Lock, Table, TableId, Tid, transaction};
+use crate::pg::{Lock, Table, TableId, Tid};
 use crate::wire::{Capture, Change};
 
 /// Captures an insert, which has no `old`; a delete, which has no `new`; or an update.
@@ -24,10 +24,6 @@ fn send(session: &mut Session, table: &Table, old: Option<Tid>, new: Option<Tid>
         return Ok(());
     }
     let (old, new) = (old.map(|tid| table.ended(tid)), new.map(|tid| table.made(tid)));
-    // A command that sends nothing still closes the tokens that include it, if it is rolled back.
-    if let Some((_, cid)) = &new {
-        session.transaction.commands.stamp(*cid, transaction::subtransaction());
-    }
     for Capture { generation, shape } in &*captures {
         let update = old.as_ref().zip(new.as_ref());
         let is_unchanged = update.is_some_and(|(old, new)| shape.is_unchanged(&old.0, &new.0));

@@ -97,7 +97,7 @@ impl Connection {
                 return Err(ErrorKind::Unavailable
                     .because("the Snapdex relay is not running; PostgreSQL's log says why"));
             }
-            waiting(|| std::thread::sleep(RETRY_PAUSE));
+            transaction::pause(RETRY_PAUSE);
         }
     }
 
@@ -214,7 +214,10 @@ impl Connection {
         use io::ErrorKind::{Interrupted, WouldBlock};
         match outcome.map_err(|error| error.kind()) {
             Ok(1..) => Ok(()),
-            Err(Interrupted | WouldBlock) if Instant::now() < give_up => Ok(()),
+            Err(Interrupted | WouldBlock) if Instant::now() < give_up => {
+                transaction::pause(Duration::ZERO);
+                Ok(())
+            }
             Err(Interrupted | WouldBlock) => Err(ErrorKind::Unavailable.because(
                 "the search cluster did not answer within snapdex.timeout; run `snapdex status` \
                  to see which nodes are down",

@@ -10,7 +10,7 @@ use snapdex_schema::IndexDefinition;
 
 use super::build::Build;
 use super::session::Session;
-use super::{fitter, with_session};
+use super::{fitter, note_writing, with_session};
 use crate::catalogue::{self, Entry};
 use crate::error::{OrRaise, no_index, raise, refuse};
 use crate::pg::triggers::{self, Fitting};
@@ -176,6 +176,7 @@ fn describe(table: &Table, body: &str) -> (IndexDefinition, Shape) {
 
 fn find_own(name: &str, function: &str) -> TableId {
     transaction::expect_writable(function);
+    note_writing();
     let Some(id) = TableId::find(name) else {
         refuse!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
     };

@@ -24,7 +24,7 @@ use self::session::Session;
 use crate::error::{OrRaise, refuse};
 use crate::pg::shared::{self, Editing, Fence};
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{Ending, TableId};
+use crate::pg::{Cid, Ending, TableId};
 use crate::{catalogue, spool};
 
 thread_local! {
@@ -77,6 +77,11 @@ pub fn committing_prepared(name: &str) {
     {
         HELD.set((Some(with_session(|session| session.resume(xid)).or_raise()), None));
     }
+}
+
+/// Notes a command that may send nothing. Rolling it back still closes the tokens that include it.
+pub fn note_writing() {
+    with_session(|it| it.transaction.commands.stamp(Cid(0), transaction::subtransaction()));
 }
 
 /// Notes that the catalogue is changed by other means than ours.

@@ -1,4 +1,4 @@
-//! Being called by PostgreSQL: as transactions end, around two commands, and from triggers.
+//! Being called by PostgreSQL: as transactions end, around some commands, and from triggers.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
@@ -16,6 +16,8 @@ pub struct Hooks {
     pub ending: fn(Ending),
     /// A subtransaction, with all that began within it, has aborted. This must not fail.
     pub rolled_back: fn(Subtransaction),
+    /// A subtransaction has changed rows of some table, or is about to.
+    pub writing: fn(),
     /// `COMMIT PREPARED` is about to run, with this name.
     pub committing_prepared: fn(&str),
     /// `SET TRANSACTION SNAPSHOT` was given something that PostgreSQL did not export.
@@ -42,6 +44,7 @@ struct Installed {
     hooks: Hooks,
     next_utility: pg_sys::ProcessUtility_hook_type,
     next_access: pg_sys::object_access_hook_type,
+    next_finish: pg_sys::ExecutorFinish_hook_type,
 }
 
 static INSTALLED: OnceLock<Installed> = OnceLock::new();
@@ -61,9 +64,11 @@ pub fn install_hooks(hooks: Hooks) {
     // SAFETY: the library is being loaded, and is never unloaded.
     unsafe {
         let (next_utility, next_access) = (pg_sys::ProcessUtility_hook, pg_sys::object_access_hook);
-        if INSTALLED.set(Installed { hooks, next_utility, next_access }).is_ok() {
+        let next_finish = pg_sys::ExecutorFinish_hook;
+        if INSTALLED.set(Installed { hooks, next_utility, next_access, next_finish }).is_ok() {
             pg_sys::ProcessUtility_hook = Some(on_utility);
             pg_sys::object_access_hook = Some(on_access);
+            pg_sys::ExecutorFinish_hook = Some(on_finish);
             pg_sys::RegisterXactCallback(Some(on_transaction), null_mut());
             pg_sys::RegisterSubXactCallback(Some(on_subtransaction), null_mut());
         }
@@ -214,7 +219,29 @@ unsafe extern "C-unwind" fn on_utility(
     }
 }
 
+/// Not guarded as a whole either.
+unsafe extern "C-unwind" fn on_finish(query: *mut pg_sys::QueryDesc) {
+    // SAFETY: the query has run, and the next in line is given it.
+    unsafe {
+        let has_rows = (*query).operation != pg_sys::CmdType::CMD_SELECT
+            && (*(*query).estate).es_processed > 0;
+        if has_rows || (*(*query).plannedstmt).hasModifyingCTE {
+            note_writing();
+        }
+        installed().next_finish.unwrap_or(standard_ExecutorFinish)(query);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn note_writing() {
+    // SAFETY: it reads this process's own state.
+    if unsafe { pg_sys::IsSubTransaction() } {
+        (installed().hooks.writing)();
+    }
+}
+
 unsafe extern "C-unwind" {
+    fn standard_ExecutorFinish(query: *mut pg_sys::QueryDesc);
     fn standard_ProcessUtility(
         planned: *mut pg_sys::PlannedStmt,
         text: *const c_char,
@@ -239,6 +266,10 @@ unsafe extern "C-unwind" fn intercept(command: *mut pg_sys::Node) -> bool {
             if command.kind == pg_sys::TransactionStmtKind::TRANS_STMT_COMMIT_PREPARED {
                 (hooks.committing_prepared)(&string(command.gid).unwrap_or_default());
             }
+        } else if is_a(command, NodeTag::T_TruncateStmt)
+            || (is_a(command, NodeTag::T_CopyStmt) && (*command.cast::<pg_sys::CopyStmt>()).is_from)
+        {
+            note_writing();
         } else if is_a(command, NodeTag::T_VariableSetStmt) {
             let command = &*command.cast::<pg_sys::VariableSetStmt>();
             if command.kind == pg_sys::VariableSetKind::VAR_SET_MULTI

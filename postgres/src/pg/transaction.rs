@@ -1,5 +1,8 @@
 //! The present transaction and session.
 
+use std::ptr::null_mut;
+use std::time::Duration;
+
 use pgrx::{Spi, pg_sys};
 
 use super::{c_string, string};
@@ -31,6 +34,12 @@ pub fn xid() -> Xid {
 pub fn next_xid() -> Xid {
     // SAFETY: it takes its own lock.
     Xid(unsafe { pg_sys::ReadNextFullTransactionId() }.value)
+}
+
+/// Whether `xid`, which has ended, committed. Some backend's `xmin` must be at or before it.
+pub fn has_committed(xid: Xid) -> bool {
+    // SAFETY: PostgreSQL remembers that for as long as any snapshot could ask.
+    unsafe { pg_sys::TransactionIdDidCommit((xid.0 as u32).into()) }
 }
 
 pub fn subtransaction() -> Subtransaction {
@@ -111,6 +120,18 @@ pub fn has_unicode() -> bool {
     // SAFETY: it reads this process's own state.
     let encoding = unsafe { pg_sys::GetDatabaseEncoding() } as u32;
     matches!(encoding, pg_sys::pg_enc::PG_UTF8 | pg_sys::pg_enc::PG_SQL_ASCII)
+}
+
+/// Sleeps, if only for no time. If the postmaster has died the process ends here, as PostgreSQL
+/// cannot start again before it has.
+pub fn pause(length: Duration) {
+    let (events, length_ms) =
+        (pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH, length.as_millis());
+    // SAFETY: no latch is needed for those events.
+    unsafe {
+        pg_sys::WaitLatch(null_mut(), events as _, length_ms as _, pg_sys::PG_WAIT_EXTENSION)
+    };
+    pgrx::check_for_interrupts!();
 }
 
 /// Runs `wait`, which must be short, as `pg_stat_activity`'s wait event `Extension`. Then it lets

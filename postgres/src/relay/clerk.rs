@@ -27,8 +27,8 @@ use super::history::History;
 use super::holds::{Hold, Holder, Holds};
 use super::log::Log;
 use crate::note::Note;
-use crate::pg::{self, Backend, wal, worker};
-use crate::xid::PgSnapshot;
+use crate::pg::{self, Backend, transaction, wal, worker};
+use crate::xid::{PgSnapshot, Xid};
 use crate::{catalogue, spool};
 
 /// With no job to do, the WAL is read this often while it grows, and otherwise that often.
@@ -56,7 +56,11 @@ pub struct Clerk {
 impl Clerk {
     /// Reads the catalogue, and starts the link if this server may have one.
     pub fn new(relay: Arc<Relay>, log: Log) -> Clerk {
-        let history = History::new(log.chronicle.succession, log.chronicle.highest);
+        let history = History::new(
+            log.chronicle.succession,
+            log.chronicle.highest,
+            transaction::has_committed,
+        );
         let (generations, holds, backends, held_by, present) = Default::default();
         let mut clerk = Clerk {
             relay,
@@ -70,6 +74,7 @@ impl Clerk {
             edits_read: None,
         };
         clerk.round([]);
+        clerk.history.forget(Xid(0), &clerk.present);
         if clerk.log.chronicle.standing == Standing::Adopted {
             clerk.start_link();
         }

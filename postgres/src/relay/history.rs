@@ -12,7 +12,7 @@
 //! Most snapshots are a prefix all the same, and are then as cheap as the stand-in's. Commits are
 //! remembered until every snapshot includes them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use snapdex_mvcc::{Position, Running, Snapshot, Succession, Writer};
 use snapdex_schema::{ErrorKind, Result};
@@ -29,6 +29,9 @@ pub struct History {
     positions: BTreeMap<Xid, Position>,
     /// The highest id of any commit that is not here.
     highest_forgotten: Xid,
+    /// Lower ids that were seen running since, and so are known not to be among those.
+    survivors: BTreeSet<Xid>,
+    has_committed: fn(Xid) -> bool,
 }
 
 struct Committed {
@@ -40,12 +43,14 @@ struct Committed {
 
 impl History {
     /// Begins after commits whose ids go up to `highest`.
-    pub fn new(succession: Succession, highest: Xid) -> History {
+    pub fn new(succession: Succession, highest: Xid, has_committed: fn(Xid) -> bool) -> History {
         History {
             succession,
             commits: VecDeque::new(),
             positions: BTreeMap::new(),
             highest_forgotten: highest,
+            survivors: BTreeSet::new(),
+            has_committed,
         }
     }
 
@@ -68,6 +73,8 @@ impl History {
             xid <= self.highest_forgotten
                 && present.includes(xid)
                 && !self.positions.contains_key(&xid)
+                && !self.survivors.contains(&xid)
+                && (self.has_committed)(xid)
         };
         if seen.xmax <= self.highest_forgotten || seen.running.iter().any(may_be_forgotten) {
             return Err(ErrorKind::SnapshotClosed.because(
@@ -124,8 +131,11 @@ impl History {
             };
             let Some(first) = self.commits.pop_front_if(goes) else { break };
             self.positions.remove(&first.xid);
+            self.survivors.remove(&first.xid);
             self.highest_forgotten = first.highest;
         }
+        self.survivors.retain(|xid| *xid >= xmin);
+        self.survivors.extend(present.running.iter().filter(|xid| **xid <= self.highest_forgotten));
         self.commits.shrink_to(4 * self.commits.len().max(1024));
     }
 
@@ -152,7 +162,7 @@ mod tests {
         fn a_placed_snapshot_includes_the_commits_that_postgresql_shows_it(
             steps in prop::collection::vec((0..7_u8, any::<prop::sample::Index>()), 0..120),
         ) {
-            let mut history = History::new(Succession::default(), Xid(0));
+            let mut history = History::new(Succession::default(), Xid(0), |_| true);
             let (mut next, mut xmax, mut head) = (1, Xid(1), Position(0));
             let (mut running, mut log) = (BTreeSet::<Xid>::new(), BTreeMap::new());
             let (mut open, mut bases): (Vec<PgSnapshot>, Vec<Snapshot>) = Default::default();
@@ -196,14 +206,16 @@ mod tests {
 
     #[test]
     fn a_snapshot_that_may_leave_out_a_forgotten_commit_is_refused() {
-        let history = History::new(Succession::default(), Xid(10));
+        let mut history = History::new(Succession::default(), Xid(10), |xid| xid != Xid(9));
         let at = |xmax, running: &[u64]| PgSnapshot {
             xmin: Xid(1),
             xmax: Xid(xmax),
             running: running.iter().copied().map(Xid).collect(),
         };
+        // 6 was running then, and has since committed without changing an index. 9 aborted.
+        history.forget(Xid(1), &at(11, &[6, 7]));
         let is_placed = |seen| history.place(&seen, &at(20, &[7]), Position(5)).is_ok();
-        assert!(is_placed(at(11, &[7])) && is_placed(at(15, &[12])));
+        assert!(is_placed(at(11, &[6, 7, 9])) && is_placed(at(15, &[12])));
         assert!(!is_placed(at(10, &[])) && !is_placed(at(11, &[8])));
     }
 }
