@@ -51,14 +51,10 @@ impl MapCopy {
             let (held, nodes) = (self.get(), network.nodes());
             let mut sources: Vec<_> = match held.is_blank() {
                 true => {
-                    let up = nodes.iter().map(Member::id).filter(|&node| !network.is_down(node));
-                    nodes
-                        .first()
-                        .map(Member::id)
-                        .into_iter()
-                        .chain(up.skip(1))
-                        .take(FIRST_SOURCES)
-                        .collect()
+                    let mut ids = nodes.iter().map(Member::id);
+                    let first = ids.next();
+                    let up = ids.filter(|&node| !network.is_down(node));
+                    first.into_iter().chain(up).take(FIRST_SOURCES).collect()
                 }
                 false => held.keepers.clone(),
             };
