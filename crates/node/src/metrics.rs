@@ -157,7 +157,7 @@ fn register_caches(registry: &mut Registry, caches: CacheReport) {
     registry.register("cache_hits", "Aggregations answered from earlier counts", hits);
     registry.register("cache_misses", "Aggregations counted in full, and then kept", misses);
     let size = |size_bytes| ConstGauge::new(size_bytes as i64);
-    registry.register("cache_bytes", "Size of the counts that are kept", size(caches.note_bytes));
+    registry.register("cache_bytes", "Size of what searches have kept", size(caches.note_bytes));
     let glossaries = "Size of the tables that number keywords across segments";
     registry.register("glossary_bytes", glossaries, size(caches.glossary_bytes));
 }

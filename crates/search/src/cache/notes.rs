@@ -1,7 +1,7 @@
 //! One table for notes of all kinds, so that they compete for the same room.
 //!
-//! A note is found by a hash, so it must itself
-//! say what it is about, and whoever finds it must check that.
+//! A note is found by a hash, so it must itself say what it is about, and whoever finds it must
+//! check that.
 
 use std::any::{Any, TypeId};
 use std::hash::Hash;
