@@ -26,3 +26,4 @@
 | On PostgreSQL, a token outlived the rollback of a command that it included, if that command had sent nothing: its table had no live index. Answers were exact. | the check of the promises, seed 30007 | A subtransaction's every writing command is numbered, whatever it writes. | `postgres/searching/tokens_and_other_tables` |
 | On PostgreSQL, a new snapshot was refused as too old while a transaction that was prepared before the relay started came to its end. | the check of the promises, seed 30305 | The relay remembers which old ids it has seen running, and asks whether the others committed. | `history::a_snapshot_that_may_leave_out_a_forgotten_commit_is_refused` |
 | A backend that waited for the relay did not notice that the postmaster had been killed, and kept PostgreSQL from starting for 15 s. | the check of the promises, seed 30007 | It looks between two waits. | the same check |
+| On PostgreSQL, a prepared transaction whose file of changes was damaged could never commit, and one cut between two changes would have lost the rest. | the check of the promises, seed 30500 | The file has a checksum. If that fails, the commit goes ahead and the indexes become stale. | the same check, with `DamageRelay` |

@@ -3,10 +3,14 @@
 //! The shards forget every open writer when an incarnation ends, but a prepared transaction
 //! outlives it. So wherever transactions can be prepared, each writer keeps a copy of what it sent,
 //! and `PREPARE` makes that durable. A later relay sends it again, before `COMMIT PREPARED`.
+//!
+//! The file is the frames, and then a checksum of the transaction's id and of them.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+
+use crc32fast::Hasher;
 
 use crate::xid::Xid;
 
@@ -17,13 +21,15 @@ const MAX_HELD_BYTES: usize = 1 << 20;
 pub struct Spool {
     xid: Xid,
     held: Vec<u8>,
+    /// Of what is in the file.
+    sum: Hasher,
     /// The file, once there is one; or why the copy is incomplete.
     file: io::Result<Option<File>>,
 }
 
 impl Spool {
     pub fn new(xid: Xid) -> Spool {
-        Spool { xid, held: Vec::new(), file: Ok(None) }
+        Spool { xid, held: Vec::new(), sum: sum_for(xid), file: Ok(None) }
     }
 
     /// Adds a frame. A failure matters only to a transaction that is prepared, so it waits till
@@ -31,12 +37,15 @@ impl Spool {
     pub fn push(&mut self, frame: &[u8]) {
         self.held.extend(frame);
         if self.held.len() > MAX_HELD_BYTES {
+            self.sum.update(&self.held);
             self.spill();
         }
     }
 
     /// Makes it all durable.
     pub fn keep(mut self) -> io::Result<()> {
+        self.sum.update(&self.held);
+        self.held.extend(self.sum.clone().finalize().to_le_bytes());
         self.spill();
         self.file?.as_ref().map_or(Ok(()), File::sync_all)?;
         File::open(FOLDER)?.sync_all()
@@ -55,6 +64,25 @@ impl Spool {
 /// Where a transaction's frames are, if it kept any.
 pub fn path(xid: Xid) -> PathBuf {
     Path::new(FOLDER).join(xid.0.to_string())
+}
+
+/// How long a transaction's frames are, unless their file is damaged.
+pub fn check(xid: Xid) -> io::Result<Option<u64>> {
+    let file = &mut File::open(path(xid))?;
+    let Some(length) = file.metadata()?.len().checked_sub(4) else { return Ok(None) };
+    let (mut sum, mut buffer, mut stored) = (sum_for(xid), vec![0; MAX_HELD_BYTES], [0; 4]);
+    let mut frames = file.take(length);
+    while let count @ 1.. = frames.read(&mut buffer)? {
+        sum.update(&buffer[..count]);
+    }
+    file.read_exact(&mut stored)?;
+    Ok((sum.finalize() == u32::from_le_bytes(stored)).then_some(length))
+}
+
+fn sum_for(xid: Xid) -> Hasher {
+    let mut sum = Hasher::new();
+    sum.update(&xid.0.to_le_bytes());
+    sum
 }
 
 /// Makes the folder, durably.

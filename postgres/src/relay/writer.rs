@@ -6,6 +6,8 @@ use snapdex_link::{Index, Link, Transaction};
 use snapdex_mvcc::{Command, Commit, Generation, Own, RolledBack};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::fs::File;
+use tokio::io::AsyncReadExt;
+use tokio::task::block_in_place;
 
 use super::Relay;
 use super::frames::Frames;
@@ -80,11 +82,20 @@ async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
     let (Some(earlier), Some(link)) = (noted().await.filter(is_forgotten), relay.link.get()) else {
         return Ok(());
     };
+    let path = spool::path(xid);
     let unreadable = |error| {
-        let path = spool::path(xid);
-        ErrorKind::Unavailable.because(format!("cannot read {}: {error}", path.display()))
+        ErrorKind::Unavailable.because(format!(
+            "cannot read {}: {error}; without that file the transaction can commit, and then every \
+             index must be rebuilt",
+            path.display()
+        ))
     };
-    let mut frames = Frames::new(File::open(spool::path(xid)).await.map_err(unreadable)?);
+    let Some(length) = block_in_place(|| spool::check(xid)).map_err(unreadable)? else {
+        // PREPARE promised that it could commit. The chronicle will see that it went unheard.
+        tracing::warn!("{} is damaged", path.display());
+        return Ok(());
+    };
+    let mut frames = Frames::new(File::open(&path).await.map_err(unreadable)?.take(length));
     let mut writer = Writer::new(link, xid);
     while let Some(Request::Change(generation, command, change)) =
         frames.next().await.map_err(unreadable)?
