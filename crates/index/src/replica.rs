@@ -132,9 +132,9 @@ impl Replica {
         self
     }
 
-    /// Sets the size at which a tail is due to be sealed, and how much may be unsealed.
-    pub fn set_tail_bytes(&mut self, tail_bytes: usize, unsealed_bytes: usize) {
-        self.state.limits = Limits { tail_bytes, unsealed_bytes, ..self.state.limits };
+    /// Sets the size at which a tail is due to be sealed, and in proportion how much may be unsealed.
+    pub fn set_tail_bytes(&mut self, tail_bytes: usize) {
+        self.state.limits = self.state.limits.with_tail_bytes(tail_bytes);
     }
 
     /// Turns automatic cleanup on or off. The setting is not saved.
@@ -177,11 +177,6 @@ impl Replica {
     /// The replica as it is now, for searches. Later changes do not affect it.
     pub fn state(&self) -> State {
         self.state.clone()
-    }
-
-    /// Whether base rows are still to come.
-    pub fn is_building(&self) -> bool {
-        self.state.progress.is_building()
     }
 
     /// See [`State::is_sound`].

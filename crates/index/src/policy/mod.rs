@@ -47,6 +47,14 @@ pub struct Limits {
     pub queued_outcomes: usize,
 }
 
+impl Limits {
+    /// The same with tails of another size, of which as many may be unsealed.
+    pub(crate) fn with_tail_bytes(self, tail_bytes: usize) -> Self {
+        let tails = self.unsealed_bytes / self.tail_bytes.max(1);
+        Limits { tail_bytes, unsealed_bytes: tail_bytes * tails, ..self }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Limits {

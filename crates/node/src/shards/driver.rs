@@ -196,8 +196,7 @@ impl Driver {
         rest: &mut Rest,
     ) -> Result<bool> {
         rest.begin();
-        let (tail_bytes, unsealed_bytes) = self.tails.bytes(self.replica.is_building());
-        self.replica.set_tail_bytes(tail_bytes, unsealed_bytes);
+        self.replica.set_tail_bytes(self.tails.bytes());
         let (mut next, mut bytes) = (Some(first).filter(|_| self.is_sound()), 0);
         while let Some(input) = next {
             match input {
