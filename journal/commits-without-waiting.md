@@ -87,7 +87,29 @@ Open writers cost nothing, and bytes are flat. **Time is not flat**: forty times
 few replicas became cheaper (7.9 µs then) and many did not (12.8). Nothing is done for a replica that a commit does not concern. But the
 time includes applying the commit, and a replica pays for cold caches and for copying its state once a turn. Each of 3 replicas shares that among
 some 27 commits in a rest of 25 ms, each of 30 among 3, and each of 120 among one or two. So the cost should level off at a turn for
-each commit. We did not run the control that would prove it: 3 replicas at a fortieth of the rate.
+each commit.
+
+### The control
+
+One node on two cores of its own and one store, at d330b4f. `pgbench` changed the price of one row a transaction, evenly over the table, for 10 s a step.
+There were no searches. The time is by the clock, and the rest of the machine was at a load of 70 to 190. Each figure is one run.
+
+| replicas written; idle, of another index | rows | µs a commit at 4,800 a second | at 120 a second |
+|---|---:|---:|---:|
+| 3; 0 | 25,000 | 3.0 | 18.6 |
+| 3; 117 | 25,000 | 3.2 | |
+| 3; 0 | 1 M | 4.1 | 21.7 |
+| 3; 117 | 1 M | 4.1 | 25.3 |
+| 30; 0 | 1 M | 6.9 | |
+| 120; 0 | 1 M | 13.1 and 11.5 | 38.8 |
+
+- **A replica that a commit does not touch costs it nothing** that we can measure: 4.1 µs with 3 replicas, and with 120 of which 117 are idle.
+- **The guess was right.** Give 3 replicas the rows and the 40 commits a second that each of the 120 has, and a commit costs 18.6 µs, against 11.5 to 13.1. What
+  counts is how many commits share a turn and how cold the replica has grown, and not how many replicas there are.
+- **One thing does grow with the replicas.** A horizon goes to each about once a second, for some 4 µs. For 117 that is a two-thousandth of a core, whatever the rate.
+
+So a node that spreads the same commits over more replicas does pay more for each, until every commit has a turn to itself. We changed nothing. A longer rest would
+flatter this table, which has no searches, but any search ends a rest. The copy is what lets searches read without a lock.
 
 ## What is left
 

@@ -60,6 +60,45 @@ A real node takes more, since up to 160 MiB of tails wait to be sealed, and the 
 starved, one node's anonymous memory rose steadily to 532 MiB. Each of its small segments had a table of terms, which nobody was going to use. With tables only for
 segments that will be searched (f38b2a7) it went up and down below 310 MiB until the build ended, and did not grow with the rows.
 
+### A real node's heap, by size
+
+One node with threads for four cores, one store with a computed table, and an index built over it with no other traffic. The node's anonymous memory was read every 20 ms,
+so it includes what the allocator keeps. It began at 15 to 17 MiB. Each figure is one run, at d330b4f or a little later, on a machine at a load of 80 to 270.
+
+| rows, in one replica | most while building, MiB | most in the merges that follow | at rest |
+|---:|---:|---:|---:|
+| 0.5 M | 249 | 83 | 30 |
+| 2 M | 266 | 112 | 37 |
+| 5 M | 289 | 160 | 60 |
+| 10 M | 290 and 298 | 198 and 207 | 41 and 49 |
+| 20 M | 345 | 271 | 103 |
+
+So a build takes **about 255 MiB and 4.6 bytes a version**, going by 2 M and 20 M. It is not quite flat, as I had said. The last merges take about 90 MiB and 12 bytes
+a version up to 10 M, which is the largest segment. At rest a node has 3 to 9 bytes a version more than when it was empty, from 5 M rows up.
+
+The bounded part is larger with more replicas, since each may leave five tails unsealed. With 24, the most was 1,544 MiB for 3 M rows, 1,533 for 6 M and 1,533 for 10 M.
+With 8 it was up to 1,230. Three ways to cut it were tried, and **none was kept**:
+
+- **Tails of half the size.** For 1.5 M rows the most was 280 MiB, against 235 to 284.
+- **Giving free pages back sooner.** At once, the most was 121 MiB, so the allocator keeps about half. But that build took 11.0 s and not 8.4 to 9.2, and the setting holds for
+  searches too. After 10, 50 or 250 ms in place of 1,000, it was anywhere from 176 to 260.
+- **A sum of 512 MiB that all builds share** (150c27b, since removed). It took off up to half, but the index became searchable later in each of the pairs below, which ran side by side on 6 M rows.
+  Some of that is sealing that the other has yet to do, and more threads win more of a busy machine. Of six pairs run in turn on 3 M rows, each side won three.
+
+  | replicas; cores | most, MiB: as it is; shared | seconds: as it is; shared |
+  |---|---:|---:|
+  | 8; two for both nodes | 1,230; 717 | 48.7; 63.4 |
+  | 24; the same | 1,533; 803 | 55.1; 62.5 |
+  | 8; 26 busy ones | 996; 787 | 16.8; 19.6 |
+  | 24; the same | 1,452; 782 | 42.4; 46.6 |
+
+The same runs give the size on disk at 10 M rows. The node's whole folder, with its log, came to at most 0.2 bytes a row more once merged.
+
+| bytes a row, in two runs | when it becomes searchable | once merged |
+|---|---:|---:|
+| with `_source` | 110.5 and 118.0 | **87.4 and 88.7** |
+| without | 76.9 and 83.7 | **57.1 and 56.8** |
+
 ## When to seal and merge
 
 Six replicas of 166,000 rows, each at the target's rate for 300 s, with a pin. A search is of all six.
