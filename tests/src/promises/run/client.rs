@@ -170,12 +170,13 @@ impl<'a> Shared<'a> {
     /// Records a request for a snapshot or at one, which is judged as a read is.
     pub fn note_read(
         &self,
+        via: Via,
         from: Micros,
         snapshot: Snapshot,
         token: Option<u64>,
         reply: Result<Answer, Refusal>,
     ) {
-        let (via, question, span) = (Via::Select, Question::Sorted, self.since(from));
+        let (question, span) = (Question::Sorted, self.since(from));
         self.record().reads.push(Read {
             via,
             snapshot,

@@ -140,7 +140,7 @@ impl Client<'_> {
         let reply = self.try_sql(&format!("{begin} '{}'; {}", token.text, question::SELECT));
         let reply = reply.and_then(|reply| question::selected(&reply));
         let imported = reply.is_ok();
-        self.shared.note_read(from, snapshot, Some(token.number), reply);
+        self.shared.note_read(Via::Select, from, snapshot, Some(token.number), reply);
         imported.then_some(snapshot)
     }
 
@@ -155,8 +155,13 @@ impl Client<'_> {
             Some(text) => Ok(text.to_string()),
             None => Err(Refusal::Malformed(body.to_string())),
         });
-        let text = text.inspect_err(|it| self.shared.note_error(Request::Pin, it)).ok()?;
         let (number, snapshot) = (self.shared.number(), self.shared.snapshot_since(from));
+        // Whether the index may be missing depends on when it was asked for, as with a fresh search.
+        let text = text.inspect_err(|it| match it.is_not_found() {
+            true => self.shared.note_read(Via::Http(node), from, snapshot, None, Err(it.clone())),
+            false => self.shared.note_error(Request::Pin, it),
+        });
+        let text = text.ok()?;
         let token = Token { maker: None, open_until: Micros::MAX, closed_from: None };
         self.shared.record().tokens.insert(number, token);
         Some(Held { number, text, snapshot })

@@ -282,7 +282,7 @@ impl Writer<'_, '_> {
         match &reply {
             Ok(_) => self.open_until = sent,
             Err(it) if shared.plan.postgres => {
-                shared.note_read(sent, at(sent), None, Err(it.clone()))
+                shared.note_read(Via::Select, sent, at(sent), None, Err(it.clone()))
             }
             Err(refusal) => shared.note_error(Request::Statement, refusal),
         }
