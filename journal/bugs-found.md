@@ -27,3 +27,4 @@
 | On PostgreSQL, a new snapshot was refused as too old while a transaction that was prepared before the relay started came to its end. | the check of the promises, seed 30305 | The relay remembers which old ids it has seen running, and asks whether the others committed. | `history::a_snapshot_that_may_leave_out_a_forgotten_commit_is_refused` |
 | A backend that waited for the relay did not notice that the postmaster had been killed, and kept PostgreSQL from starting for 15 s. | the check of the promises, seed 30007 | It looks between two waits. | the same check |
 | On PostgreSQL, a prepared transaction whose file of changes was damaged could never commit, and one cut between two changes would have lost the rest. | the check of the promises, seed 30500 | The file has a checksum. If that fails, the commit goes ahead and the indexes become stale. | the same check, with `DamageRelay` |
+| A node that was short of room stopped cleaning, just when it mattered. The policy named one rewrite, often a merge or a worn segment with its juniors, and if that did not fit, no smaller one was tried. | review | Only rewrites that fit are chosen among, down to one segment by itself. | `cleanup::cleanup_goes_on_where_there_is_no_room_for_a_merge` |

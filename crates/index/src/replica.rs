@@ -294,12 +294,9 @@ impl Replica {
             segments,
             self.state.limits.segment_docs,
             self.state.progress.is_building(),
+            |run| run.iter().map(|&at| needed_bytes(&ledgers[at])).sum::<u64>() <= self.room_bytes,
         )?;
         let inputs: Vec<_> = places.into_iter().map(|place| ledgers[place].clone()).collect();
-        if inputs.iter().map(|input| needed_bytes(input)).sum::<u64>() > self.room_bytes {
-            return None;
-        }
-
         let passing = self.passing(&inputs);
         let plan = self.plan(inputs, |census, kept| census.apart(kept, passing));
         self.merging.extend(plan.inputs.iter().map(|input| input.id));

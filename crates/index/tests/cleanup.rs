@@ -223,6 +223,21 @@ fn a_request_under_steady_writes_rewrites_a_large_segment_once() {
     }
 }
 
+/// With room, the first would be merged with the new versions, and the second would take them along.
+#[test]
+fn cleanup_goes_on_where_there_is_no_room_for_a_merge() {
+    const ROWS: i64 = 10_000;
+    for (updated, room_share) in [(7000, 0.5), (2200, 0.9)] {
+        let mut shard = Shard::built(ROWS);
+        shard.replica.set_room((room_share * shard.disk_bytes()) as u64);
+        shard.update(0..updated, 1);
+        shard.tick();
+        settle(&mut shard.replica);
+        assert_eq!(shard.stats().removable_versions, 0, "after {updated} updates");
+        shard.assert_sees(&shard.now(), ROWS, |key| u32::from(key < updated));
+    }
+}
+
 #[test]
 fn a_crash_at_any_step_of_a_cleanup_changes_no_answer() {
     const ROWS: i64 = 100;

@@ -148,12 +148,14 @@ impl Policy {
         if self.removes_from(id) { &[Kind::Live, Kind::Pinned] } else { &Kind::ALL }
     }
 
-    /// The places of the segments to rewrite next.
+    /// The places of the segments to rewrite next. What there is no room for holds up nothing else,
+    /// or a disk that is nearly full would never be cleaned.
     pub fn choose(
         &self,
         segments: &[Holding],
         segment_docs: u32,
         is_building: bool,
+        has_room: impl Fn(&[usize]) -> bool,
     ) -> Option<Vec<usize>> {
         let unread = places(segments, |&(id, census)| {
             census.kind() == Kind::Removable && (self.removes_from(id) || census.removable == 0)
@@ -161,14 +163,19 @@ impl Policy {
         if let Some(&place) = unread.first() {
             return Some(vec![place]);
         }
-        let merge = |kind, patience| merge(segments, kind, segment_docs, patience);
+        let merge = |kind, patience| {
+            merge(segments, kind, segment_docs, patience).filter(|it| has_room(it))
+        };
         if is_building {
             return Kind::ALL.into_iter().find_map(|kind| merge(kind, BUILDING));
         }
         let live = if self.is_resting(segments) { RESTING } else { BUSY };
         let patience = |kind| if kind == Kind::Live { live } else { HISTORY };
-        (Kind::ALL.into_iter().find_map(|kind| merge(kind, patience(kind))))
-            .or_else(|| Some(with_juniors(segments, self.most_wasteful(segments)?, segment_docs)))
+        Kind::ALL.into_iter().find_map(|kind| merge(kind, patience(kind))).or_else(|| {
+            let place = self.most_wasteful(segments, |place| has_room(&[place]))?;
+            let run = with_juniors(segments, place, segment_docs);
+            Some(if has_room(&run) { run } else { vec![place] })
+        })
     }
 
     fn is_resting(&self, segments: &[Holding]) -> bool {
@@ -176,7 +183,11 @@ impl Policy {
         self.changes.iter().all(|changes| changes * RESTING_VERSIONS <= current)
     }
 
-    fn most_wasteful(&self, segments: &[Holding]) -> Option<usize> {
+    fn most_wasteful(
+        &self,
+        segments: &[Holding],
+        has_room: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
         let limit = if self.is_resting(segments) { RESTING_WASTE } else { BUSY_WASTE };
         let unclean = segments.iter().filter(|(_, census)| census.removable > 0);
         let copied: u64 = unclean.map(|(_, census)| census.current + census.pinned).sum();
@@ -187,7 +198,9 @@ impl Policy {
                 || (census.removable > 0 && (is_paid_for || self.is_requested(id)))
         });
         let waste = |&place: &usize| segments[place].1.waste();
-        due.into_iter().max_by(|a, b| waste(a).total_cmp(&waste(b)))
+        due.into_iter()
+            .filter(|&place| has_room(place))
+            .max_by(|a, b| waste(a).total_cmp(&waste(b)))
     }
 
     fn removes_from(&self, id: FileId) -> bool {
