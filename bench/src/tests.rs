@@ -42,6 +42,14 @@ fn slice_runs() {
 }
 
 #[test]
+fn slice_runs_beside_postgres() {
+    expect_right_answers(
+        "slice --postgres --parts none --rate 100",
+        "searches_per_second_per_core",
+    );
+}
+
+#[test]
 fn writes_runs() {
     expect_right_answers("writes", "commits_per_second");
 }

@@ -13,9 +13,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::wait::POLL_INTERVAL;
-use crate::{
-    Http, PATIENCE, Ports, ProcessGroup, Signal, Sql, binary, extension, oracle, wait_for,
-};
+use crate::{Http, PATIENCE, Ports, ProcessGroup, Sql, binary, extension, oracle, wait_for};
 
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -319,7 +317,7 @@ impl Running {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        self.processes.iter().for_each(|process| _ = process.signal_children(Signal::SIGKILL));
+        self.kill_backends();
         self.running().kill();
         // A test that returns an error does not panic. But it has a thread named after it, whose
         // output is shown only if it fails.

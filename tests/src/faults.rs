@@ -22,7 +22,7 @@ impl Process {
             .is_ok_and(|dir| dir.try_lock_shared().is_err() || dir.unlock().is_err())
     }
 
-    fn signal(&self, signal: Signal) -> Result<()> {
+    pub(crate) fn signal(&self, signal: Signal) -> Result<()> {
         // The pid of a dead process may be another's by now.
         ensure!(self.is_alive(), "{} is not running", self.name);
         Ok(kill(Pid::from_raw(self.pid()?), signal)?)
@@ -69,6 +69,7 @@ impl Cluster {
     pub fn wipe(&self, name: &str) -> Result<()> {
         let process = self.process(name)?;
         ensure!(!process.is_alive(), "kill {name} before wiping it");
+        process.free_shared_memory();
         Ok(fs::remove_dir_all(&process.dir)?)
     }
 
@@ -89,11 +90,7 @@ impl Cluster {
 
     /// Kills every process at the same instant, `dev` among them.
     pub fn kill_all(&self) -> Result<()> {
-        // Stopped first, so that a postmaster neither starts nor mourns a child meanwhile.
-        for store in self.stores().into_iter().filter(|store| store.is_postgres()) {
-            _ = store.signal(Signal::SIGSTOP);
-            store.signal_children(Signal::SIGKILL);
-        }
+        self.kill_backends();
         {
             let mut running = self.running();
             running.kill();

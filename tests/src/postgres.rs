@@ -62,6 +62,15 @@ impl Cluster {
         })
     }
 
+    /// Kills the children of a postmaster that is about to be killed. It is stopped first, so that it
+    /// neither starts nor mourns any meanwhile.
+    pub(crate) fn kill_backends(&self) {
+        for store in self.stores().into_iter().filter(|store| store.is_postgres()) {
+            _ = store.signal(Signal::SIGSTOP);
+            store.signal_children(Signal::SIGKILL);
+        }
+    }
+
     /// Kills a backend or the relay with SIGKILL. The postmaster then ends all its other children,
     /// and this returns once they have gone. It recovers by itself.
     pub fn kill_child(&self, pid: i32) -> Result<()> {
