@@ -64,7 +64,9 @@ impl Scenario {
             Command::Other(words) if words.name.starts_with(char::is_uppercase) => {
                 return self.sql(who, self.statement(words)?, tags);
             }
-            Command::Await => return Ok(self.session(who)?.finish()? + "done"),
+            Command::Await => {
+                return allow_failure(self.session(who)?.finish().map(|rows| rows + "done"), tags);
+            }
             Command::Search { body, table, at } => {
                 let (table, body) = (table.as_deref().unwrap_or(TABLE), body.as_deref());
                 return self.search(who, table, body.unwrap_or("{}"), at.as_deref(), tags);
@@ -172,12 +174,7 @@ impl Scenario {
             self.stage.await_lock_waits(busy)?;
             return Ok("waits".into());
         }
-        match self.session(who)?.run(job) {
-            Err(error) if tags.contains("fails") && error.is::<postgres::Error>() => {
-                Ok("failed".into())
-            }
-            outcome => outcome,
-        }
+        allow_failure(self.session(who)?.run(job), tags)
     }
 
     fn search(
@@ -216,5 +213,15 @@ impl Scenario {
         let scans = self.indexed_tables.iter().zip(cells);
         let scans = scans.map(|(table, scan)| Ok((table.clone(), scan.parse()?)));
         Ok(Token { text, scans: Some(scans.collect::<Result<_>>()?) })
+    }
+}
+
+/// With `[fails]`, an error and a closed connection are printed alike.
+fn allow_failure(outcome: Result<String>, tags: &BTreeSet<String>) -> Result<String> {
+    match outcome {
+        Err(error) if tags.contains("fails") && error.is::<postgres::Error>() => {
+            Ok("failed".into())
+        }
+        outcome => outcome,
     }
 }
