@@ -19,6 +19,7 @@ pub extern "C-unwind" fn _PG_init() {
         pg::shared::reserve();
         pg::worker::register_relay();
     }
+    pg::install_shortcut(backend::capture::in_hand);
     pg::install_hooks(Hooks {
         ending: backend::ending,
         rolled_back: backend::rolled_back,
@@ -96,7 +97,7 @@ fn capture(
 ) -> bool {
     // SAFETY: it is this call's own.
     unsafe { Invocation::new(call) }.expect_trigger_condition();
-    backend::capture::row(TableId(table.to_u32()), old, new);
+    backend::capture::stored(TableId(table.to_u32()), old, new);
     false
 }
 

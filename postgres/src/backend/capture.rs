@@ -9,38 +9,52 @@ use snapdex_schema::Result;
 use super::session::Session;
 use super::with_session;
 use crate::error::OrRaise;
-use crate::pg::{Lock, Table, TableId, Tid};
+use crate::pg::{Cells, Cid, Lock, Table, TableId, Tid, Written};
 use crate::wire::{Capture, Change};
 
-/// Captures an insert, which has no `old`; a delete, which has no `new`; or an update.
-pub fn row(table: TableId, old: Option<Tid>, new: Option<Tid>) {
-    let table = Table::open(table, Lock::Held).expect("it is being written");
-    with_session(|session| send(session, &table, old, new)).or_raise();
+/// Captures a row that the executor has handed over.
+pub fn in_hand(Written { table, cid, old, new }: Written) {
+    with_session(|session| {
+        let captures = session.captures(table.id())?;
+        send(session, &captures, cid, old, new)
+    })
+    .or_raise();
 }
 
-fn send(session: &mut Session, table: &Table, old: Option<Tid>, new: Option<Tid>) -> Result<()> {
-    let captures = session.captures(table.id())?;
-    if captures.is_empty() {
-        return Ok(());
+/// Captures a row by its places: those of the version that ended, and of the one that began.
+pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
+    let table = Table::open(table, Lock::Held).expect("it is being written");
+    let captures = with_session(|session| session.captures(table.id())).or_raise();
+    if !captures.is_empty() {
+        let (old, ended_by) = old.map(|tid| table.ended(tid)).unzip();
+        let (new, made_by) = new.map(|tid| table.made(tid)).unzip();
+        let cid = made_by.or(ended_by).unwrap_or_default();
+        with_session(|session| send(session, &captures, cid, old, new)).or_raise();
     }
-    let (old, new) = (old.map(|tid| table.ended(tid)), new.map(|tid| table.made(tid)));
-    for Capture { generation, shape } in &*captures {
+}
+
+/// An insert has no `old`, a delete has no `new`, and an update has both.
+fn send(
+    session: &mut Session,
+    captures: &[Capture],
+    cid: Cid,
+    old: Option<Cells>,
+    new: Option<Cells>,
+) -> Result<()> {
+    for Capture { generation, shape } in captures {
         let update = old.as_ref().zip(new.as_ref());
-        let is_unchanged = update.is_some_and(|(old, new)| shape.is_unchanged(&old.0, &new.0));
+        let is_unchanged = update.is_some_and(|(old, new)| shape.is_unchanged(old, new));
         if is_unchanged || session.transaction.edits.retired().any(|it| it == *generation) {
             continue;
         }
-        if let Some((old, cid)) = &old {
-            session.send(
-                *generation,
-                *cid,
-                Change::SideRecord(shape.routing(old)?, shape.key(old)?),
-            )?;
+        if let Some(old) = &old {
+            let side_record = Change::SideRecord(shape.routing(old)?, shape.key(old)?);
+            session.send(*generation, cid, side_record)?;
         }
-        if let Some((new, cid)) = &new {
+        if let Some(new) = &new {
             session.send(
                 *generation,
-                *cid,
+                cid,
                 Change::Version(shape.routing(new)?, shape.row(new)?),
             )?;
         }

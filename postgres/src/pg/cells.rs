@@ -4,6 +4,7 @@
 //! out of date gives an error and never a wild pointer. Nothing is left allocated in PostgreSQL's
 //! memory.
 
+use std::borrow::Cow;
 use std::ffi::CStr;
 use std::ptr::null_mut;
 
@@ -46,12 +47,12 @@ pub struct Column {
     pub kind: Kind,
 }
 
-/// A row, whose page is pinned.
+/// A row, whose page is pinned or whose slot is held.
 pub struct Cells<'a> {
     table: &'a Table,
     tuple: pg_sys::HeapTupleData,
-    datums: Vec<Datum>,
-    nulls: Vec<bool>,
+    datums: Cow<'a, [Datum]>,
+    nulls: Cow<'a, [bool]>,
     /// The pin, if it is ours to release.
     buffer: Option<pg_sys::Buffer>,
 }
@@ -113,7 +114,28 @@ impl<'a> Cells<'a> {
                 nulls.as_mut_ptr(),
             )
         };
-        Cells { table, tuple, datums, nulls, buffer }
+        Cells { table, tuple, datums: datums.into(), nulls: nulls.into(), buffer }
+    }
+
+    /// The row that the executor has in hand, if any. It has no header and no place.
+    ///
+    /// # Safety
+    /// The slot is null, or holds one of the table's rows for `'a`.
+    pub(super) unsafe fn in_slot(
+        table: &'a Table,
+        slot: *mut pg_sys::TupleTableSlot,
+    ) -> Option<Cells<'a>> {
+        // SAFETY: the caller's word. All its `count` attributes are made valid before they are
+        // lent.
+        unsafe {
+            let count = (*slot.as_ref()?.tts_tupleDescriptor).natts;
+            if i32::from((*slot).tts_nvalid) < count {
+                pg_sys::slot_getsomeattrs_int(slot, count);
+            }
+            let datums = std::slice::from_raw_parts((*slot).tts_values, count as usize).into();
+            let nulls = std::slice::from_raw_parts((*slot).tts_isnull, count as usize).into();
+            Some(Cells { table, tuple: Default::default(), datums, nulls, buffer: None })
+        }
     }
 
     /// Its page, and its place in that.

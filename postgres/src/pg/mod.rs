@@ -16,6 +16,7 @@ mod hooks;
 mod indexes_table;
 mod progress;
 pub mod shared;
+mod shortcut;
 mod slot;
 mod snapshot;
 mod table;
@@ -32,6 +33,7 @@ pub use self::hooks::{
 };
 pub use self::indexes_table::IndexesTable;
 pub use self::progress::Progress;
+pub use self::shortcut::{Written, install_shortcut};
 pub use self::slot::Slot;
 pub use self::snapshot::{Backend, Cid, Process, Snapshot, import_snapshot, processes};
 pub use self::table::{Attribute, Lock, Table, TableId};

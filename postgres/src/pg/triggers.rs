@@ -7,12 +7,14 @@
 //! They are internal, like those of a foreign key, so dumps leave them out. They fire whatever
 //! `session_replication_role` is, and their names put them before the user's own.
 
+use std::ffi::CStr;
 use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
 
-use super::{Table, c_string, elements, string, transaction};
+use super::{Table, c_string, elements, transaction};
 
+/// Begins each one's name.
 const PREFIX: &str = "!snapdex_";
 const TRIGGERS: [(&str, &str); 4] = [
     ("INSERT", "ROW WHEN (snapdex.capture(NEW.tableoid, NULL, NEW.ctid))"),
@@ -93,13 +95,19 @@ pub fn remove(table: &Table) {
     transaction::next_command();
 }
 
+pub(super) fn is_ours(trigger: &pg_sys::Trigger) -> bool {
+    // SAFETY: every trigger has a name.
+    let name = || unsafe { CStr::from_ptr(trigger.tgname) };
+    trigger.tgisinternal && name().to_bytes().starts_with(PREFIX.as_bytes())
+}
+
 /// Each one's id, and whether it always fires.
 fn ours(table: &Table) -> Vec<(Oid, bool)> {
-    // SAFETY: a table's triggers are null, or `numtriggers` of them, each with a name.
+    // SAFETY: a table's triggers are null, or `numtriggers` of them.
     unsafe {
         let Some(all) = table.relation().trigdesc.as_ref() else { return Vec::new() };
         let all = std::slice::from_raw_parts(all.triggers, all.numtriggers as usize).iter();
-        all.filter(|it| it.tgisinternal && string(it.tgname).is_some_and(|n| n.starts_with(PREFIX)))
+        all.filter(|it| is_ours(it))
             .map(|it| (it.tgoid, it.tgenabled as u8 == pg_sys::TRIGGER_FIRES_ALWAYS))
             .collect()
     }

@@ -33,6 +33,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
 use snapdex_link::{Feed, Leases, Link, Transaction};
 use snapdex_mvcc::Succession;
+use snapdex_priority::Priority;
 use snapdex_protocol::directory::Directory;
 use snapdex_protocol::upkeep::Vouch;
 use snapdex_protocol::{Cluster, Network, Router, bind};
@@ -95,6 +96,8 @@ pub fn run() {
 }
 
 fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> {
+    // Every commit waits for these few threads, which compete with hundreds of backends.
+    Priority::Prompt.adopt();
     let threads = std::thread::available_parallelism()
         .map_or(1, |cores| (cores.get() / 2).clamp(1, MAX_THREADS));
     // It is never shut down, as that could wait for the clerk.

@@ -1,0 +1,110 @@
+//! A shorter way from the executor to the capture.
+//!
+//! PostgreSQL parses, plans and compiles a trigger's condition anew for each statement, which costs
+//! a one-row statement more than the capture does. But it leaves alone a condition that is compiled
+//! already. So as a statement starts, ours are given a ready-made one, which is called at the very
+//! same moment, and takes the rows from the executor's hands.
+//!
+//! Whatever writes without starting the executor, as `COPY` does, evaluates the condition as
+//! written.
+
+use std::ffi::c_int;
+use std::mem::ManuallyDrop;
+use std::sync::OnceLock;
+
+use pgrx::{pg_guard, pg_sys};
+
+use super::{Cells, Cid, Table, elements, triggers};
+
+/// A row that has just been inserted, updated or deleted.
+pub struct Written<'a> {
+    pub table: &'a Table,
+    pub cid: Cid,
+    pub old: Option<Cells<'a>>,
+    pub new: Option<Cells<'a>>,
+}
+
+struct Installed {
+    capture: fn(Written),
+    next: pg_sys::ExecutorStart_hook_type,
+}
+
+static INSTALLED: OnceLock<Installed> = OnceLock::new();
+
+unsafe extern "C-unwind" {
+    fn standard_ExecutorStart(query: *mut pg_sys::QueryDesc, flags: c_int);
+}
+
+pub fn install_shortcut(capture: fn(Written)) {
+    // SAFETY: the library is being loaded, and is never unloaded.
+    unsafe {
+        if INSTALLED.set(Installed { capture, next: pg_sys::ExecutorStart_hook }).is_ok() {
+            pg_sys::ExecutorStart_hook = Some(on_start);
+        }
+    }
+}
+
+fn installed() -> &'static Installed {
+    INSTALLED.get().expect("it is set before the hook")
+}
+
+/// Not guarded as a whole, so that errors in starting pass through it untouched.
+unsafe extern "C-unwind" fn on_start(query: *mut pg_sys::QueryDesc, flags: c_int) {
+    // SAFETY: the next in line is given what we were, and gives the query its state.
+    unsafe {
+        installed().next.unwrap_or(standard_ExecutorStart)(query, flags);
+        if !(*(*query).estate).es_opened_result_relations.is_null() {
+            supply_conditions((*query).estate);
+        }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn supply_conditions(state: *mut pg_sys::EState) {
+    // SAFETY: each target with triggers has a place for each one's condition, and what is put there
+    // lives as long as the query. Of a compiled condition, the executor only calls the function.
+    unsafe {
+        for target in elements::<pg_sys::ResultRelInfo>((*state).es_opened_result_relations) {
+            let Some(all) = (*target).ri_TrigDesc.as_ref() else { continue };
+            for at in 0..all.numtriggers as usize {
+                let trigger = &*all.triggers.add(at);
+                if !trigger.tgqual.is_null() && triggers::is_ours(trigger) {
+                    let room = pg_sys::MemoryContextAlloc(
+                        (*state).es_query_cxt,
+                        size_of::<pg_sys::ExprState>(),
+                    );
+                    room.cast::<pg_sys::ExprState>().write(pg_sys::ExprState {
+                        type_: pg_sys::NodeTag::T_ExprState,
+                        flags: pg_sys::EEO_FLAG_IS_QUAL as u8,
+                        evalfunc: Some(condition),
+                        evalfunc_private: (*target).ri_RelationDesc.cast(),
+                        ..Default::default()
+                    });
+                    *(*target).ri_TrigWhenExprs.add(at) = room.cast();
+                }
+            }
+        }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn condition(
+    compiled: *mut pg_sys::ExprState,
+    context: *mut pg_sys::ExprContext,
+    is_null: *mut bool,
+) -> pg_sys::Datum {
+    // SAFETY: the executor has the table open. For a trigger's condition, the inner row is the old
+    // one and the outer the new, and either may be null.
+    unsafe {
+        let (table, context) =
+            (ManuallyDrop::new(Table((*compiled).evalfunc_private.cast())), &*context);
+        (installed().capture)(Written {
+            table: &table,
+            cid: Cid((*context.ecxt_estate).es_output_cid),
+            old: Cells::in_slot(&table, context.ecxt_innertuple),
+            new: Cells::in_slot(&table, context.ecxt_outertuple),
+        });
+        *is_null = false;
+    }
+    false.into()
+}
