@@ -28,3 +28,4 @@
 | A backend that waited for the relay did not notice that the postmaster had been killed, and kept PostgreSQL from starting for 15 s. | the check of the promises, seed 30007 | It looks between two waits. | the same check |
 | On PostgreSQL, a prepared transaction whose file of changes was damaged could never commit, and one cut between two changes would have lost the rest. | the check of the promises, seed 30500 | The file has a checksum. If that fails, the commit goes ahead and the indexes become stale. | the same check, with `DamageRelay` |
 | A node that was short of room stopped cleaning, just when it mattered. The policy named one rewrite, often a merge or a worn segment with its juniors, and if that did not fit, no smaller one was tried. | review | Only rewrites that fit are chosen among, down to one segment by itself. | `cleanup::cleanup_goes_on_where_there_is_no_room_for_a_merge` |
+| On PostgreSQL, tokens stayed open for up to 10 s after their rollback, if the request to close them was queued behind changes that no shard was taking. | the check of the promises, seed 30800 | A writer closes its tokens on a connection of their own. | `postgres/failures/tokens_close_beside_a_silent_cluster` |

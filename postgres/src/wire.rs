@@ -5,6 +5,7 @@
 //! given up when anything follows it, and its reply, should one come, is known by its number.
 
 use serde::{Deserialize, Serialize};
+use snapdex_link::Token;
 use snapdex_mvcc::{Command, Generation, Incarnation, RolledBack, Snapshot};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
@@ -29,7 +30,11 @@ pub enum Request {
     Change(Generation, Command, Change),
     /// A row of the build that the last [`Call::Create`] began, and its routing value.
     Base(Value, Row),
-    /// The writer will never commit.
+    /// The commands from this one on are undone, with any build that was under way.
+    RolledBack(Command),
+    /// The transaction needs its snapshots no longer.
+    Release,
+    /// Nor will it ever commit.
     Abort,
     /// Its reply is the number, and a `Result` of what the call names.
     Call(u64, Call),
@@ -60,9 +65,8 @@ pub enum Call {
     Import(String, Backend),
     /// Tells of the only snapshot that a transaction will have: `()`.
     Register(PgSnapshot, Backend),
-    /// Lets go of some builds, and of the tokens that include this command or a later; with no
-    /// command, of all snapshots: `()`.
-    Release { from: Option<Command>, builds: Vec<Generation> },
+    /// Closes tokens and lets go of builds, on any connection: `()`.
+    Close { tokens: Vec<Token>, builds: Vec<Generation> },
     /// Makes a generation, and starts capturing for it: `(Generation, Origin)`.
     Create { table: TableId, definition: IndexDefinition, shape: Shape, is_superuser: bool },
     /// Completes the base, as this snapshot saw it: `Snapshot`.

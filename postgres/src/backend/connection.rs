@@ -76,21 +76,8 @@ impl Connection {
         expect_relay();
         loop {
             if let Some(incarnation) = shared.incarnation()
-                && let Ok(socket) = waiting(connect)
+                && let Some(connection) = Connection::to(incarnation)
             {
-                let (outgoing, incoming, written_bytes, checked_bytes, last_call, is_broken) =
-                    Default::default();
-                let mut connection = Connection {
-                    socket,
-                    incarnation,
-                    outgoing,
-                    incoming,
-                    written_bytes,
-                    checked_bytes,
-                    last_call,
-                    is_broken,
-                };
-                connection.queue(&Request::Hello { incarnation, pid: std::process::id() as i32 });
                 return Ok(connection);
             }
             if Instant::now() >= give_up {
@@ -98,6 +85,30 @@ impl Connection {
                     .because("the Snapdex relay is not running; PostgreSQL's log says why"));
             }
             transaction::pause(RETRY_PAUSE);
+        }
+    }
+
+    /// Connects to one incarnation, if that can be done at once.
+    pub fn to(incarnation: Incarnation) -> Option<Connection> {
+        let mut connection = Connection {
+            socket: waiting(connect).ok()?,
+            incarnation,
+            outgoing: Vec::new(),
+            incoming: Vec::new(),
+            written_bytes: 0,
+            checked_bytes: 0,
+            last_call: 0,
+            is_broken: false,
+        };
+        connection.queue(&Request::Hello { incarnation, pid: std::process::id() as i32 });
+        Some(connection)
+    }
+
+    /// Tells the relay something without waiting. If that fails, hanging up tells it as much.
+    pub fn tell(&mut self, request: &Request) {
+        self.queue(request);
+        if self.flush(Instant::now()).is_err() {
+            self.break_off();
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use snapdex_link::Token;
-use snapdex_mvcc::{Command, Position};
+use snapdex_mvcc::Position;
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::Result;
 
@@ -59,8 +59,11 @@ pub fn export() -> String {
             CatalogueEntry { name: built.name.clone(), generation: built.generation, since }
         });
         let (own_indexes, own_drops) = (own_indexes.collect(), edits.retired().collect());
-        session.transaction.holds = session.transaction.holds.max(Some(view.command));
-        session.connection()?.call(Call::Export { view, own_indexes, own_drops })
+        let unseen = view.command;
+        session.transaction.has_holds = true;
+        let token = session.connection()?.call(Call::Export { view, own_indexes, own_drops })?;
+        session.transaction.tokens.push((unseen, token));
+        Ok(token)
     });
     token.or_raise().to_string()
 }
@@ -74,7 +77,7 @@ pub fn import(token: &str) {
         );
     }
     let find = |session: &mut Session| -> Result<PgSnapshot> {
-        session.transaction.holds = Some(Command(0));
+        session.transaction.has_holds = true;
         session.connection()?.call(Call::Import(token.into(), Backend::current()))
     };
     if !pg::import_snapshot(|| with_session(find).or_raise()) {

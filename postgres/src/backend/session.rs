@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use snapdex_link::Token;
 use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
 use snapdex_schema::Result;
 
@@ -37,8 +38,10 @@ pub struct Transaction {
     stage: Stage,
     pub commands: Commands,
     pub edits: Edits,
-    /// If the relay holds snapshots for it, the furthest that any sees of its commands.
-    pub holds: Option<Command>,
+    /// Its open tokens, each with the first command that it does not see.
+    pub tokens: Vec<(Command, Token)>,
+    /// Whether it has asked the relay to hold any snapshot.
+    pub has_holds: bool,
 }
 
 #[derive(Default)]
@@ -112,7 +115,7 @@ impl Session {
     /// Does all that must precede the commit's record. If the transaction is a writer, the fence
     /// must be kept until that has been written.
     pub fn prepare(&mut self, ending: Ending) -> Result<Option<Fence>> {
-        self.release_holds(settings::timeout());
+        self.close(None, Vec::new(), settings::timeout());
         let Stage::Writing { xid, .. } = self.transaction.stage else {
             self.transaction.stage = Stage::Sealed;
             return Ok(None);
@@ -145,50 +148,64 @@ impl Session {
         let connection = self.connection()?;
         wal::flush(wal::write(&Note::StartOver));
         // The clerk reads the note before it does any job, so the only answer is a closed socket.
-        let _ = connection.call::<()>(Call::Release { from: None, builds: Vec::new() });
+        let _ = connection.call::<()>(Call::Close { tokens: vec![], builds: vec![] });
         self.connection().map(|_| ())
     }
 
     pub fn roll_back(&mut self, subtransaction: Subtransaction) {
-        let Transaction { commands, edits, holds, .. } = &mut self.transaction;
+        let Transaction { commands, edits, .. } = &mut self.transaction;
         let (from, builds) = (commands.roll_back(subtransaction), edits.roll_back(subtransaction));
-        if *holds > Some(from) || !builds.is_empty() {
-            *holds = holds.map(|furthest| furthest.min(from));
-            self.release(Some(from), builds, brief_patience());
+        if self.close(Some(from), builds, brief_patience())
+            && let Some(connection) = &mut self.connection
+        {
+            connection.queue(&Request::RolledBack(from));
         }
     }
 
     /// Forgets the transaction. If it is still a writer, then it has aborted.
     pub fn end(&mut self) {
-        self.release_holds(brief_patience());
+        self.close(None, Vec::new(), brief_patience());
+        let Transaction { stage, edits, has_holds, .. } = std::mem::take(&mut self.transaction);
         // The relay takes a moment to notice an aborted build, whose columns may be gone already.
-        if self.transaction.edits.are_made() {
+        if edits.are_made() {
             self.captures.clear();
         }
-        if let Stage::Writing { start, .. } = std::mem::take(&mut self.transaction).stage
-            && let Some(connection) = &mut self.connection
-            && !connection.retract(start)
-        {
-            connection.queue(&Request::Abort);
-            if connection.flush(Instant::now()).is_err() {
-                connection.break_off();
+        let mut is_heard = |start| self.connection.as_mut().is_some_and(|it| !it.retract(start));
+        if matches!(stage, Stage::Writing { start, .. } if is_heard(start)) {
+            self.tell(&Request::Abort);
+        } else if has_holds {
+            self.tell(&Request::Release);
+        }
+    }
+
+    fn tell(&mut self, request: &Request) {
+        if let Some(connection) = self.connection.as_mut().filter(|it| it.is_sound()) {
+            connection.tell(request);
+        }
+    }
+
+    /// Closes some builds, and the tokens that include `from` or a later command; with none, all.
+    /// Returns whether there were any. Failing that it hangs up, which does the same later.
+    fn close(
+        &mut self,
+        from: Option<Command>,
+        builds: Vec<Generation>,
+        patience: Duration,
+    ) -> bool {
+        let goes = |unseen: Command| Some(unseen) > from;
+        let closing = self.transaction.tokens.iter().filter(|(unseen, _)| goes(*unseen));
+        let tokens: Vec<_> = closing.map(|(_, token)| *token).collect();
+        let are_any = !tokens.is_empty() || !builds.is_empty();
+        if let Some(main) = self.connection.as_mut().filter(|_| are_any) {
+            // A writer's own connection may be stuck behind changes that no shard is taking.
+            let is_writing = matches!(self.transaction.stage, Stage::Writing { .. });
+            let mut aside = is_writing.then(|| Connection::to(main.incarnation())).flatten();
+            let close = Call::Close { tokens, builds };
+            if aside.as_mut().unwrap_or(main).call_within::<()>(close, patience).is_err() {
+                main.break_off();
             }
         }
-    }
-
-    fn release_holds(&mut self, patience: Duration) {
-        if self.transaction.holds.is_some() {
-            self.release(None, Vec::new(), patience);
-            self.transaction.holds = None;
-        }
-    }
-
-    /// Hanging up has the same effect, later.
-    fn release(&mut self, from: Option<Command>, builds: Vec<Generation>, patience: Duration) {
-        if let Some(connection) = self.connection.as_mut().filter(|it| it.is_sound())
-            && connection.call_within::<()>(Call::Release { from, builds }, patience).is_err()
-        {
-            connection.break_off();
-        }
+        self.transaction.tokens.retain(|(unseen, _)| !goes(*unseen));
+        are_any
     }
 }

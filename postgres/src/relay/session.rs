@@ -88,7 +88,7 @@ impl Session {
                 };
                 let writer = writer.get_or_insert_with(|| Writer::new(link, self.xid));
                 if let Err(error) = writer.send(generation, command, change).await {
-                    self.release(None, Vec::new()).await;
+                    self.release(None);
                     self.writer = Err(error);
                 }
             }
@@ -99,7 +99,15 @@ impl Session {
                     self.base = Err(error);
                 }
             }
-            Request::Abort => (self.writer, self.base) = (Ok(None), Ok(None)),
+            Request::RolledBack(from) => {
+                self.release(Some(from));
+                self.base = Ok(None);
+            }
+            Request::Release => self.release(None),
+            Request::Abort => {
+                self.release(None);
+                (self.writer, self.base) = (Ok(None), Ok(None));
+            }
             Request::Hello { .. } | Request::Call(..) => {}
         }
     }
@@ -126,9 +134,8 @@ impl Session {
                 let register = move |clerk: &mut Clerk| clerk.place_for(&seen, Some(backend));
                 frame(number, self.relay.ask(register).await.map(drop))
             }
-            Call::Release { from, builds } => {
-                self.base = Ok(None);
-                self.release(from, builds).await;
+            Call::Close { tokens, builds } => {
+                close(&self.relay, tokens, builds).await;
                 frame(number, Ok(()))
             }
             Call::Create { table, definition, shape, is_superuser } => {
@@ -218,19 +225,14 @@ impl Session {
         Token::random().inspect(|&token| self.tokens.push((command, token)))
     }
 
-    /// It takes effect whether or not it is waited for, and before any job that is asked later.
-    fn release(
-        &mut self,
-        from: Option<Command>,
-        builds: Vec<Generation>,
-    ) -> impl Future<Output = ()> + use<> {
-        let closed: Vec<_> =
-            self.tokens.extract_if(.., |(unseen, _)| Some(*unseen) > from).collect();
-        self.relay.ask(move |clerk| {
-            closed.into_iter().for_each(|(_, token)| clerk.holds.close(token));
-            builds.iter().for_each(|&generation| clerk.generations.abandon(generation));
-            clerk.drop_generations(&builds);
-        })
+    /// Closes its tokens that include `from` or a later command; with none, all. The backend has
+    /// seen to those that it knows of, if it could.
+    fn release(&mut self, from: Option<Command>) {
+        let closed = self.tokens.extract_if(.., |(unseen, _)| Some(*unseen) > from);
+        let closed: Vec<_> = closed.map(|(_, token)| token).collect();
+        if !closed.is_empty() {
+            drop(close(&self.relay, closed, Vec::new()));
+        }
     }
 
     async fn create(
@@ -275,10 +277,21 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        if !self.tokens.is_empty() {
-            drop(self.release(None, Vec::new()));
-        }
+        self.release(None);
     }
+}
+
+/// It takes effect whether or not it is waited for, and before any job that is asked later.
+fn close(
+    relay: &Relay,
+    tokens: Vec<Token>,
+    builds: Vec<Generation>,
+) -> impl Future<Output = ()> + use<> {
+    relay.ask(move |clerk| {
+        tokens.into_iter().for_each(|token| clerk.holds.close(token));
+        builds.iter().for_each(|&generation| clerk.generations.abandon(generation));
+        clerk.drop_generations(&builds);
+    })
 }
 
 fn frame<T: Serialize>(number: u64, reply: Result<T>) -> Vec<u8> {
