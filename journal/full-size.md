@@ -24,6 +24,7 @@ That serves any large table. The old way was not measured on these machines.
 | nodes | shards | rows a second | the limit |
 |---|---|---|---|
 | 5 | 8 | 0.70 M | the slowest node, with all its cores busy. The store used 1.6. |
+| 20 | 30 | 2.7 M | near both, after the generator was made a little cheaper: the store's machine was 76% busy |
 | 10 | 60 | 2.0 M | near both: the store's machine was 82% busy, 5.5 cores of it in the scan, and a node 77% |
 
 Much of the scan is the generator, which a real table would not need. The tunnel took under one core of the store's, so compression
@@ -52,10 +53,19 @@ one node's heap went from 1 GB to 7. A search's age counted for at most 100 ms i
 the first rounds of the whole backlog. Now all its age counts, until it proves heavy. The next such kill gave 1.03 s, but on another cluster, so that is no clean comparison.
 
 **A store's checkpoint held commits up.** At 25,000 transactions a second, commit p99 was 45 to 80 ms in most seconds, and 170 to 600 while
-a checkpoint was written. It read 256 rows under one hold of the table's lock, which the thread that applies commits needs for each row. It now reads eight.
+a checkpoint was written. It read 256 rows under one hold of the table's lock, which the thread that applies commits needs for each row. It now reads eight. On 20 nodes
+the seconds around a checkpoint then had 50 to 115 ms, which again is another cluster.
+
+## Not mended
+
+**The sellers' facet leaves the fast path at 419 M rows,** where `seller_id` comes to span more than the 2²² slots of a counter. No run on one machine could have shown it. We tried
+allowing 2²⁵, with room for one such counter to each thread, in the engine's own benchmark with 20 M rows and 20 M sellers. The mean search went from 386 and 381 µs to 2,649 and 2,638, with the same
+answers. We suppose that arrays of 128 MiB were being made and cleared again and again, but did not profile it. The change was three lines, and was never committed. What is wanted is a counter
+that hashes slots beyond some number, so that such a facet can have its counts cached like any other.
 
 ## Wrong guesses
 
-- *That the disks would be too small for `_source`.* Five replicas took 13 GiB, and 17 at the height of the build, of 24.
+- *That the disks would be too small for `_source`.* Five replicas took 13 to 14 GiB, and under 20 at the height of the build, of 24.
+- *That a node which holds 750 searches a core alone would hold them among others.* Alone it held 800 to 1,075. In a cluster, with the same rows, 375 to 450.
 - *That the network's cost would be in bytes.* It is in packets. The tunnels took less of the leading store during a build of 2 M rows a second than
   under 25,000 short transactions, when they took over two cores.
