@@ -29,6 +29,7 @@ pub enum Command {
     Verify(Option<String>),
     Status(String),
     Says(String),
+    Logged(String),
     Cleanup,
     Export(String),
     Snapshot(String),

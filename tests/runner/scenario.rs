@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
+use std::fs;
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use goldenscript::{Argument, Context};
@@ -80,6 +81,12 @@ impl Scenario {
                 return Ok(status.pointer(path).unwrap_or(&Value::Null).to_string());
             }
             Command::Says(words) => ensure!(self.last_error.contains(words), "{}", self.last_error),
+            Command::Logged(words) => {
+                let log = self.stage.cluster.dir().join("logs/store-1.log");
+                wait_for(words, || {
+                    fs::read_to_string(&log)?.contains(words).then_some(()).context("not logged")
+                })?
+            }
             Command::KillBackend => {
                 let pid = self.session(who)?.backend;
                 self.stage.cluster.kill_child(pid.context("only PostgreSQL has backends")?)?;
@@ -216,9 +223,15 @@ impl Scenario {
     }
 }
 
-/// With `[fails]`, an error and a closed connection are printed alike.
+/// With `[fails]`, any error and a closed connection are printed alike. With `[terminated]`, only
+/// 57P01 and a closed connection are: the driver reports either for a backend's farewell.
 fn allow_failure(outcome: Result<String>, tags: &BTreeSet<String>) -> Result<String> {
+    let is_farewell = |error: &anyhow::Error| {
+        sqlstate(error) == Some("57P01")
+            || error.downcast_ref().is_some_and(postgres::Error::is_closed)
+    };
     match outcome {
+        Err(error) if tags.contains("terminated") && is_farewell(&error) => Ok("terminated".into()),
         Err(error) if tags.contains("fails") && error.is::<postgres::Error>() => {
             Ok("failed".into())
         }
