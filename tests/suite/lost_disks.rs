@@ -106,8 +106,10 @@ fn a_disk_from_before_every_node_was_emptied_catches_up() -> Result<()> {
     let cluster = Cluster::options().nodes(4).stores(1).start()?;
     let mut sql = shop::create(&cluster, 2)?;
     let is_green = || {
-        let health = cluster.http(2).get("/_cluster/health")?.ok()?;
-        ensure!(health["status"] == "green", "node-3 says {health}");
+        for node in 1..4 {
+            let health = cluster.http(node).get("/_cluster/health")?.ok()?;
+            ensure!(health["status"] == "green", "node-{} says {health}", node + 1);
+        }
         Ok(())
     };
     // The old map's log has later memberships than the new one's will, and other keepers in them.
@@ -127,6 +129,13 @@ fn a_disk_from_before_every_node_was_emptied_catches_up() -> Result<()> {
     restore(&cluster, "node-3", backup)?;
     wait_for("green health", is_green)?;
     assert_eq!(total(&cluster.http(2).search("shop", "{}")?), ROWS);
+
+    // The new map must also go on changing, with that node among its keepers.
+    sql.run("SELECT snapdex.rebuild_index('shop')")?;
+    wait_for("green health", is_green)?;
+    for node in 1..4 {
+        assert_eq!(total(&cluster.http(node).search("shop", "{}")?), ROWS);
+    }
     Ok(())
 }
 
