@@ -228,3 +228,23 @@ fn damage_before_the_reach_is_refused_and_left_as_it_was_found() {
     fs::write(&path, sound).unwrap();
     Disk::open(dir.path()).unwrap();
 }
+
+/// Any later write would lengthen the file again, and the read would find zeros and not its end.
+/// Only here can that be ruled out. A panic in the engine would leave the log unfailed.
+#[test]
+fn an_entry_that_is_cut_from_its_file_fails_the_log() {
+    let (dir, group) = (tempfile::tempdir().unwrap(), GroupId(1));
+    let disk = Disk::open(dir.path()).unwrap();
+    let mut log = Log::new(Stored::default(), disk.archive(group));
+    let entries = vec![Entry { index: 1, term: 1, ..Entry::default() }];
+    log.append(&entries);
+    let outline = log.take_outline();
+    let write = log.write(false, entries, outline);
+    disk.write(vec![(group, Change::Write(write), ())], drop).unwrap();
+
+    let file = fs::File::options().write(true).open(dir.path().join("0000000000000001.raftlog"));
+    file.unwrap().set_len(0).unwrap();
+    let read = || disk.archive(group).read(1, 2, u64::MAX);
+    assert!(std::thread::scope(|scope| scope.spawn(read).join()).is_err());
+    assert!(disk.failure().is_set());
+}
