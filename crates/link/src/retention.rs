@@ -244,6 +244,31 @@ mod tests {
     }
 
     #[test]
+    fn a_replica_that_stands_still_is_left_in_the_end_even_if_its_node_answers() {
+        let most = 100 * STRAGGLERS_A_NEWCOMER as u64;
+        // How far behind it is, whether its node answers, and whether all shards and its own wait.
+        for (behind, answers, all_wait, own_waits) in [
+            (100, true, true, true),
+            (101, true, false, true),
+            (most, true, false, true),
+            (most + 1, true, false, false),
+            (100, false, true, true),
+            (101, false, false, false),
+        ] {
+            let mut retention = Retention { straggler_records: 100, ..Retention::default() };
+            let (feed, at) = (feed(50 + behind), Some(50 + behind));
+            needless(&mut retention, &feed, &[(1, at), (2, at), (3, Some(50))]);
+            if !answers {
+                needless(&mut retention, &feed, &[(1, at), (2, at)]);
+            }
+            let trim = retention.needless(&map(), &feed);
+            let kept_after = |waits| if waits { Position(50) } else { feed.head() };
+            let expected = (kept_after(all_wait), kept_after(own_waits));
+            assert_eq!((trim.through, floor(trim)), expected, "{behind} behind, {answers}");
+        }
+    }
+
+    #[test]
     fn a_minority_that_is_far_behind_is_left_but_a_majority_never() {
         let head = MAX_RECORDS_FOR_STRAGGLERS as u64 + 100;
         let (mut retention, feed) = (Retention::default(), feed(head));
