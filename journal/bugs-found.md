@@ -16,15 +16,15 @@
 | A move was given up while its newcomer was in a membership that was logged and not committed. The newcomer deleted its replica, two members that had restarted waited for its word, and the shard took no more commits. | the simulation, 1 seed of 3,000; the cause was read from its story | A move ends only when the group's leader has no change of membership pending. | `placement::a_newcomer_that_is_given_up_stays_while_a_change_may_still_add_it` |
 | The fix for a lost index that was called dropped was made twice, and then each copy was taken out in favour of the other. SQL said 42P01 again. | the test beside it | One of them is back. | `lost_disks::an_index_can_be_built_again_after_every_node_is_emptied` |
 | If the database was restored from a backup under a running node, while one of its replicas was reading the feed by itself, what the node had dealt of the old history could carry that replica past commits of the new: a wrong answer. It was never seen to happen. | review | A replica that learns of an incarnation from elsewhere believes nothing that was dealt before. | `feed::what_is_doubted_moves_no_replica`, which does not run the driver |
-| A Raft log that was cut short under a running process made the engine panic at the next read, and the process exit. | the check of the promises, seed 21016 | A short read is an error, so the log is set aside. | `damage::a_leader_whose_log_is_cut_short_starts_again_without_it` |
+| A Raft log that was cut short under a running process made the engine panic at the next read, and the process exit. | the check of the promises, seed 21016 | A short read is an error, so the log is set aside. | `disk::an_entry_that_is_cut_from_its_file_fails_the_log`. `damage::a_leader_whose_log_is_cut_short_starts_again_without_it` passed 3 times of 5 without the fix, probably because the leader's next write lengthens the file. |
 | A node came back with a disk from before every node's folder was lost, and health stayed yellow. Its log of the old map shared a Raft group with the new map's. | the check of the promises, seed 21023 | Each founding of a map has a group of its own. | `lost_disks::a_disk_from_before_every_node_was_emptied_catches_up` |
 | Under 25,000 transactions a second, a node that had lost its disk never came back. Each copy of a shard took 110 s, the feed was kept for 40, and so it copied again, for ever. Only replicas that were being *moved* had their feed kept. | `bench/run full` on five machines; see [full-size.md](full-size.md) | A shard's feed is kept for any replica whose node answers. | `retention::the_feed_is_kept_for_a_replica_that_is_filled_again_however_busy_the_others_are` |
-| Beside PostgreSQL, a token was closed by a second rollback over commands that it already left out, and another stayed open after the rollback of an update that had changed nothing. | the differential test | A token reaches only to the last command that it sees, and every update is a command. | `tokens/closed_by_a_savepoint` |
+| Beside PostgreSQL, a token was closed by a second rollback over commands that it already left out, and another stayed open after the rollback of an update that had changed nothing. | the differential test; the second also by the check of the promises, seed 30003 | A token reaches only to the last command that it sees, and every update is a command. | `tokens/closed_by_a_savepoint` |
 | Beside PostgreSQL, a snapshot from before a `TRUNCATE` was shown an empty index, though `COPY FREEZE` shows it the new rows: a wrong answer. | review | Such a snapshot is refused. | `postgres/tables/truncate_and_old_snapshots` |
 | Beside PostgreSQL, another table's trigger could search a table that had been truncated before its index was: a wrong answer. | review | It is refused. | `postgres/tables/truncate_with_triggers` |
 | A SERIALIZABLE DEFERRABLE transaction could write, become READ ONLY, and search without predicate locks. | review | The test is whether PostgreSQL is tracking its reads. | `postgres/traps/11_serializable` |
 | On PostgreSQL, a token outlived the rollback of a command that it included, if that command had sent nothing: its table had no live index. Answers were exact. | the check of the promises, seed 30007 | A subtransaction's every writing command is numbered, whatever it writes. | `postgres/searching/tokens_and_other_tables` |
-| On PostgreSQL, a new snapshot was refused as too old while a transaction that was prepared before the relay started came to its end. | the check of the promises, seed 30305 | The relay remembers which old ids it has seen running, and asks whether the others committed. | `history::a_snapshot_that_may_leave_out_a_forgotten_commit_is_refused` |
+| On PostgreSQL, a new snapshot was refused as too old (72000) during the `COMMIT PREPARED` of a transaction that was prepared before the relay started. | the check of the promises, seed 30305 | The relay remembers which old ids it has seen running, and asks whether the others committed. | `history::a_snapshot_that_may_leave_out_a_forgotten_commit_is_refused` |
 | A backend that waited for the relay did not notice that the postmaster had been killed, and kept PostgreSQL from starting for 15 s. | the check of the promises, seed 30007 | It looks between two waits. | the same check |
 | On PostgreSQL, a prepared transaction whose file of changes was damaged could never commit, and one cut between two changes would have lost the rest. | the check of the promises, seed 30500 | The file has a checksum. If that fails, the commit goes ahead and the indexes become stale. | the same check, with `DamageRelay` |
 | A node that was short of room stopped cleaning, just when it mattered. The policy named one rewrite, often a merge or a worn segment with its juniors, and if that did not fit, no smaller one was tried. | review | Only rewrites that fit are chosen among, down to one segment by itself. | `cleanup::cleanup_goes_on_where_there_is_no_room_for_a_merge` |
