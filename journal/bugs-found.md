@@ -29,3 +29,4 @@
 | On PostgreSQL, a prepared transaction whose file of changes was damaged could never commit, and one cut between two changes would have lost the rest. | the check of the promises, seed 30500 | The file has a checksum. If that fails, the commit goes ahead and the indexes become stale. | the same check, with `DamageRelay` |
 | A node that was short of room stopped cleaning, just when it mattered. The policy named one rewrite, often a merge or a worn segment with its juniors, and if that did not fit, no smaller one was tried. | review | Only rewrites that fit are chosen among, down to one segment by itself. | `cleanup::cleanup_goes_on_where_there_is_no_room_for_a_merge` |
 | On PostgreSQL, tokens stayed open for up to 10 s after their rollback, if the request to close them was queued behind changes that no shard was taking. | the check of the promises, seed 30800 | A writer closes its tokens on a connection of their own. | `postgres/failures/tokens_close_beside_a_silent_cluster` |
+| A store that was started again 0.1 s after `kill -9` found its SQL port in use, and exited. The holder was not seen. The harness had just bound that port to see that it was free, so most likely a child that another test was starting had a copy of that socket. A killed process can hold its ports after its folder too, and only `dev` allowed for that. | the check of the promises, seed 5, on a busy machine | Every process waits up to 2 s for a port. | `server::a_port_that_is_in_use_is_waited_for_but_not_for_ever` |

@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, sleep};
 
 use super::frame::{self, Frame, Kind};
 use super::outbox::Outbox;
@@ -20,6 +21,9 @@ use crate::{Cluster, MemberId};
 /// Connections that may wait to be accepted. After a failover whole pools of clients come at once,
 /// and one that finds no room tries again only a second later.
 const BACKLOG: u32 = 4096;
+/// A process that has just been killed may let go of its folder before its ports.
+const PORT_PATIENCE: Duration = Duration::from_secs(2);
+const PORT_RETRY: Duration = Duration::from_millis(20);
 /// Requests that one connection may have in progress.
 const MAX_REQUESTS: usize = 16 << 10;
 
@@ -42,17 +46,18 @@ pub struct BindError {
     reason: String,
 }
 
-/// Listens on `address`.
+/// Listens on `address`. If the port is in use, it waits a moment for it.
 pub async fn bind(address: &str) -> Result<TcpListener, BindError> {
-    listen(address).await.map_err(|error| {
-        let reason = match error.kind() {
-            io::ErrorKind::AddrInUse => {
-                "the port is in use; stop what holds it, or choose another".into()
-            }
-            _ => error.to_string(),
-        };
-        BindError { address: address.into(), reason }
-    })
+    let give_up = Instant::now() + PORT_PATIENCE;
+    let reason = loop {
+        match listen(address).await {
+            Ok(listener) => return Ok(listener),
+            Err(error) if error.kind() != io::ErrorKind::AddrInUse => break error.to_string(),
+            Err(_) if Instant::now() < give_up => sleep(PORT_RETRY).await,
+            Err(_) => break "the port is in use; stop what holds it, or choose another".into(),
+        }
+    };
+    Err(BindError { address: address.into(), reason })
 }
 
 async fn listen(address: &str) -> io::Result<TcpListener> {
@@ -139,7 +144,7 @@ impl Router {
                     }
                     Err(error) => {
                         tracing::warn!("cannot accept a connection: {error}");
-                        tokio::time::sleep(Duration::from_millis(100)).await;
+                        sleep(Duration::from_millis(100)).await;
                     }
                 }
             }
@@ -210,5 +215,22 @@ impl Replies {
 
     fn refuse(&self, method: u16, call: u64, reason: &str) {
         self.push(&frame::encode(Kind::Refusal, method, call, &reason).unwrap_or_default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_port_that_is_in_use_is_waited_for_but_not_for_ever() {
+        let holder = bind("127.0.0.1:0").await.unwrap();
+        let address = holder.local_addr().unwrap().to_string();
+        assert!(bind(&address).await.unwrap_err().to_string().contains("the port is in use"));
+
+        let mut successor = bind(&address).boxed();
+        assert!((&mut successor).now_or_never().is_none());
+        drop(holder);
+        successor.await.unwrap();
     }
 }
