@@ -69,10 +69,11 @@ impl Chronicle {
     ///
     /// The cluster hears only incarnations and positions beyond those that it has had, and the
     /// clock supplies such numbers. If it is wrong, builds are refused; no answer depends on it.
-    pub fn begin(origin: Origin, standing: Standing, feed: &Feed) -> Chronicle {
+    /// Incarnations can run ahead of the clock's seconds, so `used` is the last that is known.
+    pub fn begin(origin: Origin, standing: Standing, used: Incarnation, feed: &Feed) -> Chronicle {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let (incarnation, head) =
-            (Incarnation(now.as_secs() as u32), Position(now.as_micros() as u64));
+            (Incarnation(now.as_secs() as u32).max(used), Position(now.as_micros() as u64));
         feed.restore(FeedImage::default());
         feed.append([], head);
         feed.trim(Trim { through: head, ..Trim::default() });
@@ -175,6 +176,16 @@ mod tests {
 
     fn restart() -> Record {
         Record::Note(Note::Incarnation { random: 0 })
+    }
+
+    #[test]
+    fn a_feed_that_is_begun_at_once_repeats_no_incarnation_of_the_last() {
+        let begin = |used| Chronicle::begin(Origin(1), Standing::New, used, &Feed::default());
+        let mut old = begin(Incarnation(0));
+        (0..1000).for_each(|_| drop(old.apply(restart()).unwrap()));
+        let mut new = begin(old.succession.incarnation);
+        new.apply(restart()).unwrap();
+        assert!(new.succession.incarnation > old.succession.incarnation);
     }
 
     #[test]

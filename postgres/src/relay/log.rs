@@ -11,7 +11,7 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
 use snapdex_link::Feed;
-use snapdex_mvcc::{Event, FeedRecord};
+use snapdex_mvcc::{Event, FeedRecord, Incarnation};
 use snapdex_protocol::record;
 use tokio::runtime::Handle;
 
@@ -47,6 +47,7 @@ impl Log {
         let (chronicle, reader, slot) = match (recovered, slot) {
             (Ok((chronicle, reader)), Some(slot)) => (chronicle, reader, slot),
             (recovered, slot) => {
+                let used = if is_new { Incarnation(0) } else { last_incarnation() };
                 // The old checkpoint must not be found beside the new slot.
                 record::write(Path::new(FILE), &())?;
                 let loss = recovered.err().filter(|_| !is_new);
@@ -54,7 +55,7 @@ impl Log {
                     pgrx::warning!("every Snapdex index must be rebuilt, because {reason}");
                 }
                 let standing = if is_new { Standing::New } else { Standing::Doubtful };
-                let chronicle = Chronicle::begin(Origin(random()?), standing, &feed);
+                let chronicle = Chronicle::begin(Origin(random()?), standing, used, &feed);
                 let slot = Slot::create(slot);
                 (chronicle, Reader::new(wal::end()), slot)
             }
@@ -100,6 +101,16 @@ impl Log {
         let (timeline, lsn) = (wal::timeline(), self.reader.position());
         Checkpoint { timeline, lsn, chronicle: self.chronicle.clone(), feed: self.feed.image() }
     }
+}
+
+/// The last incarnation of a feed that is lost: each writes a checkpoint before it serves. With no
+/// checkpoint there is only the clock, which must first leave the second in which that feed began.
+fn last_incarnation() -> Incarnation {
+    if let Ok(Some(checkpoint)) = record::read::<Checkpoint>(Path::new(FILE)) {
+        return checkpoint.chronicle.succession.incarnation;
+    }
+    std::thread::sleep(Duration::from_secs(1));
+    Incarnation(0)
 }
 
 /// The state at the end of the WAL, or why it is lost. The outer error may pass.
