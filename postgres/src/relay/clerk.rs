@@ -142,6 +142,11 @@ impl Clerk {
         Ok(Grant { snapshot: placed.clone(), indexes: Arc::new(indexes), pinned_index })
     }
 
+    /// Has the next round read the catalogue. A dump's rows come into it by `COPY`, unannounced.
+    pub fn doubt_catalogue(&mut self) {
+        self.edits_read = None;
+    }
+
     /// Keeps `VACUUM` away from what the holds can see. Call it before telling anybody of a new
     /// one.
     pub fn hold_vacuum(&self) {
@@ -214,6 +219,7 @@ impl Clerk {
         // These have ended, and the WAL has shown no commit. Dropping them tells the shards.
         self.relay.committing.lock().retain(|&xid, _| !self.present.includes(xid));
         spool::sweep(|xid| self.present.includes(xid));
+        self.doubt_catalogue();
         self.holds.sweep();
         self.hold_vacuum();
         self.advance_horizon();

@@ -169,10 +169,10 @@ impl Session {
 
     /// If a rebuild takes over meanwhile, the search starts again on the new generation.
     async fn search(&self, target: Target, view: View, body: &str) -> Result<String> {
-        let mut lost = None;
+        let (mut lost, mut has_doubted) = (None, false);
         loop {
             let (locate, target, seen) = (self.locate(&view)?, target.clone(), view.seen.clone());
-            let found = self.relay.ask(move |clerk| {
+            let found = self.relay.ask(move |clerk| -> Result<_> {
                 let snapshot = locate(clerk)?;
                 match target {
                     Target::Committed(table, name) => {
@@ -181,7 +181,14 @@ impl Session {
                     Target::Own(generation) => Ok((generation, snapshot)),
                 }
             });
-            let (generation, snapshot) = found.await?;
+            let (generation, snapshot) = match found.await {
+                Err(error) if error.kind == ErrorKind::NoIndex && !has_doubted => {
+                    self.relay.ask(Clerk::doubt_catalogue).await;
+                    has_doubted = true;
+                    continue;
+                }
+                found => found?,
+            };
             if lost == Some(generation) {
                 return Err(ErrorKind::Unavailable
                     .because("the nodes have lost this index; run `snapdex rebuild`"));
