@@ -116,3 +116,11 @@ flatter this table, which has no searches, but any search ends a rest. The copy 
 - **A seller's commit stops all others** while it is applied, for up to 39 ms. That is mostly cache misses, one row after another. Most seconds have
   p99 at 15 to 18 ms and a dozen or so have 22 to 51, which is about how many sellers commit. Looking the rows up before the commit's turn would mend it.
 - **The stores are the busiest processes**, at 69% of their cores, and so the first to suffer from a busy host. The leader's sessions take 150 µs a transaction.
+
+## The peak, with its answers checked
+
+The runs above were at a fixed rate, and were stopped before their answers were judged. Three whole runs of `bench/run writes`
+at 4fb5568 held **23,743, 22,151 and 5,734** commits a second, with none of 296 checked answers wrong. So the target is not met
+dependably. In the first two, the opening trials were given up within two seconds, at a p99 of 27 to 43 ms, and the later tries of
+a whole hold within twelve, at over 140. We do not know what those stalls were. In the third the host kept the cores waiting for
+121 s, and the nodes spent as much CPU on a quarter of the commits.

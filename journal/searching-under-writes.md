@@ -78,3 +78,18 @@ At commit `f3c3daa`, before the spinning, on a quiet machine with 32 AMD EPYC co
 
 The cost of writes is further from its goal than it was. Of the 227 µs that they add, about 45 are the replica, Raft and merges, 60
 are on the network's threads, and 120 are in the search. Switching threads is some 40 of those, and testing visibility 22.
+
+## Was it a regression?
+
+1,455 a core was below every earlier run, and we suspected the replica's rest or the threads' short slices. Neither was guilty. These
+are single runs of 40 s at a fixed 20,000 searches a second, one after another on a quiet machine, with one seed.
+
+| | CPU a search, ms | median; p99, ms | commit p99, ms |
+|---|---|---|---|
+| dbdac27, before this page's changes | 0.521 | 5.7; 35.1 | 23.1 |
+| f9735bd | 0.457 | 3.5; 9.6 | 13.9 |
+| the same with no rests and no short slices | 0.445 | 3.1; 10.5 | 13.6 |
+| the same as f9735bd, with six searches at once | 0.462 | 3.5; 10.1 | 12.1 |
+
+A whole run at 4fb5568 then held 3,523 a core without writes and 2,424 with them, so writes cost 31%. Two things had been mended since
+the run above: the tail's lock, and a merge of the largest segment in mid-run. Which of them it was, or whether it was the machine, is not known.
