@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use snapdex_mvcc::Position;
 use snapdex_protocol::Router;
+use snapdex_protocol::latency::{Latencies, ReadLatencies};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
     Describe, Fresh, Grant, Lease, ListPins, Pin, ReadFeed, Refusal, ReleasePin, Resolve,
@@ -87,6 +88,7 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
         .request_with(&database, async |db, CleanUp { through }| {
             db.clean_up(through.unwrap_or_default()).await
         })
+        .request(async |ReadLatencies| Latencies::of_this_process())
         .request_with(&database, async |db, Describe| db.describe().await)
         .request_with(&database, async |db, ReadFeed { after, shard }| {
             if !db.is_leading() {

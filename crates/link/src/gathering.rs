@@ -17,6 +17,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use snapdex_protocol::latency::Stage;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -28,6 +29,8 @@ const MOST_SPACING: Duration = Duration::from_millis(2);
 /// what bounds the queue.
 pub struct Gathering<T> {
     longest_wait: Duration,
+    /// Where the wait of each batch's first item is counted.
+    stage: Stage,
     waiting: Mutex<Waiting<T>>,
     stirred: Arc<Notify>,
 }
@@ -49,12 +52,14 @@ struct Waiting<T> {
     /// When the next batch may leave if `ahead` is back, and when even if it is not.
     earliest: Instant,
     latest: Instant,
+    /// When the first of `items` came.
+    oldest: Instant,
     is_closed: bool,
 }
 
 impl<T> Gathering<T> {
     /// An empty queue, in which no batch is waited for longer than `longest_wait` after it left.
-    pub fn new(longest_wait: Duration) -> Self {
+    pub fn new(longest_wait: Duration, stage: Stage) -> Self {
         let stirred = Arc::new(Notify::new());
         let waiting = Waiting {
             items: VecDeque::new(),
@@ -62,9 +67,10 @@ impl<T> Gathering<T> {
             ahead: Weak::new(),
             latest: Instant::now(),
             earliest: Instant::now(),
+            oldest: Instant::now(),
             is_closed: false,
         };
-        Gathering { longest_wait, waiting: Mutex::new(waiting), stirred }
+        Gathering { longest_wait, stage, waiting: Mutex::new(waiting), stirred }
     }
 
     /// Queues `item`, or drops it if the queue is closed.
@@ -74,6 +80,9 @@ impl<T> Gathering<T> {
             (Presence { _batch: waiting.next.clone() }, waiting.items.is_empty());
         if !waiting.is_closed {
             waiting.items.push_back(item);
+        }
+        if is_first {
+            waiting.oldest = Instant::now();
         }
         drop(waiting);
         if is_first {
@@ -112,6 +121,7 @@ impl<T> Gathering<T> {
         fills: impl FnMut(&T) -> bool,
         now: Instant,
     ) -> Vec<T> {
+        self.stage.record(now - waiting.oldest);
         let Waiting { items, next, ahead, earliest, latest, .. } = waiting;
         let count = items.iter().position(fills).map_or(items.len(), |at| at + 1);
         if count == items.len() {
@@ -152,7 +162,7 @@ mod tests {
 
     /// A queue from which a batch of two has just left.
     fn behind_a_batch() -> (Gathering<usize>, [Presence; 2]) {
-        let gathering = Gathering::new(LONGEST_WAIT);
+        let gathering = Gathering::new(LONGEST_WAIT, Stage::LogQueue);
         let present = [0, 1].map(|item| gathering.push(item));
         assert_eq!(at_once(&gathering), Some(vec![0, 1]));
         (gathering, present)
@@ -160,7 +170,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_lone_caller_never_waits() {
-        let gathering = Gathering::new(LONGEST_WAIT);
+        let gathering = Gathering::new(LONGEST_WAIT, Stage::LogQueue);
         for item in 0..3 {
             let _present = gathering.push(item);
             assert_eq!(at_once(&gathering), Some(vec![item]));
@@ -201,7 +211,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn what_does_not_fit_follows_at_once() {
-        let gathering = Gathering::new(LONGEST_WAIT);
+        let gathering = Gathering::new(LONGEST_WAIT, Stage::LogQueue);
         let _present: Vec<_> = (0..5).map(|item| gathering.push(item)).collect();
         assert_eq!(gathering.next(|item| *item == 2).now_or_never(), Some(vec![0, 1, 2]));
         assert_eq!(at_once(&gathering), Some(vec![3, 4]));

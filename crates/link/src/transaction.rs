@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use snapdex_mvcc::{
     Change, Command, Commit, Marks, Own, RolledBack, Serial, ShardId, Stamp, Writer,
 };
 use snapdex_planted::Bug;
+use snapdex_protocol::latency::Stage;
 use snapdex_schema::{Key, Result, Row, Value};
 
 use crate::Index;
@@ -83,6 +85,7 @@ impl Transaction {
     /// what to log with the commit, if it changed anything. On an error the database must abort.
     pub async fn prepare(&self) -> Result<Option<Commit>> {
         let Some(commit) = self.commit() else { return Ok(None) };
+        let began = Instant::now();
         let _present = self.convoy.join(self.touched.values().cloned().collect());
         if Bug::AcknowledgedEarly.is_planted() {
             return Ok(Some(commit));
@@ -90,6 +93,7 @@ impl Transaction {
         for (stream, serial) in self.touched.values() {
             stream.durable(*serial).await?;
         }
+        Stage::Shards.record(began.elapsed());
         Ok(Some(commit))
     }
 

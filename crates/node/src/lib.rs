@@ -152,6 +152,7 @@ async fn serve(
     });
     parts.spawn(disk.clone().outlive(async move { keeping.keeper.follow().await }));
     parts.spawn(directory.clone().run().map(Ok));
+    parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
     parts.spawn(async move {
         tokio::join!(
             directory.announce(&site.member),

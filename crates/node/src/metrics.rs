@@ -3,6 +3,9 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -10,6 +13,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use snapdex_mvcc::FeedBatch;
 use snapdex_protocol::RECEIVED;
+use snapdex_protocol::latency::Latencies;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::{CleanupStatus, DiskReport, DiskState, ReplicaReport};
 use snapdex_schema::Result;
@@ -145,10 +149,50 @@ impl Metrics {
         register_caches(&mut registry, caches);
         register_disk(&mut registry, disk);
         register_peers(&mut registry);
+        let stages = CommitStages(vec![(None, Latencies::of_this_process())]);
+        registry.register_collector(Box::new(stages));
+        encode(&registry)
+    }
+}
 
-        let mut text = String::new();
-        let _ = prometheus_client::encoding::text::encode(&mut text, &registry);
-        text
+/// The stages of commits on each of the named stores, in Prometheus's text format.
+pub fn render_stores(stores: impl Iterator<Item = (String, Latencies)>) -> String {
+    let mut registry = Registry::with_prefix("snapdex");
+    let stores = stores.map(|(name, latencies)| (Some(label(&name)), latencies));
+    registry.register_collector(Box::new(CommitStages(stores.collect())));
+    encode(&registry)
+}
+
+fn encode(registry: &Registry) -> String {
+    let mut text = String::new();
+    let _ = prometheus_client::encoding::text::encode(&mut text, registry);
+    text
+}
+
+/// The histograms of some processes. Those of a store come with its name.
+#[derive(Debug)]
+struct CommitStages(Vec<(Option<String>, Latencies)>);
+
+impl Collector for CommitStages {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let help = "How long each stage of a commit took";
+        let mut encoder =
+            encoder.encode_descriptor("commit_stage_seconds", help, None, MetricType::Histogram)?;
+        for (store, latencies) in &self.0 {
+            for (stage, histogram) in latencies.stages() {
+                let mut labels = vec![("stage", stage.name())];
+                labels.extend(store.as_deref().map(|store| ("store", store)));
+                // The library writes `f64::MAX` as "+Inf".
+                let buckets = histogram.buckets().map(|(end, count)| (end.min(f64::MAX), count));
+                encoder.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
+                    histogram.sum_seconds(),
+                    histogram.count(),
+                    &buckets.collect::<Vec<_>>(),
+                    None,
+                )?;
+            }
+        }
+        Ok(())
     }
 }
 

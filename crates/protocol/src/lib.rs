@@ -11,6 +11,7 @@ pub mod directory;
 mod files;
 mod folder;
 mod grant;
+pub mod latency;
 pub mod map;
 mod map_copy;
 mod membership;

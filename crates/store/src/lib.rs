@@ -99,6 +99,7 @@ async fn serve(
     parts.spawn(directory.run());
     parts.spawn(sessions::serve(sql_listener, store.clone())?);
     parts.spawn(rationing);
+    parts.spawn(snapdex_protocol::latency::log_stalls());
     parts.spawn(store.clone().keep_clean());
     parts.spawn(store.lead_when_elected());
     tokio::select! {

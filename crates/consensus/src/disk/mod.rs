@@ -19,12 +19,14 @@ mod zeroing;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch, MessageExt};
 use serde::de::DeserializeOwned;
 use snapdex_planted::Bug;
+use snapdex_protocol::latency::Stage;
 use tokio::sync::watch;
 
 use self::engine::Engine;
@@ -106,7 +108,9 @@ impl Disk {
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             let changes: Vec<_> = [first].into_iter().chain(queue.try_iter()).flatten().collect();
+            let began = Instant::now();
             self.attempt("write", || self.write(changes, &synced));
+            Stage::Fsync.record(began.elapsed());
         }
     }
 

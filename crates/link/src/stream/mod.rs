@@ -19,6 +19,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use snapdex_mvcc::{Change, Incarnation, Serial, ShardId};
+use snapdex_protocol::latency::Stage;
 use snapdex_protocol::map::Subject;
 use snapdex_protocol::to_node::{Append, Appended, Committed, Logged};
 use snapdex_schema::{ErrorKind, Result};
@@ -208,7 +209,8 @@ impl Stream {
             }
             while let Some((batch, receipt)) = window.send() {
                 let append = Append { shard: self.shard, batch };
-                calls.push(async move { (receipt, leader.call(nodes, &append).await) });
+                let call = async move { (receipt, leader.call(nodes, &append).await) };
+                calls.push(Stage::ShardsAppend.time(call));
             }
             let (receipt, Appended { applied, logged }) = tokio::select! {
                 biased;

@@ -8,6 +8,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 use snapdex_protocol::MemberId;
+use snapdex_protocol::latency::ReadLatencies;
 use snapdex_protocol::status::{ClusterStatus, Health, MemberStatus};
 use snapdex_protocol::to_node::Report;
 use snapdex_schema::ErrorKind;
@@ -19,6 +20,7 @@ use crate::search::Deadline;
 use crate::status::gather;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(30);
+const STORE_METRICS_TIMEOUT: Duration = Duration::from_secs(1);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Clients read `version` to learn which dialect to speak.
@@ -118,5 +120,19 @@ pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
     let caches = node.coordinator.cache_report();
     let (map, disk) = (node.coordinator.map.borrow().clone(), node.shards.disk.report());
     let text = node.metrics.render(&map, &report.replicas, &cleanup, caches, &disk);
+    prometheus_response(text)
+}
+
+/// Stores serve no HTTP, so any node fetches their metrics. A store that is silent is left out.
+pub async fn store_metrics(State(node): State<Arc<Node>>) -> Response {
+    let network = &node.coordinator.network;
+    let stores = &network.cluster().stores;
+    let mut replies = network.survey(stores, &ReadLatencies, STORE_METRICS_TIMEOUT).await;
+    let named =
+        stores.iter().filter_map(|store| Some((store.name.clone(), replies.remove(&store.id())?)));
+    prometheus_response(crate::metrics::render_stores(named))
+}
+
+fn prometheus_response(text: String) -> Response {
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
 }

@@ -43,6 +43,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) {
         .route("/_cluster/health", get(cluster::health))
         .route("/_status", get(cluster::status))
         .route("/metrics", get(cluster::metrics))
+        .route("/metrics/stores", get(cluster::store_metrics))
         .route("/_console", get(Html(include_str!("console.html"))))
         .fallback(async |request| no_handler(StatusCode::BAD_REQUEST, request))
         .method_not_allowed_fallback(async |request| {

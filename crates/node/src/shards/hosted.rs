@@ -6,6 +6,7 @@ use bytes::Bytes;
 use snapdex_consensus::Group;
 use snapdex_index::{State, Unproven};
 use snapdex_mvcc::{Position, ShardId, Snapshot};
+use snapdex_protocol::latency::Stage;
 use snapdex_protocol::status::ReplicaReport;
 use snapdex_protocol::to_node::{Appended, Logged, NotLeader};
 use snapdex_protocol::upkeep::Cleaned;
@@ -56,10 +57,10 @@ impl Hosted {
         &self,
         batch: Bytes,
     ) -> impl Future<Output = Result<Appended, NotLeader>> + use<> {
-        let proposed = group::propose(&self.group, batch.clone());
+        let proposed = Stage::Replicate.time(group::propose(&self.group, batch.clone()));
         let (mut published, forecast) = (self.published.clone(), self.forecast.clone());
         let bell = self.bell.clone();
-        async move {
+        Stage::Append.time(async move {
             let outline = Outline::of(&batch);
             let logged @ Logged { index, .. } = proposed.await?;
             if let Some(outline) = outline {
@@ -88,7 +89,7 @@ impl Hosted {
                     Ok(()) = forecast.changed() => {}
                 }
             }
-        }
+        })
     }
 
     /// Takes the link's word that an entry is committed.

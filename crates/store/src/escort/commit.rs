@@ -10,6 +10,7 @@
 //! either see the commit applied, or end the incarnation and say that we do not know.
 
 use futures::{StreamExt, TryStreamExt};
+use snapdex_protocol::latency::Stage;
 use snapdex_rows::{Result, SqlState, Transaction};
 use tokio::task::block_in_place;
 
@@ -72,7 +73,7 @@ async fn decide(
         }
     };
     relay.hand_over();
-    applied.await.map_err(|Deposed| {
+    Stage::Log.time(applied).await.map_err(|Deposed| {
         leader.end();
         SqlState::TRANSACTION_RESOLUTION_UNKNOWN.because(
             "this store lost the lead during the commit; connect again to see whether it took effect",

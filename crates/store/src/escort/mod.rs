@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use snapdex_protocol::latency::Stage;
 use snapdex_protocol::to_database::Refusal;
 use snapdex_rows::{Result, Savepoint, Snapshot, Transaction};
 use snapdex_sql::{Call, Notices, Purpose};
@@ -96,7 +97,7 @@ impl snapdex_sql::Escort for Escort {
         let Escort { exports, relay, builds, memory, leader, is_unconfirmed } = *self;
         drop(exports);
         let outcome = if transaction.has_changes() {
-            commit::commit(&leader, relay, transaction).await
+            Stage::Commit.time(commit::commit(&leader, relay, transaction)).await
         } else if is_unconfirmed {
             leader.confirm().await.map_err(Into::into)
         } else {

@@ -23,6 +23,7 @@ use snapdex_link::{Deadlines, Link, Token};
 use snapdex_mvcc::{self as mvcc, Generation, Own, Position, Signature, Succession};
 use snapdex_planted::Bug;
 use snapdex_protocol::Network;
+use snapdex_protocol::latency::Stage;
 use snapdex_protocol::to_database::{CatalogueEntry, Grant, Refusal};
 use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
 use tokio_util::sync::CancellationToken;
@@ -221,7 +222,7 @@ impl Leader {
 }
 
 async fn confirm(replica: &Replica, term: u64) -> Result<(), Deposed> {
-    match replica.group.confirm().await {
+    match Stage::Confirm.time(replica.group.confirm()).await {
         Ok(confirmed) if confirmed.term == term => Ok(()),
         _ => Err(Deposed),
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use snapdex_link::Gathering;
+use snapdex_protocol::latency::Stage;
 use tokio::sync::oneshot;
 
 use crate::replica::{Operation, Replica};
@@ -30,7 +31,7 @@ pub struct Queue(Gathering<(Operation, Receipt)>);
 
 impl Queue {
     pub fn new() -> Queue {
-        Queue(Gathering::new(LONGEST_WAIT))
+        Queue(Gathering::new(LONGEST_WAIT, Stage::LogQueue))
     }
 
     /// Queues `operation` at once. The future resolves when this store has applied it.
@@ -82,9 +83,10 @@ pub fn log<'a>(
     operations: &[Operation],
 ) -> impl Future<Output = Result<(), Deposed>> + use<'a> {
     let entry = postcard::to_stdvec(operations).expect("plain data always encodes");
-    let committed = replica.group.propose(entry.into(), Some(term));
+    let committed = Stage::LogReplicate.time(replica.group.propose(entry.into(), Some(term)));
     async move {
-        replica.state.reaches(committed.await.map_err(|_| Deposed)?).await;
+        let log_index = committed.await.map_err(|_| Deposed)?;
+        Stage::LogApply.time(replica.state.reaches(log_index)).await;
         Ok(())
     }
 }

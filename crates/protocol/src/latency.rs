@@ -1,0 +1,269 @@
+//! Latency histograms for the stages of a commit, so that a slow commit can be traced to its stage.
+//!
+//! ```text
+//!   on the leading store                                on a node
+//!
+//!   commit ┬ shards ┬ shards_queue
+//!          │        └ shards_append ── the network ──►  append ┬ replicate ── fsync
+//!          │                                                   └ (waiting for the replica's thread)
+//!          └ log ───┬ log_queue
+//!                   ├ log_replicate ── fsync
+//!                   └ log_apply
+//! ```
+//!
+//! The histograms belong to the process, because the stages lie in several crates that share
+//! nothing else. `docs/operations.md` explains how to read them.
+
+use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use crate::requests;
+
+/// The first bucket ends here, and each later one ends √2 times later. The last has no end.
+const FIRST_BOUND_SECONDS: f64 = 62.5e-6;
+const BUCKETS: usize = 38;
+const STALL_SECONDS: f64 = 0.25;
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+static COUNTERS: [Counters; Stage::ALL.len()] = [const { Counters::new() }; Stage::ALL.len()];
+
+requests! {
+    ReadLatencies = 15 => Latencies;
+}
+
+/// Asks a store for its histograms.
+#[derive(Serialize, Deserialize)]
+pub struct ReadLatencies;
+
+/// A part of a commit's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// A statement or a fresh search waits for a majority of the stores to confirm their leader.
+    Confirm,
+    /// All of one commit, as the database sees it.
+    Commit,
+    /// A commit waits until its changes are durable on its shards.
+    Shards,
+    /// The first commit of a group waits for the group to be sent to the shards.
+    ShardsQueue,
+    /// One batch goes to a shard's leader, and the answer comes back.
+    ShardsAppend,
+    /// A commit waits until the database has logged and applied it.
+    Log,
+    /// The first operation of an entry waits for the entry to be proposed.
+    LogQueue,
+    /// An entry of the database's log is replicated to a majority of the stores.
+    LogReplicate,
+    /// That entry waits for the thread that applies the log, and is applied.
+    LogApply,
+    /// All that a shard's leader spends on one batch.
+    Append,
+    /// That batch is replicated to a majority of the shard's replicas.
+    Replicate,
+    /// One write to this process's Raft log, with its fsync.
+    Fsync,
+}
+
+/// The histograms of one process, in the order of [`Stage::ALL`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Latencies(Vec<Histogram>);
+
+/// How often a stage took each length of time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Histogram {
+    counts: Vec<u64>,
+    sum_micros: u64,
+}
+
+struct Counters {
+    counts: [AtomicU64; BUCKETS],
+    sum_micros: AtomicU64,
+}
+
+impl Stage {
+    /// Every stage, in the order of their declaration.
+    pub const ALL: [Stage; 12] = [
+        Stage::Confirm,
+        Stage::Commit,
+        Stage::Shards,
+        Stage::ShardsQueue,
+        Stage::ShardsAppend,
+        Stage::Log,
+        Stage::LogQueue,
+        Stage::LogReplicate,
+        Stage::LogApply,
+        Stage::Append,
+        Stage::Replicate,
+        Stage::Fsync,
+    ];
+
+    /// Its name in metrics and in the log.
+    pub fn name(self) -> &'static str {
+        match self {
+            Stage::Confirm => "confirm",
+            Stage::Commit => "commit",
+            Stage::Shards => "shards",
+            Stage::ShardsQueue => "shards_queue",
+            Stage::ShardsAppend => "shards_append",
+            Stage::Log => "log",
+            Stage::LogQueue => "log_queue",
+            Stage::LogReplicate => "log_replicate",
+            Stage::LogApply => "log_apply",
+            Stage::Append => "append",
+            Stage::Replicate => "replicate",
+            Stage::Fsync => "fsync",
+        }
+    }
+
+    /// Counts one pass through this stage.
+    pub fn record(self, took: Duration) {
+        let counters = &COUNTERS[self as usize];
+        counters.counts[bucket_of(took)].fetch_add(1, Relaxed);
+        counters.sum_micros.fetch_add(took.as_micros() as u64, Relaxed);
+    }
+
+    /// Counts the time from this call until `work` ends, unless it is cancelled.
+    pub fn time<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+        let began = Instant::now();
+        futures::FutureExt::inspect(work, move |_| self.record(began.elapsed()))
+    }
+}
+
+impl Counters {
+    const fn new() -> Counters {
+        Counters { counts: [const { AtomicU64::new(0) }; BUCKETS], sum_micros: AtomicU64::new(0) }
+    }
+}
+
+impl Latencies {
+    /// What this process has counted since it started.
+    pub fn of_this_process() -> Latencies {
+        let read = |counters: &Counters| Histogram {
+            counts: counters.counts.iter().map(|count| count.load(Relaxed)).collect(),
+            sum_micros: counters.sum_micros.load(Relaxed),
+        };
+        Latencies(COUNTERS.iter().map(read).collect())
+    }
+
+    /// The stages that were passed at least once.
+    pub fn stages(&self) -> impl Iterator<Item = (Stage, &Histogram)> {
+        Stage::ALL.into_iter().zip(&self.0).filter(|(_, histogram)| histogram.count() > 0)
+    }
+
+    fn since(&self, earlier: &Latencies) -> Latencies {
+        let subtract = |(now, then): (&Histogram, &Histogram)| Histogram {
+            counts: now.counts.iter().zip(&then.counts).map(|(now, then)| now - then).collect(),
+            sum_micros: now.sum_micros - then.sum_micros,
+        };
+        Latencies(self.0.iter().zip(&earlier.0).map(subtract).collect())
+    }
+
+    /// Appends are left out, because those of a build are slow by design.
+    fn show_a_stall(&self) -> bool {
+        self.stages().any(|(stage, histogram)| {
+            matches!(stage, Stage::Commit | Stage::Fsync)
+                && histogram.quantile(0.99) > STALL_SECONDS
+        })
+    }
+}
+
+impl Histogram {
+    /// How many times were counted.
+    pub fn count(&self) -> u64 {
+        self.counts.iter().fold(0, |sum, &count| sum.saturating_add(count))
+    }
+
+    /// Their sum.
+    pub fn sum_seconds(&self) -> f64 {
+        self.sum_micros as f64 / 1e6
+    }
+
+    /// Each bucket's upper bound in seconds, and its own count.
+    pub fn buckets(&self) -> impl Iterator<Item = (f64, u64)> {
+        self.counts.iter().enumerate().map(|(bucket, &count)| (upper_bound(bucket), count))
+    }
+
+    /// The upper bound of the bucket that holds this quantile, in seconds.
+    fn quantile(&self, quantile: f64) -> f64 {
+        let rank = (self.count() as f64 * quantile).ceil() as u64;
+        let mut seen = 0;
+        let bucket = self.buckets().find(|(_, count)| {
+            seen += count;
+            seen >= rank
+        });
+        bucket.map_or(0.0, |(bound, _)| bound)
+    }
+}
+
+impl fmt::Display for Latencies {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("count, mean and p99 in ms:")?;
+        self.stages().try_for_each(|(stage, histogram)| {
+            let count = histogram.count();
+            let mean = histogram.sum_seconds() / count as f64 * 1e3;
+            let p99 = histogram.quantile(0.99) * 1e3;
+            write!(f, " {} {count}, {mean:.1}, {p99:.0};", stage.name())
+        })
+    }
+}
+
+/// Logs the breakdown of every second in which commits or fsyncs were slow. It never ends.
+pub async fn log_stalls() {
+    let mut earlier = Latencies::of_this_process();
+    loop {
+        tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+        let now = Latencies::of_this_process();
+        let last_second = now.since(&earlier);
+        if last_second.show_a_stall() {
+            tracing::info!("commits were slow in the last second; {last_second}");
+        }
+        earlier = now;
+    }
+}
+
+fn bucket_of(took: Duration) -> usize {
+    let half_octaves = 2.0 * (took.as_secs_f64() / FIRST_BOUND_SECONDS).log2();
+    // The cast turns anything negative into 0.
+    (half_octaves.ceil() as usize).min(BUCKETS - 1)
+}
+
+fn upper_bound(bucket: usize) -> f64 {
+    if bucket >= BUCKETS - 1 {
+        return f64::INFINITY;
+    }
+    FIRST_BOUND_SECONDS * (bucket as f64 / 2.0).exp2()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_falls_in_the_first_bucket_that_holds_it() {
+        for micros in [0, 1, 62, 63, 999, 1001, 25_000, 7_000_000, 100_000_000] {
+            let took = Duration::from_micros(micros);
+            let bucket = bucket_of(took);
+            assert!(took.as_secs_f64() <= upper_bound(bucket), "{took:?}");
+            assert!(bucket == 0 || took.as_secs_f64() > upper_bound(bucket - 1), "{took:?}");
+        }
+    }
+
+    #[test]
+    fn a_stall_is_reported_with_its_stage() {
+        assert!(Stage::ALL.iter().enumerate().all(|(place, stage)| *stage as usize == place));
+        let start = Latencies::of_this_process();
+        (0..200).for_each(|_| Stage::Commit.record(Duration::from_millis(5)));
+        Stage::Commit.record(Duration::from_secs(3));
+        let calm = Latencies::of_this_process();
+        assert!(!calm.since(&start).show_a_stall());
+
+        Stage::Commit.record(Duration::from_millis(900));
+        Stage::LogApply.record(Duration::from_millis(890));
+        let stalled = Latencies::of_this_process().since(&calm);
+        assert!(stalled.show_a_stall());
+        assert!(stalled.to_string().ends_with("commit 1, 900.0, 1024; log_apply 1, 890.0, 1024;"));
+    }
+}
