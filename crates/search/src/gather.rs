@@ -4,11 +4,11 @@
 //!
 //! | round | hits, if words are scored on several shares | hits, otherwise | aggregations |
 //! |---|---|---|---|
-//! | 1 | count the matches and the words | a few of the best | begin |
-//! | 2 | a few of the best | more, if need be | go deeper, or settle the tops |
+//! | 1 | count the matches and the words; a few of the best, provisionally | a few of the best | begin |
+//! | 2 | the best by the true statistics, if the first round proved too little | more, if need be | go deeper, or settle the tops |
 //! | 3 | more, if need be | | and so on |
 //!
-//! A round that is only about hits leaves out the shares that can have none to add.
+//! Most searches end after the first round. A round that is only about hits leaves out the shares that can have none to add.
 
 use snapdex_query::Request;
 use snapdex_schema::{Mapping, Result};

@@ -11,6 +11,7 @@ use snapdex_query::Values;
 use snapdex_schema::{Error, ErrorKind, FieldType, Mapping};
 
 use crate::figures::Figures;
+use crate::hits::ProvisionalHits;
 use crate::label::Label;
 
 /// One question, the same for every share that is asked.
@@ -25,6 +26,7 @@ pub struct Round {
 pub struct Partial {
     pub(crate) statistics: Vec<WordStatistics>,
     pub(crate) hits: Option<Hits>,
+    pub(crate) provisional: Option<ProvisionalHits>,
     pub(crate) replies: Vec<Reply>,
 }
 
@@ -33,8 +35,9 @@ pub struct Partial {
 pub(crate) enum Task {
     /// Nothing.
     None,
-    /// How many matches there are, and what their scores will depend on.
-    Count,
+    /// How many matches there are, and the statistics that their scores depend on. The leaf may also
+    /// send so many [`ProvisionalHits`], which can make a second round needless.
+    Count { provisional_hits: usize },
     /// The best so many.
     Rank(usize, Scoring),
 }
@@ -167,7 +170,9 @@ impl Round {
 impl Partial {
     /// Whether the share that gave this is sure to be asked again, for its hits.
     pub fn awaits_statistics(&self) -> bool {
-        !self.statistics.is_empty() && self.hits.as_ref().is_some_and(|hits| hits.has_more)
+        !self.statistics.is_empty()
+            && self.provisional.is_none()
+            && self.hits.as_ref().is_some_and(|hits| hits.has_more)
     }
 }
 

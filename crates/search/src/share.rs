@@ -16,10 +16,10 @@ use crate::cache::{Cache, Recall};
 use crate::counting::{Ground, Matches};
 use crate::deadline::{Deadline, Pace};
 use crate::docs::{DocSet, Rows};
-use crate::hits::{Collector, offer_part, wanted};
+use crate::hits::{Collector, ProvisionalHits, offer_part, wanted};
 use crate::matching::{Compiler, Filter, Ordinals};
 use crate::round::{Asks, Hits, Partial, Reply, Round, Scoring, Task, WordStatistics};
-use crate::scoring::Words;
+use crate::scoring::{Weights, Words};
 
 /// A request, and the views that it is run over.
 pub struct Share<'a> {
@@ -97,8 +97,13 @@ impl<'a> Share<'a> {
             Task::Rank(..) if self.needs_only_a_total() => {
                 Some(Hits { total: self.parts().map(View::count).sum(), ..Hits::default() })
             }
-            Task::Count => {
+            &Task::Count { provisional_hits } => {
                 partial.statistics = self.find(&words, true)?;
+                if provisional_hits > 0 {
+                    let statistics = partial.statistics.clone();
+                    partial.provisional =
+                        self.rank_provisionally(provisional_hits, &words, statistics)?;
+                }
                 Some(self.rank(0, &words, words.nothing())?)
             }
             Task::Rank(hits, Scoring::Own) => {
@@ -143,12 +148,47 @@ impl<'a> Share<'a> {
 
     /// The best of the matches that have been found.
     fn rank(&self, hits: usize, words: &Words, statistics: Vec<WordStatistics>) -> Result<Hits> {
-        let (request, weights) = (self.request, words.weigh(statistics)?);
-        let mut hits = Collector::new(request, self.mapping, hits.min(wanted(request)));
+        let mut hits = Collector::new(self.request, self.mapping, hits.min(wanted(self.request)));
+        self.offer_all(words, &words.weigh(statistics)?, &mut hits)?;
+        hits.finish(&self.deadline)
+    }
+
+    /// The same by this leaf's own statistics, with what the root needs to score them again.
+    fn rank_provisionally(
+        &self,
+        hits: usize,
+        words: &Words,
+        statistics: Vec<WordStatistics>,
+    ) -> Result<Option<ProvisionalHits>> {
+        let hits = hits.min(wanted(self.request));
+        let mut collector = Collector::provisional(self.request, self.mapping, hits);
+        self.offer_all(words, &words.weigh(statistics)?, &mut collector)?;
+        let total = self.found().map(|(_, part)| part.count).sum();
+        let finalists = collector.provisional.and_then(|collector| collector.finish(total));
+        let Some(mut finalists) = finalists else { return Ok(None) };
+        for ((view, _), Candidates { ordinals, .. }) in self.found() {
+            if finalists.has_any_in(view) {
+                let reader = view.part().reader();
+                finalists.read(self.compiler(&reader).knowing(&words.lexicon(ordinals)), view)?;
+            }
+        }
+        finalists.finish(self.mapping, &self.deadline).map(Some)
+    }
+
+    /// The parts in which matches have been found that can be hits.
+    fn found(&self) -> impl Iterator<Item = ((&View, &DocSet), &Candidates)> {
         let matches = self.matches.iter().flat_map(|matches| matches.rows().parts());
-        let parts = matches.zip(self.candidates.iter().flatten());
+        matches.zip(self.candidates.iter().flatten()).filter(|(_, part)| part.count > 0)
+    }
+
+    fn offer_all<'s>(
+        &'s self,
+        words: &Words,
+        weights: &Weights,
+        hits: &mut Collector<'s>,
+    ) -> Result<()> {
         // The largest part raises the bar most for the others.
-        let mut largest_first: Vec<_> = parts.filter(|(_, part)| part.count > 0).collect();
+        let mut largest_first: Vec<_> = self.found().collect();
         largest_first.sort_by_key(|(_, part)| Reverse(part.count));
         for ((view, matches), Candidates { ordinals, narrowed, count }) in largest_first {
             hits.count(*count);
@@ -156,16 +196,16 @@ impl<'a> Share<'a> {
                 let (reader, lexicon) = (view.part().reader(), words.lexicon(ordinals));
                 let (part, docs) = (self.compiler(&reader), narrowed.as_ref().unwrap_or(matches));
                 offer_part(
-                    request,
-                    &weights,
+                    self.request,
+                    weights,
                     (part.knowing(&lexicon), view),
                     docs,
                     self.cache,
-                    &mut hits,
+                    hits,
                 )?;
             }
         }
-        hits.finish(&self.deadline)
+        Ok(())
     }
 
     fn needs_only_a_total(&self) -> bool {

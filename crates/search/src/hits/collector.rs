@@ -11,6 +11,7 @@ use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
 use super::podium::Podium;
+use super::provisional::ProvisionalCollector;
 use super::rank::Ranking;
 use super::source::write_sources;
 use super::values::SortValues;
@@ -35,6 +36,8 @@ pub(crate) struct Collector<'a> {
     pub(super) podium: Option<Podium>,
     after: Option<(i64, Label)>,
     ranks: Vec<i64>,
+    /// If the scores are only estimates, this takes all that is offered.
+    pub provisional: Option<ProvisionalCollector<'a>>,
 }
 
 /// A doc of some part.
@@ -79,7 +82,15 @@ impl<'a> Collector<'a> {
             podium,
             after,
             ranks,
+            provisional: None,
         }
+    }
+
+    /// A collector that passes all offers on.
+    pub fn provisional(request: &'a Request, mapping: &'a Mapping, hits: usize) -> Self {
+        let provisional = ProvisionalCollector::new(request, hits);
+        let collector = Collector::new(request, mapping, provisional.wanted());
+        Collector { provisional: Some(provisional), ..collector }
     }
 
     /// How many hits it collects.
@@ -99,6 +110,9 @@ impl<'a> Collector<'a> {
 
     /// No doc with a higher rank than this is a hit. `None` until enough docs have been offered.
     pub(super) fn worst_rank(&mut self) -> Option<i64> {
+        if let Some(provisional) = &self.provisional {
+            return provisional.threshold().map(|score| self.ranking.of_score(score));
+        }
         // Waiting for a few more keeps the cost of dropping them constant for each.
         if self.contenders.kept.len() + self.contenders.room / 3 >= self.contenders.room {
             self.contenders.drop_worst();
@@ -108,6 +122,9 @@ impl<'a> Collector<'a> {
 
     /// Notes that docs will be offered with these scores, which are what ranks them.
     pub(super) fn expect(&mut self, scores: &[f32]) {
+        if let Some(provisional) = &mut self.provisional {
+            return provisional.expect(scores);
+        }
         let mut ranks: Vec<_> = scores.iter().map(|&score| self.ranking.of_score(score)).collect();
         if let Some(last) = self.contenders.wanted.checked_sub(1).filter(|&at| at < ranks.len()) {
             self.contenders.worst = Some(*ranks.select_nth_unstable(last).1);
@@ -122,6 +139,9 @@ impl<'a> Collector<'a> {
         docs: &[Doc],
         scores: &[f32],
     ) {
+        if let Some(provisional) = &mut self.provisional {
+            return provisional.offer(view, docs, scores);
+        }
         if self.request.max_score {
             self.max_score = scores.iter().copied().chain(self.max_score).reduce(f32::max);
         }

@@ -13,6 +13,7 @@
 mod collector;
 mod part;
 mod podium;
+mod provisional;
 mod rank;
 mod shortlist;
 mod source;
@@ -22,6 +23,7 @@ use snapdex_query::Request;
 
 pub(crate) use self::collector::Collector;
 pub(crate) use self::part::offer_part;
+pub(crate) use self::provisional::ProvisionalHits;
 pub(crate) use self::shortlist::Shortlist;
 
 /// How many hits there are up to the end of the page.

@@ -5,11 +5,14 @@
 //! which spares them most of the ranking and the `_source`s. Whatever a share left out comes after
 //! the last that it sent. If that one is not before the end of the page, the share is finished with.
 //! Otherwise it is asked again, for a whole page.
+//!
+//! If words are scored, the first round adds up their statistics, and its hits are
+//! [provisional](super::provisional).
 
 use snapdex_query::Request;
 use snapdex_schema::Result;
 
-use super::wanted;
+use super::{provisional, wanted};
 use crate::label::Label;
 use crate::round::{Hit, Hits, Partial, Scoring, Task, WordStatistics, malformed};
 use crate::scoring::Words;
@@ -22,13 +25,17 @@ pub(crate) struct Shortlist<'a> {
     request: &'a Request,
     /// The latest from each share.
     shares: Vec<Hits>,
+    /// The shares that may have left out a hit of the page.
+    open: Vec<usize>,
     statistics: Vec<WordStatistics>,
     stage: Stage,
 }
 
 #[derive(Clone, Copy)]
 enum Stage {
-    Counting,
+    Counting {
+        provisional_hits: usize,
+    },
     /// Shares are asked for so many hits.
     Ranking(usize),
     Settled,
@@ -36,11 +43,17 @@ enum Stage {
 
 impl<'a> Shortlist<'a> {
     pub fn new(request: &'a Request, shares: usize) -> Self {
-        let stage = match shares == 1 || Words::of(request).is_empty() {
-            true => Stage::Ranking(likely_hits(wanted(request), 1.0 / shares as f64)),
-            false => Stage::Counting,
+        let words = Words::of(request);
+        let hits = likely_hits(wanted(request), 1.0 / shares as f64);
+        let stage = if shares == 1 || words.is_empty() {
+            Stage::Ranking(hits)
+        } else if provisional::is_possible(request, &words) {
+            Stage::Counting { provisional_hits: hits }
+        } else {
+            Stage::Counting { provisional_hits: 0 }
         };
-        Shortlist { request, shares: vec![Hits::default(); shares], statistics: Vec::new(), stage }
+        let shares = vec![Hits::default(); shares];
+        Shortlist { request, shares, open: Vec::new(), statistics: Vec::new(), stage }
     }
 
     pub fn add_share(&mut self) {
@@ -50,7 +63,7 @@ impl<'a> Shortlist<'a> {
     /// What the next round asks about hits.
     pub fn task(&self) -> Task {
         match self.stage {
-            Stage::Counting => Task::Count,
+            Stage::Counting { provisional_hits } => Task::Count { provisional_hits },
             Stage::Ranking(hits) if self.shares.len() == 1 => Task::Rank(hits, Scoring::Own),
             Stage::Ranking(hits) => Task::Rank(hits, Scoring::Given(self.statistics.clone())),
             Stage::Settled => Task::None,
@@ -65,31 +78,70 @@ impl<'a> Shortlist<'a> {
         for (&share, partial) in asked.iter().zip(&mut *partials) {
             self.shares[share] = partial.hits.take().ok_or_else(malformed)?;
         }
+        self.open = match self.stage {
+            Stage::Counting { .. } => self.absorb_statistics(asked, partials)?,
+            _ => self.cut_short(asked),
+        };
         let wanted = wanted(self.request);
         self.stage = match self.stage {
-            _ if self.open_shares().is_empty() => Stage::Settled,
-            Stage::Counting => {
-                let shares = partials.iter_mut().map(|it| std::mem::take(&mut it.statistics));
-                self.statistics = Words::of(self.request).add_up(shares)?;
+            _ if self.open.is_empty() => Stage::Settled,
+            Stage::Counting { provisional_hits: 0 } => {
                 let most = self.shares.iter().map(|share| share.total).max().unwrap_or(0);
                 Stage::Ranking(likely_hits(wanted, most as f64 / self.total() as f64))
             }
+            Stage::Counting { .. } => Stage::Ranking(wanted),
             Stage::Ranking(hits) if hits < wanted => Stage::Ranking(wanted),
             _ => return Err(malformed()),
         };
         Ok(())
     }
 
-    /// The shares that may have left out a hit of the page.
-    pub fn open_shares(&self) -> Vec<usize> {
+    /// Adds up the statistics, and scores any provisional hits with them. Returns the open shares.
+    fn absorb_statistics(
+        &mut self,
+        asked: &[usize],
+        partials: &mut [Partial],
+    ) -> Result<Vec<usize>> {
+        let words = Words::of(self.request);
+        self.statistics = words.add_up(partials.iter().map(|it| it.statistics.clone()))?;
+        let whole = words.weigh(self.statistics.clone())?;
+
+        // For each share that left any match out, a label that none of those comes before.
+        let mut bounds = Vec::new();
+        for (&at, partial) in asked.iter().zip(partials) {
+            let share = &mut self.shares[at];
+            let Some(provisional) = partial.provisional.take() else {
+                bounds.extend(share.has_more.then(|| (at, Label::default())));
+                continue;
+            };
+            let leaf = words.weigh(std::mem::take(&mut partial.statistics))?;
+            let (best, bound) = provisional.rescore(&self.request.query, &leaf, &whole)?;
+            let scores = best.iter().map(|hit| hit.score).filter(|_| self.request.max_score);
+            share.max_score = scores.reduce(f32::max);
+            share.best = best;
+            bounds.extend(bound.map(|bound| (at, bound)));
+        }
+        let end = self.end_of_page();
+        bounds.retain(|(_, bound)| end.is_none_or(|end| bound <= end));
+        Ok(bounds.into_iter().map(|(at, _)| at).collect())
+    }
+
+    /// Those of the shares that have just ranked which have more, and whose last hit is on the page.
+    fn cut_short(&self, asked: &[usize]) -> Vec<usize> {
         let mut open: Vec<_> =
-            (0..self.shares.len()).filter(|&at| self.shares[at].has_more).collect();
+            asked.iter().copied().filter(|&at| self.shares[at].has_more).collect();
         if !open.is_empty()
             && let Some(end) = self.end_of_page()
         {
             open.retain(|&at| self.shares[at].best.iter().all(|hit| hit.label < *end));
         }
         open
+    }
+
+    /// The shares that may have left out a hit of the page. The end of the page can only move
+    /// forward as more hits come, so a share that is not among them never will be.
+    pub fn open_shares(&self) -> Vec<usize> {
+        self.open.clone()
     }
 
     /// The last hit of the page, if there are enough so far to fill it.

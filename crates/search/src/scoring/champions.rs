@@ -25,6 +25,10 @@ use crate::matching::Compiler;
 const NEARLY: f32 = 0.99;
 /// The mean length may move by this share. No score moves by more, so the gap cannot close.
 const DRIFT: f32 = 0.002;
+/// A doc that is not a finalist either scores less than the last hit by this fraction, or comes after
+/// as many finalists of its own frequency and length as there are hits.
+pub(crate) const CHAMPION_MARGIN: f32 = 0.005;
+const _: () = assert!(NEARLY * (1.0 + DRIFT) / (1.0 - DRIFT) < 1.0 - CHAMPION_MARGIN);
 /// Below this, at a weight of 1, rounding could close it.
 const LEAST_SCORE: f32 = 0.01;
 /// For more hits than this nothing is kept, nor if more docs than this are nearly tied.

@@ -106,11 +106,17 @@ fn sum(clauses: &mut [Scorer], docs: &[Doc], scores: &mut Vec<f32>) {
 fn best(clauses: &mut [Scorer], tie_breaker: f32, docs: &[Doc], scores: &mut Vec<f32>) {
     let mut all = vec![Vec::new(); clauses.len()];
     clauses.iter_mut().zip(&mut all).for_each(|(clause, scores)| clause.score(docs, scores));
-    scores.extend((0..docs.len()).map(|place| {
-        let theirs = || all.iter().map(|scores| f64::from(scores[place]));
-        let best = theirs().fold(0.0, f64::max);
-        let first = theirs().position(|score| score == best);
-        let others = theirs().enumerate().filter(|&(clause, _)| Some(clause) != first);
-        (best + f64::from(tie_breaker) * others.fold(0.0, |sum, (_, score)| sum + score)) as f32
-    }));
+    scores.extend(
+        (0..docs.len())
+            .map(|place| best_of(all.iter().map(|scores| f64::from(scores[place])), tie_breaker)),
+    );
+}
+
+/// The score of a `dis_max` whose clauses have these scores in one doc.
+#[inline]
+pub(super) fn best_of(scores: impl Iterator<Item = f64> + Clone, tie_breaker: f32) -> f32 {
+    let best = scores.clone().fold(0.0, f64::max);
+    let first = scores.clone().position(|score| score == best);
+    let others = scores.enumerate().filter(|&(clause, _)| Some(clause) != first);
+    (best + f64::from(tie_breaker) * others.fold(0.0, |sum, (_, score)| sum + score)) as f32
 }

@@ -54,6 +54,10 @@ impl<'a> Words<'a> {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -120,6 +124,10 @@ impl<'a> Words<'a> {
 }
 
 impl Weights<'_> {
+    pub(super) fn statistics(&self) -> &[WordStatistics] {
+        &self.statistics
+    }
+
     /// The word, if a query is just one.
     pub fn contest<'q>(&self, query: &'q Query) -> Option<Contest<'q>> {
         let &Query::Word { field, ref word, boost } = query else { return None };

@@ -6,6 +6,7 @@ mod cache;
 mod layout;
 mod limits;
 mod notes;
+mod provisional;
 mod requests;
 mod rounds;
 mod rows;

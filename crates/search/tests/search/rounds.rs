@@ -124,11 +124,12 @@ fn terms_too_long_for_one_reply_are_read_in_pages() {
 }
 
 #[test]
-fn statistics_take_a_round_only_if_words_are_scored_on_several_shares() {
+fn statistics_take_a_round_only_if_scores_on_several_shares_cannot_be_provisional() {
     let red = r#""query": {"match": {"title": "red"}}"#;
     let two = layout("title", &[&[("red coat", 2)], &[("red", 1), ("hat", 3)]]);
     let rounds = |layout, more| search(layout, &format!("{{{red}{more}}}")).1;
-    assert_eq!(rounds(&two, ""), 2);
+    assert_eq!(rounds(&two, ""), 1);
+    assert_eq!(rounds(&two, r#", "sort": ["count", "_score"]"#), 2);
     assert_eq!(rounds(&two, r#", "size": 0"#), 1);
     assert_eq!(rounds(&two, r#", "sort": ["count"]"#), 1);
     assert_eq!(rounds(&layout("title", &[&[("red", 1)]]), ""), 1);
@@ -138,8 +139,8 @@ fn statistics_take_a_round_only_if_words_are_scored_on_several_shares() {
 fn only_shares_with_matches_are_asked_for_hits() {
     let layout = layout("title", &[&[("red", 2)], &[("hat", 3)], &[("red coat", 1)]]);
     let asked = |word: &str| {
-        let body = json!({"query": {"match": {"title": word}}}).to_string();
-        layout.gather(&layout.request(&body).unwrap()).unwrap().asked
+        let body = json!({"query": {"match": {"title": word}}, "sort": ["count", "_score"]});
+        layout.gather(&layout.request(&body.to_string()).unwrap()).unwrap().asked
     };
     assert_eq!(asked("red"), [vec![0, 1, 2], vec![0, 2]]);
     assert_eq!(asked("blue"), [vec![0, 1, 2]]);

@@ -1,0 +1,292 @@
+//! Finding the page in one round, though scores need the statistics of all leaves.
+//!
+//! A leaf ranks its matches with its own statistics, which are close to the whole index's. It sends
+//! its best hits with their [`ScoreInputs`], and the root scores them again with the true statistics.
+//! The root must then prove that no doc which the leaf left out belongs on the page.
+//!
+//! A margin of error alone cannot prove that, because a page usually ends inside a run of equal
+//! scores. But docs with equal inputs tie under any statistics, so they keep their order. A leaf
+//! therefore describes what it left out in two ways:
+//!
+//! ```text
+//!   the leaf's score   2.31  2.31  2.10  2.10  2.10  2.10  2.09  2.09 ┊ 1.95  1.95  …
+//!   inputs               A     A     B     B     B     B     C     C  ┊
+//!                      ─────── hits ────────   ▲           ▲          ┊ the threshold
+//!                                              the runners-up
+//! ```
+//!
+//! - Above a *threshold*, which lies a little below its last hit, it names the first doc that it left
+//!   out for each value of the inputs. The root finds the true place of each such *runner-up*.
+//! - For all docs below the threshold, the root works out an [`upper_bound`] on the true score.
+//!
+//! If all of those come after the end of the page, the leaf has nothing to add. Otherwise it is asked
+//! again with the true statistics, so a poor estimate costs a round and never changes an answer.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use serde::{Deserialize, Serialize};
+use snapdex_query::{Query, Request, SortBy, SortKey};
+use snapdex_schema::{Mapping, Result};
+use snapdex_segment::{Doc, View};
+
+use super::source::write_sources;
+use super::values::SortValues;
+use crate::deadline::Deadline;
+use crate::label::{Label, number_of_double};
+use crate::matching::Compiler;
+use crate::round::{Hit, malformed};
+use crate::scoring::{
+    CHAMPION_MARGIN, ScoreInputs, Weights, Words, read_inputs, rescore, upper_bound,
+};
+
+/// How far the threshold lies below the last hit, as a fraction of its score. It must exceed the
+/// error in the relative weights of the words, or the proof will often fail.
+const MARGIN: f32 = 0.02;
+/// The threshold is raised if there would be more different scores than this between the two.
+const MAX_SCORES_IN_MARGIN: usize = 24;
+/// A leaf gives up if so many docs beyond its hits are above the threshold, since they nearly all tie.
+const MAX_SPARE_DOCS: usize = 16 << 10;
+/// With more words than this, inputs are long, and the weight of some word is likely to be far off.
+const MAX_WORDS: usize = 32;
+
+/// What a leaf sends. Its labels lack their first value, which is the score.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ProvisionalHits {
+    hits: Vec<(ScoreInputs, Hit)>,
+    /// For each, no doc that was left out with these inputs comes before this label.
+    runners_up: Vec<(ScoreInputs, Label)>,
+    /// Any other doc that was left out scored no more than this.
+    threshold: Option<f32>,
+}
+
+/// A leaf's docs whose scores are above the threshold so far.
+pub(crate) struct ProvisionalCollector<'a> {
+    request: &'a Request,
+    /// How many hits are to be sent.
+    hits: usize,
+    margin: f32,
+    threshold: Option<f32>,
+    /// In the order in which they were offered, so those of one part are together.
+    docs: Vec<Scored<'a>>,
+    /// The threshold is raised when there are this many docs.
+    capacity: usize,
+    has_given_up: bool,
+}
+
+/// The same once all parts have been offered, while the inputs of those docs are read.
+pub(crate) struct Finalists<'a> {
+    request: &'a Request,
+    hits: usize,
+    threshold: Option<f32>,
+    docs: Vec<Scored<'a>>,
+    /// A doc that scores less than this is no hit, so its label is not worth reading.
+    least_hit_score: f32,
+}
+
+struct Scored<'a> {
+    view: &'a View,
+    doc: Doc,
+    score: f32,
+    inputs: ScoreInputs,
+    label: Label,
+}
+
+/// Whether a request's hits can be found in this way: they must be the first by descending score.
+pub(crate) fn is_possible(request: &Request, words: &Words) -> bool {
+    let is_score = |key: &SortKey| matches!(key.by, SortBy::Score);
+    let Some((first, others)) = request.sort.split_first() else { return false };
+    (is_score(first) && first.descending && !others.iter().any(is_score))
+        && request.search_after.is_none()
+        && words.len() <= MAX_WORDS
+}
+
+impl<'a> ProvisionalCollector<'a> {
+    pub fn new(request: &'a Request, hits: usize) -> Self {
+        // One word has no relative weight. It may be offered only its champions, and then nothing is
+        // known of the docs that lie further below than their margin.
+        let margin = if let Query::Word { .. } = request.query { CHAMPION_MARGIN } else { MARGIN };
+        ProvisionalCollector {
+            request,
+            hits,
+            margin,
+            threshold: None,
+            docs: Vec::new(),
+            capacity: 2 * (hits + 1),
+            has_given_up: false,
+        }
+    }
+
+    /// How many of the best docs it must be offered: the hits, and a runner-up that may tie with them.
+    pub fn wanted(&self) -> usize {
+        self.hits + 1
+    }
+
+    /// It need not be offered a doc that scores less than this.
+    pub fn threshold(&self) -> Option<f32> {
+        self.threshold
+    }
+
+    /// Notes that docs will be offered with these scores.
+    pub fn expect(&mut self, scores: &[f32]) {
+        self.raise_threshold(scores.to_vec());
+    }
+
+    pub fn offer(&mut self, view: &'a View, docs: &[Doc], scores: &[f32]) {
+        for (&doc, &score) in docs.iter().zip(scores) {
+            // A score overflows to NaN only if the weights are so large that no proof would hold.
+            self.has_given_up |= score.is_nan();
+            if score >= self.threshold.unwrap_or(0.0) && !self.has_given_up {
+                let inputs = ScoreInputs::default();
+                self.docs.push(Scored { view, doc, score, inputs, label: Label::default() });
+                if self.docs.len() >= self.capacity {
+                    self.drop_worst();
+                }
+            }
+        }
+    }
+
+    fn raise_threshold(&mut self, mut scores: Vec<f32>) {
+        if scores.len() >= self.wanted() {
+            let last = *scores.select_nth_unstable_by(self.hits, |a, b| b.total_cmp(a)).1;
+            let threshold = last * (1.0 - self.margin);
+            self.threshold = Some(self.threshold.map_or(threshold, |old| old.max(threshold)));
+        }
+    }
+
+    fn drop_worst(&mut self) {
+        self.raise_threshold(self.docs.iter().map(|it| it.score).collect());
+        let threshold = self.threshold.unwrap_or(0.0);
+        self.docs.retain(|it| it.score >= threshold);
+        self.capacity = self.docs.len() + self.wanted().max(self.docs.len() / 2);
+        if self.docs.len() > self.hits + MAX_SPARE_DOCS {
+            self.has_given_up = true;
+            self.threshold = Some(f32::MAX);
+        }
+    }
+
+    /// Ends the offers, which were from among so many `matches`.
+    pub fn finish(mut self, matches: u64) -> Option<Finalists<'a>> {
+        self.drop_worst();
+        if self.has_given_up {
+            return None;
+        }
+        let mut scores: Vec<f32> = self.docs.iter().map(|it| it.score).collect();
+        scores.sort_unstable_by(|a, b| b.total_cmp(a));
+        let mut in_margin = scores.split_off(self.hits.min(scores.len()));
+        in_margin.dedup();
+        if let Some(&threshold) = in_margin.get(MAX_SCORES_IN_MARGIN) {
+            self.docs.retain(|it| it.score > threshold);
+            self.threshold = Some(threshold);
+        }
+        let has_all = self.docs.len() as u64 == matches;
+        assert!(has_all || self.threshold.is_some(), "a match was passed over without a threshold");
+        Some(Finalists {
+            request: self.request,
+            hits: self.hits,
+            threshold: self.threshold.filter(|_| !has_all),
+            docs: self.docs,
+            least_hit_score: scores.last().copied().unwrap_or(0.0),
+        })
+    }
+}
+
+impl Finalists<'_> {
+    /// Whether any is in this view.
+    pub fn has_any_in(&self, view: &View) -> bool {
+        self.docs.iter().any(|it| std::ptr::eq(it.view, view))
+    }
+
+    /// Reads the inputs and the labels of those in one view.
+    pub fn read(&mut self, part: Compiler, view: &View) -> Result<()> {
+        let mut own: Vec<_> =
+            self.docs.iter_mut().filter(|it| std::ptr::eq(it.view, view)).collect();
+        own.sort_unstable_by_key(|it| it.doc);
+        let docs: Vec<Doc> = own.iter().map(|it| it.doc).collect();
+        let values = SortValues::open(&self.request.sort[1..], part.mapping, part.reader);
+        for (scored, inputs) in own.into_iter().zip(read_inputs(&self.request.query, part, &docs)?)
+        {
+            scored.inputs = inputs;
+            if scored.score >= self.least_hit_score {
+                scored.label = values.label(scored.doc, scored.score);
+                values.push_key(&mut scored.label, scored.doc, false);
+            }
+        }
+        Ok(())
+    }
+
+    /// What is to be sent, once every view has been [read](Self::read).
+    pub fn finish(self, mapping: &Mapping, deadline: &Deadline) -> Result<ProvisionalHits> {
+        let mut best = self.docs;
+        let mut left_out = Vec::new();
+        if best.len() > self.hits {
+            let by_rank =
+                |a: &Scored, b: &Scored| b.score.total_cmp(&a.score).then(a.label.cmp(&b.label));
+            best.select_nth_unstable_by(self.hits, by_rank);
+            left_out = best.split_off(self.hits);
+        }
+        let mut runners_up = BTreeMap::<ScoreInputs, Label>::new();
+        for Scored { inputs, label, .. } in left_out {
+            match runners_up.entry(inputs) {
+                Entry::Vacant(first) => _ = first.insert(label),
+                Entry::Occupied(mut first) if label < *first.get() => _ = first.insert(label),
+                Entry::Occupied(_) => {}
+            }
+        }
+
+        best.sort_unstable_by_key(|it| std::ptr::from_ref(it.view));
+        let mut hits = Vec::with_capacity(best.len());
+        for of_part in best.chunk_by(|a, b| std::ptr::eq(a.view, b.view)) {
+            let first = hits.len();
+            hits.extend(of_part.iter().map(|it| Hit {
+                label: it.label.clone(),
+                score: it.score,
+                source: String::new(),
+            }));
+            if let Some(fields) = &self.request.source {
+                let docs: Vec<_> = of_part.iter().map(|it| it.doc).collect();
+                let reader = of_part[0].view.part().reader();
+                write_sources(fields, mapping, &reader, &docs, &mut hits[first..], deadline)?;
+            }
+        }
+        Ok(ProvisionalHits {
+            hits: best.into_iter().map(|it| it.inputs).zip(hits).collect(),
+            runners_up: runners_up.into_iter().collect(),
+            threshold: self.threshold,
+        })
+    }
+}
+
+impl ProvisionalHits {
+    /// The root's side. Gives the hits with their true scores and labels, and a label that no doc
+    /// which was left out comes before, if any was.
+    pub fn rescore(
+        self,
+        query: &Query,
+        leaf: &Weights,
+        whole: &Weights,
+    ) -> Result<(Vec<Hit>, Option<Label>)> {
+        let score_of = |inputs| rescore(query, whole, inputs).ok_or_else(malformed);
+        let mut bounds = Vec::new();
+        for (inputs, rest) in &self.runners_up {
+            bounds.push(label(score_of(inputs)?, rest));
+        }
+        if let Some(threshold) = self.threshold {
+            // A label that has only a score comes before all those that begin with that score.
+            bounds.push(label(upper_bound(query, threshold, leaf, whole), &Label::default()));
+        }
+        let mut hits = Vec::with_capacity(self.hits.len());
+        for (inputs, hit) in self.hits {
+            let score = rescore(query, whole, &inputs).ok_or_else(malformed)?;
+            hits.push(Hit { label: label(score, &hit.label), score, source: hit.source });
+        }
+        Ok((hits, bounds.into_iter().min()))
+    }
+}
+
+/// The label of a doc with this score, and with `rest` for its other sort values and its key.
+fn label(score: f32, rest: &Label) -> Label {
+    let mut label = Label::of_number(number_of_double(score.into()), true);
+    label.append(rest);
+    label
+}

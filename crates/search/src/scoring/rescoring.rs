@@ -1,0 +1,186 @@
+//! Scoring a doc again, on another node and with other statistics.
+//!
+//! A doc's score depends on the statistics of the whole index, and on a few numbers of its own: the
+//! frequency of each word or phrase, the length of that field, and which optional filters it passes.
+//! A leaf reads those [`ScoreInputs`], and the root can then work out the true score without the doc.
+//!
+//! [`read_inputs`] and [`rescore`] walk the query in the same order. [`rescore`] must round exactly
+//! as the [`Scorer`](super::Scorer) does.
+
+use std::slice::from_ref;
+
+use serde::{Deserialize, Serialize};
+use snapdex_query::Query;
+use snapdex_schema::{FieldId, Result};
+use snapdex_segment::Doc;
+
+use super::bm25::Bm25;
+use super::statistics::Weights;
+use crate::docs::BLOCK_DOCS;
+use crate::matching::Compiler;
+use crate::round::WordStatistics;
+
+/// A clause's score is off by a few units in the last place of its weight. This is far more.
+const ROUNDING: f64 = 1e-5;
+/// Outside this range of top scores, overflow or underflow could exceed that allowance.
+const SAFE_SCORES: std::ops::Range<f32> = 1e-9..1e9;
+
+/// All that a doc's score depends on, apart from statistics. Docs with equal inputs always tie.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ScoreInputs(Vec<u32>);
+
+/// The inputs of some ascending docs that match `query`.
+pub(crate) fn read_inputs(query: &Query, part: Compiler, docs: &[Doc]) -> Result<Vec<ScoreInputs>> {
+    let mut inputs = vec![ScoreInputs::default(); docs.len()];
+    for (docs, inputs) in docs.chunks(BLOCK_DOCS).zip(inputs.chunks_mut(BLOCK_DOCS)) {
+        read_clause(query, false, part, docs, inputs)?;
+    }
+    Ok(inputs)
+}
+
+fn read_clause(
+    query: &Query,
+    is_optional: bool,
+    part: Compiler,
+    docs: &[Doc],
+    inputs: &mut [ScoreInputs],
+) -> Result<()> {
+    part.deadline.spend(docs.len())?;
+    if is_optional && needs_a_filter(query) {
+        let mut passes = vec![0; docs.len()];
+        part.filter(query)?.each_place(docs, |place| passes[place] = 1);
+        inputs.iter_mut().zip(passes).for_each(|(inputs, passes)| inputs.0.push(passes));
+    }
+    match query {
+        Query::Word { field, word, .. } => {
+            let mut frequencies = vec![0; docs.len()];
+            if let Some(mut cursor) = part.word(*field, word) {
+                cursor.frequencies(docs, &mut frequencies);
+            }
+            push_frequencies(part, *field, docs, &frequencies, inputs);
+        }
+        Query::Phrase { field, words, .. } => {
+            let frequencies = match part.phrase(*field, words) {
+                Some(mut phrase) => phrase.frequencies(docs),
+                None => vec![0; docs.len()],
+            };
+            push_frequencies(part, *field, docs, &frequencies, inputs);
+        }
+        _ => {
+            for (clause, is_optional) in scored_clauses(query) {
+                read_clause(clause, is_optional, part, docs, inputs)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn push_frequencies(
+    part: Compiler,
+    field: FieldId,
+    docs: &[Doc],
+    frequencies: &[u32],
+    inputs: &mut [ScoreInputs],
+) {
+    let mut lengths = Vec::new();
+    part.reader.lengths(field).gather(docs, &mut lengths);
+    for ((inputs, &frequency), length) in inputs.iter_mut().zip(frequencies).zip(lengths) {
+        inputs.0.extend([frequency, if frequency == 0 { 0 } else { length }]);
+    }
+}
+
+/// The score of a doc with these inputs, or `None` if they are not of this query.
+pub(crate) fn rescore(query: &Query, weights: &Weights, inputs: &ScoreInputs) -> Option<f32> {
+    let mut inputs = inputs.0.iter().copied();
+    let score = score_clause(query, false, weights, &mut inputs)?;
+    inputs.next().is_none().then_some(score)
+}
+
+fn score_clause(
+    query: &Query,
+    is_optional: bool,
+    weights: &Weights,
+    inputs: &mut impl Iterator<Item = u32>,
+) -> Option<f32> {
+    let passes = !(is_optional && needs_a_filter(query)) || inputs.next()? == 1;
+    let score = match query {
+        Query::Word { field, word, boost } => {
+            weights.bm25(*field, from_ref(word), *boost).score(inputs.next()?, inputs.next()?)
+        }
+        Query::Phrase { field, words, boost } => {
+            weights.bm25(*field, words, *boost).score(inputs.next()?, inputs.next()?)
+        }
+        Query::Constant { score, .. } => *score,
+        _ => {
+            let mut scores = Vec::new();
+            for (clause, is_optional) in scored_clauses(query) {
+                scores.push(f64::from(score_clause(clause, is_optional, weights, inputs)?));
+            }
+            match query {
+                Query::DisMax { tie_breaker, .. } => {
+                    super::scorer::best_of(scores.iter().copied(), *tie_breaker)
+                }
+                _ => scores.into_iter().fold(0.0, |sum, score| sum + score) as f32,
+            }
+        }
+    };
+    Some(if passes { score } else { 0.0 })
+}
+
+/// The most that a doc can score with the `whole` index's statistics, if it scored at most `score`
+/// with those of the `leaf` that holds it.
+///
+/// A word's score is its idf times a factor that grows with the mean length, and never faster than
+/// in proportion. So each word has a ratio by which its score can rise. A phrase sums idfs, and the
+/// rest of a query only takes sums and maxima of scores that are not negative. The whole score
+/// therefore rises by no more than the largest of those ratios.
+pub(crate) fn upper_bound(query: &Query, score: f32, leaf: &Weights, whole: &Weights) -> f32 {
+    let idf = |word: &WordStatistics| f64::from(Bm25::new(1.0, [*word].into_iter()).most());
+    let mean_length = |word: &WordStatistics| word.field_length as f64 / word.field_docs as f64;
+    let ratios = (leaf.statistics().iter().zip(whole.statistics()))
+        // A word that the leaf lacks adds nothing to the score of any of its docs.
+        .filter(|(leaf, _)| leaf.word_docs > 0)
+        .map(|(leaf, whole)| {
+            idf(whole) / idf(leaf) * (mean_length(whole) / mean_length(leaf)).max(1.0)
+        });
+    let ratio = ratios.fold(if has_a_constant(query) { 1.0 } else { 0.0 }, f64::max);
+    let [leaf_most, whole_most] = [leaf, whole].map(|weights| top_score(query, weights));
+    if !(SAFE_SCORES.contains(&leaf_most) && SAFE_SCORES.contains(&whole_most)) {
+        return f32::INFINITY;
+    }
+    let unrounded = f64::from(score) + ROUNDING * f64::from(leaf_most);
+    (ratio * unrounded + ROUNDING * f64::from(whole_most)) as f32
+}
+
+/// The sum of the weights and the constants of a query, which no doc's score exceeds.
+fn top_score(query: &Query, weights: &Weights) -> f32 {
+    match query {
+        Query::Word { field, word, boost } => weights.bm25(*field, from_ref(word), *boost).most(),
+        Query::Phrase { field, words, boost } => weights.bm25(*field, words, *boost).most(),
+        Query::Constant { score, .. } => *score,
+        _ => scored_clauses(query).map(|(clause, _)| top_score(clause, weights)).sum(),
+    }
+}
+
+fn has_a_constant(query: &Query) -> bool {
+    match query {
+        Query::Constant { score, .. } => *score != 0.0,
+        _ => scored_clauses(query).any(|(clause, _)| has_a_constant(clause)),
+    }
+}
+
+/// Whether a clause could have a score in a doc that it does not match.
+fn needs_a_filter(query: &Query) -> bool {
+    matches!(query, Query::Constant { .. } | Query::Bool(_))
+}
+
+/// The clauses whose scores make up a query's, each with whether a match may lack it.
+fn scored_clauses(query: &Query) -> impl Iterator<Item = (&Query, bool)> {
+    let (required, optional): (&[Query], &[Query]) = match query {
+        Query::Bool(bool) => (&bool.must, &bool.should),
+        Query::DisMax { queries, .. } => (&[], queries),
+        _ => (&[], &[]),
+    };
+    let required = required.iter().map(|clause| (clause, false));
+    required.chain(optional.iter().map(|clause| (clause, true)))
+}
