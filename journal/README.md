@@ -30,6 +30,7 @@ in the history, at the commit that its page names.
 - [Many commits a second](many-commits.md)
 - [Commits that wait less](commits-without-waiting.md)
 - [Hedging, and failing over in a second](hedging-and-failover.md)
+- [Overload and hostile clients](overload.md)
 - [What grew with the number of nodes](many-nodes.md)
 
 **Storage and search**

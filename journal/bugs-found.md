@@ -32,3 +32,6 @@
 | A store that was started again 0.1 s after `kill -9` found its SQL port in use, and exited. The holder was not seen. The harness had just bound that port to see that it was free, so most likely a child that another test was starting had a copy of that socket. A killed process can hold its ports after its folder too, and only `dev` allowed for that. | the check of the promises, seed 5, on a busy machine | Every process waits up to 2 s for a port. | `server::a_port_that_is_in_use_is_waited_for_but_not_for_ever` |
 | On PostgreSQL, a feed that was begun within a second of the last took the same incarnation from the clock, and so its first build the same generation. The shards' serials gave it away, and `rebuild_index` failed; no answer was wrong. | `postgres/failures/the_slot_falls_behind`, when it happened to run in one second | A new feed begins beyond the old checkpoint's incarnation. With no checkpoint it waits a second, which is not enough if restarts had run further ahead of the clock; `start_over` then mends it. | `chronicle::a_feed_that_is_begun_at_once_repeats_no_incarnation_of_the_last` |
 | On PostgreSQL, an index that came from a dump could be called missing (42P01) instead of stale, until the next change to any index: the relay did not know that its row had come. | `copies::a_restored_dump_takes_writes_and_is_refused_until_it_is_indexed_again`, on a busy machine | The relay reads the catalogue again before it tells SQL that there is no index, and each second. | `postgres/tables/a_row_from_a_dump` |
+| An `_msearch` of 18 kB took a node past 10 GB. Responses, unread or not, and unfinished bodies were not counted against memory. | an outside review | The allocator charges each request to a budget; see [overload.md](overload.md). | `hostile::a_small_request_for_gigabytes_of_responses_is_refused` and its neighbours |
+| A `_source` pattern of four million stars stopped commits, because requests were parsed on the threads that carry Raft's messages. | an outside review | Searches have their own threads and connections, and patterns have a limit. | `bodies::limits_are_enforced`, for the limit |
+| Idle HTTP connections used up the open files, and the node then took its disk to have failed. | an outside review | Connections may take half of the files, and idle ones are closed. | `hostile::idle_connections_take_neither_the_nodes_files_nor_other_clients_places` |

@@ -114,6 +114,8 @@ impl Server {
                     listen,
                     cores: 2,
                     cache_bytes: 1 << 24,
+                    request_bytes: 1 << 28,
+                    max_connections: 1024,
                 })
             }
         };

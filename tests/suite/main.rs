@@ -11,6 +11,7 @@ mod damage;
 mod differential;
 mod full_disks;
 mod hedging;
+mod hostile;
 mod hosts;
 mod http;
 mod lost_disks;

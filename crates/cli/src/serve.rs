@@ -45,6 +45,10 @@ pub struct NodeArguments {
     /// the machine's]
     #[arg(long, value_name = "MIB", env = "SNAPDEX_CACHE")]
     cache: Option<u32>,
+    /// The memory for searches in progress, with their requests and unread responses. Beyond it,
+    /// the largest are refused [default: a quarter of the machine's, and at most 4096]
+    #[arg(long, value_name = "MIB", env = "SNAPDEX_REQUEST_MEMORY")]
+    request_memory: Option<u32>,
     #[command(flatten)]
     member: MemberArguments,
 }
@@ -133,10 +137,22 @@ impl NodeArguments {
         let usual = by_cores.min(snapdex_memory::machine_bytes() / MEMORY_SHARE);
         self.cache.map_or(usual, |mebibytes| u64::from(mebibytes) << 20) as usize
     }
+
+    fn request_bytes(&self) -> usize {
+        let default = (snapdex_memory::machine_bytes() / 4).min(4 << 30);
+        self.request_memory.map_or(default, |mebibytes| u64::from(mebibytes) << 20) as usize
+    }
+}
+
+/// Clients may take half of the limit on open files. The rest is for the log, segments and peers.
+fn max_connections() -> usize {
+    const MAX_CONNECTIONS: u64 = 16 << 10;
+    (raise_open_file_limit() / 2).min(MAX_CONNECTIONS) as usize
 }
 
 pub async fn node(arguments: NodeArguments) -> Result<()> {
     let (cores, cache_bytes) = (arguments.cores(), arguments.cache_bytes());
+    let request_bytes = arguments.request_bytes();
     let NodeArguments { http, address, join, zone, mut member, .. } = arguments;
     let role = if join.is_empty() { Role::Node } else { Role::Joiner };
     if let Role::Joiner = role {
@@ -148,8 +164,19 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
         me.address = address;
     }
     let zone = zone.or(filed_zone);
-    let config =
-        snapdex_node::Config { cluster, join, name, zone, dir, http, listen, cores, cache_bytes };
+    let config = snapdex_node::Config {
+        cluster,
+        join,
+        name,
+        zone,
+        dir,
+        http,
+        listen,
+        cores,
+        cache_bytes,
+        request_bytes,
+        max_connections: max_connections(),
+    };
     serve(snapdex_node::run(config)).await
 }
 
@@ -166,7 +193,7 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
 
 /// Runs a member, which ends without an error only in order to be started again.
 async fn serve(member: impl Future<Output = Result<()>>) -> Result<()> {
-    allow_many_files();
+    raise_open_file_limit();
     let restart = Restart::arm()?;
     member.await?;
     Err(restart.run()).context("cannot start again")
@@ -211,11 +238,12 @@ impl MemberArguments {
     }
 }
 
-/// A shell's usual limit of 1,024 open files is soon spent on clients and segments.
-fn allow_many_files() {
-    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+/// A shell's usual limit of 1,024 open files is soon spent on clients and segments. Returns the limit.
+fn raise_open_file_limit() -> u64 {
+    rlimit::increase_nofile_limit(u64::MAX).unwrap_or_else(|error| {
         tracing::warn!(%error, "cannot raise the limit on open files");
-    }
+        1024
+    })
 }
 
 fn parse_member(text: &str) -> Result<Member> {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use snapdex_mvcc::Generation;
 use snapdex_protocol::map::{ClusterMap, Layout, Subject};
 use snapdex_protocol::to_node::{ChangeMap, NotLeader, Ping, Search};
-use snapdex_protocol::{Canvass, MapCopy, Member, MemberId, Network, Request};
+use snapdex_protocol::{Canvass, Channel, MapCopy, Member, MemberId, Network, Request};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,6 +25,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// The connections to the nodes, and a copy of their map.
 pub struct Nodes {
     pub network: Network,
+    /// The same peers, on the channel for searches.
+    searches: Network,
     pub map: MapCopy,
     next_coordinator: AtomicUsize,
 }
@@ -37,7 +39,12 @@ pub struct Leader {
 
 impl Nodes {
     pub fn new(network: Network) -> Self {
-        Nodes { network, map: MapCopy::default(), next_coordinator: AtomicUsize::new(0) }
+        Nodes {
+            searches: network.on(Channel::Search),
+            network,
+            map: MapCopy::default(),
+            next_coordinator: AtomicUsize::new(0),
+        }
     }
 
     /// Waits until the map says where `generation` lives.
@@ -67,7 +74,7 @@ impl Nodes {
     /// Has the next node that is up coordinate a search. If it falls silent, another does too.
     pub async fn search(&self, search: &Search) -> Result<String> {
         let give_up = Instant::now() + PATIENCE;
-        let ask = |node| async move { (node, self.network.call(node, search).await) };
+        let ask = |node| async move { (node, self.searches.call(node, search).await) };
         let (mut asked, mut calls) = (Vec::new(), FuturesUnordered::new());
         loop {
             if let Some(node) = self.next_coordinator(&asked) {
@@ -103,7 +110,7 @@ impl Nodes {
         let first = self.next_coordinator.fetch_add(1, Relaxed);
         let in_turn = (0..nodes.len()).map(|n| nodes[(first + n) % nodes.len()]);
         let free = in_turn.filter(|node| asked.len() < 2 && !asked.contains(node));
-        free.min_by_key(|&node| self.network.is_down(node))
+        free.min_by_key(|&node| self.searches.is_down(node))
     }
 
     async fn falls_silent(&self, node: MemberId) {

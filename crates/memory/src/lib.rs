@@ -1,4 +1,4 @@
-//! The allocator, and giving its free memory back to the system.
+//! The allocator, budgets for the memory of requests, and giving free memory back to the system.
 //!
 //! The allocator is fast because each thread has pages of its own, which only that thread can give
 //! up, and does only in the course of allocating. A thread that falls idle keeps its pages for ever,
@@ -8,13 +8,18 @@
 //! So every lasting thread must [`release`] now and then. Those with a loop of their own call it
 //! there, and the workers of a [`runtime`] are woken for it.
 
+mod allocator;
+mod budget;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use mimalloc::MiMalloc as Allocator;
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Builder, Handle, Runtime};
+
+pub use self::allocator::{AllocationMeter, Allocator, take_over};
+pub use self::budget::{BudgetExceeded, MemoryBudget, Reservation};
 
 /// How often a thread should release.
 pub const PERIOD: Duration = Duration::from_secs(2);

@@ -64,25 +64,48 @@ pub struct Config {
     pub cores: usize,
     /// The memory for what searches leave for later ones.
     pub cache_bytes: usize,
+    /// The memory that searches in progress may take, with their requests and unread responses.
+    pub request_bytes: usize,
+    /// How many HTTP connections may be open. Each takes a file descriptor.
+    pub max_connections: usize,
+}
+
+/// It has not joined a runtime yet.
+struct HttpListener {
+    socket: std::net::TcpListener,
+    max_connections: usize,
 }
 
 /// Runs a node, on a multi-threaded runtime, until something fails that it cannot work around. It
 /// returns `Ok` when the process should start again, because its disk failed and has recovered.
 pub async fn run(config: Config) -> Result<()> {
-    let Config { mut cluster, join, name, zone, dir, http, listen, cores, cache_bytes } = config;
+    let Config {
+        mut cluster,
+        join,
+        name,
+        zone,
+        dir,
+        http,
+        listen,
+        cores,
+        cache_bytes,
+        request_bytes,
+        max_connections,
+    } = config;
     let member = cluster.nodes.iter().find(|node| node.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's nodes"))?;
     let site = Site { member: member.clone(), zone };
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
-    let http_listener = bind(&http).await?;
+    let http_listener = bind(&http).await?.into_std()?;
     let folder = Folder::claim(&dir, &cluster, &name)?;
     if !join.is_empty() {
         cluster = map::introduced(folder.path(), &cluster.name, &site.member, &join).await;
     }
     cluster.check().map_err(|problem| anyhow!(problem))?;
     let disk = Disk::new(&folder, &cluster, site.member.id(), &peer_listener)?;
-    let means = Means { cores, cache_bytes };
-    disk.supervise(serve(cluster, site, means, &folder, &disk, peer_listener, http_listener)).await
+    let means = Means { cores, cache_bytes, request_bytes };
+    let http = HttpListener { socket: http_listener, max_connections };
+    disk.supervise(serve(cluster, site, means, &folder, &disk, peer_listener, http)).await
 }
 
 async fn serve(
@@ -92,10 +115,11 @@ async fn serve(
     folder: &Folder,
     disk: &Disk,
     peer_listener: TcpListener,
-    http_listener: TcpListener,
+    http: HttpListener,
 ) -> Result<()> {
     let (me, name) = (site.member.id(), site.member.name.clone());
-    let network = Network::new(&cluster);
+    let requests = request_runtime(means.cores)?.handle();
+    let network = Network::with_search_runtime(&cluster, requests.clone());
     let database = Database::new(network.clone());
     let directory = Directory::open(folder.path(), network.clone());
     let consensus = disk.open_log(&network, Options::default()).await?;
@@ -128,18 +152,22 @@ async fn serve(
         coordinator,
         metrics,
     });
-    tracing::info!("{} serves HTTP on {}", node.name, http_listener.local_addr()?);
+    tracing::info!("{} serves HTTP on {}", node.name, http.socket.local_addr()?);
 
     let mut parts = tokio::task::JoinSet::<Result<()>>::new();
     let router =
         node.routes(consensus.routes(directory.routes(Router::of(me), Some(site.clone()))));
     let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
-    let router = disk.routes(router);
+    let router = disk.routes(router).with_search_runtime(requests.clone());
     let replicas = replica_runtime(means.cores)?;
     let (following_map, following_feed) = (directory.saved.subscribe(), node.clone());
     let keeping = node.clone();
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
-    parts.spawn(http::serve(node, http_listener).map(Ok));
+    let serving_http = async move {
+        http::serve(node, TcpListener::from_std(http.socket)?, http.max_connections).await;
+        Ok(())
+    };
+    parts.spawn_on(serving_http, requests);
     parts.spawn(async move { shards.follow(following_map, replicas.handle()).await });
     parts.spawn(async move {
         let Node { shards, coordinator, metrics, .. } = &*following_feed;
@@ -162,6 +190,15 @@ async fn serve(
         Ok(())
     });
     parts.join_next().await.context("the node has nothing to do")??
+}
+
+/// The threads that read requests, send searches to other nodes and write responses. Clients decide
+/// how much work that is, so it is kept off the threads that carry Raft's messages and commits.
+fn request_runtime(cores: usize) -> Result<&'static Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(cores).thread_name("request").enable_all();
+    builder.on_thread_start(|| Priority::Prompt.adopt());
+    Ok(Box::leak(Box::new(snapdex_memory::runtime(&mut builder)?)))
 }
 
 /// The threads that replicas run on. They last as long as the process.

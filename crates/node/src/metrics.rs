@@ -25,6 +25,8 @@ type Labels = Vec<(&'static str, String)>;
 pub struct Metrics {
     searches: Family<[(&'static str, &'static str); 1], Counter>,
     search_seconds: Histogram,
+    /// The memory that searches hold, by what it is for. It is read when the metrics are.
+    memory: Family<[(&'static str, &'static str); 1], Gauge>,
     pub restarts: Counter,
     pub hedges: Counter,
     pub retries: Counter,
@@ -54,6 +56,7 @@ impl Metrics {
         Metrics {
             searches: Family::default(),
             search_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
+            memory: Family::default(),
             restarts: Counter::default(),
             hedges: Counter::default(),
             retries: Counter::default(),
@@ -81,6 +84,10 @@ impl Metrics {
         self.searches.get_or_create(&[("outcome", outcome)]).inc();
     }
 
+    pub fn set_memory(&self, purpose: &'static str, bytes: usize) {
+        self.memory.get_or_create(&[("for", purpose)]).set(bytes as i64);
+    }
+
     pub fn count_feed(&self, batch: &FeedBatch, deliveries: usize) {
         self.feed_deliveries.inc_by(deliveries as u64);
         self.feed_batches.inc();
@@ -100,6 +107,7 @@ impl Metrics {
         let mut registry = Registry::with_prefix("snapdex");
         registry.register("searches", "Searches that this node coordinated", self.searches.clone());
         registry.register("search_seconds", "How long they took", self.search_seconds.clone());
+        registry.register("search_memory_bytes", "Memory that they hold now", self.memory.clone());
         let overtaken = "Fresh searches that began again because cleanup overtook them";
         registry.register("search_restarts", overtaken, self.restarts.clone());
         let (hedges, retries) = (self.hedges.clone(), self.retries.clone());

@@ -13,12 +13,11 @@ use snapdex_protocol::to_node::{
 };
 use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_schema::{ErrorKind, Result};
-use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::map::{ChangeRoster, Keeper};
 use crate::metrics::Metrics;
-use crate::search::{Coordinator, Deadline};
+use crate::search::{Coordinator, Deadline, out_of_memory};
 use crate::shards::Shards;
 
 /// How long a replica may take to open, or to reach a position, before it is reported as it is.
@@ -110,19 +109,14 @@ impl Node {
         }
     }
 
-    /// Sets memory aside for a search, or refuses it and counts that.
-    pub fn make_room(&self, body: &str) -> Result<SemaphorePermit<'_>> {
-        let room = self.coordinator.make_room(body.len());
-        room.inspect_err(|error| self.metrics.count_outcome(error.kind.name()))
-    }
-
     async fn search(self: Arc<Self>, search: Search) -> Result<String> {
-        self.metrics.count_search(self.answer_for_sql(search)).await
+        let Coordinator { admission, request_memory, .. } = &*self.coordinator;
+        let answering = request_memory.track(admission.track(self.answer_for_sql(search)));
+        self.metrics.count_search(async { answering.await.map_err(out_of_memory)? }).await
     }
 
     async fn answer_for_sql(&self, search: Search) -> Result<String> {
         let Search { generation, body, snapshot } = search;
-        let _room = self.coordinator.make_room(body.len())?;
         let body = self.coordinator.parse(&body)?;
         if body.pit()?.is_some() {
             return Err(ErrorKind::Invalid.because(

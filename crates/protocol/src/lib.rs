@@ -29,5 +29,6 @@ pub use folder::{Folder, FolderError};
 pub use map_copy::MapCopy;
 pub use membership::Membership;
 pub use transport::{
-    BindError, CallError, Message, Network, Peer, RECEIVED, Received, Request, Router, bind,
+    BindError, CallError, Channel, Message, Network, Peer, RECEIVED, Received, Request, Router,
+    bind,
 };

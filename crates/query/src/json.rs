@@ -4,6 +4,7 @@
 //! undo the first, and it can be led past any limit on depth by a key that it reserves for itself.
 //! This reader builds the same tree and refuses both.
 
+use std::cell::Cell;
 use std::fmt;
 
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
@@ -11,12 +12,12 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use snapdex_schema::Result;
 
-use crate::limits::{MAX_BODY_BYTES, MAX_DEPTH};
+use crate::limits::{MAX_BODY_BYTES, MAX_DEPTH, MAX_JSON_VALUES};
 
 /// `serde_json` hands over a number with all its digits as an object with this one key.
 const NUMBER_KEY: &str = "$serde_json::private::Number";
 
-const MEMBER: Tree = Tree { depth: 2 };
+const MEMBER_DEPTH: usize = 2;
 const USUAL_MEMBERS: usize = 7;
 
 /// The object that `text` holds. Blank text is an empty one.
@@ -28,7 +29,7 @@ pub fn read_object(text: &str) -> Result<Map<String, Value>> {
         return Ok(Map::new());
     }
     let mut input = serde_json::Deserializer::from_str(text);
-    let value = Tree { depth: 1 }.deserialize(&mut input);
+    let value = Tree { depth: 1, values: &Cell::new(0) }.deserialize(&mut input);
     match value.and_then(|value| input.end().map(|()| value)) {
         Ok(Value::Object(members)) => Ok(members),
         Ok(_) => refuse!("the body must be a JSON object"),
@@ -46,7 +47,9 @@ pub fn read_object_around<'a>(text: &'a str, names: &[&str]) -> Option<Around<'a
 
 /// The member that was left unread.
 pub fn read_member(text: &str) -> Option<Value> {
-    MEMBER.deserialize(&mut serde_json::Deserializer::from_str(text)).ok()
+    Tree { depth: MEMBER_DEPTH, values: &Cell::new(0) }
+        .deserialize(&mut serde_json::Deserializer::from_str(text))
+        .ok()
 }
 
 type Around<'a> = (Map<String, Value>, Option<&'a RawValue>);
@@ -62,6 +65,7 @@ impl<'de> Visitor<'de> for Skipping<'_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut input: A) -> Result<Around<'de>, A::Error> {
         let (mut members, mut unread) = (Map::with_capacity(USUAL_MEMBERS), None);
+        let values = &Cell::new(1);
         while let Some(name) = input.next_key::<String>()? {
             check_key(&name, &members)?;
             let value = if self.0.contains(&name.as_str()) {
@@ -70,7 +74,7 @@ impl<'de> Visitor<'de> for Skipping<'_> {
                 }
                 Value::Null
             } else {
-                input.next_value_seed(MEMBER)?
+                input.next_value_seed(Tree { depth: MEMBER_DEPTH, values })?
             };
             members.insert(name, value);
         }
@@ -86,28 +90,34 @@ fn check_key<E: Error>(name: &str, members: &Map<String, Value>) -> Result<(), E
 }
 
 #[derive(Clone, Copy)]
-struct Tree {
+struct Tree<'a> {
     depth: usize,
+    /// How many values of the body have been read.
+    values: &'a Cell<usize>,
 }
 
-impl Tree {
-    fn inside<E: Error>(self) -> Result<Tree, E> {
+impl Tree<'_> {
+    fn inside<E: Error>(self) -> Result<Self, E> {
         if self.depth > MAX_DEPTH {
             return Err(E::custom(format!("it passes the depth limit of {MAX_DEPTH}")));
         }
-        Ok(Tree { depth: self.depth + 1 })
+        Ok(Tree { depth: self.depth + 1, ..self })
     }
 }
 
-impl<'de> DeserializeSeed<'de> for Tree {
+impl<'de> DeserializeSeed<'de> for Tree<'_> {
     type Value = Value;
 
     fn deserialize<D: Deserializer<'de>>(self, input: D) -> Result<Value, D::Error> {
+        self.values.update(|values| values + 1);
+        if self.values.get() > MAX_JSON_VALUES {
+            return Err(Error::custom(format!("it passes the limit of {MAX_JSON_VALUES} values")));
+        }
         input.deserialize_any(self)
     }
 }
 
-impl<'de> Visitor<'de> for Tree {
+impl<'de> Visitor<'de> for Tree<'_> {
     type Value = Value;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -2,6 +2,8 @@
 
 /// The size of a body.
 pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// The JSON values in a body, at all levels. Each takes about a hundred bytes once it is parsed.
+pub const MAX_JSON_VALUES: usize = 5 * MAX_TERMS;
 /// How deep a body's objects and arrays may nest.
 pub const MAX_DEPTH: usize = 64;
 /// The queries in a request, counting each analysed word as one.
@@ -26,5 +28,7 @@ pub const MAX_FIELDS: usize = 1000;
 pub const MAX_BOOST: f32 = 1e20;
 /// The names in `_source`'s `includes`, and in its `excludes`.
 pub const MAX_SOURCE_NAMES: usize = 1024;
+/// A pattern for the names of fields, such as `title*`.
+pub const MAX_PATTERN_BYTES: usize = 255;
 /// A name, a `missing` or a sub-aggregation's `meta`, which a response may repeat in every bucket.
 pub const MAX_REPEATED_BYTES: usize = 255;

@@ -7,7 +7,7 @@
 use serde_json::{Map, Value};
 use snapdex_schema::Result;
 
-use crate::limits::MAX_REPEATED_BYTES;
+use crate::limits::{MAX_PATTERN_BYTES, MAX_REPEATED_BYTES};
 
 const FEW_MEMBERS: usize = 16;
 
@@ -184,4 +184,12 @@ pub fn fits(pattern: &str, name: &str) -> bool {
             middle.split('*').try_fold(inner, |rest, piece| Some(rest.split_once(piece)?.1))
         })
         .is_some()
+}
+
+/// Refuses a pattern that would take long to [match](fits) against every field.
+pub fn check_pattern(pattern: &str) -> Result<()> {
+    if pattern.len() > MAX_PATTERN_BYTES && pattern.contains('*') {
+        refuse!("a pattern has {} bytes, and the limit is {MAX_PATTERN_BYTES}", pattern.len());
+    }
+    Ok(())
 }

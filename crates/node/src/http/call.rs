@@ -12,8 +12,14 @@ use serde_json::json;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_query::parse_duration;
 use snapdex_schema::{Error, ErrorKind, Result};
+use tokio::time::timeout;
+
+use super::connections::TRANSFER_TIMEOUT;
 
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
+/// `?pretty` is ignored for a larger response. It parses the response, at many times its size.
+const MAX_PRETTY_BYTES: usize = 2 << 20;
+const MAX_SPARE_BYTES: usize = 64 << 10;
 
 /// A request, read whole.
 pub struct Call {
@@ -46,7 +52,9 @@ impl Call {
     pub async fn read(index: Option<String>, request: Request) -> Result<Self, Failure> {
         let Query(parameters) =
             Query::try_from_uri(request.uri()).map_err(|e| invalid(e.body_text()))?;
-        let body = read(request.into_body()).await?;
+        let body = timeout(TRANSFER_TIMEOUT, read(request.into_body())).await.map_err(|_| {
+            invalid(format!("the body did not arrive within {TRANSFER_TIMEOUT:?}"))
+        })??;
         let body = String::from_utf8(body)
             .map_err(|error| invalid(format!("the body is not UTF-8: {error}")))?;
         let mut call = Call { index, parameters, body, pretty: false };
@@ -78,6 +86,7 @@ impl Call {
     pub fn reply(&self, body: impl Into<String>) -> Reply {
         let mut body = body.into();
         if self.pretty
+            && body.len() <= MAX_PRETTY_BYTES
             && let Ok(value) = serde_json::from_str::<serde_json::Value>(&body)
         {
             body = format!("{value:#}\n");
@@ -137,7 +146,11 @@ pub fn error_json(kind: &str, reason: &str, status: u16) -> String {
         .to_string()
 }
 
-pub fn json(status: StatusCode, body: String) -> Response {
+pub fn json(status: StatusCode, mut body: String) -> Response {
+    // The memory budget counts a response by its length.
+    if body.capacity() - body.len() > MAX_SPARE_BYTES {
+        body.shrink_to_fit();
+    }
     let mut response = Response::new(Body::from(body));
     *response.status_mut() = status;
     let json = const { HeaderValue::from_static("application/json; charset=UTF-8") };

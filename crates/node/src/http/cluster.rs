@@ -118,6 +118,8 @@ pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
     let report = node.clone().report(Report::default()).await;
     let cleanup = node.shards.cleanup.borrow().clone();
     let caches = node.coordinator.cache_report();
+    node.metrics.set_memory("requests", node.coordinator.request_memory.reserved_bytes());
+    node.metrics.set_memory("execution", node.coordinator.execution_memory().reserved_bytes());
     let (map, disk) = (node.coordinator.map.borrow().clone(), node.shards.disk.report());
     let text = node.metrics.render(&map, &report.replicas, &cleanup, caches, &disk);
     prometheus_response(text)

@@ -1,82 +1,176 @@
-//! Taking connections, and the short way from one to a search.
+//! Accepting HTTP connections, and closing those that only hold resources.
 //!
-//! The router costs a request a dozen allocations and a few boxed futures, which is a part of a
-//! light search worth having. So a plain `/{index}/_search` goes straight to its handler.
+//! Each connection takes a file descriptor, which the node also needs for its log and segments, and
+//! an unread response takes memory. So the number of connections is limited, and so is the time that
+//! a client may keep one waiting. At the limit, the connections that have been idle for longest make
+//! way for new ones, as in nginx, so that idle clients cannot lock others out.
 
-use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::Router;
-use axum::body::Body;
-use axum::extract::State;
-use axum::http::{Method, Request, header};
-use axum::response::{IntoResponse, Response};
 use axum::serve::Listener;
-use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
-use hyper_util::rt::TokioIo;
-use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpListener;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{AbortHandle, Id, JoinSet};
+use tokio::time::{Instant, interval};
 
-use super::call::Call;
-use super::search::search;
-use crate::node::Node;
+/// How long a connection may go without sending the whole head of a request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a client has to send a body, and to read a response.
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// At the limit, one connection in this many is closed, so that the search for them is rare.
+const EVICTION_RATIO: usize = 32;
 
-/// Serves HTTP for ever.
-pub async fn accept(node: Arc<Node>, router: Router, mut listener: TcpListener) {
-    let router = TowerToHyperService::new(router);
-    loop {
-        let (stream, _) = Listener::accept(&mut listener).await;
-        let _ = stream.set_nodelay(true);
-        let (node, router) = (node.clone(), router.clone());
-        tokio::spawn(async move {
-            let service = service_fn(|request| respond(&node, &router, request));
-            let _ = http1::Builder::new().serve_connection(TokioIo::new(stream), service).await;
-        });
+/// What a connection is doing. At the limit, connections are closed in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    /// It waits for a request.
+    Idle,
+    /// It has a response that the client has not read yet.
+    Sending,
+    /// It reads a request's body or works on the request. Each has its own timeout.
+    Serving,
+}
+
+/// A connection's phase, and when it began.
+#[derive(Clone)]
+pub struct ConnectionState(Arc<Mutex<(Phase, Instant)>>);
+
+impl ConnectionState {
+    pub fn enter(&self, phase: Phase) {
+        *self.0.lock() = (phase, Instant::now());
+    }
+
+    /// Notes that a response has been sent. A pipelined request may have begun already.
+    pub fn finish_sending(&self) {
+        let mut state = self.0.lock();
+        if state.0 == Phase::Sending {
+            *state = (Phase::Idle, Instant::now());
+        }
+    }
+
+    fn get(&self) -> (Phase, Instant) {
+        *self.0.lock()
+    }
+
+    fn has_timed_out(&self, now: Instant) -> bool {
+        match self.get() {
+            (Phase::Idle, since) => now >= since + IDLE_TIMEOUT,
+            (Phase::Sending, since) => now >= since + TRANSFER_TIMEOUT,
+            (Phase::Serving, _) => false,
+        }
     }
 }
 
-async fn respond(
-    node: &Arc<Node>,
-    router: &TowerToHyperService<Router>,
-    request: Request<Incoming>,
-) -> Result<Response, Infallible> {
-    let Some(index) = plainly_searched(&request).map(String::from) else {
-        return router.call(request).await;
-    };
-    let reply = match Call::read(Some(index), request.map(Body::new)).await {
-        Ok(call) => search(State(node.clone()), call).await,
-        Err(failure) => Err(failure),
-    };
-    Ok(reply.into_response())
+/// The open connections. Dropping it closes them.
+#[derive(Default)]
+struct Connections {
+    tasks: JoinSet<()>,
+    /// The tasks that have not been told to end.
+    open: HashMap<Id, (AbortHandle, ConnectionState)>,
 }
 
-/// The index that a request searches, unless it needs something decoded, or is anything else.
-fn plainly_searched<B>(request: &Request<B>) -> Option<&str> {
-    let index = request.uri().path().strip_prefix('/')?.strip_suffix("/_search")?;
-    let is_plain = index.starts_with(char::is_alphanumeric)
-        && !index.contains(['/', '%'])
-        && matches!(*request.method(), Method::GET | Method::POST)
-        && !request.headers().contains_key(header::CONTENT_ENCODING);
-    is_plain.then_some(index)
+impl Connections {
+    fn spawn<F>(&mut self, serve: impl FnOnce(ConnectionState) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let state = ConnectionState(Arc::new(Mutex::new((Phase::Idle, Instant::now()))));
+        let task = self.tasks.spawn(serve(state.clone()));
+        self.open.insert(task.id(), (task, state));
+    }
+
+    fn close_timed_out(&mut self) {
+        let now = Instant::now();
+        let timed_out = self.open.extract_if(|_, (_, state)| state.has_timed_out(now));
+        timed_out.for_each(|(_, (task, _))| task.abort());
+    }
+
+    fn evict(&mut self) {
+        let mut ranked: Vec<_> = self.open.iter().map(|(&id, it)| (it.1.get(), id)).collect();
+        ranked.sort_unstable_by_key(|&(state, _)| state);
+        for (_, id) in &ranked[..ranked.len().div_ceil(EVICTION_RATIO)] {
+            self.open.remove(id).inspect(|(task, _)| task.abort());
+        }
+    }
+}
+
+/// Runs `serve` for each connection, with at most `max_connections` open and one more being accepted.
+pub async fn accept<F>(
+    mut listener: TcpListener,
+    max_connections: usize,
+    serve: impl Fn(TcpStream, ConnectionState) -> F,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let mut connections = Connections::default();
+    let mut sweeps = interval(SWEEP_INTERVAL);
+    loop {
+        // A task that has been aborted keeps its socket until it has ended.
+        let has_room = connections.tasks.len() <= max_connections;
+        tokio::select! {
+            biased;
+            Some(ended) = connections.tasks.join_next_with_id() => {
+                connections.open.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+            }
+            _ = sweeps.tick() => connections.close_timed_out(),
+            (stream, _) = Listener::accept(&mut listener), if has_room => {
+                if connections.open.len() >= max_connections {
+                    connections.evict();
+                }
+                let _ = stream.set_nodelay(true);
+                connections.spawn(|state| serve(stream, state));
+            }
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::future::pending;
+
+    use tokio::time::advance;
+
     use super::*;
 
-    #[test]
-    fn all_that_is_unusual_is_left_to_the_router() {
-        let index = |method: &str, uri: &str, header: &str| {
-            let request = Request::builder().method(method).uri(uri).header(header, "gzip");
-            plainly_searched(&request.body(()).unwrap()).map(String::from)
-        };
-        assert_eq!(index("POST", "/shop/_search?size=1", "accept-encoding").unwrap(), "shop");
-        assert_eq!(index("POST", "/shop/_search", "content-encoding"), None);
-        assert_eq!(index("DELETE", "/shop/_search", "accept"), None);
-        for uri in ["/_search", "//_search", "/_pins/_search", "/a/b/_search", "/a%20b/_search"] {
-            assert_eq!(index("GET", uri, "accept"), None);
+    fn open(connections: &mut Connections, phase: Phase) {
+        connections.spawn(|state| {
+            state.enter(phase);
+            pending()
+        });
+    }
+
+    fn phases(connections: &Connections) -> Vec<Phase> {
+        let mut phases: Vec<_> = connections.open.values().map(|it| it.1.get().0).collect();
+        phases.sort();
+        phases
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn clients_that_keep_a_connection_waiting_are_timed_out() {
+        let mut connections = Connections::default();
+        for phase in [Phase::Idle, Phase::Sending, Phase::Serving] {
+            open(&mut connections, phase);
         }
+        advance(TRANSFER_TIMEOUT).await;
+        connections.close_timed_out();
+        assert_eq!(phases(&connections), [Phase::Idle, Phase::Serving]);
+        advance(IDLE_TIMEOUT - TRANSFER_TIMEOUT).await;
+        connections.close_timed_out();
+        assert_eq!(phases(&connections), [Phase::Serving]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_longest_idle_connection_is_evicted_first() {
+        let mut connections = Connections::default();
+        for phase in [Phase::Serving, Phase::Idle, Phase::Idle] {
+            advance(SWEEP_INTERVAL).await;
+            open(&mut connections, phase);
+        }
+        connections.evict();
+        assert_eq!(phases(&connections), [Phase::Idle, Phase::Serving]);
+        assert!(connections.open.values().any(|it| it.1.get().1 == Instant::now()));
     }
 }

@@ -6,6 +6,7 @@ mod connections;
 mod nodes;
 mod pins;
 mod search;
+mod service;
 mod upkeep;
 
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use tower_http::decompression::RequestDecompressionLayer;
 use crate::node::Node;
 
 /// Serves HTTP for ever.
-pub async fn serve(node: Arc<Node>, listener: TcpListener) {
+pub async fn serve(node: Arc<Node>, listener: TcpListener, max_connections: usize) {
     let router = Router::new()
         .route("/_search", get(search::search).post(search::search))
         .route("/{index}/_search", get(search::search).post(search::search))
@@ -51,7 +52,8 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) {
         })
         .layer(RequestDecompressionLayer::new())
         .with_state(node.clone());
-    connections::accept(node, router, listener).await;
+    let serve = |stream, state| service::serve(node.clone(), router.clone(), stream, state);
+    connections::accept(listener, max_connections, serve).await;
 }
 
 fn no_handler(status: StatusCode, request: Request) -> Response {

@@ -14,11 +14,11 @@ use crate::node::Node;
 use crate::search::Deadline;
 
 const MAX_SEARCHES_IN_ONE_CALL: usize = 1000;
+const MAX_HEADER_BYTES: usize = 16 << 10;
 const SEARCHES_AT_ONCE: usize = 8;
 
 pub async fn search(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let timeout = call.take_duration("timeout")?;
-    let _room = node.make_room(&call.body)?;
     let body = parse(&node, &call.body, &call.parameters)?;
     let response = respond(&node, call.index.as_deref(), &body, timeout).await?;
     call.reply(response)
@@ -26,7 +26,6 @@ pub async fn search(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
 
 pub async fn count(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let deadline = Deadline::after(call.take_duration("timeout")?);
-    let _room = node.make_room(&call.body)?;
     let mut body = Body::parse(&call.body)?.into_count()?;
     set_parameters(&mut body, &call.parameters)?;
     let search = node.coordinator.search(call.index.as_deref(), &body, deadline);
@@ -40,7 +39,6 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: Call) -> Repl
     let began = Instant::now();
     let timeout = call.take_duration("timeout")?;
     call.take("max_concurrent_searches");
-    let _room = node.make_room(&call.body)?;
     let searches = split(&call)?;
 
     let one = |(header, body): (Header, String)| {
@@ -57,10 +55,14 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: Call) -> Repl
             }
         }
     };
-    let responses: Vec<String> =
-        stream::iter(searches).map(one).buffered(SEARCHES_AT_ONCE).collect().await;
-    let took = began.elapsed().as_millis();
-    call.reply(format!(r#"{{"took":{took},"responses":[{}]}}"#, responses.join(",")))
+    let mut responses = stream::iter(searches).map(one).buffered(SEARCHES_AT_ONCE);
+    let mut json = String::new();
+    while let Some(response) = responses.next().await {
+        json.push_str(if json.is_empty() { "" } else { "," });
+        json.push_str(&response);
+    }
+    json.insert_str(0, &format!(r#"{{"took":{},"responses":["#, began.elapsed().as_millis()));
+    call.reply(json + "]}")
 }
 
 async fn respond(
@@ -93,7 +95,8 @@ struct Header {
 }
 
 fn split(call: &Call) -> Result<Vec<(Header, String)>> {
-    let lines: Vec<&str> = call.body.trim_end().lines().collect();
+    let lines: Vec<&str> =
+        call.body.trim_end().lines().take(2 * MAX_SEARCHES_IN_ONE_CALL + 1).collect();
     let (pairs, odd) = lines.as_chunks::<2>();
     if pairs.is_empty() || !odd.is_empty() || pairs.len() > MAX_SEARCHES_IN_ONE_CALL {
         return Err(ErrorKind::Invalid.because(format!(
@@ -107,6 +110,9 @@ fn split(call: &Call) -> Result<Vec<(Header, String)>> {
 impl Header {
     fn parse(line: &str) -> Result<Header> {
         let invalid = |reason: String| ErrorKind::Invalid.because(reason);
+        if line.len() > MAX_HEADER_BYTES {
+            return Err(invalid(format!("a header of _msearch is over {MAX_HEADER_BYTES} bytes")));
+        }
         let line = if line.trim().is_empty() { "{}" } else { line };
         let options: Map<String, Value> = serde_json::from_str(line)
             .map_err(|error| invalid(format!("a header of _msearch is malformed: {error}")))?;

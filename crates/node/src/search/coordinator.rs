@@ -5,21 +5,23 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
+use snapdex_memory::MemoryBudget;
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::map::{ClusterMap, Layout};
 use snapdex_protocol::to_database::Grant;
-use snapdex_protocol::{MemberId, Network, Router};
+use snapdex_protocol::{Channel, MemberId, Network, Router};
 use snapdex_query::Body;
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::Partial;
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-use super::Deadline;
+use super::admission::AdmissionControl;
 use super::crew::{Busy, Crew};
 use super::expectations::Search;
 use super::question::{Answered, Question};
 use super::share::{CallOff, Executor, IsUnderWay, Means, SearchShare, Setback};
+use super::{Deadline, out_of_memory};
 use crate::database::Database;
 use crate::lease::InFlight;
 use crate::metrics::Metrics;
@@ -33,20 +35,16 @@ const MAP_PATIENCE: Duration = Duration::from_millis(200);
 /// How often a search that waits for the database looks whether there is any hope.
 const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The memory for searches in progress, beyond what running takes.
-const ROOM_KIB_PER_CORE: usize = 128 << 10;
-const KIB_A_SEARCH: usize = 8;
-/// How many times its size a body takes once it is parsed.
-const BODY_GROWTH: usize = 4;
-
 /// Coordinates the searches that arrive at this node.
 pub struct Coordinator {
     pub network: Network,
     pub database: Database,
     pub map: watch::Receiver<Arc<ClusterMap>>,
     pub in_flight: InFlight,
+    pub admission: AdmissionControl,
+    /// For the bodies of requests, the replies that are gathered for them, and their responses.
+    pub request_memory: MemoryBudget,
     crew: Crew,
-    room_kib: Semaphore,
     restarts: Counter,
 }
 
@@ -62,7 +60,7 @@ impl Coordinator {
     ) -> std::io::Result<Coordinator> {
         let crew = Crew {
             me,
-            network: network.clone(),
+            network: network.on(Channel::Search),
             executor: Executor::new(shards, means)?,
             outlook: Default::default(),
             hedges: metrics.hedges.clone(),
@@ -70,9 +68,16 @@ impl Coordinator {
             rounds: metrics.rounds.clone(),
             shares: metrics.shares.clone(),
         };
-        let (in_flight, restarts) = (InFlight::default(), metrics.restarts.clone());
-        let room_kib = Semaphore::new(ROOM_KIB_PER_CORE * means.cores);
-        Ok(Coordinator { network, database, map, in_flight, crew, room_kib, restarts })
+        Ok(Coordinator {
+            network,
+            database,
+            map,
+            in_flight: InFlight::default(),
+            admission: AdmissionControl::new(means.cores),
+            request_memory: MemoryBudget::new(means.request_bytes / 2),
+            crew,
+            restarts: metrics.restarts.clone(),
+        })
     }
 
     /// Adds the answers to other nodes' coordinators.
@@ -89,13 +94,18 @@ impl Coordinator {
 
     async fn serve(&self, share: SearchShare) -> Result<Partial, Setback> {
         let layout = self.layout(share.order.generation, Deadline::after(Some(MAP_PATIENCE)));
-        let _room = self.make_room(share.body.len())?;
+        let _memory = self.request_memory.reserve(share.body.len()).map_err(out_of_memory)?;
         self.crew.executor.serve(share, async { layout.await.ok() }).await
     }
 
     /// How this node's caches are doing.
     pub fn cache_report(&self) -> snapdex_search::CacheReport {
         self.crew.executor.caches.report()
+    }
+
+    /// The budget for executing searches on this node's replicas.
+    pub fn execution_memory(&self) -> &MemoryBudget {
+        self.crew.executor.cores.memory()
     }
 
     /// Does what searches need doing between them. It never ends.
@@ -108,14 +118,6 @@ impl Coordinator {
         self.crew.executor.memo.parse(text)
     }
 
-    /// Sets memory aside for a search with a body of this size, or refuses it.
-    pub fn make_room(&self, body_bytes: usize) -> Result<SemaphorePermit<'_>> {
-        let kib = KIB_A_SEARCH + body_bytes * BODY_GROWTH / 1024;
-        self.room_kib.try_acquire_many(kib as u32).map_err(|_| {
-            ErrorKind::Overloaded.because("too many searches are in progress; try again shortly")
-        })
-    }
-
     /// Searches `index` at the body's token, or else at a fresh snapshot.
     /// If a rebuild takes over meanwhile, the search starts again on the new generation.
     pub async fn search(
@@ -124,7 +126,7 @@ impl Coordinator {
         body: &Body,
         deadline: Deadline,
     ) -> Result<Answered> {
-        outliving_rebuilds(|| self.search_once(index, body, deadline)).await
+        self.admission.track(outliving_rebuilds(|| self.search_once(index, body, deadline))).await
     }
 
     async fn search_once(
@@ -217,6 +219,10 @@ impl Coordinator {
                 snapshot: snapshot.clone(),
                 notes: Default::default(),
             };
+            // A writer holds row locks while it searches, and would have to roll back if refused.
+            if snapshot.own.is_none() {
+                self.admission.admit(|| search.queueing_delay())?;
+            }
             let running = search.run(|| {
                 let map = self.map.borrow();
                 map.layouts.get(&generation).is_none_or(|now| now.shards != layout.shards)

@@ -4,7 +4,7 @@
 //! points where it checks its [`Pace`], and another thread takes the core. A thread that finishes a
 //! search takes the next itself, so a busy node wakes none. The [`Queue`] makes the decisions.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use snapdex_memory::{AllocationMeter, MemoryBudget, Reservation};
 use snapdex_priority::Priority;
 use snapdex_schema::{ErrorKind, Result};
 use snapdex_search::Pace;
@@ -19,6 +20,7 @@ use snapdex_segment::Tail;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use super::out_of_memory;
 use super::outlook::News;
 use super::queue::{Account, BENCH_PER_CORE, Queue, Ticket, Verdict};
 
@@ -36,6 +38,7 @@ struct Shared {
     state: Mutex<State>,
     max_asleep: usize,
     threads: Handle,
+    memory: MemoryBudget,
 }
 
 struct State {
@@ -77,6 +80,9 @@ struct Meter {
     signals: Arc<Signals>,
     account: Cell<Account>,
     slice_began: Cell<Instant>,
+    /// A search has its thread to itself from start to end, so the thread's allocations are its own.
+    allocations: AllocationMeter,
+    memory: RefCell<Reservation>,
 }
 
 /// Stops a search when its caller goes away.
@@ -84,7 +90,7 @@ struct Interest(Arc<Signals>);
 
 impl Cores {
     /// The threads come and go as they are needed, for as long as the process lasts.
-    pub fn new(cores: usize) -> std::io::Result<Cores> {
+    pub fn new(cores: usize, memory_bytes: usize) -> std::io::Result<Cores> {
         let max_asleep = ASLEEP_PER_CORE * cores;
         let mut builder = Builder::new_current_thread();
         builder.thread_name("search").thread_keep_alive(snapdex_memory::PERIOD);
@@ -92,7 +98,13 @@ impl Cores {
         builder.max_blocking_threads(max_asleep + (BENCH_PER_CORE + 2) * cores);
         let threads = Box::leak(Box::new(builder.build()?)).handle().clone();
         let state = Mutex::new(State { queue: Queue::new(cores, Instant::now()), asleep: 0 });
-        Ok(Cores(Arc::new(Shared { state, max_asleep, threads })))
+        let memory = MemoryBudget::new(memory_bytes);
+        Ok(Cores(Arc::new(Shared { state, max_asleep, threads, memory })))
+    }
+
+    /// The budget that running searches are charged to.
+    pub fn memory(&self) -> &MemoryBudget {
+        &self.0.memory
     }
 
     /// How they are doing.
@@ -119,7 +131,11 @@ impl Cores {
     ) -> Result<T> {
         let (interest, (reply, result)) = (Interest(Arc::default()), oneshot::channel());
         let now = Instant::now();
-        let work = Box::new(move |turn| drop(reply.send(work(turn))));
+        let work = Box::new(move |turn| {
+            let allocations = AllocationMeter::start();
+            let output = work(turn);
+            drop(reply.send((output, allocations.net_bytes())));
+        });
         let mut job = Job { account: Account::aged(age, now), signals: interest.0.clone(), work };
         {
             let mut state = self.0.state.lock();
@@ -132,7 +148,9 @@ impl Cores {
             self.start(next);
         }
         let failed = |_| ErrorKind::Unavailable.because("the search failed; see the node's log");
-        result.await.map_err(failed)?
+        let (output, output_bytes) = result.await.map_err(failed)?;
+        snapdex_memory::take_over(output_bytes.try_into().unwrap_or(0));
+        output
     }
 
     fn start(&self, job: Option<Job>) {
@@ -152,6 +170,8 @@ impl Cores {
             signals,
             account: Cell::new(account),
             slice_began: Cell::new(Instant::now()),
+            allocations: AllocationMeter::start(),
+            memory: RefCell::new(self.0.memory.empty_reservation()),
         });
         if !meter.signals.is_unwanted.load(Relaxed) {
             let _ = catch_unwind(AssertUnwindSafe(|| work(Turn(meter.clone()))));
@@ -178,6 +198,8 @@ impl State {
 impl Pace for Turn {
     fn check(&self) -> Result<()> {
         let meter = &self.0;
+        let held_bytes = meter.allocations.net_bytes().try_into().unwrap_or(0);
+        meter.memory.borrow_mut().resize(held_bytes).map_err(out_of_memory)?;
         // Asleep with a tail open, it would hold up the replica and so every other search.
         let is_wanted = || !meter.signals.is_unwanted.load(Relaxed);
         let is_over = meter.slice_began.get().elapsed() >= SLICE;
@@ -251,7 +273,7 @@ mod tests {
 
     #[tokio::test]
     async fn endless_searches_give_way_and_end_when_they_are_dropped() {
-        let (cores, (alive, mut signs)) = (Cores::new(1).unwrap(), mpsc::channel(8));
+        let (cores, (alive, mut signs)) = (Cores::new(1, usize::MAX).unwrap(), mpsc::channel(8));
         let mut reports = tokio::task::JoinSet::new();
         for _ in 0..3 {
             reports.spawn(endless(cores.clone(), alive.clone()));
@@ -272,7 +294,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_panic_costs_no_core() {
-        let cores = Cores::new(1).unwrap();
+        let cores = Cores::new(1, usize::MAX).unwrap();
         assert!(cores.run::<()>(Standing::default(), |_| panic!("on purpose")).await.is_err());
         assert_eq!(cores.run(Standing::default(), |_| Ok(())).await, Ok(()));
     }

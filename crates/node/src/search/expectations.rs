@@ -66,6 +66,14 @@ impl Search<'_> {
         self.expectations(&[]).cover(shards)
     }
 
+    /// The longest wait for a core among the nodes that the whole search would now be sent to.
+    pub fn queueing_delay(&self) -> Duration {
+        let expected = self.expectations(&[]);
+        let cover = expected.cover(&Vec::from_iter(0..self.layout.shards.len() as u16));
+        let reports = cover.iter().filter_map(|share| expected.news.get(&share.node));
+        reports.map(|report| report.wait).max().unwrap_or_default()
+    }
+
     /// The error for when the time is up.
     pub fn lateness(&self) -> Error {
         let name = &self.layout.definition.name;

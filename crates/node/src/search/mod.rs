@@ -10,6 +10,7 @@
 //! Every replica gives the same answer at a snapshot, and needs nothing from an earlier round. So a
 //! share may be given to another node at any moment, or to two at once.
 
+mod admission;
 mod coordinator;
 mod cores;
 mod cover;
@@ -29,3 +30,10 @@ pub use coordinator::Coordinator;
 pub use cover::tests::{Spread, spread};
 pub use deadline::Deadline;
 pub use share::Means;
+
+/// The error for a request that a memory budget has refused.
+pub fn out_of_memory(refusal: snapdex_memory::BudgetExceeded) -> snapdex_schema::Error {
+    snapdex_schema::ErrorKind::Overloaded.because(format!(
+        "{refusal}; try again shortly, ask for less, or raise the node's --request-memory"
+    ))
+}

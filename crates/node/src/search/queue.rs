@@ -14,8 +14,8 @@
 //! So it is *favoured*: it goes to the front, for as long as it is short. Favours are paid for in
 //! advance, from a credit that grows by a quarter of the node's time, so writers starve nobody.
 //!
-//! A queue may grow long for a few seconds, as when searches were held up by an election and all
-//! come at once. One that stays is overload, and is kept short: to wait longer would serve no more.
+//! Overload is refused before a search is sent here (see `admission`), so this queue refuses only as
+//! a last resort.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -39,17 +39,12 @@ const FAVOURS_AT_ONCE_PER_CORE: u32 = 2;
 const MOST_AGE_IF_HEAVY: Duration = Duration::from_millis(100);
 
 const BURST: Duration = Duration::from_secs(5);
-const IN_A_BURST: Limit = Limit { wait: Duration::from_secs(2), searches_per_core: 16 << 10 };
-const STANDING: Limit = Limit { wait: Duration::from_millis(500), searches_per_core: 512 };
+/// It is longer than any wait that admission control accepts.
+const MAX_WORK_AHEAD: Duration = Duration::from_secs(4);
+const MAX_WAITING_PER_CORE: usize = 16 << 10;
 /// The mean cost is over about this many searches.
 const COST_MEMORY: u32 = 256;
 const MOST_LOAD: f32 = 1.25;
-
-/// A queue that reaches either of these takes no more.
-struct Limit {
-    wait: Duration,
-    searches_per_core: usize,
-}
 
 /// Finds a search in the queue.
 pub type Ticket = (Instant, u64);
@@ -60,8 +55,6 @@ pub struct Queue<T> {
     running: usize,
     waiting: BTreeMap<Ticket, (Instant, T)>,
     last_number: u64,
-    /// When nobody was last waiting.
-    drained: Instant,
     mean_cost: Duration,
     /// The load, and when it was worked out.
     load: (f32, Instant),
@@ -125,7 +118,6 @@ impl<T> Queue<T> {
             running: 0,
             waiting: BTreeMap::new(),
             last_number: 0,
-            drained: now,
             mean_cost: Duration::ZERO,
             load: (0.0, now),
             heavy: 0,
@@ -154,10 +146,8 @@ impl<T> Queue<T> {
     /// Whether a search that has not begun should be refused. The first one's wait is only a last
     /// resort here: it lags, so going by it refuses everything until the cores have run dry.
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        let is_standing = now.saturating_duration_since(self.drained) > BURST;
-        let limit = if is_standing { STANDING } else { IN_A_BURST };
-        self.work_ahead() > limit.wait
-            || self.waiting.len() >= limit.searches_per_core * self.cores
+        self.work_ahead() > MAX_WORK_AHEAD
+            || self.waiting.len() >= MAX_WAITING_PER_CORE * self.cores
             || self.wait_of_first(now) > BURST
     }
 
@@ -184,9 +174,6 @@ impl<T> Queue<T> {
 
     pub fn join(&mut self, due: Instant, search: T, now: Instant) -> Ticket {
         self.load(now);
-        if self.waiting.is_empty() {
-            self.drained = now;
-        }
         let ticket = self.ticket(due);
         self.waiting.insert(ticket, (now, search));
         ticket
@@ -425,11 +412,11 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_is_served_and_overload_is_refused_at_no_loss_of_work() {
+    fn a_burst_is_served_and_the_queue_is_bounded() {
         assert_eq!(simulate(5000, |step| vec![1; if step == 100 { 4000 } else { 2 }]).refused, 0);
         let outcome = simulate(20_000, |_| vec![1; 8]);
         assert_eq!(outcome.finished.len(), 4 * 20_000);
-        assert!(outcome.latencies(1).skip(4 * 12_000).all(|latency| latency <= 550));
+        assert!(outcome.latencies(1).all(|latency| latency <= 4050));
     }
 
     #[test]

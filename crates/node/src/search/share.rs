@@ -97,6 +97,9 @@ impl From<Error> for Setback {
 pub struct Means {
     pub cores: usize,
     pub cache_bytes: usize,
+    /// Half is for requests and responses, and half for executing searches. They are kept apart so
+    /// that clients who send or read slowly cannot stop the searches of other nodes.
+    pub request_bytes: usize,
 }
 
 /// Runs searches over this node's replicas.
@@ -117,12 +120,20 @@ struct Errand {
 }
 
 impl Executor {
-    pub fn new(shards: Arc<Shards>, Means { cores, cache_bytes }: Means) -> std::io::Result<Self> {
+    pub fn new(shards: Arc<Shards>, means: Means) -> std::io::Result<Self> {
+        let Means { cores, cache_bytes, request_bytes } = means;
         let caches =
             Arc::new(Caches::new(CacheLimits { note_bytes: cache_bytes, ..Default::default() }));
         let (memo, errands) = Default::default();
         let interlude = Arc::new(Interlude::new(cores));
-        Ok(Executor { shards, cores: Cores::new(cores)?, caches, memo, interlude, errands })
+        Ok(Executor {
+            shards,
+            cores: Cores::new(cores, request_bytes / 2)?,
+            caches,
+            memo,
+            interlude,
+            errands,
+        })
     }
 
     /// Whether this node's replica of `shard` is likely to answer promptly.

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::frame::{self, Frame, Kind};
 use super::outbox::Outbox;
 use super::pulse::Caller;
-use super::{Message, Request};
+use super::{Channel, Message, Request};
 use crate::{Cluster, Member, MemberId};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -39,9 +39,13 @@ pub struct CallError {
 #[derive(Clone)]
 pub struct Network {
     cluster: Arc<Cluster>,
-    runtime: Handle,
+    /// The channel that this handle calls on.
+    channel: Channel,
+    control_runtime: Handle,
+    search_runtime: Handle,
     epoch: Instant,
-    peers: Arc<RwLock<HashMap<MemberId, Peer>>>,
+    /// Each peer's connections, indexed by channel.
+    peers: Arc<RwLock<HashMap<MemberId, [Peer; 2]>>>,
 }
 
 /// One member, as something to call.
@@ -53,6 +57,7 @@ struct Connection {
     /// The first is in use, or is the next to be tried.
     addresses: Mutex<VecDeque<String>>,
     cluster: String,
+    channel: Channel,
     runtime: Handle,
     epoch: Instant,
     started: Once,
@@ -65,10 +70,26 @@ struct Connection {
 impl Network {
     /// Prepares connections, which will run on the current Tokio runtime.
     pub fn new(cluster: &Cluster) -> Self {
-        let (runtime, epoch, peers) = (Handle::current(), Instant::now(), Arc::default());
-        let network = Network { cluster: Arc::new(cluster.clone()), runtime, epoch, peers };
+        Network::with_search_runtime(cluster, Handle::current())
+    }
+
+    /// As [`Network::new`], but the connections of [`Channel::Search`] run on `search_runtime`.
+    pub fn with_search_runtime(cluster: &Cluster, search_runtime: Handle) -> Self {
+        let network = Network {
+            cluster: Arc::new(cluster.clone()),
+            channel: Channel::Control,
+            control_runtime: Handle::current(),
+            search_runtime,
+            epoch: Instant::now(),
+            peers: Arc::default(),
+        };
         cluster.members().for_each(|member| network.learn(member));
         network
+    }
+
+    /// The same peers, called on `channel`. A new network calls on [`Channel::Control`].
+    pub fn on(&self, channel: Channel) -> Self {
+        Network { channel, ..self.clone() }
     }
 
     /// The cluster as this process was told of it. The map's roster says which nodes it has now.
@@ -78,12 +99,13 @@ impl Network {
 
     /// Adds a peer, or another address at which to look for one.
     pub fn learn(&self, member: &Member) {
-        let peer = self.peer(member.id()).or_else(|| self.add(member));
-        let Some(Peer(connection)) = peer else { return };
-        let mut addresses = connection.addresses.lock();
-        if !addresses.contains(&member.address) {
-            addresses.truncate(MAX_ADDRESSES - 1);
-            addresses.insert(1, member.address.clone());
+        let known = self.peers.read().get(&member.id()).cloned();
+        for Peer(connection) in known.or_else(|| self.add(member)).into_iter().flatten() {
+            let mut addresses = connection.addresses.lock();
+            if !addresses.contains(&member.address) {
+                addresses.truncate(MAX_ADDRESSES - 1);
+                addresses.insert(1, member.address.clone());
+            }
         }
     }
 
@@ -103,7 +125,8 @@ impl Network {
 
     /// Every node that this process has been told of or has learnt of, by name.
     pub fn nodes(&self) -> Vec<Member> {
-        let member = |Peer(to): &Peer| Member { name: to.name.clone(), address: to.address() };
+        let member =
+            |[Peer(to), _]: &[Peer; 2]| Member { name: to.name.clone(), address: to.address() };
         let mut nodes: Vec<Member> = self.peers.read().values().map(member).collect();
         nodes.retain(|node| self.cluster.stores.iter().all(|store| store.name != node.name));
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
@@ -115,13 +138,14 @@ impl Network {
         self.peer(id).map_or_else(|| id.to_string(), |peer| peer.0.name.clone())
     }
 
-    fn add(&self, member: &Member) -> Option<Peer> {
-        let peer = || {
+    fn add(&self, member: &Member) -> Option<[Peer; 2]> {
+        let peer = |channel, runtime: &Handle| {
             Peer(Arc::new(Connection {
                 name: member.name.clone(),
                 addresses: Mutex::new([member.address.clone()].into()),
                 cluster: self.cluster.name.clone(),
-                runtime: self.runtime.clone(),
+                channel,
+                runtime: runtime.clone(),
                 epoch: self.epoch,
                 started: Once::new(),
                 down: AtomicBool::new(false),
@@ -130,13 +154,19 @@ impl Network {
                 calls: Mutex::default(),
             }))
         };
+        let both = || {
+            [
+                peer(Channel::Control, &self.control_runtime),
+                peer(Channel::Search, &self.search_runtime),
+            ]
+        };
         let mut peers = self.peers.write();
-        (peers.len() < MAX_PEERS).then(|| peers.entry(member.id()).or_insert_with(peer).clone())
+        (peers.len() < MAX_PEERS).then(|| peers.entry(member.id()).or_insert_with(both).clone())
     }
 
     /// The member `id`, if there is one.
     pub fn peer(&self, id: MemberId) -> Option<Peer> {
-        self.peers.read().get(&id).cloned()
+        self.peers.read().get(&id).map(|both| both[self.channel as usize].clone())
     }
 
     /// Calls the member `id`.
@@ -154,7 +184,7 @@ impl Network {
         request: &R,
     ) -> io::Result<R::Reply> {
         let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        frame::greet(&mut stream, cluster, None).await?;
+        frame::greet(&mut stream, cluster, None, Channel::Control).await?;
         let (outbox, mut reply) = (Outbox::default(), None);
         outbox.push(&frame::encode(Kind::Request, R::METHOD, 0, request).unwrap_or_default());
         let receive = |frame: Frame| {
@@ -179,9 +209,13 @@ impl Network {
         futures::future::join_all(calls).await.into_iter().flatten().collect()
     }
 
-    /// Whether the last attempt to reach `id` failed. It is a hint for choosing among peers.
+    /// Whether the last attempt to reach `id` failed, on this channel or on the control channel,
+    /// which is in use more steadily. It is a hint for choosing among peers.
     pub fn is_down(&self, id: MemberId) -> bool {
-        self.peers.read().get(&id).is_none_or(|peer| peer.0.down.load(Relaxed))
+        self.peers.read().get(&id).is_none_or(|both| {
+            let is_down = |channel| both[channel as usize].0.down.load(Relaxed);
+            is_down(self.channel) || is_down(Channel::Control)
+        })
     }
 }
 
@@ -199,6 +233,8 @@ impl Peer {
             return Err(failed("too much is waiting to be sent to it".into()));
         }
         let body = reply.await.map_err(|error| failed(error.to_string()))?.map_err(failed)?;
+        // The connection's task allocated these bytes, and this task is about to free them.
+        snapdex_memory::take_over(body.len());
         postcard::from_bytes(&body).map_err(|error| failed(format!("a garbled reply: {error}")))
     }
 
@@ -265,9 +301,10 @@ impl Connection {
         if stream.local_addr()? == stream.peer_addr()? {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
-        frame::greet(&mut stream, &self.cluster, Some(MemberId::of(&self.name))).await?;
+        frame::greet(&mut stream, &self.cluster, Some(MemberId::of(&self.name)), self.channel)
+            .await?;
         if self.down.swap(false, Relaxed) {
-            tracing::info!("reached {}", self.name);
+            tracing::info!(channel = ?self.channel, "reached {}", self.name);
         }
         Ok(stream)
     }
@@ -286,7 +323,7 @@ impl Connection {
 
     fn fail(&self, error: &io::Error) {
         if !self.down.swap(true, Relaxed) {
-            tracing::warn!("cannot reach {} at {}: {error}", self.name, self.address());
+            tracing::warn!(channel = ?self.channel, "cannot reach {} at {}: {error}", self.name, self.address());
         }
         self.addresses.lock().rotate_left(1);
         // In this order, a call whose frame is thrown away is always among those that fail.

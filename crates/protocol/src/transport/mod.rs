@@ -1,4 +1,4 @@
-//! Typed requests and messages over one TCP connection to each peer.
+//! Typed requests and messages over TCP, with one connection to each peer for each [`Channel`].
 //!
 //! Senders append frames to the connection's outbox, and one task writes whatever has gathered, so
 //! batching grows with load and costs no delay. A connection that falls silent is given up, which
@@ -17,6 +17,19 @@ use serde::de::DeserializeOwned;
 pub use client::{CallError, Network, Peer};
 pub use frame::{RECEIVED, Received};
 pub use server::{BindError, Router, bind};
+
+/// The kind of traffic that a connection carries.
+///
+/// Clients decide how many searches there are and how large their replies get. On a shared
+/// connection, one large reply would delay every Raft message behind it (head-of-line blocking), and
+/// a full outbox would close the connection that commits depend on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    /// Raft, the link's streams, the feed, and everything else but searches.
+    Control,
+    /// Searches and their replies.
+    Search,
+}
 
 /// A question with one reply.
 ///

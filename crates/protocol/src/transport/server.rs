@@ -9,13 +9,16 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::frame::{self, Frame, Kind};
 use super::outbox::Outbox;
 use super::pulse::Callee;
-use super::{Message, Request};
+use super::{Channel, Message, Request};
 use crate::{Cluster, MemberId};
 
 /// Connections that may wait to be accepted. After a failover whole pools of clients come at once,
@@ -36,6 +39,7 @@ type Replying = BoxFuture<'static, Option<Vec<u8>>>;
 pub struct Router {
     handlers: HashMap<u16, Handler>,
     member: Option<MemberId>,
+    search_runtime: Option<Handle>,
 }
 
 /// Why a process cannot listen.
@@ -75,6 +79,11 @@ impl Router {
     /// A router that turns away whoever was looking for any member but this.
     pub fn of(member: MemberId) -> Self {
         Router { member: Some(member), ..Router::default() }
+    }
+
+    /// Has the connections of [`Channel::Search`], and their requests, run on `runtime`.
+    pub fn with_search_runtime(self, runtime: Handle) -> Self {
+        Router { search_runtime: Some(runtime), ..self }
     }
 
     /// Answers requests of type `R`, each in a task that runs on even if the caller goes away.
@@ -129,15 +138,16 @@ impl Router {
     ) -> impl Future<Output = ()> + Send + use<> {
         let (router, cluster) = (Arc::new(self), cluster.name.clone());
         async move {
-            let mut connections = tokio::task::JoinSet::new();
+            let mut connections = JoinSet::new();
             loop {
                 while connections.try_join_next().is_some() {}
                 match listener.accept().await {
                     Ok((stream, from)) => {
                         let (router, cluster) = (router.clone(), cluster.clone());
                         connections.spawn(async move {
-                            let error = router.serve_connection(stream, &cluster).await;
-                            if error.kind() == io::ErrorKind::InvalidData {
+                            if let Err(error) = router.accept(stream, &cluster).await
+                                && error.kind() == io::ErrorKind::InvalidData
+                            {
                                 tracing::warn!("refused a connection from {from}: {error}");
                             }
                         });
@@ -151,10 +161,20 @@ impl Router {
         }
     }
 
-    async fn serve_connection(&self, mut stream: TcpStream, cluster: &str) -> io::Error {
-        if let Err(error) = frame::greet(&mut stream, cluster, self.member).await {
-            return error;
-        }
+    /// Greets a caller, and serves it on the runtime of its channel until the connection fails.
+    async fn accept(self: Arc<Self>, mut stream: TcpStream, cluster: &str) -> io::Result<()> {
+        let channel = frame::greet(&mut stream, cluster, self.member, Channel::Control).await?;
+        let Some(runtime) = self.search_runtime.clone().filter(|_| channel == Channel::Search)
+        else {
+            return Err(self.serve_connection(stream).await);
+        };
+        // The socket has to leave this runtime's poller, and join the other's.
+        let stream = stream.into_std()?;
+        let serving = async move { Err(self.serve_connection(TcpStream::from_std(stream)?).await) };
+        AbortOnDropHandle::new(runtime.spawn(serving)).await?
+    }
+
+    async fn serve_connection(&self, stream: TcpStream) -> io::Error {
         let replies = Arc::new(Replies::default());
         let slots = Arc::new(Semaphore::new(MAX_REQUESTS));
         let receive = |frame| {

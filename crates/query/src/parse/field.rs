@@ -10,7 +10,7 @@ use crate::decimal::Units;
 use crate::definition::type_name;
 use crate::format::{DateFormat, NumberFormat, Rounding, Style, time_zone};
 use crate::limits::{MAX_AGGREGATIONS, MAX_CLAUSES};
-use crate::options::{Options, fits, flag, repeated, text};
+use crate::options::{Options, check_pattern, fits, flag, repeated, text};
 use crate::{Format, Scalar, Values};
 
 /// What every part of one request is read against.
@@ -95,6 +95,7 @@ impl<'a> Context<'a> {
         if !pattern.contains('*') {
             return Ok(vec![self.field(pattern)?.id]);
         }
+        check_pattern(pattern)?;
         let fitting = self.mapping.iter().filter(|(_, field)| fits(pattern, &field.name));
         Ok(fitting.map(|(id, _)| id).collect())
     }

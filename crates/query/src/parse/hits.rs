@@ -6,7 +6,7 @@ use snapdex_schema::{FieldId, FieldType, KeyType, Result};
 use super::field::{Context, Field};
 use super::matching::field_options;
 use crate::limits::{MAX_KEYS, MAX_SOURCE_NAMES};
-use crate::options::{Options, array, choice, descending, fits, list, object, text};
+use crate::options::{Options, array, check_pattern, choice, descending, fits, list, object, text};
 use crate::{Nulls, Scalar, SortBy, SortKey};
 
 /// `sort` and `search_after`.
@@ -125,6 +125,7 @@ pub fn source(context: &Context, source: Option<&Value>) -> Result<Option<Vec<Fi
         return Ok(None);
     }
     let (includes, excludes) = (patterns(includes)?, patterns(excludes)?);
+    excludes.iter().try_for_each(|pattern| check_pattern(pattern))?;
     for pattern in &includes {
         context.fitting(pattern)?;
     }

@@ -65,6 +65,11 @@ fn limits_are_enforced() {
         |count| request(&json!({"query": {"match": {"title": "a ".repeat(count)}}}).to_string());
     assert!(words(1024).is_ok());
     assert_refused(words(1025), "clauses");
+
+    let stars = "*".repeat(4_000_000);
+    assert_refused(request(&format!(r#"{{"_source": ["{stars}"]}}"#)), "pattern");
+    assert_refused(request(&format!(r#"{{"_source": {{"excludes": ["{stars}"]}}}}"#)), "pattern");
+    assert_refused(request(&format!(r#"{{"sort": [{}1]}}"#, "1,".repeat(2_000_000))), "values");
     assert_refused(
         request(&json!({"query": {"terms": {"stock": vec![1; 65_537]}}}).to_string()),
         "65536",

@@ -92,6 +92,8 @@ impl Rig {
             snapdex_node::run(snapdex_node::Config {
                 cores: 4,
                 cache_bytes: 1 << 24,
+                request_bytes: 1 << 28,
+                max_connections: 1024,
                 join: Vec::new(),
                 zone: None,
                 cluster: cluster.clone(),

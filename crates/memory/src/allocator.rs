@@ -1,0 +1,74 @@
+//! mimalloc, with a count for each thread of the bytes that it has allocated and not freed.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+
+use mimalloc::MiMalloc;
+
+thread_local! {
+    /// It has no destructor, so the allocator can use it at any point in a thread's life.
+    static BALANCE: Cell<isize> = const { Cell::new(0) };
+}
+
+/// The global allocator of Snapdex's programs.
+pub struct Allocator;
+
+/// Measures how much memory the current thread takes from now on.
+///
+/// Memory that one thread allocates and another frees is charged to the first and credited to the
+/// second. Where much of it changes hands, the receiver corrects for that with [`take_over`].
+#[derive(Clone, Copy)]
+pub struct AllocationMeter(isize);
+
+impl AllocationMeter {
+    /// Starts at zero.
+    pub fn start() -> Self {
+        AllocationMeter(BALANCE.get())
+    }
+
+    /// The bytes allocated since the start, less those freed. Call it on the same thread.
+    pub fn net_bytes(self) -> isize {
+        BALANCE.get().wrapping_sub(self.0)
+    }
+}
+
+/// Charges the current thread for bytes that another thread allocated and handed to it.
+pub fn take_over(bytes: usize) {
+    add(bytes as isize);
+}
+
+#[inline]
+fn add(bytes: isize) {
+    BALANCE.set(BALANCE.get().wrapping_add(bytes));
+}
+
+// SAFETY: every method passes its arguments to mimalloc unchanged, and counting does not allocate.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        add(layout.size() as isize);
+        // SAFETY: the caller makes the same promises to us.
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        add(layout.size() as isize);
+        // SAFETY: the caller makes the same promises to us.
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        add(-(layout.size() as isize));
+        // SAFETY: the caller makes the same promises to us.
+        unsafe { MiMalloc.dealloc(pointer, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        add(new_size as isize - layout.size() as isize);
+        // SAFETY: the caller makes the same promises to us.
+        unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+    }
+}

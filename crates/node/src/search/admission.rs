@@ -1,0 +1,176 @@
+//! Admission control: whether the node that receives a search takes it on or refuses it.
+//!
+//! A search may need a dozen nodes. If each decided for itself, one would refuse a search after the
+//! others had worked on it, and an overloaded cluster would spend its time on searches that fail. So
+//! the node that receives the search decides once, before it sends any work, from the queueing delays
+//! that the other nodes report with their replies.
+//!
+//! The chance of a refusal rises from 0 to 1 as that delay goes from [`MIN_DELAY`] to [`MAX_DELAY`],
+//! as in random early detection (Floyd and Jacobson, 1993). With a single threshold, all nodes would
+//! start and stop refusing together.
+//!
+//! A long queue does not always mean overload. While the database elects a leader no search can
+//! finish, and afterwards they all arrive at once. Those must be served. So the time for which
+//! searches were in progress and none finished is added to both limits. This *stall allowance* then
+//! runs out slowly, so that a cluster with a tenth of its capacity to spare has time to catch up.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdex_schema::{ErrorKind, Result};
+use tokio::time::Instant;
+
+const MIN_DELAY: Duration = Duration::from_millis(200);
+const MAX_DELAY: Duration = Duration::from_millis(400);
+
+/// So many searches are always admitted. A few heavy ones make a long delay without any overload.
+const MIN_CONCURRENCY: usize = 32;
+const MIN_CONCURRENCY_PER_CORE: usize = 4;
+/// With so many in progress, the queue is in this node's own threads, which no report shows.
+const MAX_CONCURRENCY_PER_CORE: usize = 512;
+
+/// A shorter time between two finished searches is not a stall.
+const MIN_STALL: Duration = Duration::from_millis(100);
+const MAX_STALL_ALLOWANCE: Duration = Duration::from_secs(3);
+/// The allowance shrinks by one second in this many.
+const STALL_RECOVERY_FACTOR: u32 = 10;
+
+/// Watches the searches that one node has received, and decides on new ones.
+pub struct AdmissionControl {
+    cores: usize,
+    state: Mutex<State>,
+}
+
+struct State {
+    in_progress: usize,
+    /// When a search last succeeded, or when one arrived at an idle node.
+    last_progress: Instant,
+    /// The stall allowance as of `last_progress`.
+    allowance: Duration,
+}
+
+/// Counts a search as in progress until it is dropped.
+struct InProgress<'a>(&'a AdmissionControl);
+
+impl AdmissionControl {
+    pub fn new(cores: usize) -> Self {
+        let state =
+            State { in_progress: 0, last_progress: Instant::now(), allowance: Duration::ZERO };
+        AdmissionControl { cores, state: Mutex::new(state) }
+    }
+
+    /// Runs a search. Its wait for a snapshot must be part of `search`, or stalls go unnoticed.
+    pub async fn track<T>(&self, search: impl Future<Output = Result<T>>) -> Result<T> {
+        let _in_progress = InProgress::begin(self);
+        search.await.inspect(|_| self.state.lock().record_progress(Instant::now()))
+    }
+
+    /// Fails if a tracked search should be refused. `delay` gives the longest queueing delay among
+    /// the nodes that the search would use, and is called only when this node is busy.
+    pub fn admit(&self, delay: impl FnOnce() -> Duration) -> Result<()> {
+        let state = self.state.lock();
+        let in_progress = state.in_progress;
+        if in_progress <= MIN_CONCURRENCY.max(MIN_CONCURRENCY_PER_CORE * self.cores) {
+            return Ok(());
+        }
+        let allowance = state.allowance_at(Instant::now());
+        drop(state);
+
+        let excess = delay().saturating_sub(MIN_DELAY + allowance);
+        let has_too_many =
+            allowance.is_zero() && in_progress > MAX_CONCURRENCY_PER_CORE * self.cores;
+        if has_too_many || rand::random::<f32>() < excess.div_duration_f32(MAX_DELAY - MIN_DELAY) {
+            return Err(ErrorKind::Overloaded
+                .because("the cluster has more searches than it can serve; try again shortly"));
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    fn allowance_at(&self, now: Instant) -> Duration {
+        let elapsed = now.saturating_duration_since(self.last_progress);
+        if self.in_progress > 0 && elapsed >= MIN_STALL {
+            (self.allowance + elapsed).min(MAX_STALL_ALLOWANCE)
+        } else {
+            self.allowance.saturating_sub(elapsed / STALL_RECOVERY_FACTOR)
+        }
+    }
+
+    fn record_progress(&mut self, now: Instant) {
+        self.allowance = self.allowance_at(now);
+        self.last_progress = now;
+    }
+}
+
+impl<'a> InProgress<'a> {
+    fn begin(control: &'a AdmissionControl) -> Self {
+        let mut state = control.state.lock();
+        if state.in_progress == 0 {
+            state.record_progress(Instant::now());
+        }
+        state.in_progress += 1;
+        InProgress(control)
+    }
+}
+
+impl Drop for InProgress<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().in_progress -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use futures::future::join_all;
+    use tokio::time::sleep_until;
+
+    use super::*;
+
+    /// Offers a search every `interval_ms` for 30 s to a server that needs 4 ms for each. No search
+    /// gets its snapshot during `stall_ms`. Returns the latencies of those that were served.
+    async fn simulate(interval_ms: usize, stall_ms: Range<u64>) -> Vec<Duration> {
+        let control = AdmissionControl::new(8);
+        let start = Instant::now();
+        let at = |millis| start + Duration::from_millis(millis);
+        let busy_until = Mutex::new(start);
+        let search = async |arrival: u64| {
+            if stall_ms.contains(&arrival) {
+                sleep_until(at(stall_ms.end)).await;
+            }
+            let now = Instant::now();
+            control.admit(|| busy_until.lock().saturating_duration_since(now))?;
+            let end = now.max(*busy_until.lock()) + Duration::from_millis(4);
+            *busy_until.lock() = end;
+            sleep_until(end).await;
+            Ok(at(arrival).elapsed())
+        };
+        let clients = (0..30_000).step_by(interval_ms).map(async |arrival| {
+            sleep_until(at(arrival)).await;
+            control.track(search(arrival)).await.ok()
+        });
+        join_all(clients).await.into_iter().flatten().collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn under_overload_the_server_stays_busy_and_its_queue_stays_short() {
+        for interval_ms in [1, 2] {
+            let served = simulate(interval_ms, 0..0).await;
+            assert!(served.len() >= 30_000 / 4);
+            assert!(served.iter().all(|latency| latency.as_millis() <= 410));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_backlog_after_a_stall_is_served_in_full() {
+        assert_eq!(simulate(5, 1000..3000).await.len(), 30_000 / 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_does_not_lengthen_the_queue_for_ever() {
+        let served = simulate(2, 1000..2000).await;
+        assert!(served.iter().rev().take(3000).all(|latency| latency.as_millis() <= 410));
+    }
+}

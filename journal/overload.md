@@ -1,0 +1,42 @@
+# Overload and hostile clients
+
+## The problem
+
+At full size, 3,800 searches per second gave fewer answers than 3,200 did. Each node refused searches by its own queue,
+so a search that one of its 14 nodes refused had already been worked on by the other 13. Each answer cost half as much again.
+
+A review also stopped commits, or took a node past 10 GB, with a few small requests. There were three causes:
+
+- HTTP was served by the threads that carry Raft's messages, and search replies shared Raft's connections.
+- Memory was *estimated* from the size of a request's body. A reply can be a million times larger than its request.
+- Nothing limited HTTP connections, so they could take the file descriptors that the log needs.
+
+## Admission: the options
+
+| design | verdict |
+|---|---|
+| Each node refuses by its own queue (what we had) | Wastes the other nodes' work. Measured: 2,918 served of 3,800 offered, where 3,191 of 3,200 were. |
+| A fixed limit on searches in progress at the receiving node | Not built. The right limit differs by a factor of 40 between clients that spread their searches and clients that use one node. |
+| An adaptive limit (AIMD) with a queue in front | Not built. A few long reports would hold all its slots, so it needs rules for expiring them, and it repeats what the scheduler already does. |
+| **The receiving node refuses by the queueing delay that the other nodes report** | Chosen. It keeps no state but a counter, and the reports already come with every reply. |
+
+The hard part is to tell overload from the backlog after an election, since both are a long queue. The first must be refused
+within 500 ms, and the second must be served in full even if that takes 2 s. Waiting to see whether the queue persists, as we did
+(5 s), serves five seconds of searches late at the start of every overload. But the two differ in what came *before*: ahead of a
+backlog nothing finished, and under overload searches finish all the time. So a node adds the time for which nothing finished to
+the delay that it tolerates (`node/search/admission.rs`). That covers any cause of a stall, including a pause of the node itself.
+
+## Memory: count it, do not estimate it
+
+We could have given every structure a `size_bytes`, and each new aggregation would have had to remember to. Instead the
+allocator keeps a count for each thread. A running search is charged at each deadline check, and a request's future is charged
+after each poll. So bodies, parsed JSON, hash tables, `_source` and the replies from other nodes are all covered by one mechanism,
+at the cost of one addition to a thread-local integer for each allocation.
+
+Two things need care. Memory that changes threads must be handed over explicitly, which happens in two places: a search's result and a
+peer's reply. And one step can allocate much before it is charged: 4 MiB of `[1,1,…]` parses into 2 million JSON values. That got a limit of its own.
+
+## A wrong guess
+
+That a node's own queue could now refuse simply by how long its first search had waited. A unit test showed the cores running dry:
+that figure lags, so the node refused everything until the queue was empty. It still goes by the work that is queued.
