@@ -45,6 +45,7 @@ in the history, at the commit that its page names.
 - [Notes from one search to the next](notes.md)
 - [Exact top terms](exact-top-terms.md)
 - [Scores that are exact at a snapshot](exact-scores.md)
+- [Score bounds that rest on an argument](score-bounds.md)
 - [Sharing the cores, and what a search costs outside the engine](serving-a-search.md)
 - [What a search pays for writes, and what a seller waits for](searching-under-writes.md)
 - [A search over many nodes](many-shares.md)

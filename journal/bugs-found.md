@@ -35,3 +35,7 @@
 | An `_msearch` of 18 kB took a node past 10 GB. Responses, unread or not, and unfinished bodies were not counted against memory. | an outside review | The allocator charges each request to a budget; see [overload.md](overload.md). | `hostile::a_small_request_for_gigabytes_of_responses_is_refused` and its neighbours |
 | A `_source` pattern of four million stars stopped commits, because requests were parsed on the threads that carry Raft's messages. | an outside review | Searches have their own threads and connections, and patterns have a limit. | `bodies::limits_are_enforced`, for the limit |
 | Idle HTTP connections used up the open files, and the node then took its disk to have failed. | an outside review | Connections may take half of the files, and idle ones are closed. | `hostile::idle_connections_take_neither_the_nodes_files_nor_other_clients_places` |
+| The best hit was dropped when it was a very long text: `total: 20000` with no hits. A ceiling took the score of one occurrence, which had cancelled to a few correct digits, and scaled it up by thousands. A slack of 0.1% did not cover that. | outside review | Ceilings are computed without cancellation, and the margin comes from a written error analysis; see [score-bounds.md](score-bounds.md). | `extremes::a_very_long_text_that_scores_best_is_the_first_hit`, `bounds::bounds_rule_out_no_very_long_text` |
+| The length of a text of 2²⁴ words or more could be rounded up where Lucene rounds it down, which changed its score. | reading every bound again | The low bits are cleared before the conversion to a float. | `bm25::a_length_that_no_float_holds_is_rounded_down` |
+| A phrase of 1,000 b's over a text of 200,000 b's took time in proportion to their product, and ran on after its timeout. Work was counted by the doc, however many clauses or positions a doc cost. | outside review | Filters, scorers, phrases and term expansion count their own work. A phrase with repeats is counted by Knuth-Morris-Pratt. | `extremes::slow_queries_over_few_docs_notice_the_deadline`, `extremes::the_work_of_a_phrase_does_not_grow_with_its_repeats` |
+| Not yet a bug: wildcard match arms would have scored a new kind of query as 0, in the engine and the oracle alike. | outside review | The variants are listed. | `clippy::wildcard_enum_match_arm`, in `search`, `segment` and `scan` |

@@ -53,7 +53,13 @@ impl Census {
             Query::DisMax { queries, .. } => {
                 queries.iter().for_each(|query| self.note_query(query))
             }
-            _ => {}
+            Query::All
+            | Query::None
+            | Query::Terms { .. }
+            | Query::Range { .. }
+            | Query::Exists(_)
+            | Query::Ids(_)
+            | Query::Constant { .. } => {}
         }
     }
 

@@ -52,7 +52,12 @@ pub fn scale(kind: FieldType) -> u8 {
     match kind {
         FieldType::ScaledFloat { scale, .. } => scale,
         FieldType::Date => 3,
-        _ => 0,
+        FieldType::Text
+        | FieldType::Keyword { .. }
+        | FieldType::Long
+        | FieldType::Integer
+        | FieldType::Double
+        | FieldType::Boolean => 0,
     }
 }
 

@@ -9,6 +9,9 @@
 //! the values that a `terms` may list with a count of 0), and then for the answer. No row is kept
 //! unless it may be a hit.
 
+// A new kind of query, aggregation or field must be considered wherever the kinds are told apart.
+#![warn(clippy::wildcard_enum_match_arm)]
+
 mod aggregate;
 mod buckets;
 mod calendar;

@@ -72,7 +72,12 @@ impl<'a> Candidate<'a> {
                 scores.remove(scores.iter().position(|&score| score == best)?);
                 (best + f64::from(*tie_breaker) * sum(scores.into_iter())) as f32
             }
-            _ => 0.0,
+            Query::All
+            | Query::None
+            | Query::Terms { .. }
+            | Query::Range { .. }
+            | Query::Exists(_)
+            | Query::Ids(_) => 0.0,
         })
     }
 
@@ -82,7 +87,13 @@ impl<'a> Candidate<'a> {
             FieldType::Text => {
                 self.with_words(field, |words| words.iter().cloned().map(Scalar::Text).collect())
             }
-            _ => values::of_field(self.row, field),
+            FieldType::Keyword { .. }
+            | FieldType::Long
+            | FieldType::Integer
+            | FieldType::Double
+            | FieldType::ScaledFloat { .. }
+            | FieldType::Boolean
+            | FieldType::Date => values::of_field(self.row, field),
         }
     }
 

@@ -91,7 +91,13 @@ impl Figures {
                 let digits = &self.sum * BigInt::from(5).pow(DOUBLE_SCALE_BITS);
                 nearest(format!("{digits}e-{DOUBLE_SCALE_BITS}"))
             }
-            _ => as_double(nearest(self.sum.to_string()), kind),
+            FieldType::Text
+            | FieldType::Keyword { .. }
+            | FieldType::Long
+            | FieldType::Integer
+            | FieldType::ScaledFloat { .. }
+            | FieldType::Boolean
+            | FieldType::Date => as_double(nearest(self.sum.to_string()), kind),
         }
     }
 }

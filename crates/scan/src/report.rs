@@ -263,7 +263,7 @@ impl<'a> Buckets<'a> {
     fn values(&self) -> impl Iterator<Item = &Scalar> {
         self.tally.buckets.keys().filter_map(|label| match label {
             Label::Value(value) => Some(value),
-            _ => None,
+            Label::Place(_) | Label::Parts(_) => None,
         })
     }
 }

@@ -49,7 +49,8 @@ impl Deadline {
         self.checked.get() + self.unchecked.get() as u64
     }
 
-    /// Notes some work, and [checks](Self::check) if enough has been done since the last time.
+    /// Notes one step and some more work, and [checks](Self::check) if enough has been done since
+    /// the last time.
     #[inline]
     pub fn spend(&self, work: usize) -> Result<()> {
         self.unchecked.set(self.unchecked.get() + work + 1);

@@ -189,12 +189,12 @@ impl DocSet {
     pub fn filtered(
         &self,
         deadline: &Deadline,
-        mut retain: impl FnMut(&mut Vec<Doc>),
+        mut retain: impl FnMut(&mut Vec<Doc>) -> Result<()>,
     ) -> Result<Self> {
         let (mut kept, mut docs) = (DocSet::new(self.reach().end.0), Vec::new());
         self.each_block(deadline, |block| {
             block.clone_into(&mut docs);
-            retain(&mut docs);
+            retain(&mut docs)?;
             kept.extend(&docs);
             Ok(())
         })?;

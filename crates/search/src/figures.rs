@@ -79,7 +79,12 @@ pub(crate) fn scale(field: FieldType) -> u8 {
     match field {
         FieldType::ScaledFloat { scale, .. } => scale,
         FieldType::Date => 3,
-        _ => 0,
+        FieldType::Text
+        | FieldType::Keyword { .. }
+        | FieldType::Long
+        | FieldType::Integer
+        | FieldType::Double
+        | FieldType::Boolean => 0,
     }
 }
 

@@ -16,18 +16,24 @@
 //! it work. With only one share, [`answer`] takes the same steps in place. There is no I/O here,
 //! and there are no threads.
 
+// A new kind of query, aggregation or field must be considered wherever the kinds are told apart.
+#![warn(clippy::wildcard_enum_match_arm)]
+
 mod bitmap;
 mod cache;
 mod column;
+#[allow(clippy::wildcard_enum_match_arm)]
 mod counting;
 mod deadline;
 mod docs;
 mod figures;
 mod gather;
+#[allow(clippy::wildcard_enum_match_arm)]
 mod hits;
 mod json;
 mod label;
 mod matching;
+#[allow(clippy::wildcard_enum_match_arm)]
 mod merging;
 mod round;
 mod scoring;

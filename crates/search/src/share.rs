@@ -218,7 +218,9 @@ impl<'a> Share<'a> {
     fn narrow(&self, part: Compiler, matches: &DocSet) -> Result<Option<DocSet>> {
         match self.request.post_filter.as_ref().map(|query| part.filter(query)).transpose()? {
             None | Some(Filter::All) => Ok(None),
-            Some(mut filter) => matches.filtered(&self.deadline, |it| filter.retain(it)).map(Some),
+            Some(mut filter) => {
+                matches.filtered(&self.deadline, |it| filter.retain(it, &self.deadline)).map(Some)
+            }
         }
     }
 

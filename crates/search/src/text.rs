@@ -129,7 +129,13 @@ pub(crate) fn is_plain(text: &str) -> bool {
 pub(crate) fn number_text(number: i128, field: FieldType) -> String {
     match field {
         FieldType::Double => double_text(number_to_double(number as i64)),
-        _ => exact_text(itoa::Buffer::new().format(number), field),
+        FieldType::Text
+        | FieldType::Keyword { .. }
+        | FieldType::Long
+        | FieldType::Integer
+        | FieldType::ScaledFloat { .. }
+        | FieldType::Boolean
+        | FieldType::Date => exact_text(itoa::Buffer::new().format(number), field),
     }
 }
 

@@ -15,6 +15,9 @@
 //! neither generics nor a call through a pointer. A column is the very same code over either's
 //! bytes, and postings choose between the two once a block.
 
+// A new kind of query, aggregation or field must be considered wherever the kinds are told apart.
+#![warn(clippy::wildcard_enum_match_arm)]
+
 mod bitmap;
 mod cells;
 mod column;

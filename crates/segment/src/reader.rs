@@ -133,7 +133,12 @@ impl<'a> Reader<'a> {
             FieldType::Keyword { array: true } => {
                 Kind::Array(self.lengths(field), self.keywords(field), self.terms(field))
             }
-            kind => Kind::Numbers(self.numbers(field), kind),
+            kind @ (FieldType::Long
+            | FieldType::Integer
+            | FieldType::Double
+            | FieldType::ScaledFloat { .. }
+            | FieldType::Boolean
+            | FieldType::Date) => Kind::Numbers(self.numbers(field), kind),
         })
     }
 

@@ -141,7 +141,16 @@ fn alternatives(query: &Query) -> &[Query] {
             &should[..]
         }
         Query::DisMax { queries, .. } => queries,
-        _ => &[],
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_)
+        | Query::Word { .. }
+        | Query::Phrase { .. }
+        | Query::Constant { .. }
+        | Query::Bool(_) => &[],
     };
     if all.len() <= MOST_LENDERS { all } else { &[] }
 }

@@ -21,7 +21,7 @@ pub(super) fn matching<'a>(
         let mut filter = Compiler::new(mapping, reader, deadline).filter(query)?;
         docs.each_block(deadline, |docs| {
             docs.clone_into(&mut block);
-            filter.retain(&mut block);
+            filter.retain(&mut block, deadline)?;
             matches.extend(view, &block);
             Ok(())
         })?;

@@ -104,7 +104,7 @@ struct Offers<'a, 'p, 'v> {
 
 impl Offers<'_, '_, '_> {
     fn offer(&mut self, docs: &[Doc]) -> Result<()> {
-        self.scorer.score(docs, &mut self.scores);
+        self.scorer.score(docs, &mut self.scores, self.deadline)?;
         self.hits.offer(self.view, self.values, docs, &self.scores);
         Ok(())
     }
@@ -120,7 +120,7 @@ impl Offers<'_, '_, '_> {
         docs.truncate(3 * wanted);
         docs.sort_unstable();
         if docs.len() >= wanted {
-            scorer()?.score(&docs, &mut self.scores);
+            scorer()?.score(&docs, &mut self.scores, self.deadline)?;
             self.hits.expect(&self.scores);
         }
         Ok(())
@@ -141,7 +141,7 @@ impl Offers<'_, '_, '_> {
             && prospects.next(least, &mut docs, self.deadline)?
         {
             // Few reach the score, so it is cheaper to ask which are matches afterwards.
-            self.scorer.score(&docs, &mut self.scores);
+            self.scorer.score(&docs, &mut self.scores, self.deadline)?;
             for (&doc, &score) in docs.iter().zip(&self.scores) {
                 if score >= least && self.matches.contains(doc) {
                     self.hits.offer(self.view, self.values, &[doc], &[score]);

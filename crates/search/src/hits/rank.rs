@@ -147,6 +147,12 @@ pub(super) fn has_one_score(query: &Query) -> bool {
     match query {
         Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => false,
         Query::Bool(bool) => bool.should.is_empty() && bool.must.iter().all(has_one_score),
-        _ => true,
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_)
+        | Query::Constant { .. } => true,
     }
 }

@@ -83,12 +83,12 @@ impl Writer<'_> {
     }
 
     fn metric(self, json: &mut Json, metric: &Metric) {
-        use MetricKind::{Avg, Max, Min, Stats, Sum, ValueCount};
+        use MetricKind::{Avg, Cardinality, Max, Min, Stats, Sum, ValueCount};
         let members = match metric.kind {
             Stats => {
                 &[("count", ValueCount), ("min", Min), ("max", Max), ("avg", Avg), ("sum", Sum)]
             }
-            kind => &[("value", kind)][..],
+            kind @ (ValueCount | Cardinality | Sum | Min | Max | Avg) => &[("value", kind)][..],
         };
         let field = self.mapping.field(metric.values.field).kind;
         let figure = |kind| self.tally.figure(kind, self.aggregation, self.mapping);

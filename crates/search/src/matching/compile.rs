@@ -16,6 +16,9 @@ use crate::column::{numbers_equal_to, numbers_in};
 use crate::deadline::Deadline;
 use crate::docs::DocSet;
 
+/// Looking up a term or a key costs about as much as testing so many docs.
+const LOOKUP_WORK: usize = 8;
+
 /// Makes filters for one part.
 #[derive(Clone, Copy)]
 pub(crate) struct Compiler<'a> {
@@ -48,6 +51,7 @@ impl<'a> Compiler<'a> {
                 self.word(*field, word).map_or(Filter::None, Filter::Term)
             }
             Query::Phrase { field, words, .. } => {
+                self.deadline.spend(64 * words.len())?;
                 self.phrase(*field, words).map_or(Filter::None, Filter::Phrase)
             }
             Query::Constant { filter, .. } => self.filter(filter)?,
@@ -68,14 +72,14 @@ impl<'a> Compiler<'a> {
 
     /// `None` if the part lacks one of the words.
     pub fn phrase(self, field: FieldId, words: &[String]) -> Option<Phrase<'a>> {
-        let cursors = words.iter().map(|word| self.postings(field, word).map(Cursor::new));
-        Phrase::new(cursors.collect::<Option<_>>()?)
+        Phrase::new(words, |word| self.postings(field, word))
     }
 
     fn filters(self, queries: &[Query]) -> Result<Vec<Filter<'a>>> {
         queries.iter().map(|query| self.filter(query)).collect()
     }
 
+    #[allow(clippy::wildcard_enum_match_arm, reason = "any other clause is kept as it is")]
     fn bool(self, bool: &Bool) -> Result<Filter<'a>> {
         let mut clauses = Vec::new();
         for query in bool.must.iter().chain(&bool.filter) {
@@ -93,13 +97,17 @@ impl<'a> Compiler<'a> {
     }
 
     fn values(self, field: FieldId, values: &[Scalar]) -> Result<Filter<'a>> {
-        self.deadline.spend(values.len())?;
         if !self.has_terms(field) {
+            self.deadline.spend(values.len())?;
             return Ok(self.numbers(field, values.iter().map(numbers_equal_to).collect()));
         }
         let terms = self.reader.terms(field);
-        let found = values.iter().filter_map(text_of).filter_map(|text| terms.find(text));
-        self.ordinals(field, found.collect())
+        let mut found = Vec::new();
+        for text in values.iter().filter_map(text_of) {
+            self.deadline.spend(LOOKUP_WORK)?;
+            found.extend(terms.find(text));
+        }
+        self.ordinals(field, found)
     }
 
     fn range(self, field: FieldId, range: &Range) -> Result<Filter<'a>> {
@@ -109,8 +117,10 @@ impl<'a> Compiler<'a> {
         let from = range.from.as_ref().and_then(text_of).map_or(Bound::Unbounded, Bound::Included);
         let to = range.to.as_ref().and_then(text_of).map_or(Bound::Unbounded, Bound::Excluded);
         let mut found = Vec::new();
-        self.reader.terms(field).between(from, to, |ordinal| found.push(ordinal));
-        self.deadline.check()?;
+        self.reader.terms(field).between(from, to, |read, ordinals| {
+            found.extend_from_slice(ordinals);
+            self.deadline.spend(read)
+        })?;
         self.ordinals(field, found)
     }
 
@@ -118,14 +128,21 @@ impl<'a> Compiler<'a> {
         match self.mapping.field(field).kind {
             FieldType::Text => Filter::HasText(self.reader.lengths(field)),
             FieldType::Keyword { .. } => Filter::HasKeyword(self.reader.lengths(field)),
-            _ => self.numbers(field, vec![i128::MIN..=i128::MAX]),
+            FieldType::Long
+            | FieldType::Integer
+            | FieldType::Double
+            | FieldType::ScaledFloat { .. }
+            | FieldType::Boolean
+            | FieldType::Date => self.numbers(field, vec![i128::MIN..=i128::MAX]),
         }
     }
 
     fn keys(self, keys: &[Key]) -> Result<Filter<'a>> {
-        self.deadline.spend(keys.len())?;
         let mut docs = DocSet::new(self.reader.len());
-        keys.iter().for_each(|key| self.reader.find(key, |doc| docs.extend(&[doc])));
+        for key in keys {
+            self.deadline.spend(LOOKUP_WORK)?;
+            self.reader.find(key, |doc| docs.extend(&[doc]));
+        }
         docs.sort();
         Ok(Filter::Set(docs))
     }
@@ -160,12 +177,17 @@ impl<'a> Compiler<'a> {
             }
             _ => {
                 ordinals.sort_unstable();
+                let mut docs = 0;
+                for &ordinal in &ordinals {
+                    self.deadline.spend(1)?;
+                    docs += u64::from(terms.doc_count(ordinal));
+                }
                 let runs = ordinals.chunk_by(|a, b| a.0 + 1 == b.0);
                 Filter::Keywords(Box::new(AnyKeyword {
                     column: self.reader.keywords(field),
                     terms,
                     ordinals: runs.map(|run| run[0].0..=run[run.len() - 1].0).collect(),
-                    docs: ordinals.iter().map(|&ordinal| u64::from(terms.doc_count(ordinal))).sum(),
+                    docs,
                 }))
             }
         })

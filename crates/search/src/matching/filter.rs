@@ -1,11 +1,18 @@
 //! A query bound to one part, as a test of blocks of docs.
 
+#![allow(
+    clippy::wildcard_enum_match_arm,
+    reason = "a kind of filter that is not named here is simply tested doc by doc"
+)]
+
 use std::ops::{Range, RangeInclusive};
 
+use snapdex_schema::Result;
 use snapdex_segment::{Bands, Doc, Keywords, Lengths, Numbers, Ordinal, Terms, push_bits};
 
 use super::phrase::Phrase;
 use super::postings::Cursor;
+use crate::deadline::Deadline;
 use crate::docs::{BlockWords, DocSet};
 
 /// A test of docs, visible or not. Those that it is shown must ascend from call to call.
@@ -109,14 +116,14 @@ impl<'a> Filter<'a> {
         }
     }
 
-    /// Keeps the docs that match.
-    pub fn retain(&mut self, docs: &mut Vec<Doc>) {
+    /// Keeps the docs that match. The caller accounts for one pass over them, and this for the rest.
+    pub fn retain(&mut self, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {
         match self {
             _ if docs.is_empty() => {}
             Filter::All => {}
             Filter::None => docs.clear(),
             Filter::Term(cursor) => cursor.retain(docs),
-            Filter::Phrase(phrase) => phrase.retain(docs),
+            Filter::Phrase(phrase) => phrase.retain(docs, deadline)?,
             Filter::Set(set) => set.retain(docs),
             Filter::Keywords(any) => Doc::retain(docs, |doc| any.matches(doc)),
             Filter::Numbers(any) => match &any.ranges[..] {
@@ -127,20 +134,37 @@ impl<'a> Filter<'a> {
             },
             Filter::HasText(lengths) => Doc::retain(docs, |doc| lengths.has(doc)),
             Filter::HasKeyword(lengths) => Doc::retain(docs, |doc| lengths.get(doc) > 0),
-            Filter::Not(filter) => retain_by_votes(docs, [&mut **filter], |votes| votes == 0),
-            Filter::And(clauses) => clauses.iter_mut().for_each(|clause| clause.retain(docs)),
+            Filter::Not(filter) => {
+                retain_by_votes(docs, [&mut **filter], |votes| votes == 0, deadline)?;
+            }
+            Filter::And(clauses) => {
+                for clause in clauses {
+                    clause.retain(docs, deadline)?;
+                    deadline.spend(docs.len())?;
+                }
+            }
             Filter::AtLeast(least, clauses) => {
-                retain_by_votes(docs, clauses, |votes| votes >= *least);
+                retain_by_votes(docs, clauses, |votes| votes >= *least, deadline)?;
             }
         }
+        Ok(())
     }
 
     /// As [`retain`](Self::retain), for words of a bitmap whose first bit is `first`.
-    pub fn mask(&mut self, first: Doc, words: &mut [u64], docs: &mut Vec<Doc>) {
+    pub fn mask(
+        &mut self,
+        first: Doc,
+        words: &mut [u64],
+        docs: &mut Vec<Doc>,
+        deadline: &Deadline,
+    ) -> Result<()> {
         let is_done = match self {
             Filter::All => true,
             Filter::And(clauses) => {
-                clauses.iter_mut().for_each(|clause| clause.mask(first, words, docs));
+                for clause in clauses {
+                    clause.mask(first, words, docs, deadline)?;
+                    deadline.spend(words.len())?;
+                }
                 true
             }
             Filter::Numbers(any) => {
@@ -151,12 +175,12 @@ impl<'a> Filter<'a> {
                 true
             }
             Filter::Not(filter) => {
-                clear_matches([&mut **filter], first, words, docs);
+                clear_matches([&mut **filter], first, words, docs, deadline)?;
                 true
             }
             Filter::AtLeast(1, clauses) => {
                 let mut failed = BlockWords::from_slice(words);
-                clear_matches(clauses, first, &mut failed, docs);
+                clear_matches(clauses, first, &mut failed, docs, deadline)?;
                 words.iter_mut().zip(failed).for_each(|(word, failed)| *word &= !failed);
                 true
             }
@@ -165,16 +189,24 @@ impl<'a> Filter<'a> {
         if !is_done {
             docs.clear();
             push_bits(docs, first, words);
-            self.retain(docs);
+            deadline.spend(docs.len())?;
+            self.retain(docs, deadline)?;
             words.fill(0);
             docs.iter().for_each(|doc| words[(doc.0 - first.0) as usize / 64] |= 1 << (doc.0 % 64));
         }
+        Ok(())
     }
 
     /// Visits the places in `docs` of those that match, and returns those docs.
-    pub fn each_place(&mut self, docs: &[Doc], mut each: impl FnMut(usize)) -> Vec<Doc> {
+    pub fn each_place(
+        &mut self,
+        docs: &[Doc],
+        mut each: impl FnMut(usize),
+        deadline: &Deadline,
+    ) -> Result<Vec<Doc>> {
+        deadline.spend(docs.len())?;
         let mut matches = docs.to_vec();
-        self.retain(&mut matches);
+        self.retain(&mut matches, deadline)?;
         let mut place = 0;
         for &doc in &matches {
             while docs[place] < doc {
@@ -182,7 +214,7 @@ impl<'a> Filter<'a> {
             }
             each(place);
         }
-        matches
+        Ok(matches)
     }
 }
 
@@ -224,23 +256,28 @@ fn clear_matches<'a, 'b: 'a>(
     first: Doc,
     words: &mut [u64],
     docs: &mut Vec<Doc>,
-) {
+    deadline: &Deadline,
+) -> Result<()> {
     for filter in filters {
+        deadline.spend(words.len())?;
         let mut matched = BlockWords::from_slice(words);
-        filter.mask(first, &mut matched, docs);
+        filter.mask(first, &mut matched, docs, deadline)?;
         words.iter_mut().zip(matched).for_each(|(word, matched)| *word &= !matched);
     }
+    Ok(())
 }
 
 fn retain_by_votes<'a, 'b: 'a>(
     docs: &mut Vec<Doc>,
     voters: impl IntoIterator<Item = &'a mut Filter<'b>>,
     is_enough: impl Fn(usize) -> bool,
-) {
+    deadline: &Deadline,
+) -> Result<()> {
     let mut votes = vec![0; docs.len()];
     for voter in voters {
-        voter.each_place(docs, |place| votes[place] += 1);
+        voter.each_place(docs, |place| votes[place] += 1, deadline)?;
     }
     let mut votes = votes.into_iter();
     Doc::retain(docs, |_| votes.next().is_some_and(&is_enough));
+    Ok(())
 }

@@ -1,5 +1,10 @@
 //! Where a filter's candidates come from, and what is left to check of them.
 
+#![allow(
+    clippy::wildcard_enum_match_arm,
+    reason = "a kind of filter that is not named here is simply tested doc by doc"
+)]
+
 use std::ops::Range;
 
 use snapdex_schema::Result;
@@ -85,8 +90,9 @@ impl Search<'_> {
                 ..=(first.0 + 64 * words.len() as u32 - 1) / Numbers::ZONE_DOCS;
             if zones.any(|zone| may_match(&filter, zone)) {
                 self.deadline.spend(8 * words.len())?;
-                filter.mask(first, words, &mut docs);
+                filter.mask(first, words, &mut docs, self.deadline)?;
             } else {
+                self.deadline.spend(words.len())?;
                 words.fill(0);
             }
         }
@@ -142,7 +148,7 @@ impl Search<'_> {
         docs.drain(..docs.partition_point(|&doc| doc < self.reach.start));
         self.deadline.spend(docs.len())?;
         self.view.inspect(|view| view.retain(docs));
-        filter.retain(docs);
+        filter.retain(docs, self.deadline)?;
         self.matches.extend(docs);
         Ok(())
     }

@@ -2,36 +2,67 @@
 //!
 //! Each occurrence of the rarest word is a place where the phrase might start. Every other word then
 //! thins those out in a pass of its own, so the commonest words are asked about the fewest docs.
+//! A start that survives a pass uses up one occurrence of that pass's word, so all the passes
+//! together take about one lookup for each occurrence.
+//!
+//! That would not hold if a word had a pass for each time that the phrase repeats it: a thousand
+//! b's would cost a thousand lookups for each b of a text. So only a word's first place in the
+//! phrase gets a pass, and a phrase with repeats is then counted by the Knuth-Morris-Pratt algorithm,
+//! in the docs that are left.
 
+use snapdex_schema::Result;
 use snapdex_segment::{Doc, Postings};
 
 use super::postings::{Cursor, Occurrence};
+use crate::deadline::Deadline;
 
 /// About how many starts are thinned out together.
-const STARTS_A_PASS: usize = 2048;
+const STARTS_PER_PASS: usize = 2048;
 /// A word is rare if under one doc in so many has it.
 const RARE_RATIO: u32 = 16;
 
 /// A phrase in one part. The docs that it is asked about must ascend.
 pub(crate) struct Phrase<'a> {
-    /// Each word with its place in the phrase, the rarest first.
+    /// Each distinct word with its first place in the phrase, the rarest first.
     words: Vec<(Cursor<'a>, u32)>,
     /// The next rarest word again, if so few docs have it that it pays to ask before reading positions.
     sieve: Option<Box<Cursor<'a>>>,
     /// The rarest word's occurrences that may yet be in the phrase.
     starts: Vec<Occurrence>,
+    /// Present if the phrase has some word more than once.
+    repeats: Option<Box<KnuthMorrisPratt<'a>>>,
+}
+
+/// Counts a phrase in one reading of the positions of its words.
+struct KnuthMorrisPratt<'a> {
+    /// Each distinct word with its first place in the phrase, which also serves as its name.
+    words: Vec<(Cursor<'a>, u32)>,
+    /// The phrase, as those names.
+    pattern: Vec<u32>,
+    /// For each prefix of the pattern, the length of its longest proper suffix that is also a prefix.
+    fallbacks: Vec<usize>,
 }
 
 impl<'a> Phrase<'a> {
-    /// `None` if there are no words.
-    pub fn new(words: Vec<Cursor<'a>>) -> Option<Self> {
+    /// `None` if there are no words, or if one of them has no postings.
+    pub fn new(phrase: &[String], postings: impl Fn(&str) -> Option<Postings<'a>>) -> Option<Self> {
+        let mut words = Vec::new();
+        let mut pattern = Vec::with_capacity(phrase.len());
+        for (place, word) in phrase.iter().enumerate() {
+            let first_place = phrase[..place].iter().position(|it| it == word).unwrap_or(place);
+            if first_place == place {
+                words.push((Cursor::new(postings(word)?), place as u32));
+            }
+            pattern.push(first_place as u32);
+        }
         words.first()?;
-        let mut words: Vec<_> = words.into_iter().zip(0..).collect();
         words.sort_by_key(|(cursor, _)| cursor.len());
         let is_rare = |it: &Postings| it.last().is_none_or(|last| it.len() < last.0 / RARE_RATIO);
         let sieve = words.get(1).map(|(cursor, _)| cursor.restart()).filter(is_rare);
         let sieve = sieve.map(|postings| Box::new(Cursor::new(postings)));
-        Some(Phrase { words, sieve, starts: Vec::new() })
+        let has_repeats = words.len() < pattern.len();
+        let repeats = has_repeats.then(|| Box::new(KnuthMorrisPratt::new(&words, pattern)));
+        Some(Phrase { words, sieve, starts: Vec::new(), repeats })
     }
 
     pub fn rarest(&self) -> &Cursor<'a> {
@@ -39,35 +70,99 @@ impl<'a> Phrase<'a> {
     }
 
     /// Keeps the docs that have the phrase.
-    pub fn retain(&mut self, docs: &mut Vec<Doc>) {
+    pub fn retain(&mut self, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {
         self.sieve.iter_mut().for_each(|sieve| sieve.retain(docs));
         let mut kept = Vec::new();
-        self.each_start(docs, |doc| kept.push(doc));
-        kept.dedup();
+        self.each_match(docs, deadline, |doc, _| kept.push(doc))?;
         docs.clone_from(&kept);
+        Ok(())
     }
 
     /// At how many positions of each doc the phrase starts.
-    pub fn frequencies(&mut self, docs: &[Doc]) -> Vec<u32> {
-        let (mut frequencies, mut at) = (vec![0; docs.len()], 0);
-        self.each_start(docs, |doc| {
+    pub fn frequencies(&mut self, docs: &[Doc], deadline: &Deadline) -> Result<Vec<u32>> {
+        let mut frequencies = vec![0; docs.len()];
+        let mut at = 0;
+        self.each_match(docs, deadline, |doc, frequency| {
             while docs[at] < doc {
                 at += 1;
             }
-            frequencies[at] += 1;
-        });
-        frequencies
+            frequencies[at] = frequency;
+        })?;
+        Ok(frequencies)
     }
 
-    /// Visits each doc, in order, as often as the phrase starts in it.
-    fn each_start(&mut self, mut docs: &[Doc], mut each: impl FnMut(Doc)) {
-        let Some(((rarest, own), others)) = self.words.split_first_mut() else { return };
+    /// Visits each doc that has the phrase, in order, with how often the phrase starts in it.
+    fn each_match(
+        &mut self,
+        mut docs: &[Doc],
+        deadline: &Deadline,
+        mut each: impl FnMut(Doc, u32),
+    ) -> Result<()> {
+        let Some(((rarest, own), others)) = self.words.split_first_mut() else { return Ok(()) };
         while !docs.is_empty() {
-            docs = rarest.occurrences(docs, STARTS_A_PASS, &mut self.starts);
+            docs = rarest.occurrences(docs, STARTS_PER_PASS, &mut self.starts);
+            deadline.spend(self.starts.len())?;
             for (cursor, place) in &mut *others {
                 cursor.retain_beside(&mut self.starts, place.wrapping_sub(*own));
+                deadline.spend(self.starts.len())?;
             }
-            self.starts.iter().for_each(|start| each(start.doc));
+            for starts in self.starts.chunk_by(|a, b| a.doc == b.doc) {
+                let doc = starts[0].doc;
+                let frequency = match &mut self.repeats {
+                    Some(repeats) => repeats.count(doc, deadline)?,
+                    None => starts.len() as u32,
+                };
+                if frequency > 0 {
+                    each(doc, frequency);
+                }
+            }
         }
+        Ok(())
+    }
+}
+
+impl<'a> KnuthMorrisPratt<'a> {
+    fn new(words: &[(Cursor<'a>, u32)], pattern: Vec<u32>) -> Self {
+        let words = words.iter().map(|(cursor, name)| (Cursor::new(cursor.restart()), *name));
+        let mut search = KnuthMorrisPratt { words: words.collect(), pattern, fallbacks: vec![0] };
+        // The fallbacks are what searching the pattern itself, without its first word, would match.
+        let mut matched = 0;
+        for place in 1..search.pattern.len() {
+            matched = search.step(matched, search.pattern[place]);
+            search.fallbacks.push(matched);
+        }
+        search
+    }
+
+    /// How many words of the pattern are matched after `word`, if `matched` were before it.
+    fn step(&self, mut matched: usize, word: u32) -> usize {
+        while matched > 0 && self.pattern.get(matched) != Some(&word) {
+            matched = self.fallbacks[matched - 1];
+        }
+        matched + usize::from(self.pattern[matched] == word)
+    }
+
+    /// At how many positions of the doc the phrase starts.
+    fn count(&mut self, doc: Doc, deadline: &Deadline) -> Result<u32> {
+        let mut text = Vec::new();
+        let mut found = Vec::new();
+        for (cursor, name) in &mut self.words {
+            cursor.occurrences(&[doc], usize::MAX, &mut found);
+            deadline.spend(Postings::BLOCK_DOCS + found.len())?;
+            text.extend(found.iter().map(|occurrence| (occurrence.at, *name)));
+        }
+        // The stable sort merges the words' runs, which are in order already.
+        text.sort();
+        let mut count = 0;
+        // No match reaches across a gap, because a word that is not in the phrase stands there.
+        for stretch in text.chunk_by(|a, b| a.0 + 1 == b.0) {
+            let mut matched = 0;
+            for &(_, word) in stretch {
+                deadline.spend(0)?;
+                matched = self.step(matched, word);
+                count += u32::from(matched == self.pattern.len());
+            }
+        }
+        Ok(count)
     }
 }

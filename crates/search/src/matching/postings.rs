@@ -16,7 +16,7 @@ pub(crate) struct Cursor<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct Occurrence {
     pub doc: Doc,
-    at: u32,
+    pub at: u32,
 }
 
 impl<'a> Cursor<'a> {

@@ -1,4 +1,19 @@
 //! Lucene's BM25. The order and the width of every operation are part of the specification.
+//!
+//! Searches skip docs whose scores are bounded below a threshold. Every such bound rests on one of
+//! two facts about [`Bm25::score`]. Here `w` is the weight, and `u` is the unit roundoff, 2⁻²⁴.
+//!
+//! **It is monotonic.** Rounding to the nearest float never reverses an order, so each `f32`
+//! operation is as monotonic as its exact counterpart. Following them one by one shows that the
+//! computed score never falls as the frequency rises, never rises with the length, and lies between
+//! 0 and `w`. So a bound that calls `score` itself, with a higher frequency or a shorter length,
+//! needs no margin.
+//!
+//! **It is within `12·u·w` of the exact score**, `w·f / (f + norm)`. The quotient that it subtracts
+//! from `w` is at most `w`, and comes from ten roundings of products, quotients and sums of positive
+//! numbers. The subtraction adds one more. This error is a share of the *weight* and not of the
+//! score: the subtraction cancels, so a rare word in a long text has a score with few correct digits.
+//! Any bound that is worked out another way must allow for that, and must never scale a score up.
 
 use snapdex_segment::{Doc, Impact, Lengths, vectorised};
 
@@ -6,6 +21,11 @@ use crate::round::WordStatistics;
 
 const K1: f32 = 1.2;
 const B: f32 = 0.75;
+
+/// The most that one rounding changes a normal `f32`, as a share of it.
+pub(super) const UNIT_ROUNDOFF: f32 = f32::EPSILON / 2.0;
+/// The most that a score differs from the exact one, in unit roundoffs of its weight.
+pub(super) const SCORE_ROUNDINGS: f32 = 12.0;
 
 /// The score of one word or phrase, as a function of its frequency and the doc's length.
 #[derive(Clone, Copy)]
@@ -21,7 +41,8 @@ impl Bm25 {
         for word in words {
             let (all, with_word) = (word.field_docs as f64, word.word_docs as f64);
             idfs += f64::from((1.0 + (all - with_word + 0.5) / (with_word + 0.5)).ln() as f32);
-            mean_length = (word.field_length as f64 / all) as f32;
+            // If no visible doc has the field, no score matters, but none should be NaN.
+            mean_length = if all > 0.0 { (word.field_length as f64 / all) as f32 } else { 1.0 };
         }
         Bm25 { weight: boost * idfs as f32, mean_length }
     }
@@ -63,6 +84,13 @@ impl Bm25 {
         if frequency == 0 { 0.0 } else { score }
     }
 
+    /// The exact score of a word that occurs once, but for a few roundings. Nothing cancels here, so
+    /// unlike with [`score`](Self::score) the error is a small share of the result.
+    #[inline]
+    pub fn once(self, length: u32) -> f32 {
+        self.weight / (1.0 + self.norm(length))
+    }
+
     #[inline]
     fn norm(self, length: u32) -> f32 {
         K1 * (1.0 - B + B * stored(length) / self.mean_length)
@@ -81,16 +109,28 @@ impl<'a> Formula<'a> {
         Formula { bm25, column, lengths: Vec::new() }
     }
 
-    /// The same for a word of weight 1.
-    pub fn unweighted(self) -> Self {
-        Formula { bm25: self.bm25.unweighted(), ..self }
-    }
-
-    /// About how many times more a doc scores at this frequency than if it had the word once.
+    /// How many times more a doc scores at this frequency than if it had the word
+    /// [once](Bm25::once). Nothing cancels here either.
     #[inline]
     pub fn gain(&self, doc: Doc, frequency: u32) -> f32 {
         let (norm, frequency) = (self.bm25.norm(self.column.get(doc)), frequency as f32);
         frequency * (1.0 + norm) / (frequency + norm)
+    }
+
+    /// Raises each doc's ratio to the share of its score that a word keeps at the doc's length,
+    /// compared with a length of 1.
+    pub fn raise_to_length_ratios(&mut self, docs: &[Doc], ratios: &mut [f32]) {
+        self.column.gather(docs, &mut self.lengths);
+        let bm25 = self.bm25;
+        let shortest = 1.0 + bm25.norm(1);
+        vectorised(
+            #[inline(always)]
+            || {
+                for (ratio, &length) in ratios.iter_mut().zip(&self.lengths) {
+                    *ratio = ratio.max(shortest / (1.0 + bm25.norm(length)));
+                }
+            },
+        );
     }
 
     /// Appends the scores of docs with these frequencies.
@@ -115,15 +155,52 @@ impl<'a> Formula<'a> {
 fn stored(length: u32) -> f32 {
     const EXACT: u32 = 24;
     // A float's exponent and first three digits are the four bits that are kept. Unlike counting
-    // leading zeros, that can be vectorised on any processor. No text has 2²⁴ words, as a float must
-    // hold the length exactly.
-    let rest = length.saturating_sub(EXACT) as i32 as f32;
+    // leading zeros, that can be vectorised on any processor. From 2²⁴ on, the conversion could round
+    // up into those bits, so the lowest are cleared first.
+    let rest = length.saturating_sub(EXACT);
+    let rest = if rest < 1 << 24 { rest } else { rest & !0xff } as i32 as f32;
     length.min(EXACT) as i32 as f32 + f32::from_bits(rest.to_bits() & u32::MAX << 20)
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
+
+    /// Numbers of every magnitude that a text's length can have.
+    fn count() -> impl Strategy<Value = u32> {
+        (1..1u32 << 30, 0..30u32).prop_map(|(bits, shift)| (bits >> shift).max(1))
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn scores_are_monotonic_and_close_to_exact(
+            weight in 1e-3..1e3f32,
+            mean_length in count(),
+            (frequency, length, step) in (count(), count(), count()),
+        ) {
+            let bm25 = Bm25 { weight, mean_length: mean_length as f32 };
+            let score = bm25.score(frequency, length);
+            prop_assert!((0.0..=bm25.most()).contains(&score));
+            for step in [1, step] {
+                prop_assert!(bm25.score(frequency + step, length) >= score);
+                prop_assert!(bm25.score(frequency, length + step) <= score);
+            }
+            let relative_length = f64::from(stored(length)) / f64::from(bm25.mean_length);
+            let norm = f64::from(K1) * (0.25 + 0.75 * relative_length);
+            let exact = f64::from(weight) / (1.0 + norm / f64::from(frequency));
+            let error = (f64::from(score) - exact).abs();
+            prop_assert!(error <= f64::from(SCORE_ROUNDINGS * UNIT_ROUNDOFF * weight));
+        }
+    }
+
+    #[test]
+    fn a_length_that_no_float_holds_is_rounded_down() {
+        assert_eq!(stored((1 << 25) - 1 + 24) as u32, (15 << 21) + 24);
+    }
 
     #[test]
     fn long_lengths_keep_four_bits() {

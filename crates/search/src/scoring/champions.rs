@@ -17,7 +17,7 @@ use std::sync::Arc;
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, Part, PartId, View};
 
-use super::bm25::Bm25;
+use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
 use crate::cache::Cache;
 use crate::matching::Compiler;
 
@@ -28,9 +28,16 @@ const DRIFT: f32 = 0.002;
 /// A doc that is not a finalist either scores less than the last hit by this fraction, or comes after
 /// as many finalists of its own frequency and length as there are hits.
 pub(crate) const CHAMPION_MARGIN: f32 = 0.005;
-const _: () = assert!(NEARLY * (1.0 + DRIFT) / (1.0 - DRIFT) < 1.0 - CHAMPION_MARGIN);
 /// Below this, at a weight of 1, rounding could close it.
 const LEAST_SCORE: f32 = 0.01;
+// Take a doc that was left out and the n-th best, whose score was `s`. The first scored under
+// `NEARLY·s`. A change in the mean length moves each exact score by at most the same share. Each of
+// the two docs is also scored twice, then and now, with the error that `bm25` works out.
+const _: () = assert!(
+    (1.0 - CHAMPION_MARGIN - NEARLY * (1.0 + DRIFT) / (1.0 - DRIFT)) * LEAST_SCORE
+        > 4.0 * SCORE_ROUNDINGS * UNIT_ROUNDOFF,
+    "a doc that was left out could come too close to one that was kept"
+);
 /// For more hits than this nothing is kept, nor if more docs than this are nearly tied.
 const MOST_HITS: usize = 128;
 const MOST_DOCS: usize = 4096;
@@ -84,6 +91,7 @@ impl Contest<'_> {
         let is_fit = matches!(view.part(), Part::Segment(_))
             && hits <= MOST_HITS
             && matches >= DOCS_A_HIT * hits as u64
+            // The bound on rounding errors holds while nothing underflows or overflows.
             && (1e-9..1e9).contains(&self.bm25.most());
         let note = if is_fit { self.note(part, view, (hits, matches), cache)? } else { None };
         Ok(note.and_then(|note| note.champions.as_ref()?.finalists(self.bm25, view, hits)))

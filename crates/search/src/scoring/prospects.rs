@@ -10,6 +10,26 @@
 //! 1. the sum of its words as if it were one word long;
 //! 2. the same at its real length;
 //! 3. the same with the real scores of the words too common to be read, which had counted at their most.
+//!
+//! # Why no hit is lost to rounding
+//!
+//! In exact arithmetic each ceiling is at least the doc's score. But both are computed in `f32`, and
+//! by different operations, so a doc is dropped only if its ceiling misses the threshold by a margin.
+//! The margin comes from a forward error analysis, as Lucene's `MathUtil.sumUpperBound` does. Let
+//! the query have `n` scoring clauses, and let `W` be the sum of their weights and constants, which
+//! no exact score or partial sum of scores exceeds. In units of `u·W`, with `u` the unit roundoff:
+//!
+//! | what is rounded | error |
+//! |---|---|
+//! | the scores of the words, by the scorer and again here (see [`super::bm25`]) | 2 × 12 |
+//! | the scorer's sum for each compound clause | 2n |
+//! | the boosts of a word that the query repeats, added up and weighted | n + 2 |
+//! | a ceiling's factors: [`once`](super::bm25::Bm25::once), gain and length ratio | 40 |
+//! | a ceiling's sum, with up to two terms for each word | 2n |
+//! | the constants; the unread weights, added and taken off again; the threshold | 3n + 4 |
+//!
+//! A ceiling is made only of products, quotients and sums of positive numbers, so each rounding takes
+//! at most a share `u` off it, which is why a large gain does not magnify an earlier error.
 
 use std::collections::BTreeMap;
 use std::slice::from_ref;
@@ -18,13 +38,11 @@ use snapdex_query::{Bool, Query};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, Postings};
 
-use super::bm25::Formula;
+use super::bm25::{Formula, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
 use super::statistics::Weights;
 use crate::deadline::Deadline;
 use crate::matching::{Compiler, Cursor};
 
-/// Sums are rounded otherwise here than by the scorer, which this more than makes up for.
-const SLACK: f32 = 0.999;
 /// Words go unread for as long as, together, they could give no more than this share of a hit's score,
 const UNREAD_SHARE: f32 = 0.45;
 /// or this share, if a word has so many times the docs of those that are left.
@@ -46,10 +64,12 @@ pub(crate) struct Prospects<'a> {
     words: Vec<Word<'a>>,
     /// By ascending weight. They are asked only about the docs that the others put forward.
     unread: Vec<(Box<Cursor<'a>>, Formula<'a>)>,
-    /// A word of weight 1 in each field.
+    /// One formula for each field, for the sake of its lengths.
     fields: Vec<Formula<'a>>,
     /// The most that a doc can score by anything but words.
     rest: f32,
+    /// The most by which rounding can leave a ceiling below the score that it bounds.
+    margin: f32,
     sums: Vec<f32>,
     touched: Vec<Doc>,
     /// For each prospect, the most that it can score by words.
@@ -65,22 +85,24 @@ struct Word<'a> {
 
 impl<'a> Prospects<'a> {
     pub fn new(query: &Query, weights: &Weights, part: Compiler<'a>) -> Self {
-        let (mut boosts, mut rest) = (BTreeMap::new(), 0.0);
-        add_up(query, weights, &mut boosts, &mut rest);
+        let mut clauses = Clauses::default();
+        clauses.add(query, weights);
+        let Clauses { boosts, rest, count } = clauses;
         let formula = |field, word, boost| {
             Formula::new(weights.bm25(field, from_ref(word), boost), part.reader.lengths(field))
         };
         let (mut words, mut fields) = (Vec::new(), BTreeMap::new());
         for ((field, word), boost) in boosts {
             let Some(postings) = part.postings(field, word) else { continue };
-            fields.entry(field).or_insert_with(|| formula(field, word, 1.0).unweighted());
+            fields.entry(field).or_insert_with(|| formula(field, word, 1.0));
             let formula = formula(field, word, boost);
             words.push(Word { postings: Box::new(postings), place: 0, formula });
         }
         words.sort_by(|a, b| b.most().total_cmp(&a.most()));
         let (unread, sums, touched, ceilings) = Default::default();
         let fields = fields.into_values().collect();
-        Prospects { words, unread, fields, rest, sums, touched, ceilings }
+        let margin = rounding_margin(count, rest + words.iter().map(Word::most).sum::<f32>());
+        Prospects { words, unread, fields, rest, margin, sums, touched, ceilings }
     }
 
     /// Whether reading the postings is likely to cost less than scoring so many matches.
@@ -93,7 +115,7 @@ impl<'a> Prospects<'a> {
     pub fn has_all_that_reach(&self, least: f32) -> bool {
         let most: f32 = self.words.iter().map(|word| word.most()).sum();
         let cannot_overflow = (2.0 * (most + self.rest)).is_finite();
-        cannot_overflow && least.is_normal() && self.rest < least * SLACK
+        cannot_overflow && least.is_normal() && self.rest < least - self.margin
     }
 
     /// The docs that score most by the rarest words alone, best first. They are likely to be hits,
@@ -131,7 +153,8 @@ impl<'a> Prospects<'a> {
 
     /// Replaces `docs` with the next prospects of scoring `least`, or says that there are no more.
     pub fn next(&mut self, least: f32, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<bool> {
-        let by_words = least * SLACK - self.rest;
+        let least = least - self.margin;
+        let by_words = least - self.rest;
         let unread = self.leave_unread(least);
         docs.clear();
         while docs.is_empty() && !self.words.is_empty() {
@@ -140,14 +163,14 @@ impl<'a> Prospects<'a> {
             while docs.len() < BATCH_DOCS && !self.words.is_empty() {
                 match is_alone {
                     true => self.words[0].take_block(by_words, docs),
-                    false => self.take_window(by_words - unread, docs),
+                    false => self.take_window(by_words - unread, docs, deadline)?,
                 }
-                deadline.spend(Postings::BLOCK_DOCS * self.words.len() + self.touched.len())?;
+                deadline.spend(Postings::BLOCK_DOCS * self.words.len())?;
                 self.words.retain(|word| word.doc().is_some());
             }
             if !is_alone {
-                self.apply_lengths(docs);
-                self.ask_unread(by_words, unread, docs);
+                self.apply_lengths(docs, deadline)?;
+                self.ask_unread(by_words, unread, docs, deadline)?;
             }
         }
         Ok(!docs.is_empty())
@@ -170,13 +193,18 @@ impl<'a> Prospects<'a> {
     }
 
     /// Appends the docs of the next window whose first ceilings are enough, and those ceilings.
-    fn take_window(&mut self, needed: f32, docs: &mut Vec<Doc>) {
+    fn take_window(&mut self, needed: f32, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {
+        debug_assert!(needed > 0.0, "a doc that has no word that is read could be a hit");
         let first = self.words.iter().filter_map(Word::doc).min().unwrap_or_default();
         let end = Doc(first.0.saturating_add(WINDOW_DOCS as u32));
         self.sums.resize(WINDOW_DOCS, 0.0);
         let sums = &mut self.sums[..WINDOW_DOCS];
         self.touched.clear();
-        self.words.iter_mut().for_each(|word| word.add_before(end, sums, &mut self.touched));
+        for word in &mut self.words {
+            let touched = self.touched.len();
+            word.add_before(end, sums, &mut self.touched);
+            deadline.spend(self.touched.len() - touched)?;
+        }
         // Few are enough, so a branch for each is well predicted.
         let mut found = Vec::new();
         for &doc in &self.touched {
@@ -188,28 +216,35 @@ impl<'a> Prospects<'a> {
         found.sort_by_key(|&(doc, _)| doc);
         docs.extend(found.iter().map(|&(doc, _)| doc));
         self.ceilings.extend(found.iter().map(|&(_, sum)| sum));
+        Ok(())
     }
 
     /// Lowers the ceilings by what a word loses at each doc's length, in the field where that is least.
-    fn apply_lengths(&mut self, docs: &[Doc]) {
-        let (once, mut shares, mut scores) = (vec![1; docs.len()], vec![0f32; docs.len()], vec![]);
+    fn apply_lengths(&mut self, docs: &[Doc], deadline: &Deadline) -> Result<()> {
+        let mut ratios = vec![0.0; docs.len()];
         for formula in &mut self.fields {
-            scores.clear();
-            formula.apply(docs, &once, &mut scores);
-            let scale = 1.0 / formula.bm25.score(1, 1);
-            shares.iter_mut().zip(&scores).for_each(|(it, score)| *it = it.max(score * scale));
+            deadline.spend(docs.len())?;
+            formula.raise_to_length_ratios(docs, &mut ratios);
         }
-        self.ceilings.iter_mut().zip(shares).for_each(|(ceiling, share)| *ceiling *= share);
+        self.ceilings.iter_mut().zip(ratios).for_each(|(ceiling, ratio)| *ceiling *= ratio);
+        Ok(())
     }
 
     /// Keeps the docs that still have what is `needed`, as the words that were not read are asked.
-    fn ask_unread(&mut self, needed: f32, mut unread: f32, docs: &mut Vec<Doc>) {
+    fn ask_unread(
+        &mut self,
+        needed: f32,
+        mut unread: f32,
+        docs: &mut Vec<Doc>,
+        deadline: &Deadline,
+    ) -> Result<()> {
         let (mut frequencies, mut scores) = (Vec::new(), Vec::new());
         keep_reaching(needed - unread, docs, &mut self.ceilings);
         for (cursor, formula) in self.unread.iter_mut().rev() {
             if docs.is_empty() {
-                return;
+                break;
             }
+            deadline.spend(docs.len())?;
             cursor.frequencies(docs, &mut frequencies);
             scores.clear();
             formula.apply(docs, &frequencies, &mut scores);
@@ -217,7 +252,19 @@ impl<'a> Prospects<'a> {
             unread -= formula.bm25.most();
             keep_reaching(needed - unread, docs, &mut self.ceilings);
         }
+        Ok(())
     }
+}
+
+/// The sum of the errors in this module's table, for so many clauses of this total weight.
+fn rounding_margin(clauses: usize, total_weight: f32) -> f32 {
+    // A result that underflows is off by up to 2⁻¹⁵⁰ whatever its size, and a gain is below 2³². A
+    // margin for at least this weight covers that too.
+    const MIN_WEIGHT: f32 = 1e-20;
+    let roundings = 2.0 * SCORE_ROUNDINGS + 46.0 + 8.0 * clauses as f32;
+    // The table leaves out errors of errors, which are below the errors while `roundings·u < 1/2`.
+    debug_assert!(roundings * UNIT_ROUNDOFF < 0.5);
+    2.0 * roundings * UNIT_ROUNDOFF * total_weight.max(MIN_WEIGHT)
 }
 
 fn keep_reaching(needed: f32, docs: &mut Vec<Doc>, ceilings: &mut Vec<f32>) {
@@ -230,26 +277,40 @@ fn keep_reaching(needed: f32, docs: &mut Vec<Doc>, ceilings: &mut Vec<f32>) {
     ceilings.truncate(kept);
 }
 
-/// Adds up the boosts of each word of a query, and the most that all else in it could score.
-fn add_up<'q>(
-    query: &'q Query,
-    weights: &Weights,
-    boosts: &mut BTreeMap<(FieldId, &'q String), f32>,
-    rest: &mut f32,
-) {
-    match query {
-        Query::Word { field, word, boost } => *boosts.entry((*field, word)).or_default() += boost,
-        Query::Phrase { field, words, boost } => {
-            *rest += weights.bm25(*field, words, *boost).most()
+/// The scoring clauses of a query, taken as if all their scores were added up.
+#[derive(Default)]
+struct Clauses<'q> {
+    /// The sum of each word's boosts.
+    boosts: BTreeMap<(FieldId, &'q String), f32>,
+    /// The most that all else could score.
+    rest: f32,
+    /// How many clauses there are, including those that only hold others.
+    count: usize,
+}
+
+impl<'q> Clauses<'q> {
+    fn add(&mut self, query: &'q Query, weights: &Weights) {
+        self.count += 1;
+        match query {
+            Query::Word { field, word, boost } => {
+                *self.boosts.entry((*field, word)).or_default() += boost;
+            }
+            Query::Phrase { field, words, boost } => {
+                self.rest += weights.bm25(*field, words, *boost).most();
+            }
+            Query::Constant { score, .. } => self.rest += score,
+            Query::Bool(Bool { must, should, .. }) => {
+                must.iter().chain(should).for_each(|it| self.add(it, weights));
+            }
+            // The tie breaker is at most 1, so this scores no more than the sum.
+            Query::DisMax { queries, .. } => queries.iter().for_each(|it| self.add(it, weights)),
+            Query::All
+            | Query::None
+            | Query::Terms { .. }
+            | Query::Range { .. }
+            | Query::Exists(_)
+            | Query::Ids(_) => {}
         }
-        Query::Constant { score, .. } => *rest += score,
-        Query::Bool(Bool { must, should, .. }) => {
-            must.iter().chain(should).for_each(|it| add_up(it, weights, boosts, rest));
-        }
-        Query::DisMax { queries, .. } => {
-            queries.iter().for_each(|it| add_up(it, weights, boosts, rest));
-        }
-        _ => {}
     }
 }
 
@@ -285,7 +346,7 @@ impl Word<'_> {
     /// Adds its first ceiling to the sum of each doc before `end`, and notes the doc as touched.
     #[inline]
     fn add_before(&mut self, end: Doc, sums: &mut [f32], touched: &mut Vec<Doc>) {
-        let (once, sums) = (self.formula.bm25.score(1, 1), &mut sums[..WINDOW_DOCS]);
+        let (once, sums) = (self.formula.bm25.once(1), &mut sums[..WINDOW_DOCS]);
         while self.doc().is_some_and(|doc| doc < end) {
             let (docs, frequencies) = self.postings.docs_and_frequencies();
             let is_whole = docs.last() < Some(&end);

@@ -11,17 +11,20 @@ use std::slice::from_ref;
 
 use serde::{Deserialize, Serialize};
 use snapdex_query::Query;
+use snapdex_query::limits::MAX_DEPTH;
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::Doc;
 
-use super::bm25::Bm25;
+use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
 use super::statistics::Weights;
 use crate::docs::BLOCK_DOCS;
 use crate::matching::Compiler;
 use crate::round::WordStatistics;
 
-/// A clause's score is off by a few units in the last place of its weight. This is far more.
-const ROUNDING: f64 = 1e-5;
+/// The most that rounding moves a score, as a share of the query's [`top_score`]. The words' scores
+/// have the error that [`super::bm25`] works out. Their weights, mean lengths and the bound itself
+/// take under eight more roundings, and each level of nesting at most two.
+const ROUNDING: f64 = ((SCORE_ROUNDINGS + 8.0 + 2.0 * MAX_DEPTH as f32) * UNIT_ROUNDOFF) as f64;
 /// Outside this range of top scores, overflow or underflow could exceed that allowance.
 const SAFE_SCORES: std::ops::Range<f32> = 1e-9..1e9;
 
@@ -48,7 +51,7 @@ fn read_clause(
     part.deadline.spend(docs.len())?;
     if is_optional && needs_a_filter(query) {
         let mut passes = vec![0; docs.len()];
-        part.filter(query)?.each_place(docs, |place| passes[place] = 1);
+        part.filter(query)?.each_place(docs, |place| passes[place] = 1, part.deadline)?;
         inputs.iter_mut().zip(passes).for_each(|(inputs, passes)| inputs.0.push(passes));
     }
     match query {
@@ -61,12 +64,19 @@ fn read_clause(
         }
         Query::Phrase { field, words, .. } => {
             let frequencies = match part.phrase(*field, words) {
-                Some(mut phrase) => phrase.frequencies(docs),
+                Some(mut phrase) => phrase.frequencies(docs, part.deadline)?,
                 None => vec![0; docs.len()],
             };
             push_frequencies(part, *field, docs, &frequencies, inputs);
         }
-        _ => {
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_)
+        | Query::Constant { .. } => {}
+        Query::Bool(_) | Query::DisMax { .. } => {
             for (clause, is_optional) in scored_clauses(query) {
                 read_clause(clause, is_optional, part, docs, inputs)?;
             }
@@ -111,16 +121,21 @@ fn score_clause(
             weights.bm25(*field, words, *boost).score(inputs.next()?, inputs.next()?)
         }
         Query::Constant { score, .. } => *score,
-        _ => {
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_) => 0.0,
+        Query::Bool(_) | Query::DisMax { .. } => {
             let mut scores = Vec::new();
             for (clause, is_optional) in scored_clauses(query) {
                 scores.push(f64::from(score_clause(clause, is_optional, weights, inputs)?));
             }
-            match query {
-                Query::DisMax { tie_breaker, .. } => {
-                    super::scorer::best_of(scores.iter().copied(), *tie_breaker)
-                }
-                _ => scores.into_iter().fold(0.0, |sum, score| sum + score) as f32,
+            if let Query::DisMax { tie_breaker, .. } = query {
+                super::scorer::best_of(scores.iter().copied(), *tie_breaker)
+            } else {
+                scores.into_iter().fold(0.0, |sum, score| sum + score) as f32
             }
         }
     };
@@ -158,14 +173,32 @@ fn top_score(query: &Query, weights: &Weights) -> f32 {
         Query::Word { field, word, boost } => weights.bm25(*field, from_ref(word), *boost).most(),
         Query::Phrase { field, words, boost } => weights.bm25(*field, words, *boost).most(),
         Query::Constant { score, .. } => *score,
-        _ => scored_clauses(query).map(|(clause, _)| top_score(clause, weights)).sum(),
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_) => 0.0,
+        Query::Bool(_) | Query::DisMax { .. } => {
+            scored_clauses(query).map(|(clause, _)| top_score(clause, weights)).sum()
+        }
     }
 }
 
 fn has_a_constant(query: &Query) -> bool {
     match query {
         Query::Constant { score, .. } => *score != 0.0,
-        _ => scored_clauses(query).any(|(clause, _)| has_a_constant(clause)),
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_)
+        | Query::Word { .. }
+        | Query::Phrase { .. } => false,
+        Query::Bool(_) | Query::DisMax { .. } => {
+            scored_clauses(query).any(|(clause, _)| has_a_constant(clause))
+        }
     }
 }
 
@@ -179,7 +212,15 @@ fn scored_clauses(query: &Query) -> impl Iterator<Item = (&Query, bool)> {
     let (required, optional): (&[Query], &[Query]) = match query {
         Query::Bool(bool) => (&bool.must, &bool.should),
         Query::DisMax { queries, .. } => (&[], queries),
-        _ => (&[], &[]),
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_)
+        | Query::Word { .. }
+        | Query::Phrase { .. }
+        | Query::Constant { .. } => (&[], &[]),
     };
     let required = required.iter().map(|clause| (clause, false));
     required.chain(optional.iter().map(|clause| (clause, true)))

@@ -9,6 +9,7 @@ use snapdex_segment::Doc;
 
 use super::bm25::Formula;
 use super::statistics::Weights;
+use crate::deadline::Deadline;
 use crate::matching::{Compiler, Cursor, Filter, Phrase};
 
 /// Scores docs, which must ascend from call to call.
@@ -26,6 +27,7 @@ pub(crate) enum Scorer<'a> {
 impl<'a> Scorer<'a> {
     /// A scorer for docs that are known to match `query`.
     pub fn new(query: &Query, weights: &Weights, part: Compiler<'a>) -> Result<Self> {
+        part.deadline.spend(64)?;
         let formula = |field, words, boost| {
             Formula::new(weights.bm25(field, words, boost), part.reader.lengths(field))
         };
@@ -54,7 +56,12 @@ impl<'a> Scorer<'a> {
             Query::DisMax { queries, tie_breaker } => {
                 Scorer::Best(queries.iter().map(optional).collect::<Result<_>>()?, *tie_breaker)
             }
-            _ => Scorer::Constant(0.0),
+            Query::All
+            | Query::None
+            | Query::Terms { .. }
+            | Query::Range { .. }
+            | Query::Exists(_)
+            | Query::Ids(_) => Scorer::Constant(0.0),
         })
     }
 
@@ -65,12 +72,25 @@ impl<'a> Scorer<'a> {
             Query::Constant { .. } | Query::Bool(_) => {
                 Scorer::If(part.filter(query)?, Box::new(scorer))
             }
-            _ => scorer,
+            // These score 0 by themselves where they do not match.
+            Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => scorer,
+            // These score 0 everywhere.
+            Query::All
+            | Query::None
+            | Query::Terms { .. }
+            | Query::Range { .. }
+            | Query::Exists(_)
+            | Query::Ids(_) => scorer,
         })
     }
 
     /// Replaces `scores` with those of `docs`.
-    pub fn score(&mut self, docs: &[Doc], scores: &mut Vec<f32>) {
+    pub fn score(
+        &mut self,
+        docs: &[Doc],
+        scores: &mut Vec<f32>,
+        deadline: &Deadline,
+    ) -> Result<()> {
         scores.clear();
         match self {
             Scorer::Constant(score) => scores.resize(docs.len(), *score),
@@ -79,37 +99,59 @@ impl<'a> Scorer<'a> {
                 formula.apply(docs, frequencies, scores);
             }
             Scorer::Phrase(phrase, formula) => {
-                formula.apply(docs, &phrase.frequencies(docs), scores);
+                formula.apply(docs, &phrase.frequencies(docs, deadline)?, scores);
             }
-            Scorer::Sum(clauses) => sum(clauses, docs, scores),
-            Scorer::Best(clauses, tie_breaker) => best(clauses, *tie_breaker, docs, scores),
+            Scorer::Sum(clauses) => sum(clauses, docs, scores, deadline)?,
+            Scorer::Best(clauses, tie_breaker) => {
+                best(clauses, *tie_breaker, docs, scores, deadline)?
+            }
             Scorer::If(filter, scorer) => {
-                let (mut places, mut theirs) = (Vec::new(), Vec::new());
-                scorer.score(&filter.each_place(docs, |place| places.push(place)), &mut theirs);
+                let mut places = Vec::new();
+                let matches = filter.each_place(docs, |place| places.push(place), deadline)?;
+                let mut theirs = Vec::new();
+                scorer.score(&matches, &mut theirs, deadline)?;
                 scores.resize(docs.len(), 0.0);
                 places.into_iter().zip(theirs).for_each(|(place, score)| scores[place] = score);
             }
         }
+        Ok(())
     }
 }
 
-fn sum(clauses: &mut [Scorer], docs: &[Doc], scores: &mut Vec<f32>) {
+fn sum(
+    clauses: &mut [Scorer],
+    docs: &[Doc],
+    scores: &mut Vec<f32>,
+    deadline: &Deadline,
+) -> Result<()> {
     let mut sums = vec![0.0; docs.len()];
     for clause in clauses {
-        clause.score(docs, scores);
+        deadline.spend(docs.len())?;
+        clause.score(docs, scores, deadline)?;
         sums.iter_mut().zip(&*scores).for_each(|(sum, &score)| *sum += f64::from(score));
     }
     scores.clear();
     scores.extend(sums.into_iter().map(|sum| sum as f32));
+    Ok(())
 }
 
-fn best(clauses: &mut [Scorer], tie_breaker: f32, docs: &[Doc], scores: &mut Vec<f32>) {
+fn best(
+    clauses: &mut [Scorer],
+    tie_breaker: f32,
+    docs: &[Doc],
+    scores: &mut Vec<f32>,
+    deadline: &Deadline,
+) -> Result<()> {
     let mut all = vec![Vec::new(); clauses.len()];
-    clauses.iter_mut().zip(&mut all).for_each(|(clause, scores)| clause.score(docs, scores));
+    for (clause, scores) in clauses.iter_mut().zip(&mut all) {
+        deadline.spend(docs.len())?;
+        clause.score(docs, scores, deadline)?;
+    }
     scores.extend(
         (0..docs.len())
             .map(|place| best_of(all.iter().map(|scores| f64::from(scores[place])), tie_breaker)),
     );
+    Ok(())
 }
 
 /// The score of a `dis_max` whose clauses have these scores in one doc.

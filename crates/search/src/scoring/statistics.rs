@@ -50,7 +50,13 @@ impl<'a> Words<'a> {
                 bool.must.iter().chain(&bool.should).for_each(|query| self.collect(query));
             }
             Query::DisMax { queries, .. } => queries.iter().for_each(|query| self.collect(query)),
-            _ => {}
+            Query::All
+            | Query::None
+            | Query::Terms { .. }
+            | Query::Range { .. }
+            | Query::Exists(_)
+            | Query::Ids(_)
+            | Query::Constant { .. } => {}
         }
     }
 
@@ -87,6 +93,7 @@ impl<'a> Words<'a> {
         statistics: &mut [WordStatistics],
     ) -> Result<()> {
         for (&(field, word), sum) in self.0.iter().zip(statistics) {
+            part.deadline.spend(64)?;
             let totals = view.totals(field);
             sum.field_docs += totals.docs;
             sum.field_length += totals.length;

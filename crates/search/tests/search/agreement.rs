@@ -5,12 +5,12 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use snapdex_larkspur::Random;
 use snapdex_query::Request;
-use snapdex_schema::{KeyType, Row};
+use snapdex_schema::{KeyType, Row, Value};
 use snapdex_search::Caches;
 
 use crate::layout::{Layout, NO_SLOTS};
 use crate::requests::Requests;
-use crate::rows::{Table, mapping, pick};
+use crate::rows::{Table, edge, long_text, mapping, pick, words};
 
 const REQUESTS: usize = 40;
 
@@ -23,15 +23,22 @@ struct World {
 
 impl World {
     fn new(size: u64, random: &mut Random) -> World {
+        World::with(size, random, |_, _| {})
+    }
+
+    /// A world in which `change` has been applied to the visible rows, and to the hidden.
+    fn with(size: u64, random: &mut Random, change: impl Fn(&mut [Row], &mut Random)) -> World {
         let table = Table {
             key_type: pick(random, &[KeyType::Int, KeyType::Text]),
             null_percent: pick(random, &[0, 15]),
             extreme_percent: pick(random, &[0, 0, 4]),
         };
         let mapping = Arc::new(mapping(table.key_type, pick(random, &[None, Some(2), Some(5)])));
-        let rows: Vec<_> = (0..size).map(|id| table.row(id as i64, random)).collect();
+        let mut rows: Vec<_> = (0..size).map(|id| table.row(id as i64, random)).collect();
         let hidden = 0..pick(random, &[0, size / 10, size + 3]);
-        let hidden: Vec<_> = hidden.map(|id| table.row(id as i64, random)).collect();
+        let mut hidden: Vec<_> = hidden.map(|id| table.row(id as i64, random)).collect();
+        change(&mut rows, random);
+        change(&mut hidden, random);
         let spread = Layout::random(&mapping, &rows, &hidden, random);
         let clean = Layout { caches: Caches::new(NO_SLOTS), ..Layout::plain(&mapping, &[&rows]) };
         World { clean, spread, rows }
@@ -83,6 +90,29 @@ proptest! {
         World::new(size, &mut random).check(random);
     }
 
+    /// A column's width and range choose the code that reads it. So here each column has only a few
+    /// edges, with or without small numbers, where an extreme table soon has them all.
+    #[test]
+    fn numbers_at_the_edges_of_their_widths_give_one_answer(seed: u64, size in 1..300u64) {
+        let mut random = Random::new(seed);
+        let world = World::with(size, &mut random, |rows, random| {
+            for (field, bits) in [(5, 64), (6, 32), (8, 128)] {
+                let edges: Vec<_> = (0..random.within(1..=2)).map(|_| edge(bits, random)).collect();
+                let percent = pick(random, &[2, 50, 100]);
+                for row in rows.iter_mut() {
+                    let number = pick(random, &edges);
+                    if random.percent(percent) {
+                        row.values[field] = match bits {
+                            128 => Value::Decimal(number),
+                            _ => Value::Int(number as i64),
+                        };
+                    }
+                }
+            }
+        });
+        world.check(random);
+    }
+
     #[test]
     fn a_damaged_partial_causes_no_panic(seed: u64) {
         let mut random = Random::new(seed);
@@ -103,6 +133,18 @@ proptest! {
 
 proptest! {
     #![proptest_config(cases(6))]
+
+    #[test]
+    fn very_long_texts_give_one_answer(seed: u64) {
+        let mut random = Random::new(seed);
+        let world = World::with(2000, &mut random, |rows, random| {
+            for row in rows.iter_mut().take(2) {
+                let stretch = words(random, 4);
+                row.values[random.below(2) as usize] = Value::Text(long_text(&stretch, random));
+            }
+        });
+        world.check(random);
+    }
 
     /// Here postings have many blocks, sets become bitmaps, and numbers are looked up.
     #[test]

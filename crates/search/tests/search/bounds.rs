@@ -11,12 +11,12 @@ use snapdex_larkspur::{Random, Zipf};
 use snapdex_schema::{KeyType, Row, Value};
 
 use crate::layout::Layout;
-use crate::rows::{NAMES, Table, mapping, pick, skewed};
+use crate::rows::{NAMES, Table, long_text, mapping, pick, row_with, skewed};
 
 const ROWS: i64 = 20_000;
 const VOCABULARY: u64 = 60;
 
-struct Rows(Vec<Row>);
+pub struct Rows(pub Vec<Row>);
 
 impl snapdex_scan::Rows for Rows {
     fn chunks(&self) -> usize {
@@ -125,6 +125,40 @@ proptest! {
         for _ in 0..150 {
             let body = body(random).to_string();
             let request = layout.request(&body).unwrap();
+            let scanned = snapdex_scan::scan(&request, &mapping, "things", &rows).unwrap();
+            prop_assert_eq!(layout.answer(&request).unwrap(), scanned, "{}", body);
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 6, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    /// A word that is rare in a long text has a score with few correct digits. One that fills the
+    /// text has a score just below its weight, and so does every other such text.
+    #[test]
+    fn bounds_rule_out_no_very_long_text(seed: u64) {
+        let random = &mut Random::new(seed);
+        let short = |random: &mut Random| match random.below(20) {
+            0 => "red coat".to_owned(),
+            1 => "blue coat".to_owned(),
+            _ => "other".to_owned(),
+        };
+        let stretches = ["red blue", "red blue", "red red blue", "blue coat", "other"];
+        let mut titles: Vec<_> = (0..60_000).map(|_| short(random)).collect();
+        for _ in 0..random.within(1..=3) {
+            let text = long_text(pick(random, &stretches), random);
+            titles[random.below(60_000) as usize] = text + " red blue";
+        }
+        let row = |(title, id)| row_with(id, "title", Value::Text(title));
+        let rows = Rows(titles.into_iter().zip(0..).map(row).collect());
+        let mapping = Arc::new(mapping(KeyType::Int, None));
+        let layout = Layout::random(&mapping, &rows.0, &[], random);
+        for text in ["red", "red blue", "red blue coat", "red red blue", "blue other"] {
+            let boost = pick(random, &[1.0, 1.0, 0.3, 1e-30, 1e-42, 1e19]);
+            let query = json!({"match": {"title": {"query": text, "boost": boost}}});
+            let body = json!({"query": query, "size": pick(random, &[1, 1, 3]), "_source": false});
+            let request = layout.request(&body.to_string()).unwrap();
             let scanned = snapdex_scan::scan(&request, &mapping, "things", &rows).unwrap();
             prop_assert_eq!(layout.answer(&request).unwrap(), scanned, "{}", body);
         }

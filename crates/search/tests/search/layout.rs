@@ -9,7 +9,9 @@ use serde::de::DeserializeOwned;
 use snapdex_larkspur::Random;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result, Row};
-use snapdex_search::{Answer, CacheLimits, Caches, Envelope, Gather, Partial, Share, Step, answer};
+use snapdex_search::{
+    Answer, CacheLimits, Caches, Envelope, Gather, Pace, Partial, Share, Step, answer,
+};
 use snapdex_segment::{Doc, Part, Tail, View, write};
 
 use crate::rows::skewed;
@@ -81,12 +83,17 @@ impl Layout {
 
     /// Searches as if one share had every view.
     pub fn answer(&self, request: &Request) -> Result<String> {
+        self.answer_by(request, far_off())
+    }
+
+    /// The same with a deadline.
+    pub fn answer_by(&self, request: &Request, deadline: impl Pace) -> Result<String> {
         let answer = answer(
             request,
             &self.mapping,
             &self.shares.concat(),
             self.caches.of_index(0, true),
-            far_off(),
+            deadline,
         )?;
         Ok(self.print(&answer, request))
     }
@@ -139,6 +146,13 @@ impl Layout {
     fn print(&self, answer: &Answer, request: &Request) -> String {
         let envelope = Envelope { index: "things", shards: 1, took: Duration::ZERO, pit_id: None };
         answer.to_json(request, &self.mapping, &envelope)
+    }
+}
+
+/// Appends a row to the view's part, if that is a tail. No view shows it, as after a rollback.
+pub fn append_unseen(view: &View, row: &Row) {
+    if let Part::Tail(tail) = view.part() {
+        tail.push(row);
     }
 }
 

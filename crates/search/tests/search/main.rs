@@ -3,6 +3,7 @@
 mod agreement;
 mod bounds;
 mod cache;
+mod extremes;
 mod layout;
 mod limits;
 mod notes;

@@ -3,7 +3,7 @@
 use serde_json::{Map, Value, json};
 use snapdex_larkspur::Random;
 
-use crate::rows::{NAMES, SPRING_MILLIS, WORDS, pick, skewed, words};
+use crate::rows::{NAMES, SPRING_MILLIS, WORDS, edge, pick, skewed, words};
 
 const NUMBERS: [&str; 4] = ["count", "small", "ratio", "price"];
 const SORTABLE: [&str; 9] =
@@ -36,6 +36,9 @@ impl Requests {
             0 => json!({"match_all": {"boost": boost}}),
             1 => json!({"match": {text: {"query": phrase, "boost": boost}}}),
             2 => json!({"match": {text: {"query": phrase, "operator": "and"}}}),
+            3 if self.0.percent(20) => {
+                json!({"match_phrase": {text: format!("{phrase} {phrase}")}})
+            }
             3 => json!({"match_phrase": {text: phrase}}),
             4 => json!({"multi_match": {
                 "query": phrase, "fields": ["title^3", "body"], "tie_breaker": 0.3,
@@ -212,7 +215,13 @@ impl Requests {
 
     fn value(&mut self, field: &str) -> Value {
         let around_zero = self.0.below(21) as i64 - 10;
+        let is_extreme = self.0.percent(5);
         match field {
+            "count" if is_extreme => (edge(64, &mut self.0) as i64).into(),
+            "small" if is_extreme => (edge(32, &mut self.0) as i64).into(),
+            "price" if is_extreme => {
+                serde_json::from_str(&format!("{}e-2", edge(128, &mut self.0))).unwrap()
+            }
             "name" | "tags" => self.pick(&NAMES).into(),
             "code" => format!("c{}", skewed(&mut self.0, 60)).into(),
             "count" => around_zero.into(),

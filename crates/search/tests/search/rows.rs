@@ -79,24 +79,46 @@ impl Table {
                     .map(|_| random.percent(90).then(|| pick(random, &NAMES).into()))
                     .collect(),
             ),
-            "count" if is_extreme => Value::Int(pick(random, &[i64::MIN, i64::MAX])),
+            "count" if is_extreme => Value::Int(edge(64, random) as i64),
             "count" => Value::Int(around_zero),
+            "small" if is_extreme => Value::Int(edge(32, random) as i64),
             "small" => Value::Int(skewed(random, 5) as i64),
             "ratio" if is_extreme => Value::Double(pick(
                 random,
                 &[f64::NAN, f64::INFINITY, f64::NEG_INFINITY, f64::MAX, 1e18, -1e18, 5e-324],
             )),
             "ratio" => Value::Double(around_zero as f64 * pick(random, &[0.1, -0.5])),
-            "price" if is_extreme => Value::Decimal(pick(random, &[1, -1]) * (10i128.pow(38) - 1)),
+            "price" if is_extreme => Value::Decimal(edge(128, random)),
             "price" => Value::Decimal((around_zero * 25).into()),
             "sold" => Value::Bool(random.percent(30)),
-            _ if is_extreme => Value::Date(pick(random, &[i64::MIN, -1, 300 << 50, i64::MAX])),
+            _ if is_extreme => {
+                let edge = edge(64, random) as i64;
+                Value::Date(pick(random, &[i64::MIN, -1, 300 << 50, i64::MAX, edge]))
+            }
             _ => {
                 let minutes = around_zero * pick(random, &[17, 3000]);
                 Value::Date((SPRING_MILLIS + minutes * 60_000) * 1000 + pick(random, &[0, 0, 250]))
             }
         }
     }
+}
+
+/// A signed number of at most `bits` bits that lies at or beside an edge of 32, 64 or 128 bits,
+/// signed or unsigned. A decimal has at most 38 digits, so that is its last edge.
+pub fn edge(bits: u32, random: &mut Random) -> i128 {
+    let edges = [1 << 31, 1 << 32, 1 << 53, 1 << 63, 1 << 64, 1 << 126, 10i128.pow(38)];
+    let (least, most) = match bits {
+        128 => (1 - 10i128.pow(38), 10i128.pow(38) - 1),
+        _ => (-1 << (bits - 1), (1 << (bits - 1)) - 1),
+    };
+    let number = pick(random, &edges) * pick(random, &[1, -1]) + pick(random, &[-1, 0, 1]);
+    number.clamp(least, most)
+}
+
+/// A text of 20,000 to 100,000 words, which repeats `stretch`.
+pub fn long_text(stretch: &str, random: &mut Random) -> String {
+    let words = pick(random, &[20_000, 65_536, 100_000]);
+    stretch.split(' ').cycle().take(words).collect::<Vec<_>>().join(" ")
 }
 
 pub fn words(random: &mut Random, most: u64) -> String {

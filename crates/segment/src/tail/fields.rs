@@ -56,7 +56,12 @@ impl GrowingField {
             FieldType::Text => self.push_text(doc, text),
             FieldType::Keyword { array: false } => self.push_keyword(doc, text),
             FieldType::Keyword { array: true } => self.push_array(doc, texts),
-            _ => self.push_number(number_of(value)),
+            FieldType::Long
+            | FieldType::Integer
+            | FieldType::Double
+            | FieldType::ScaledFloat { .. }
+            | FieldType::Boolean
+            | FieldType::Date => self.push_number(number_of(value)),
         };
         self.present.push(present.into());
         self.has_nulls |= !present;
@@ -69,7 +74,12 @@ impl GrowingField {
             Value::Text(text) if self.kind == FieldType::Text => analysis::words(text, add),
             Value::Text(keyword) => add(keyword),
             Value::Texts(keywords) => keywords.iter().flatten().for_each(|keyword| add(keyword)),
-            _ => {}
+            Value::Null
+            | Value::Bool(_)
+            | Value::Int(_)
+            | Value::Double(_)
+            | Value::Decimal(_)
+            | Value::Date(_) => {}
         }
     }
 

@@ -105,7 +105,7 @@ impl<'a> Terms<'a> {
     pub fn find_all(sought: &[(Terms, &str)]) -> Vec<Option<Ordinal>> {
         let guess = |(terms, term): &(Terms, &str)| match terms.index {
             Index::Sealed { table: Some(table), .. } => table.guess(term.as_bytes()),
-            _ => None,
+            Index::Sealed { table: None, .. } | Index::Growing(_) => None,
         };
         let guesses: Vec<_> = sought.iter().map(guess).collect();
         for ((terms, _), guess) in sought.iter().zip(guesses) {
@@ -118,25 +118,30 @@ impl<'a> Terms<'a> {
         sought.iter().map(|(terms, term)| terms.find(term)).collect()
     }
 
-    /// Visits the terms that start with `prefix`, by ascending ordinal.
-    pub fn with_prefix(&self, prefix: &str, each: impl FnMut(Ordinal)) {
-        // No UTF-8 has this byte, so it is above every continuation.
-        let end = [prefix.as_bytes(), &[0xff]].concat();
-        self.each_within((Bound::Included(prefix.as_bytes()), Bound::Excluded(&end)), each);
-    }
-
     /// Visits the terms between two bounds, compared bytewise, by ascending ordinal.
-    pub fn between(&self, from: Bound<&str>, to: Bound<&str>, each: impl FnMut(Ordinal)) {
-        self.each_within((from.map(str::as_bytes), to.map(str::as_bytes)), each);
-    }
-
-    fn each_within(&self, bounds: (Bound<&[u8]>, Bound<&[u8]>), each: impl FnMut(Ordinal)) {
-        let within =
-            |&ordinal: &Ordinal| RangeBounds::<[u8]>::contains(&bounds, self.bytes(ordinal));
-        match self.sorted_range(bounds) {
-            Some(range) => range.map(Ordinal).for_each(each),
-            None => (0..self.len).map(Ordinal).filter(within).for_each(each),
+    ///
+    /// They come in batches, each with the number of terms that were read to find it, so that the
+    /// caller can give up on a long scan by returning an error.
+    pub fn between<E>(
+        &self,
+        from: Bound<&str>,
+        to: Bound<&str>,
+        mut each: impl FnMut(usize, &[Ordinal]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        const BATCH_TERMS: u32 = 1024;
+        let bounds = (from.map(str::as_bytes), to.map(str::as_bytes));
+        let is_within = |ordinal| {
+            self.is_sorted() || RangeBounds::<[u8]>::contains(&bounds, self.bytes(ordinal))
+        };
+        let candidates = self.sorted_range(bounds).unwrap_or(0..self.len);
+        let mut batch = Vec::new();
+        for first in candidates.clone().step_by(BATCH_TERMS as usize) {
+            let read = first..candidates.end.min(first.saturating_add(BATCH_TERMS));
+            batch.clear();
+            batch.extend(read.clone().map(Ordinal).filter(|&ordinal| is_within(ordinal)));
+            each(read.len(), &batch)?;
         }
+        Ok(())
     }
 
     fn sorted_range(&self, (from, to): (Bound<&[u8]>, Bound<&[u8]>)) -> Option<Range<u32>> {

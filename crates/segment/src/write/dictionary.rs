@@ -44,7 +44,14 @@ impl<'a> Plan<'a> {
         let present = sink.copy(self.each(|part| part.lengths(field).present));
         let lengths = match self.mapping.field(field).kind {
             FieldType::Keyword { array: false } => present,
-            _ => sink.copy(self.each(|part| part.lengths(field).lengths)),
+            FieldType::Text
+            | FieldType::Keyword { array: true }
+            | FieldType::Long
+            | FieldType::Integer
+            | FieldType::Double
+            | FieldType::ScaledFloat { .. }
+            | FieldType::Boolean
+            | FieldType::Date => sink.copy(self.each(|part| part.lengths(field).lengths)),
         };
         Ok((TermsLayout { dictionary, present, lengths }, ordinals))
     }

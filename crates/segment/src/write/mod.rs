@@ -129,7 +129,12 @@ impl<'a> Plan<'a> {
                 let (codes, spans) = self.arrays(sink, field, &ordinals)?;
                 FieldLayout::Keyword { terms, codes, bases: None, spans: Some(spans) }
             }
-            _ => self.numbers(sink, field)?,
+            FieldType::Long
+            | FieldType::Integer
+            | FieldType::Double
+            | FieldType::ScaledFloat { .. }
+            | FieldType::Boolean
+            | FieldType::Date => self.numbers(sink, field)?,
         })
     }
 

@@ -237,16 +237,14 @@ fn check_enumeration(terms: Terms<'_>, all: &[&str]) {
     };
     let probes = ["", "a", "a\0", "same first bytes", "w1", "\u{10ffff}"];
     let probes: Vec<_> = probes.into_iter().chain(all.get(all.len() / 2).copied()).collect();
-    for prefix in &probes {
-        let mut found = Vec::new();
-        terms.with_prefix(prefix, |ordinal| found.push(terms.text(ordinal)));
-        agrees(found, &|term| term.starts_with(prefix));
-    }
     let bounds = probes.iter().flat_map(|&end| [Bound::Included(end), Bound::Excluded(end)]);
     let bounds: Vec<_> = bounds.chain([Bound::Unbounded]).collect();
     for range in bounds.iter().flat_map(|&from| bounds.iter().map(move |&to| (from, to))) {
         let mut found = Vec::new();
-        terms.between(range.0, range.1, |ordinal| found.push(terms.text(ordinal)));
+        let Ok(()) = terms.between(range.0, range.1, |_, ordinals| {
+            found.extend(ordinals.iter().map(|&ordinal| terms.text(ordinal)));
+            Ok::<_, std::convert::Infallible>(())
+        });
         agrees(found, &|term| RangeBounds::<str>::contains(&range, term));
     }
 }

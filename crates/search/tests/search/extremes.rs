@@ -1,0 +1,202 @@
+//! Searches at the edges: very long texts, very slow queries, and outliers that are written to a
+//! tail while it is being searched.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::{Value as Json, json};
+use snapdex_schema::{ErrorKind, KeyType, Result, Row, Value};
+use snapdex_search::Pace;
+
+use crate::bounds::Rows;
+use crate::layout::{Layout, append_unseen};
+use crate::rows::{mapping, row_with};
+
+/// An append that has not finished after this long is taken to be waiting for the search.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Runs a function whenever the search checks its deadline, and tells it which check this is.
+struct OnCheck<F> {
+    checks: Rc<Cell<usize>>,
+    action: F,
+}
+
+impl<F: Fn(usize) -> Result<()> + 'static> Pace for OnCheck<F> {
+    fn check(&self) -> Result<()> {
+        (self.action)(self.checks.replace(self.checks.get() + 1))
+    }
+}
+
+/// The response, and how many times the search checked its deadline.
+fn search(
+    layout: &Layout,
+    body: &Json,
+    action: impl Fn(usize) -> Result<()> + 'static,
+) -> (Result<Json>, usize) {
+    let request = layout.request(&body.to_string()).unwrap();
+    let checks = Rc::new(Cell::new(0));
+    let response = layout.answer_by(&request, OnCheck { checks: checks.clone(), action });
+    (response.map(|json| serde_json::from_str(&json).unwrap()), checks.get())
+}
+
+fn titles(titles: impl IntoIterator<Item = String>) -> Vec<Row> {
+    titles.into_iter().zip(1..).map(|(text, id)| row_with(id, "title", Value::Text(text))).collect()
+}
+
+/// The rows in a tail, and the same rows in a segment.
+fn both_layouts(rows: &[Row]) -> [Layout; 2] {
+    let mapping = Arc::new(mapping(KeyType::Int, None));
+    [Layout::plain(&mapping, &[rows]), Layout::sealed(&mapping, rows)]
+}
+
+/// Appends a row from another thread, and waits until that is done.
+fn append_meanwhile(layout: &Layout, row: Row) -> impl Fn() + use<> {
+    let tail = layout.shares[0].last().unwrap().clone();
+    move || {
+        let (done, is_done) = mpsc::channel();
+        let tail = tail.clone();
+        let row = row.clone();
+        thread::spawn(move || {
+            append_unseen(&tail, &row);
+            done.send(())
+        });
+        is_done.recv_timeout(APPEND_TIMEOUT).expect("the append waits for the search");
+    }
+}
+
+#[test]
+#[ignore = "a search does not yet see one fixed state of the tail"]
+fn an_outlier_that_is_written_during_a_search_changes_no_count() {
+    let mapping = Arc::new(mapping(KeyType::Int, None));
+    let price = |id, units| row_with(id, "price", Value::Decimal(units));
+    let old: Vec<_> = (0..99_900).map(|id| price(id, id.into())).collect();
+    let recent: Vec<_> =
+        (99_900..100_100).map(|id| price(id, [-500, 500][id as usize % 2])).collect();
+    let segment = Layout::sealed(&mapping, &old).shares.concat();
+    let ranges = json!({"field": "price", "ranges": [{"to": 0}, {"from": 0}]});
+    let body = json!({"size": 0, "aggs": {"a": {"range": ranges}}});
+
+    // The outlier arrives at each of the search's checks in turn.
+    for moment in 0.. {
+        let mut layout = Layout::plain(&mapping, &[&recent]);
+        layout.shares[0].splice(..0, segment.clone());
+        let append = append_meanwhile(&layout, price(-1, -10i128.pow(22)));
+        let (during, checks) = search(&layout, &body, move |check| {
+            (check == moment).then(&append);
+            Ok(())
+        });
+        // The second search may use what the first left in the cache.
+        let (after, _) = search(&layout, &body, |_| Ok(()));
+        for response in [during.unwrap(), after.unwrap()] {
+            let count = |at: usize| &response["aggregations"]["a"]["buckets"][at]["doc_count"];
+            assert_eq!([count(0), count(1)], [100, 100_000], "at check {moment}");
+        }
+        if moment >= checks {
+            break;
+        }
+    }
+}
+
+#[test]
+#[ignore = "a search does not yet see one fixed state of the tail"]
+fn an_append_does_not_wait_for_a_search_of_the_tail() {
+    let rows = titles((0..20_000).map(|id| format!("w{id} red")));
+    let layout = Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &[&rows]);
+    let append = append_meanwhile(&layout, rows[0].clone());
+    let body = json!({"query": {"prefix": {"title": "w"}}});
+    let (response, checks) = search(&layout, &body, move |_| {
+        append();
+        Ok(())
+    });
+    assert!(checks > 2, "the search made only {checks} checks");
+    assert_eq!(response.unwrap()["hits"]["total"]["value"], 20_000);
+}
+
+#[test]
+fn a_very_long_text_that_scores_best_is_the_first_hit() {
+    let others = (0..200_000).map(|id| match id % 20 {
+        0 => "red coat".to_owned(),
+        1 => "blue coat".to_owned(),
+        _ => "other".to_owned(),
+    });
+    let rows = titles(std::iter::once("red blue ".repeat(20_000)).chain(others));
+    for layout in both_layouts(&rows) {
+        let body = json!({"size": 1, "_source": false, "query": {"match": {"title": "red blue"}}});
+        let (response, _) = search(&layout, &body, |_| Ok(()));
+        assert_eq!(response.unwrap()["hits"]["hits"][0]["_id"], "1");
+    }
+}
+
+#[test]
+fn slow_queries_over_few_docs_notice_the_deadline() {
+    let rows = titles(["b ".repeat(200_000)]);
+    let phrase = |words| json!({"match_phrase": {"title": "b ".repeat(words)}});
+    let queries = [
+        phrase(1000),
+        json!({"bool": {"filter": phrase(1000)}}),
+        json!({"bool": {"must": {"match_all": {}}, "should": phrase(1000)}}),
+        json!({"bool": {"must_not": phrase(1000)}}),
+    ];
+    for layout in both_layouts(&rows) {
+        for query in &queries {
+            let late = |check| match check {
+                ..4 => Ok(()),
+                _ => Err(ErrorKind::Unavailable.because("late")),
+            };
+            let (response, _) = search(&layout, &json!({"query": query, "_source": false}), late);
+            assert_eq!(response.map_err(|error| error.kind), Err(ErrorKind::Unavailable));
+        }
+    }
+}
+
+#[test]
+fn the_work_of_a_phrase_does_not_grow_with_its_repeats() {
+    let rows = titles(["b ".repeat(200_000)]);
+    for layout in both_layouts(&rows) {
+        // A search checks its deadline once for each fixed amount of work.
+        let [short, long] = [2, 1000].map(|words| {
+            let query = json!({"match_phrase": {"title": "b ".repeat(words)}});
+            let body = json!({"query": query, "_source": false});
+            let (response, checks) = search(&layout, &body, |_| Ok(()));
+            assert_eq!(response.unwrap()["hits"]["total"]["value"], 1);
+            checks
+        });
+        assert!(short > 4 && long <= 2 * short, "{short} checks, and then {long}");
+    }
+}
+
+#[test]
+fn a_phrase_with_repeats_is_counted_wherever_it_starts() {
+    // Every text of up to eight words, each of which is `a`, `b` or a word that no phrase has.
+    let sequences = |words: &'static [&str], longest: u32| {
+        let base = words.len();
+        (1..=longest).flat_map(move |len| {
+            (0..base.pow(len)).map(move |number| {
+                Vec::from_iter((0..len).map(|at| words[number / base.pow(at) % base]))
+            })
+        })
+    };
+    let texts: Vec<_> = sequences(&["a", "b", "x"], 8).collect();
+    let rows = titles(texts.iter().map(|words| words.join(" ")));
+    let layouts = both_layouts(&rows);
+    for phrase in sequences(&["a", "b"], 5).filter(|words| words.len() > 1) {
+        let query = json!({"match_phrase": {"title": phrase.join(" ")}});
+        let body = json!({"query": query, "size": 200, "_source": false}).to_string();
+        let request = layouts[0].request(&body).unwrap();
+        let scanned =
+            snapdex_scan::scan(&request, &layouts[0].mapping, "things", &Rows(rows.clone()));
+        for layout in &layouts {
+            assert_eq!(layout.answer(&request), scanned, "{body}");
+        }
+    }
+}
+
+/// An overflow that wraps around silently is a wrong answer that these tests could miss.
+#[test]
+#[should_panic(expected = "overflow")]
+fn these_tests_run_with_overflow_checks() {
+    let _ = std::hint::black_box(u8::MAX) + 1;
+}
