@@ -57,17 +57,6 @@ impl<'a> NumberColumn<'a> {
         self.numbers.get(doc).map(|number| self.normal(number)).or(self.missing)
     }
 
-    /// Some values, of which the least and the greatest bound those of a zone's docs.
-    #[inline]
-    pub fn extremes(&self, zone: u32) -> [Option<i128>; 3] {
-        let bounds = self.numbers.zone_bounds(zone);
-        if bounds.is_empty() {
-            return [self.missing; 3];
-        }
-        let [least, most] = [*bounds.start(), *bounds.end()].map(|it| Some(self.normal(it)));
-        [least, most, if self.numbers.is_full() { most } else { self.missing }]
-    }
-
     /// Replaces `numbers` with those of `docs`, if all are plain integers of 64 bits.
     pub fn gather(&self, docs: &[Doc], numbers: &mut Vec<i64>) -> bool {
         let is_plain = self.numbers.is_full() && self.numbers.is_narrow() && !self.is_double;
@@ -139,15 +128,6 @@ impl<'a> KeywordColumn<'a> {
         if self.missing.is_none() && ordinals.contains(&Ordinal::NULL) {
             ordinals.retain(|&ordinal| ordinal != Ordinal::NULL);
         }
-    }
-
-    /// The column itself, if each doc has at most one ordinal, and those order as their texts do.
-    pub fn sorted_ordinals(&self) -> Option<Keywords<'a>> {
-        (self.terms.is_sorted() && !self.keywords.is_array()).then_some(self.keywords)
-    }
-
-    pub fn terms(&self) -> Terms<'a> {
-        self.terms
     }
 
     /// How many ordinals there are, not counting [`Ordinal::NULL`].

@@ -28,7 +28,6 @@ mod deadline;
 mod docs;
 mod figures;
 mod gather;
-#[allow(clippy::wildcard_enum_match_arm)]
 mod hits;
 mod json;
 mod label;

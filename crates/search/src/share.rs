@@ -7,6 +7,7 @@
 //! [`Findings`] goes on from where it was, and any other finds the matches again.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use snapdex_query::{Query, Request};
 use snapdex_schema::{Mapping, Result};
@@ -16,10 +17,10 @@ use crate::cache::{Cache, Recall};
 use crate::counting::{Ground, Matches};
 use crate::deadline::{Deadline, Pace};
 use crate::docs::{DocSet, Rows};
-use crate::hits::{Collector, ProvisionalHits, offer_part, wanted};
+use crate::hits::{Collector, PartMatches, ProvisionalCollector, ProvisionalHits, wanted};
 use crate::matching::{Compiler, Filter, Ordinals};
 use crate::round::{Asks, Hits, Partial, Reply, Round, Scoring, Task, WordStatistics};
-use crate::scoring::{Weights, Words};
+use crate::scoring::Words;
 
 /// A request, and the views that it is run over.
 pub struct Share<'a> {
@@ -104,17 +105,18 @@ impl<'a> Share<'a> {
                     partial.provisional =
                         self.rank_provisionally(provisional_hits, &words, statistics)?;
                 }
-                Some(self.rank(0, &words, words.nothing())?)
+                Some(self.rank(0..0, &words, words.nothing())?)
             }
             Task::Rank(hits, Scoring::Own) => {
                 let statistics = self.find(&words, true)?;
-                Some(self.rank(*hits, &words, statistics)?)
+                // This share has all the rows, so it knows which hits come before the page.
+                Some(self.rank(self.request.from..*hits, &words, statistics)?)
             }
             Task::Rank(hits, Scoring::Given(statistics)) => {
                 if self.candidates.is_none() {
                     self.find(&words, false)?;
                 }
-                Some(self.rank(*hits, &words, statistics.clone())?)
+                Some(self.rank(0..*hits, &words, statistics.clone())?)
             }
         };
         partial.replies = self.aggregate(&round.asks)?;
@@ -146,11 +148,21 @@ impl<'a> Share<'a> {
         Ok(statistics)
     }
 
-    /// The best of the matches that have been found.
-    fn rank(&self, hits: usize, words: &Words, statistics: Vec<WordStatistics>) -> Result<Hits> {
-        let mut hits = Collector::new(self.request, self.mapping, hits.min(wanted(self.request)));
-        self.offer_all(words, &words.weigh(statistics)?, &mut hits)?;
-        hits.finish(&self.deadline)
+    /// The best of the matches that have been found, up to the end of `page`. Those before its start
+    /// need no `_source`.
+    fn rank(
+        &self,
+        page: Range<usize>,
+        words: &Words,
+        statistics: Vec<WordStatistics>,
+    ) -> Result<Hits> {
+        let weights = words.weigh(statistics)?;
+        let k = page.end.min(wanted(self.request));
+        let mut collector = Collector::new(self.request, &weights, self.cache, k);
+        if k > 0 {
+            self.each_part(words, |matches| collector.collect(matches))?;
+        }
+        collector.finish(self.total(), page.start, self.mapping, &self.deadline)
     }
 
     /// The same by this leaf's own statistics, with what the root needs to score them again.
@@ -161,11 +173,10 @@ impl<'a> Share<'a> {
         statistics: Vec<WordStatistics>,
     ) -> Result<Option<ProvisionalHits>> {
         let hits = hits.min(wanted(self.request));
-        let mut collector = Collector::provisional(self.request, self.mapping, hits);
-        self.offer_all(words, &words.weigh(statistics)?, &mut collector)?;
-        let total = self.found().map(|(_, part)| part.count).sum();
-        let finalists = collector.provisional.and_then(|collector| collector.finish(total));
-        let Some(mut finalists) = finalists else { return Ok(None) };
+        let weights = words.weigh(statistics)?;
+        let mut collector = ProvisionalCollector::new(self.request, hits);
+        self.each_part(words, |matches| collector.collect(matches, &weights, self.cache))?;
+        let Some(mut finalists) = collector.finish(self.total()) else { return Ok(None) };
         for ((view, _), Candidates { ordinals, .. }) in self.found() {
             if finalists.has_any_in(view) {
                 let reader = view.part().reader();
@@ -181,29 +192,30 @@ impl<'a> Share<'a> {
         matches.zip(self.candidates.iter().flatten()).filter(|(_, part)| part.count > 0)
     }
 
-    fn offer_all<'s>(
+    /// How many matches can be hits.
+    fn total(&self) -> u64 {
+        self.found().map(|(_, part)| part.count).sum()
+    }
+
+    /// Visits those matches, a part at a time.
+    fn each_part<'s>(
         &'s self,
         words: &Words,
-        weights: &Weights,
-        hits: &mut Collector<'s>,
+        mut visit: impl FnMut(PartMatches<'s, '_>) -> Result<()>,
     ) -> Result<()> {
-        // The largest part raises the bar most for the others.
+        // The largest part tightens the threshold most for the others.
         let mut largest_first: Vec<_> = self.found().collect();
         largest_first.sort_by_key(|(_, part)| Reverse(part.count));
         for ((view, matches), Candidates { ordinals, narrowed, count }) in largest_first {
-            hits.count(*count);
-            if hits.wanted() > 0 {
-                let (reader, lexicon) = (view.part().reader(), words.lexicon(ordinals));
-                let (part, docs) = (self.compiler(&reader), narrowed.as_ref().unwrap_or(matches));
-                offer_part(
-                    self.request,
-                    weights,
-                    (part.knowing(&lexicon), view),
-                    docs,
-                    self.cache,
-                    hits,
-                )?;
-            }
+            let reader = view.part().reader();
+            let lexicon = words.lexicon(ordinals);
+            let part = self.compiler(&reader).knowing(&lexicon);
+            visit(PartMatches {
+                view,
+                part,
+                docs: narrowed.as_ref().unwrap_or(matches),
+                count: *count,
+            })?;
         }
         Ok(())
     }

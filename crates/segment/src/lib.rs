@@ -36,7 +36,10 @@ mod write;
 
 pub use bitmap::push_bits;
 pub use cells::{Cell, Cells};
-pub use column::{KeyRef, Keys, Keywords, Lengths, Numbers, double_to_number, number_to_double};
+pub use column::{
+    KeyRef, Keys, Keywords, Lengths, Numbers, ZoneMap, abbreviate, double_to_number, is_whole_text,
+    number_to_double,
+};
 pub use error::SegmentError;
 pub use ids::{Doc, Ordinal};
 pub use lineage::Moment;

@@ -7,7 +7,7 @@
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value};
 
 use crate::cells::{Cells, Kind};
-use crate::column::{Keys, Keywords, Lengths, Numbers, Stored};
+use crate::column::{Keys, Keywords, Lengths, Numbers, Stored, ZoneMap};
 use crate::ids::Doc;
 use crate::segment::Segment;
 use crate::tail::{Guard, Tail};
@@ -77,6 +77,11 @@ impl<'a> Reader<'a> {
             Source::Tail(tail) => tail.fields[field.index()].keywords(),
             Source::Segment(segment) => segment.keywords(field),
         }
+    }
+
+    /// The bounds of a keyword field's ordinals in each zone. Only a segment keeps them.
+    pub fn ordinal_zone_map(&self, field: FieldId) -> Option<ZoneMap<'_>> {
+        if let Source::Segment(it) = &self.source { it.ordinal_zone_map(field) } else { None }
     }
 
     /// The values of any other field.

@@ -88,6 +88,9 @@ struct Options {
     /// Only the one of those that has this name.
     #[arg(long)]
     only_heavy: Option<String>,
+    /// A file of requests to run in their place. Each line has a name, a tab and a body.
+    #[arg(long)]
+    requests: Option<PathBuf>,
 }
 
 /// What one search took.
@@ -142,7 +145,12 @@ fn main() {
     report("all", costs.iter().map(|(_, cost)| cost).collect());
     let is_chosen =
         |(name, _): &(&str, _)| options.only_heavy.as_ref().is_none_or(|only| only == name);
-    for (name, body) in HEAVY.into_iter().filter(is_chosen) {
+    let file = options.requests.as_ref().map(|path| std::fs::read_to_string(path).unwrap());
+    let requests = match &file {
+        Some(file) => file.lines().filter_map(|line| line.split_once('\t')).collect(),
+        None => HEAVY.to_vec(),
+    };
+    for (name, body) in requests.into_iter().filter(is_chosen) {
         let costs: Vec<_> = (0..options.heavy).map(|_| run(body)).collect();
         report(name, costs.iter().collect());
     }

@@ -1,272 +1,252 @@
-//! Keeping the best hits so far.
+//! The best hits of all the parts of a share.
 //!
-//! A doc is first kept as a *contender*, by its rank alone, and most are pushed out again before
-//! anything else of them is read. Labels are written at the end, or when so many contenders tie that
-//! they could not all be kept.
+//! Parts are searched one at a time. Only the docs that are still among the best when a part is
+//! finished get a [`Label`], which compares across parts and nodes, and only those that are among
+//! the best at the very end get a `_source` (late materialisation).
 
-use std::hint::black_box;
+use std::cmp::Ordering;
+use std::slice::from_ref;
 
-use snapdex_query::Request;
+use smallvec::SmallVec;
+use snapdex_query::{Nulls, Query, Request, SortBy, SortKey};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
-use super::podium::Podium;
-use super::provisional::ProvisionalCollector;
-use super::rank::Ranking;
+use super::pruning::{PartMatches, offer_by_score, offer_by_zones};
+use super::sort_column::{BY_PRIMARY_KEY, Scores, SortColumn, SortValue, labels};
 use super::source::write_sources;
-use super::values::SortValues;
+use super::top_k::{Boundary, TopK};
 use super::wanted;
+use crate::cache::Cache;
 use crate::deadline::Deadline;
 use crate::label::Label;
 use crate::round::{Hit, Hits};
+use crate::scoring::{Weights, needs_scores};
 
-/// How many contenders may tie before they are told apart.
-const MOST_TIES: usize = 512;
+const BY_SCORE: &SortKey =
+    &SortKey { by: SortBy::Score, descending: true, nulls: Nulls::Last, format: None };
 
 /// The best hits so far.
 pub(crate) struct Collector<'a> {
     request: &'a Request,
-    mapping: &'a Mapping,
-    pub(super) ranking: Ranking<'a>,
-    total: u64,
+    weights: &'a Weights<'a>,
+    cache: Cache<'a>,
+    /// The query that gives the scores.
+    scored: &'a Query,
+    sort: &'a [SortKey],
+    after: Option<Vec<SortValue<'a>>>,
+    k: usize,
+    best: Vec<Candidate<'a>>,
+    /// The sort values of the k-th best hit, once there are that many.
+    threshold: Option<Vec<SortValue<'a>>>,
     max_score: Option<f32>,
-    contenders: Best<'a, i64>,
-    labelled: Best<'a, Label>,
-    /// It is begun once so many contenders have tied that some were labelled.
-    pub(super) podium: Option<Podium>,
-    after: Option<(i64, Label)>,
-    ranks: Vec<i64>,
-    /// If the scores are only estimates, this takes all that is offered.
-    pub provisional: Option<ProvisionalCollector<'a>>,
+    /// Finds `max_score` when the sort does not begin with the best score.
+    best_by_score: Option<Box<Collector<'a>>>,
 }
 
-/// A doc of some part.
-#[derive(Clone, Copy)]
-struct Found<'a> {
+struct Candidate<'a> {
+    label: Label,
+    score: f32,
     view: &'a View,
     doc: Doc,
-    score: f32,
-}
-
-/// The docs that come first by some order, and any that tie with the last of them.
-struct Best<'a, Order> {
-    wanted: usize,
-    kept: Vec<(Order, Found<'a>)>,
-    /// How many may be kept before the worst are dropped.
-    room: usize,
-    /// There are enough docs that are no worse than this.
-    worst: Option<Order>,
 }
 
 impl<'a> Collector<'a> {
-    /// A collector of the best `hits`.
-    pub fn new(request: &'a Request, mapping: &'a Mapping, hits: usize) -> Self {
-        let ranking = Ranking::of(request);
-        let after = request.search_after.as_ref().map(|values| {
-            let mut label = Label::default();
-            for (key, value) in request.sort.iter().zip(values) {
-                label.push_scalar(value.as_ref(), key.descending, key.nulls);
-            }
-            (ranking.of_scalar(values.first().and_then(Option::as_ref)), label)
-        });
-        let (contenders, labelled) = (Best::new(hits), Best::new(hits));
-        let (total, max_score, podium, ranks) = Default::default();
-        Collector {
+    /// A collector of the best `k` hits.
+    pub fn new(request: &'a Request, weights: &'a Weights<'a>, cache: Cache<'a>, k: usize) -> Self {
+        let scored = if needs_scores(request) { &request.query } else { &Query::All };
+        let collector = |sort, k| Collector {
             request,
-            mapping,
-            ranking,
-            total,
-            max_score,
-            contenders,
-            labelled,
-            podium,
-            after,
-            ranks,
-            provisional: None,
+            weights,
+            cache,
+            scored,
+            sort,
+            after: None,
+            k,
+            best: Vec::new(),
+            threshold: None,
+            max_score: None,
+            best_by_score: None,
+        };
+        let after = request.search_after.as_ref();
+        let sees_max_score = has_constant_score(scored) || begins_with_best_score(&request.sort);
+        Collector {
+            after: after.map(|it| it.iter().map(|it| SortValue::of_scalar(it.as_ref())).collect()),
+            best_by_score: (request.max_score && !sees_max_score)
+                .then(|| Box::new(collector(from_ref(BY_SCORE), 1))),
+            ..collector(&request.sort, k)
         }
     }
 
-    /// A collector that passes all offers on.
-    pub fn provisional(request: &'a Request, mapping: &'a Mapping, hits: usize) -> Self {
-        let provisional = ProvisionalCollector::new(request, hits);
-        let collector = Collector::new(request, mapping, provisional.wanted());
-        Collector { provisional: Some(provisional), ..collector }
+    /// Takes the hits among one part's matches.
+    pub fn collect(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
+        let PartMatches { view, part, .. } = matches;
+        if let Some(best_by_score) = &mut self.best_by_score {
+            best_by_score.collect(matches)?;
+            self.max_score = best_by_score.max_score;
+        }
+        let scores = || Scores::new(self.scored, self.weights, part);
+
+        // A score that is the same for all docs orders nothing, so it gets no column.
+        let constant_score = match has_constant_score(self.scored) {
+            true => Some(scores().of(&[matches.docs.reach().start])?[0]),
+            false => None,
+        };
+        let has_column = |key: &&SortKey| constant_score.is_none() || !is_score(key);
+        let columns = self.sort_keys().filter(has_column);
+        let open = |key| {
+            SortColumn::open(key, part).unwrap_or_else(|| SortColumn::of_scores(key, scores()))
+        };
+        let columns: Vec<_> = columns.map(open).collect();
+        let boundary = |values, side| self.boundary(values, side, &columns, constant_score);
+        let after = self.after.as_deref().map(|values| boundary(values, Ordering::Greater));
+        let threshold = self.threshold.as_deref().map(|values| boundary(values, Ordering::Less));
+        let mut top = TopK::new(self.k, columns, after, threshold);
+
+        let is_by_score = constant_score.is_none() && begins_with_best_score(self.sort);
+        if is_by_score {
+            offer_by_score(
+                &mut top,
+                matches,
+                self.request,
+                (self.scored, self.weights),
+                self.cache,
+            )?;
+        } else {
+            offer_by_zones(&mut top, matches)?;
+        }
+
+        let best = top.finish()?;
+        let docs: Vec<_> = best.iter().map(|entry| entry.doc).collect();
+        let first_column = &top.columns()[0];
+        let best_scores = match constant_score {
+            Some(score) => vec![score; best.len()],
+            None if is_by_score => {
+                best.iter().map(|it| first_column.score_of_key(it.key)).collect()
+            }
+            None => scores().of(&docs)?.to_vec(),
+        };
+        let best_key = top.least_key().filter(|_| is_by_score);
+        let max_score = constant_score.or(best_key.map(|key| first_column.score_of_key(key)));
+        drop(top);
+        self.max_score = self.max_score.into_iter().chain(max_score).reduce(f32::max);
+        if docs.is_empty() {
+            return Ok(());
+        }
+
+        part.deadline.spend(docs.len())?;
+        let labels = labels(self.sort, part, &docs, &best_scores);
+        for ((label, score), doc) in labels.into_iter().zip(best_scores).zip(docs) {
+            self.best.push(Candidate { label, score, view, doc });
+        }
+        // Waiting for a few more hits keeps the cost of cutting back constant for each hit.
+        if self.threshold.is_none() || self.best.len() > self.k + self.k / 4 {
+            self.cut_back();
+        }
+        Ok(())
     }
 
-    /// How many hits it collects.
-    pub fn wanted(&self) -> usize {
-        self.contenders.wanted
+    fn sort_keys(&self) -> impl Iterator<Item = &'a SortKey> + use<'a> {
+        self.sort.iter().chain([BY_PRIMARY_KEY])
     }
 
-    /// Counts matches towards the total.
-    pub fn count(&mut self, matches: u64) {
-        self.total += matches;
-    }
-
-    /// Any doc with a lower rank than this is on an earlier page. It still counts for `max_score`.
-    pub(super) fn first_rank(&self) -> i64 {
-        self.after.as_ref().filter(|_| !self.request.max_score).map_or(i64::MIN, |after| after.0)
-    }
-
-    /// No doc with a higher rank than this is a hit. `None` until enough docs have been offered.
-    pub(super) fn worst_rank(&mut self) -> Option<i64> {
-        if let Some(provisional) = &self.provisional {
-            return provisional.threshold().map(|score| self.ranking.of_score(score));
-        }
-        // Waiting for a few more keeps the cost of dropping them constant for each.
-        if self.contenders.kept.len() + self.contenders.room / 3 >= self.contenders.room {
-            self.contenders.drop_worst();
-        }
-        self.contenders.worst
-    }
-
-    /// Notes that docs will be offered with these scores, which are what ranks them.
-    pub(super) fn expect(&mut self, scores: &[f32]) {
-        if let Some(provisional) = &mut self.provisional {
-            return provisional.expect(scores);
-        }
-        let mut ranks: Vec<_> = scores.iter().map(|&score| self.ranking.of_score(score)).collect();
-        if let Some(last) = self.contenders.wanted.checked_sub(1).filter(|&at| at < ranks.len()) {
-            self.contenders.worst = Some(*ranks.select_nth_unstable(last).1);
-        }
-    }
-
-    /// Considers a block of one part's matches, with their scores.
-    pub(super) fn offer(
-        &mut self,
-        view: &'a View,
-        part: &SortValues,
-        docs: &[Doc],
-        scores: &[f32],
-    ) {
-        if let Some(provisional) = &mut self.provisional {
-            return provisional.offer(view, docs, scores);
-        }
-        if self.request.max_score {
-            self.max_score = scores.iter().copied().chain(self.max_score).reduce(f32::max);
-        }
-        let mut ranks = std::mem::take(&mut self.ranks);
-        self.ranking.rank(part, docs, scores, &mut ranks);
-        let (first, mut worst) = (self.first_rank(), self.contenders.worst.unwrap_or(i64::MAX));
-        for (at, &rank) in ranks.iter().enumerate() {
-            // One comparison, since either of two would go both ways at random.
-            if rank.wrapping_sub(first) as u64 <= worst.abs_diff(first) {
-                self.admit(part, rank, Found { view, doc: docs[at], score: scores[at] });
-                worst = self.contenders.worst.unwrap_or(i64::MAX);
+    /// Translates sort values into one part's keys. Hits lie on one `side` of them.
+    fn boundary<'v>(
+        &self,
+        values: &'v [SortValue],
+        side: Ordering,
+        columns: &[SortColumn],
+        constant_score: Option<f32>,
+    ) -> Boundary<'v> {
+        let mut keys = SmallVec::new();
+        for (sort_key, value) in self.sort_keys().zip(values) {
+            let Some(score) = constant_score.filter(|_| is_score(sort_key)) else {
+                keys.push((columns[keys.len()].key_of(value), value.borrowed()));
+                continue;
+            };
+            // Any other score decides for all the docs that tie on the keys before it.
+            let order = SortValue::of_score(score).cmp(value);
+            let order = if sort_key.descending { order.reverse() } else { order };
+            if order.is_ne() {
+                return Boundary { keys, is_inclusive: order == side };
             }
         }
-        self.ranks = ranks;
+        // A doc that ties with `search_after` is on an earlier page. One that ties with the
+        // threshold has the same primary key, and the gatherer chooses between the two.
+        Boundary { keys, is_inclusive: side == Ordering::Less }
     }
 
-    fn admit(&mut self, part: &SortValues, rank: i64, found: Found<'a>) {
-        match &self.after {
-            Some((after, _)) if rank < *after => {}
-            // It may be on an earlier page, so it must not push any contender out.
-            Some((after, _)) if rank == *after => self.label(part, found),
-            _ => {
-                let podium = self.podium.as_mut().filter(|_| self.ranking.is_exact(part, rank));
-                if podium.is_some_and(|podium| !podium.admits(rank, &part.keys, found.doc)) {
-                    return;
-                }
-                self.contenders.push(rank, found);
+    /// Keeps the best k hits and any that tie with the last, which becomes the threshold.
+    fn cut_back(&mut self) {
+        if let Some(last) = self.k.checked_sub(1).and_then(|last| self.nth_label(last)) {
+            self.best.retain(|candidate| candidate.label <= last);
+            self.threshold = Some(last.values().map(SortValue::of_datum).collect());
+        }
+    }
+
+    fn nth_label(&self, nth: usize) -> Option<Label> {
+        let mut labels: Vec<_> = self.best.iter().map(|candidate| &candidate.label).collect();
+        (nth < labels.len()).then(|| Label::clone(labels.select_nth_unstable(nth).1))
+    }
+
+    /// The hits, out of `total` matches. The first `skipped` are known to be before the page, so
+    /// they get no `_source`.
+    pub fn finish(
+        mut self,
+        total: u64,
+        skipped: usize,
+        mapping: &Mapping,
+        deadline: &Deadline,
+    ) -> Result<Hits> {
+        if self.best.len() > self.k {
+            self.cut_back();
+        }
+        let page_start = if skipped > 0 { self.nth_label(skipped) } else { None };
+        let (before_page, on_page): (Vec<_>, Vec<_>) = (self.best.into_iter())
+            .partition(|it| page_start.as_ref().is_some_and(|start| it.label < *start));
+        let hit = |it: &Candidate| Hit {
+            label: it.label.clone(),
+            score: it.score,
+            source: String::new(),
+        };
+        let mut best: Vec<_> = on_page.iter().chain(&before_page).map(hit).collect();
+        if let Some(fields) = &self.request.source {
+            let mut rest = &mut best[..];
+            // Each part's candidates are still together, and in the order of their docs.
+            for of_part in on_page.chunk_by(|a, b| std::ptr::eq(a.view, b.view)) {
+                let hits;
+                (hits, rest) = rest.split_at_mut(of_part.len());
+                let docs: Vec<_> = of_part.iter().map(|candidate| candidate.doc).collect();
+                let reader = of_part[0].view.part().reader();
+                write_sources(fields, mapping, &reader, &docs, hits, deadline)?;
             }
         }
-        self.settle_ties(found.view, part, 2);
-    }
-
-    /// Ends the offers of one part.
-    pub(super) fn leave(&mut self, view: &View, part: &SortValues) {
-        self.settle_ties(view, part, 1);
-    }
-
-    /// Labels the part's contenders that tie for last, if there are too many by some factor. The
-    /// better ones stay, since it is by them that the worst rank will improve.
-    fn settle_ties(&mut self, view: &View, part: &SortValues, factor: usize) {
-        if self.contenders.kept.len() > factor * (2 * self.contenders.wanted + MOST_TIES) {
-            self.contenders.drop_worst();
-            let worst = self.contenders.worst;
-            self.label_part(view, part, |rank| Some(rank) == worst);
-            if self.ranking.is_last && self.podium.is_none() {
-                self.podium = Some(Podium::new(self.contenders.wanted, true));
-            }
-        }
-    }
-
-    /// Labels some of one part's contenders. Others' wait, since a search opens one part at a time.
-    fn label_part(&mut self, view: &View, part: &SortValues, is_chosen: impl Fn(i64) -> bool) {
-        let kept = &mut self.contenders.kept;
-        let others = kept.iter().rposition(|(_, found)| !std::ptr::eq(found.view, view));
-        let own = others.map_or(0, |last| last + 1)..;
-        let own: Vec<_> = kept.extract_if(own, |(rank, _)| is_chosen(*rank)).collect();
-        // A loop that only loads lets the cache misses overlap.
-        own.iter().for_each(|(_, found)| _ = black_box(part.keys.get(found.doc)));
-        own.into_iter().for_each(|(_, found)| self.label(part, found));
-    }
-
-    fn label(&mut self, part: &SortValues, found: Found<'a>) {
-        let mut label = part.label(found.doc, found.score);
-        if self.after.as_ref().is_none_or(|(_, after)| label > *after) {
-            part.push_key(&mut label, found.doc, false);
-            self.labelled.push(label, found);
-        }
-    }
-
-    pub fn finish(mut self, deadline: &Deadline) -> Result<Hits> {
-        self.contenders.drop_worst();
-        while let Some(&(_, Found { view, .. })) = self.contenders.kept.last() {
-            let reader = view.part().reader();
-            self.label_part(
-                view,
-                &SortValues::open(&self.request.sort, self.mapping, &reader),
-                |_| true,
-            );
-        }
-        self.labelled.drop_worst();
-        let mut kept = self.labelled.kept;
-        kept.sort_unstable_by_key(|(_, found)| std::ptr::from_ref(found.view));
-        let mut best = Vec::with_capacity(kept.len());
-        for of_part in kept.chunk_by(|a, b| std::ptr::eq(a.1.view, b.1.view)) {
-            let first = best.len();
-            best.extend(of_part.iter().map(|(label, found)| Hit {
-                label: label.into(),
-                score: found.score,
-                source: String::new(),
-            }));
-            if let Some(fields) = &self.request.source {
-                let (reader, hits) = (of_part[0].1.view.part().reader(), &mut best[first..]);
-                let docs: Vec<_> = of_part.iter().map(|(_, found)| found.doc).collect();
-                write_sources(fields, self.mapping, &reader, &docs, hits, deadline)?;
-            }
-        }
-        let is_short = self.contenders.wanted < wanted(self.request);
-        let has_more =
-            is_short && (self.contenders.wanted..self.total as usize).contains(&best.len());
-        Ok(Hits { total: self.total, max_score: self.max_score, best, has_more })
+        let is_short = self.k < wanted(self.request);
+        let has_more = is_short && (self.k..total as usize).contains(&best.len());
+        let max_score = self.max_score.filter(|_| self.request.max_score);
+        Ok(Hits { total, max_score, best, has_more })
     }
 }
 
-impl<'a, Order: Ord + Clone> Best<'a, Order> {
-    fn new(wanted: usize) -> Self {
-        Best { wanted, kept: Vec::new(), room: 2 * wanted, worst: None }
-    }
+fn is_score(key: &SortKey) -> bool {
+    matches!(key.by, SortBy::Score)
+}
 
-    fn push(&mut self, order: Order, found: Found<'a>) {
-        if self.worst.as_ref().is_none_or(|worst| order <= *worst) {
-            self.kept.push((order, found));
-            if self.kept.len() >= self.room {
-                self.drop_worst();
-            }
-        }
-    }
+fn begins_with_best_score(sort: &[SortKey]) -> bool {
+    sort.first().is_some_and(|key| is_score(key) && key.descending)
+}
 
-    /// Those that stay keep their order, and so each part's stay together.
-    fn drop_worst(&mut self) {
-        if let Some(last) = self.wanted.checked_sub(1).filter(|&at| at < self.kept.len()) {
-            let mut orders: Vec<_> = self.kept.iter().map(|(order, _)| order).collect();
-            let worst = Order::clone(orders.select_nth_unstable(last).1);
-            self.kept.retain(|(order, _)| *order <= worst);
-            self.room = 2 * self.kept.len();
-            self.worst = Some(worst);
-        }
+/// Whether it is certain that all matches score the same.
+fn has_constant_score(query: &Query) -> bool {
+    match query {
+        Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => false,
+        Query::Bool(bool) => bool.should.is_empty() && bool.must.iter().all(has_constant_score),
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_)
+        | Query::Constant { .. } => true,
     }
 }

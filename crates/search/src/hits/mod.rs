@@ -1,29 +1,33 @@
 //! The best hits of a share, and of all shares.
 //!
-//! Most matches are no hit, so each step is dearer than the last and sees far fewer docs:
+//! Every list of sort keys goes through the same columnar top-k. Most matches are not hits, so each
+//! step costs more than the one before and sees far fewer docs:
 //!
 //! ```text
-//!   matches ──► bounds ──────► rank ────────► label ─────────► _source
-//!               on blocks      one integer    the whole order   of those returned
+//!   matches ──► pruning ──────► top-k ─────────► collector ──────► _source
+//!               skips blocks    integer keys,    labels, which     only for the
+//!               by their bounds in one part      compare anywhere  hits returned
 //! ```
 //!
-//! Bounds are the impacts of postings if the order is by score, and the zones of a column if it is
-//! by a number. They only ever rule out docs that are worse than enough others already seen.
+//! - [`sort_column`] turns each sort key, of any type, into integers that order as its values do.
+//! - [`top_k`] keeps a part's best docs, and a *threshold* that the k-th best of them sets. It reads
+//!   a later sort key only for the docs that tie on the earlier ones.
+//! - [`pruning`] uses the threshold to skip blocks of docs, by zone maps or by bounds on scores.
+//! - [`collector`] merges the parts, and hands each one the threshold that the others have reached.
 
 mod collector;
-mod part;
-mod podium;
 mod provisional;
-mod rank;
+mod pruning;
 mod shortlist;
+mod sort_column;
 mod source;
-mod values;
+mod top_k;
 
 use snapdex_query::Request;
 
 pub(crate) use self::collector::Collector;
-pub(crate) use self::part::offer_part;
-pub(crate) use self::provisional::ProvisionalHits;
+pub(crate) use self::provisional::{ProvisionalCollector, ProvisionalHits};
+pub(crate) use self::pruning::PartMatches;
 pub(crate) use self::shortlist::Shortlist;
 
 /// How many hits there are up to the end of the page.

@@ -30,8 +30,10 @@ use snapdex_query::{Query, Request, SortBy, SortKey};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
+use super::pruning::{PartMatches, ScoreCollector, offer_by_score};
+use super::sort_column::labels;
 use super::source::write_sources;
-use super::values::SortValues;
+use crate::cache::Cache;
 use crate::deadline::Deadline;
 use crate::label::{Label, number_of_double};
 use crate::matching::Compiler;
@@ -118,21 +120,23 @@ impl<'a> ProvisionalCollector<'a> {
     }
 
     /// How many of the best docs it must be offered: the hits, and a runner-up that may tie with them.
-    pub fn wanted(&self) -> usize {
+    fn wanted(&self) -> usize {
         self.hits + 1
     }
 
-    /// It need not be offered a doc that scores less than this.
-    pub fn threshold(&self) -> Option<f32> {
-        self.threshold
+    /// Takes those of one part's matches that score above the threshold.
+    pub fn collect(
+        &mut self,
+        matches: PartMatches<'a, '_>,
+        weights: &Weights,
+        cache: Cache,
+    ) -> Result<()> {
+        let request = self.request;
+        let mut of_part = (self, matches.view);
+        offer_by_score(&mut of_part, matches, request, (&request.query, weights), cache)
     }
 
-    /// Notes that docs will be offered with these scores.
-    pub fn expect(&mut self, scores: &[f32]) {
-        self.raise_threshold(scores.to_vec());
-    }
-
-    pub fn offer(&mut self, view: &'a View, docs: &[Doc], scores: &[f32]) {
+    fn offer(&mut self, view: &'a View, docs: &[Doc], scores: &[f32]) {
         for (&doc, &score) in docs.iter().zip(scores) {
             // A score overflows to NaN only if the weights are so large that no proof would hold.
             self.has_given_up |= score.is_nan();
@@ -191,6 +195,25 @@ impl<'a> ProvisionalCollector<'a> {
     }
 }
 
+impl<'a> ScoreCollector for (&mut ProvisionalCollector<'a>, &'a View) {
+    fn k(&self) -> usize {
+        self.0.wanted()
+    }
+
+    fn min_score(&mut self) -> Result<Option<f32>> {
+        Ok(self.0.threshold)
+    }
+
+    fn expect_scores(&mut self, scores: &[f32]) {
+        self.0.raise_threshold(scores.to_vec());
+    }
+
+    fn offer_scored(&mut self, docs: &[Doc], scores: &[f32]) -> Result<()> {
+        self.0.offer(self.1, docs, scores);
+        Ok(())
+    }
+}
+
 impl Finalists<'_> {
     /// Whether any is in this view.
     pub fn has_any_in(&self, view: &View) -> bool {
@@ -203,14 +226,15 @@ impl Finalists<'_> {
             self.docs.iter_mut().filter(|it| std::ptr::eq(it.view, view)).collect();
         own.sort_unstable_by_key(|it| it.doc);
         let docs: Vec<Doc> = own.iter().map(|it| it.doc).collect();
-        let values = SortValues::open(&self.request.sort[1..], part.mapping, part.reader);
-        for (scored, inputs) in own.into_iter().zip(read_inputs(&self.request.query, part, &docs)?)
-        {
+        for (scored, inputs) in own.iter_mut().zip(read_inputs(&self.request.query, part, &docs)?) {
             scored.inputs = inputs;
-            if scored.score >= self.least_hit_score {
-                scored.label = values.label(scored.doc, scored.score);
-                values.push_key(&mut scored.label, scored.doc, false);
-            }
+        }
+        own.retain(|it| it.score >= self.least_hit_score);
+        let (docs, scores): (Vec<_>, Vec<_>) = own.iter().map(|it| (it.doc, it.score)).unzip();
+        for (scored, label) in
+            own.into_iter().zip(labels(&self.request.sort[1..], part, &docs, &scores))
+        {
+            scored.label = label;
         }
         Ok(())
     }

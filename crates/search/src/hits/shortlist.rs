@@ -80,7 +80,7 @@ impl<'a> Shortlist<'a> {
         }
         self.open = match self.stage {
             Stage::Counting { .. } => self.absorb_statistics(asked, partials)?,
-            _ => self.cut_short(asked),
+            Stage::Ranking(_) | Stage::Settled => self.cut_short(asked),
         };
         let wanted = wanted(self.request);
         self.stage = match self.stage {
@@ -91,7 +91,7 @@ impl<'a> Shortlist<'a> {
             }
             Stage::Counting { .. } => Stage::Ranking(wanted),
             Stage::Ranking(hits) if hits < wanted => Stage::Ranking(wanted),
-            _ => return Err(malformed()),
+            Stage::Ranking(_) | Stage::Settled => return Err(malformed()),
         };
         Ok(())
     }

@@ -11,3 +11,4 @@ mod provisional;
 mod requests;
 mod rounds;
 mod rows;
+mod sorting;

@@ -4,41 +4,83 @@ use snapdex_schema::Key;
 
 use super::lane::Lane;
 use super::strings::Strings;
+use super::zones::{ZoneMap, abbreviate};
 use crate::ids::Doc;
 
 /// The keys of one part.
 #[derive(Clone, Copy, Debug)]
-pub struct Keys<'a>(Kind<'a>);
+pub struct Keys<'a> {
+    kind: Kind<'a>,
+    /// The least and the greatest [sort key](Self::sort_key) of each zone. Only a segment has them.
+    bounds: Option<Lane<'a>>,
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Kind<'a> {
-    /// With each zone's least and greatest in turn, in a segment.
-    Int(Lane<'a>, Option<Lane<'a>>),
-    Text(Strings<'a>),
+    Int(Lane<'a>),
+    /// With a prefix that all the keys share.
+    Text(Strings<'a>, &'a [u8]),
 }
 
 impl<'a> Keys<'a> {
     pub(crate) fn ints(lane: Lane<'a>, bounds: Option<Lane<'a>>) -> Self {
-        Keys(Kind::Int(lane, bounds))
+        Keys { kind: Kind::Int(lane), bounds }
     }
 
     pub(crate) fn texts(strings: Strings<'a>) -> Self {
-        Keys(Kind::Text(strings))
+        Keys { kind: Kind::Text(strings, &[]), bounds: None }
     }
 
-    /// The least and the greatest key of a [zone](crate::Numbers::zone_bounds), if they are known.
-    #[inline]
-    pub fn zone_bounds(&self, zone: u32) -> Option<[i64; 2]> {
-        let Kind::Int(_, Some(bounds)) = &self.0 else { return None };
-        Some([0, 1].map(|end| bounds.get(2 * zone as usize + end)))
+    pub(crate) fn sealed_texts(strings: Strings<'a>, prefix: &'a [u8], bounds: Lane<'a>) -> Self {
+        Keys { kind: Kind::Text(strings, prefix), bounds: Some(bounds) }
+    }
+
+    /// Whether the keys are texts.
+    pub fn are_texts(&self) -> bool {
+        matches!(self.kind, Kind::Text(..))
+    }
+
+    /// An integer that orders as the key does among this part's keys, except for ties.
+    ///
+    /// A text is [abbreviated](abbreviate) after the prefix that all of the part's keys share, so
+    /// that keys such as `product-000123` still differ.
+    pub fn sort_key(&self, key: KeyRef) -> i64 {
+        let prefix = if let Kind::Text(_, prefix) = self.kind { prefix } else { &[] };
+        match key {
+            KeyRef::Int(key) => key,
+            KeyRef::Text(key) => match key.strip_prefix(prefix) {
+                Some(rest) => abbreviate(rest),
+                None if key < prefix => i64::MIN,
+                None => i64::MAX,
+            },
+        }
+    }
+
+    /// Replaces `keys` with the [sort key](Self::sort_key) of each doc.
+    pub fn gather_sort_keys(&self, docs: &[Doc], keys: &mut Vec<i64>) {
+        keys.resize(docs.len(), 0);
+        match &self.kind {
+            Kind::Int(lane) => lane.gather(bytemuck::cast_slice(docs), keys),
+            Kind::Text(strings, prefix) => {
+                for (key, doc) in keys.iter_mut().zip(docs) {
+                    let text = strings.get(doc.index());
+                    *key = abbreviate(text.get(prefix.len()..).unwrap_or_default());
+                }
+            }
+        }
+    }
+
+    /// The bounds of the [sort keys](Self::sort_key) in each zone, if the part keeps them.
+    pub fn zone_map(&self) -> Option<ZoneMap<'a>> {
+        self.bounds.map(|bounds| ZoneMap { bounds, has_nulls: false })
     }
 
     /// The doc's key.
     #[inline]
     pub fn get(&self, doc: Doc) -> KeyRef<'a> {
-        match &self.0 {
-            Kind::Int(lane, _) => KeyRef::Int(lane.get(doc.index())),
-            Kind::Text(strings) => KeyRef::Text(strings.get(doc.index())),
+        match &self.kind {
+            Kind::Int(lane) => KeyRef::Int(lane.get(doc.index())),
+            Kind::Text(strings, _) => KeyRef::Text(strings.get(doc.index())),
         }
     }
 }

@@ -13,6 +13,7 @@ mod mask;
 mod numbers;
 mod stored;
 mod strings;
+mod zones;
 
 pub(crate) use bits::{BitWriter, Coding, width_of};
 pub use keys::{KeyRef, Keys};
@@ -23,3 +24,4 @@ pub(crate) use numbers::{GrowingBounds, number_of, split, value_of};
 pub use numbers::{Numbers, double_to_number, number_to_double};
 pub(crate) use stored::{Stored, Symbol};
 pub(crate) use strings::{GrowingStrings, Spans, Strings, text_of};
+pub use zones::{ZoneMap, abbreviate, is_whole_text};

@@ -17,6 +17,7 @@ use bytemuck::cast_slice;
 use snapdex_schema::{FieldType, Value};
 
 use super::lane::{GrowingLane, Lane};
+use super::zones::ZoneMap;
 use crate::ids::Doc;
 
 /// One numeric field of one part.
@@ -117,6 +118,11 @@ impl<'a> Numbers<'a> {
         self.widen((self.bounds.get(at), self.bounds.get(at + 1)))
     }
 
+    /// The bounds of all zones, clamped to 64 bits.
+    pub fn zone_map(&self) -> ZoneMap<'a> {
+        ZoneMap { bounds: self.bounds, has_nulls: !self.is_full() }
+    }
+
     #[inline]
     fn widen(&self, (least, most): (i64, i64)) -> RangeInclusive<i128> {
         let wide = !self.is_narrow();
@@ -153,11 +159,18 @@ impl GrowingBounds {
         self.docs += 1;
     }
 
-    /// Pushes the `number` of each item. Only whole zones may have come before.
-    pub fn extend<T>(&mut self, items: &[T], number: impl Fn(&T) -> Option<i128>) {
+    /// Pushes the `numbers` of each item, which stands for one doc. Only whole zones may have come
+    /// before.
+    pub fn extend<T, I>(&mut self, items: &[T], numbers: impl Fn(&T) -> I)
+    where
+        I: IntoIterator<Item = i128>,
+    {
         for zone in items.chunks(Numbers::ZONE_DOCS as usize) {
-            let numbers = zone.iter().filter_map(&number).map(clamp);
-            let (least, most) = numbers.fold(NO_NUMBERS, |all, it| (all.0.min(it), all.1.max(it)));
+            let (least, most) = zone
+                .iter()
+                .flat_map(&numbers)
+                .map(clamp)
+                .fold(NO_NUMBERS, |all, it| (all.0.min(it), all.1.max(it)));
             self.extremes = (self.extremes.0.min(least), self.extremes.1.max(most));
             self.blocks.push(least);
             self.blocks.push(most);

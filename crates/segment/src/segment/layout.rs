@@ -8,7 +8,7 @@ use snapdex_schema::Mapping;
 use crate::column::{Coding, Symbol};
 
 pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
-pub(crate) const FORMAT: u32 = 6;
+pub(crate) const FORMAT: u32 = 7;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -45,7 +45,7 @@ pub(crate) struct StringsLayout {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum KeysLayout {
     Int { keys: LaneId, bounds: LaneId },
-    Text(StringsLayout),
+    Text { keys: StringsLayout, shared_prefix: Vec<u8>, bounds: LaneId },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,7 +74,14 @@ pub(crate) enum FieldLayout {
         codes: LaneId,
         bases: Option<LaneId>,
         spans: Option<SpansLayout>,
+        zones: ZoneMapLayout,
     },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ZoneMapLayout {
+    pub bounds: LaneId,
+    pub has_nulls: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -29,7 +29,9 @@ use self::layout::{
     StringsLayout, TermsLayout,
 };
 use self::tripwire::{Look, Tripwire};
-use crate::column::{KeyRef, Keys, Keywords, Lane, Lengths, Numbers, Spans, Stored, Strings};
+use crate::column::{
+    KeyRef, Keys, Keywords, Lane, Lengths, Numbers, Spans, Stored, Strings, ZoneMap,
+};
 use crate::error::SegmentError;
 use crate::ids::Doc;
 use crate::terms::{Bands, TermTable, Terms};
@@ -118,7 +120,9 @@ impl Segment {
             KeysLayout::Int { keys, bounds } => {
                 Keys::ints(self.lane(keys), Some(self.lane(bounds)))
             }
-            KeysLayout::Text(texts) => Keys::texts(self.strings(texts)),
+            KeysLayout::Text { keys, ref shared_prefix, bounds } => {
+                Keys::sealed_texts(self.strings(keys), shared_prefix, self.lane(bounds))
+            }
         }
     }
 
@@ -160,6 +164,11 @@ impl Segment {
         };
         let (spans, bases) = (spans.map(|it| self.spans(it)), bases.map(|it| self.lane(it)));
         Keywords { spans, codes: self.lane(codes), bases }
+    }
+
+    pub(crate) fn ordinal_zone_map(&self, field: FieldId) -> Option<ZoneMap<'_>> {
+        let FieldLayout::Keyword { zones, .. } = *self.field(field) else { return None };
+        Some(ZoneMap { bounds: self.lane(zones.bounds), has_nulls: zones.has_nulls })
     }
 
     pub(crate) fn terms(&self, field: FieldId) -> Terms<'_> {

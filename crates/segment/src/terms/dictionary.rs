@@ -158,6 +158,11 @@ impl<'a> Terms<'a> {
         Some(start..end)
     }
 
+    /// If the terms are sorted, how many come before `text`.
+    pub fn count_before(&self, text: &[u8]) -> Option<u32> {
+        self.rank(text, |term| term < text)
+    }
+
     /// If the terms are sorted, how many come before a point at or just after `near`.
     fn rank(&self, near: &[u8], is_before: impl Fn(&[u8]) -> bool) -> Option<u32> {
         let Index::Sealed { guide, .. } = self.index else { return None };

@@ -11,12 +11,15 @@ use super::dictionary::OrdinalMap;
 use super::sink::Sink;
 use super::window::Window;
 use crate::column::{
-    Coding, Element, GrowingBounds, KeyRef, Keys, Keywords, Lane, Numbers, split, width_of,
+    Coding, Element, GrowingBounds, KeyRef, Keys, Keywords, Lane, Numbers, abbreviate, split,
+    width_of,
 };
 use crate::ids::Ordinal;
 use crate::reader::Reader;
 use crate::segment::key_table;
-use crate::segment::layout::{FieldLayout, KeyTableLayout, KeysLayout, LaneId, SpansLayout};
+use crate::segment::layout::{
+    FieldLayout, KeyTableLayout, KeysLayout, LaneId, SpansLayout, ZoneMapLayout,
+};
 
 /// Integers that span less than this are each so common that a scan finds them about as soon.
 const LEAST_LOOKUP_SPREAD: i64 = 64;
@@ -33,11 +36,25 @@ impl<'a> Plan<'a> {
             }
             return Ok(KeysLayout::Int { bounds: bounds(sink, &zones)?, keys: sink.column(ints) });
         }
+        let text = |keys: &Keys<'a>, doc| match keys.get(doc) {
+            KeyRef::Text(key) => key,
+            KeyRef::Int(_) => &[],
+        };
+        let windows = self.order.windows().map(|window| window.read(&[][..], &keys, text));
         let mut texts = sink.strings();
-        for key in self.order.windows().flat_map(|it| it.read(KeyRef::Int(0), &keys, Keys::get)) {
-            texts.push(&[if let KeyRef::Text(key) = key { key } else { b"" }])?;
+        let mut prefix = None;
+        for key in windows.clone().flatten() {
+            texts.push(&[key])?;
+            let shared = prefix.unwrap_or(key).iter().zip(key).take_while(|(a, b)| a == b).count();
+            prefix = Some(&key[..shared]);
         }
-        texts.finish().map(KeysLayout::Text)
+        let keys = texts.finish()?;
+        let prefix = prefix.unwrap_or_default();
+        let mut zones = GrowingBounds::new();
+        for window in windows {
+            zones.extend(&window, |key| Some(abbreviate(&key[prefix.len()..]).into()));
+        }
+        Ok(KeysLayout::Text { keys, shared_prefix: prefix.into(), bounds: bounds(sink, &zones)? })
     }
 
     pub(super) fn key_table(self, sink: &mut Sink<'a>) -> io::Result<KeyTableLayout> {
@@ -89,13 +106,13 @@ impl<'a> Plan<'a> {
         Ok(FieldLayout::Numbers { present, low, high, bounds, extremes: zones.extremes, bands })
     }
 
-    /// The codes, and the bases that they are added to.
+    /// The codes, the bases that they are added to, and the zone map.
     pub(super) fn keyword(
         self,
         sink: &mut Sink<'a>,
         field: FieldId,
         ordinals: OrdinalMap,
-    ) -> io::Result<(LaneId, Option<LaneId>)> {
+    ) -> io::Result<(LaneId, Option<LaneId>, ZoneMapLayout)> {
         let columns = self.each(|part| part.keywords(field));
         let new = move |window: &Window| {
             let mut old = Vec::new();
@@ -107,13 +124,19 @@ impl<'a> Plan<'a> {
                 codes.iter_mut().zip(&old).for_each(|(code, old)| *code = new(old));
             })
         };
-        if self.mapping.sort.first().is_none_or(|sort| sort.field != field) {
-            return Ok((sink.column(new), None));
-        }
         let base = |block: &[i64]| block[0].min(block[block.len() - 1]);
         let mut bases = Vec::new();
+        let mut zones = GrowingBounds::new();
+        let mut has_nulls = false;
         for window in self.order.windows() {
-            bases.extend(new(&window).chunks(Keywords::BLOCK_DOCS).map(base));
+            let codes = new(&window);
+            bases.extend(codes.chunks(Keywords::BLOCK_DOCS).map(base));
+            zones.extend(&codes, |&code| (code >= 0).then_some(code.into()));
+            has_nulls |= codes.contains(&-1);
+        }
+        let zones = ZoneMapLayout { bounds: bounds(sink, &zones)?, has_nulls };
+        if self.mapping.sort.first().is_none_or(|sort| sort.field != field) {
+            return Ok((sink.column(new), None, zones));
         }
         let distances = move |window: &Window| {
             let mut codes = new(window);
@@ -123,7 +146,7 @@ impl<'a> Plan<'a> {
             }
             codes
         };
-        Ok((sink.column(distances), Some(sink.lane(bases.iter().copied())?)))
+        Ok((sink.column(distances), Some(sink.lane(bases.iter().copied())?), zones))
     }
 
     pub(super) fn arrays(
@@ -131,10 +154,12 @@ impl<'a> Plan<'a> {
         sink: &mut Sink<'a>,
         field: FieldId,
         ordinals: &OrdinalMap,
-    ) -> io::Result<(LaneId, SpansLayout)> {
+    ) -> io::Result<(LaneId, SpansLayout, ZoneMapLayout)> {
         let columns = self.each(|part| part.keywords(field));
-        let codes = |window: Window, ended: &mut dyn FnMut(usize)| {
+        // The codes of a window's elements, and which of them belong to each doc.
+        let read = |window: Window| {
             let mut codes = Vec::new();
+            let mut arrays = Vec::new();
             let spans = window.read((0, 0), &columns, |keywords, doc| {
                 let Range { start, end } = keywords.span(doc);
                 (start, end)
@@ -145,19 +170,28 @@ impl<'a> Plan<'a> {
                     let ordinal = ordinals[input].get(old.ordinal.index());
                     Element { ordinal: ordinal.copied().unwrap_or(Ordinal::NULL), ..old }.code()
                 }));
-                ended(end - start);
+                arrays.push(codes.len() - (end - start)..codes.len());
             }
+            (codes, arrays)
+        };
+        let mut ends = Ascending::default();
+        let mut written = 0;
+        let mut zones = GrowingBounds::new();
+        let mut has_nulls = false;
+        let coding = Coding::fitting(self.order.windows().map(read).flat_map(|(codes, arrays)| {
+            let ordinals = |array: &Range<usize>| {
+                let elements = codes[array.clone()].iter().map(|&code| Element::from_code(code));
+                elements.filter(|it| it.counts).map(|it| i128::from(it.ordinal.0))
+            };
+            zones.extend(&arrays, ordinals);
+            has_nulls = has_nulls || arrays.iter().any(|array| ordinals(array).next().is_none());
+            arrays.iter().for_each(|array| ends.push(written + array.end));
+            written += codes.len();
             codes
-        };
-        let (mut ends, mut end) = (Ascending::default(), 0);
-        let mut ended = |len| {
-            end += len;
-            ends.push(end);
-        };
-        let coding = Coding::fitting(self.order.windows().flat_map(|it| codes(it, &mut ended)));
-        let lane =
-            sink.coded(coding, self.order.windows().flat_map(|it| codes(it, &mut |_| {})))?;
-        Ok((lane, sink.spans(&ends)?))
+        }));
+        let lane = sink.coded(coding, self.order.windows().flat_map(|window| read(window).0))?;
+        let zones = ZoneMapLayout { bounds: bounds(sink, &zones)?, has_nulls };
+        Ok((lane, sink.spans(&ends)?, zones))
     }
 }
 

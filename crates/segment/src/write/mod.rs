@@ -121,13 +121,13 @@ impl<'a> Plan<'a> {
             },
             FieldType::Keyword { array: false } => {
                 let (terms, ordinals) = self.terms(sink, field)?;
-                let (codes, bases) = self.keyword(sink, field, ordinals)?;
-                FieldLayout::Keyword { terms, codes, bases, spans: None }
+                let (codes, bases, zones) = self.keyword(sink, field, ordinals)?;
+                FieldLayout::Keyword { terms, codes, bases, spans: None, zones }
             }
             FieldType::Keyword { array: true } => {
                 let (terms, ordinals) = self.terms(sink, field)?;
-                let (codes, spans) = self.arrays(sink, field, &ordinals)?;
-                FieldLayout::Keyword { terms, codes, bases: None, spans: Some(spans) }
+                let (codes, spans, zones) = self.arrays(sink, field, &ordinals)?;
+                FieldLayout::Keyword { terms, codes, bases: None, spans: Some(spans), zones }
             }
             FieldType::Long
             | FieldType::Integer

@@ -1,0 +1,443 @@
+//! One sort key in one part, as a column of order-preserving integers.
+//!
+//! Each doc has an `i64` *key*, and a lower key sorts first, whatever the direction that was asked
+//! for. Keys are comparable only within one part.
+//!
+//! | sorted by | key |
+//! |---|---|
+//! | a number, a score or an integer primary key | the number |
+//! | a keyword in a segment | its ordinal |
+//! | a keyword in the tail, or a text primary key | its first bytes (an abbreviated key) |
+//! | NULL | `i64::MIN` or `i64::MAX`, which no value gets |
+//!
+//! A few keys stand for several values: those of long texts, and of numbers at or beyond the ends
+//! of `i64`. Docs that tie on such an [inexact](SortColumn::is_exact) key are compared by value.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+
+use snapdex_query::{Nulls, Query, Scalar, SortBy, SortKey};
+use snapdex_schema::{FieldType, Result};
+use snapdex_segment::{
+    Doc, KeyRef, Keys, Keywords, Numbers, Ordinal, Terms, ZoneMap, abbreviate, is_whole_text,
+    number_to_double, vectorised,
+};
+
+use crate::label::{Datum, Label, number_of, number_of_double};
+use crate::matching::Compiler;
+use crate::scoring::{Scorer, Weights};
+
+/// The primary key breaks every tie.
+pub(super) const BY_PRIMARY_KEY: &SortKey =
+    &SortKey { by: SortBy::Id, descending: false, nulls: Nulls::Last, format: None };
+
+/// The value that a doc is sorted by. A number is what a column holds, so it may stand for a double.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum SortValue<'a> {
+    Null,
+    Number(i128),
+    Text(Cow<'a, [u8]>),
+}
+
+pub(super) struct SortColumn<'a> {
+    sort_key: &'a SortKey,
+    source: Source<'a>,
+    zone_map: Option<ZoneMap<'a>>,
+    /// What a doc without a value is sorted by, and its key.
+    missing: SortValue<'a>,
+    missing_key: i64,
+    ordinals: Vec<Ordinal>,
+}
+
+#[expect(clippy::large_enum_variant, reason = "opening a column must be cheap")]
+enum Source<'a> {
+    Scores(Scores<'a>),
+    Numbers {
+        numbers: Numbers<'a>,
+        is_double: bool,
+    },
+    /// A doc with several keywords is sorted by its largest or by its smallest.
+    Keywords {
+        keywords: Keywords<'a>,
+        terms: Terms<'a>,
+        by_largest: bool,
+    },
+    PrimaryKeys(Keys<'a>),
+}
+
+/// A query's scores in one part. They are computed only for the docs that are asked about.
+pub(super) struct Scores<'a> {
+    query: &'a Query,
+    weights: &'a Weights<'a>,
+    part: Compiler<'a>,
+    /// The scorer, and the last doc that it has passed.
+    scorer: Option<(Scorer<'a>, Doc)>,
+    scores: Vec<f32>,
+}
+
+impl<'a> Scores<'a> {
+    pub fn new(query: &'a Query, weights: &'a Weights<'a>, part: Compiler<'a>) -> Self {
+        Scores { query, weights, part, scorer: None, scores: Vec::new() }
+    }
+
+    /// The scores of some ascending docs.
+    pub fn of(&mut self, docs: &[Doc]) -> Result<&[f32]> {
+        debug_assert!(docs.is_sorted());
+        let Some((first, &last)) = docs.first().zip(docs.last()) else { return Ok(&[]) };
+        // A scorer only moves forwards, so going back takes a new one.
+        let mut scorer = match self.scorer.take() {
+            Some((scorer, passed)) if passed < *first => scorer,
+            _ => Scorer::new(self.query, self.weights, self.part)?,
+        };
+        scorer.score(docs, &mut self.scores, self.part.deadline)?;
+        self.scorer = Some((scorer, last));
+        Ok(&self.scores)
+    }
+}
+
+impl<'a> SortColumn<'a> {
+    /// The column of a field or of the primary key. The score has [another](Self::of_scores).
+    pub fn open(sort_key: &'a SortKey, part: Compiler<'a>) -> Option<Self> {
+        let reader = part.reader;
+        let mut missing = SortValue::Null;
+        let (source, zone_map) = match &sort_key.by {
+            SortBy::Score => return None,
+            SortBy::Id => (Source::PrimaryKeys(reader.keys()), reader.keys().zone_map()),
+            SortBy::Field { values, largest } => {
+                missing = SortValue::of_scalar(values.missing.as_ref());
+                let kind = part.mapping.field(values.field).kind;
+                if let FieldType::Keyword { .. } = kind {
+                    let source = Source::Keywords {
+                        keywords: reader.keywords(values.field),
+                        terms: reader.terms(values.field),
+                        by_largest: *largest,
+                    };
+                    (source, reader.ordinal_zone_map(values.field))
+                } else {
+                    let numbers = reader.numbers(values.field);
+                    let is_double = kind == FieldType::Double;
+                    (Source::Numbers { numbers, is_double }, Some(numbers.zone_map()))
+                }
+            }
+        };
+        Some(SortColumn::new(sort_key, source, zone_map, missing))
+    }
+
+    pub fn of_scores(sort_key: &'a SortKey, scores: Scores<'a>) -> Self {
+        SortColumn::new(sort_key, Source::Scores(scores), None, SortValue::Null)
+    }
+
+    fn new(
+        sort_key: &'a SortKey,
+        source: Source<'a>,
+        zone_map: Option<ZoneMap<'a>>,
+        missing: SortValue<'a>,
+    ) -> Self {
+        let mut column = SortColumn {
+            sort_key,
+            source,
+            zone_map,
+            missing,
+            missing_key: 0,
+            ordinals: Vec::new(),
+        };
+        column.missing_key = column.key_of(&column.missing);
+        column
+    }
+
+    /// Whether the keys are scores, which can be read only for ascending docs.
+    pub fn is_score(&self) -> bool {
+        matches!(self.source, Source::Scores(_))
+    }
+
+    pub fn has_zone_map(&self) -> bool {
+        self.zone_map.is_some()
+    }
+
+    /// Replaces `keys` with those of `docs`.
+    pub fn keys(&mut self, docs: &[Doc], keys: &mut Vec<i64>) -> Result<()> {
+        let encoding = self.encoding();
+        let missing_key = self.missing_key;
+        match &mut self.source {
+            Source::Scores(scores) => {
+                keys.clear();
+                keys.extend(scores.of(docs)?.iter().map(|&score| encoding.key_of_score(score)));
+            }
+            Source::PrimaryKeys(primary_keys) => {
+                primary_keys.gather_sort_keys(docs, keys);
+                encoding.apply(keys);
+            }
+            Source::Numbers { numbers, .. } => {
+                if numbers.is_narrow() {
+                    numbers.gather(docs, keys);
+                } else {
+                    keys.clear();
+                    keys.extend(docs.iter().map(|&doc| numbers.get(doc).map_or(0, saturate)));
+                }
+                encoding.apply(keys);
+                if !numbers.is_full() {
+                    for (key, &doc) in keys.iter_mut().zip(docs) {
+                        *key = if numbers.has(doc) { *key } else { missing_key };
+                    }
+                }
+            }
+            Source::Keywords { keywords, terms, by_largest } => {
+                if keywords.is_array() {
+                    self.ordinals.clear();
+                    let chosen = |&doc| choose(keywords, terms, *by_largest, doc);
+                    self.ordinals.extend(docs.iter().map(chosen));
+                } else {
+                    keywords.gather(docs, &mut self.ordinals);
+                }
+                keys.resize(docs.len(), 0);
+                let pairs = keys.iter_mut().zip(&self.ordinals);
+                if terms.is_sorted() {
+                    vectorised(
+                        #[inline(always)]
+                        || {
+                            for (key, &ordinal) in pairs {
+                                let own = encoding.key(ordinal.0.into());
+                                *key = if ordinal == Ordinal::NULL { missing_key } else { own };
+                            }
+                        },
+                    );
+                } else {
+                    for (key, &ordinal) in pairs {
+                        *key = match ordinal {
+                            Ordinal::NULL => missing_key,
+                            _ => encoding.key(abbreviate(terms.bytes(ordinal))),
+                        };
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces `keys` with a lower bound for each zone on those of its keys that are at least
+    /// `floor`. The bound is `i64::MAX` for a zone that has none.
+    pub fn zone_keys(&self, zones: &[u32], floor: i64, keys: &mut Vec<i64>) {
+        let Some(zone_map) = &self.zone_map else {
+            keys.clear();
+            return keys.resize(zones.len(), floor);
+        };
+        let gather = |is_greatest, keys: &mut Vec<i64>| {
+            match is_greatest {
+                true => zone_map.gather_greatest(zones, keys),
+                false => zone_map.gather_least(zones, keys),
+            }
+            self.encoding().apply(keys);
+        };
+        gather(self.sort_key.descending, keys);
+        if floor > i64::MIN {
+            let mut lasts = Vec::new();
+            gather(!self.sort_key.descending, &mut lasts);
+            for (key, last) in keys.iter_mut().zip(lasts) {
+                *key = if last < floor { i64::MAX } else { floor.max(*key) };
+            }
+        }
+        // The zone map does not say which zones have the NULLs, so any of them may.
+        if zone_map.has_nulls() && self.missing_key >= floor {
+            keys.iter_mut().for_each(|key| *key = self.missing_key.min(*key));
+        }
+    }
+
+    /// Whether a doc may have the key `i64::MAX`.
+    pub fn may_have_max_key(&self) -> bool {
+        self.missing_key == i64::MAX && self.zone_map.is_none_or(|zones| zones.has_nulls())
+    }
+
+    /// The key that a doc with this value would have. No doc of the part needs to have the value.
+    pub fn key_of(&self, value: &SortValue) -> i64 {
+        let encoding = self.encoding();
+        match (value, &self.source) {
+            (SortValue::Null, _) if self.sort_key.nulls == Nulls::First => i64::MIN,
+            (SortValue::Null, _) => i64::MAX,
+            (&SortValue::Number(number), _) => encoding.key(saturate(number)),
+            (SortValue::Text(text), Source::PrimaryKeys(keys)) => {
+                encoding.key(keys.sort_key(KeyRef::Text(text)))
+            }
+            (SortValue::Text(text), Source::Keywords { terms, .. }) if terms.is_sorted() => {
+                let next = terms.count_before(text).unwrap_or_default();
+                let next_key = encoding.key(next.into());
+                if next < terms.len() && terms.bytes(Ordinal(next)) == &text[..] {
+                    return next_key;
+                }
+                // The text lies in the gap before the next term. So may the `missing` value, which
+                // then takes the middle one of the gap's three keys.
+                let steps_before = 2 - value.cmp(&self.missing) as i64;
+                next_key + if self.sort_key.descending { steps_before } else { -steps_before }
+            }
+            (SortValue::Text(text), _) => encoding.key(abbreviate(text)),
+        }
+    }
+
+    /// Whether all docs with this key have the same value.
+    pub fn is_exact(&self, key: i64) -> bool {
+        let is_abbreviated = match &self.source {
+            Source::Keywords { terms, .. } => !terms.is_sorted(),
+            Source::PrimaryKeys(keys) => keys.are_texts(),
+            Source::Scores(_) | Source::Numbers { .. } => false,
+        };
+        match key {
+            i64::MIN | i64::MAX => true,
+            LEAST_VALUE_KEY | GREATEST_VALUE_KEY => false,
+            _ => !is_abbreviated || is_whole_text(key ^ self.encoding().inversion),
+        }
+    }
+
+    /// The doc's value. Scores are not read one at a time, so they must not be asked for here.
+    pub fn value(&self, doc: Doc) -> SortValue<'a> {
+        let value = match &self.source {
+            Source::Scores(_) => unreachable!("the key of a score is always exact"),
+            Source::Numbers { numbers, is_double } => numbers.get(doc).map(|number| {
+                SortValue::Number(if *is_double && number == NEGATIVE_ZERO.into() {
+                    0
+                } else {
+                    number
+                })
+            }),
+            Source::Keywords { keywords, terms, by_largest } => {
+                let ordinal = choose(keywords, terms, *by_largest, doc);
+                (ordinal != Ordinal::NULL).then(|| SortValue::Text(terms.bytes(ordinal).into()))
+            }
+            Source::PrimaryKeys(keys) => Some(match keys.get(doc) {
+                KeyRef::Int(key) => SortValue::Number(key.into()),
+                KeyRef::Text(key) => SortValue::Text(key.into()),
+            }),
+        };
+        value.unwrap_or_else(|| self.missing.clone())
+    }
+
+    /// The order of two values that have the same inexact key, so that neither is NULL.
+    pub fn compare(&self, a: &SortValue, b: &SortValue) -> Ordering {
+        if self.sort_key.descending { b.cmp(a) } else { a.cmp(b) }
+    }
+
+    pub fn key_of_score(&self, score: f32) -> i64 {
+        self.encoding().key_of_score(score)
+    }
+
+    pub fn score_of_key(&self, key: i64) -> f32 {
+        number_to_double(key ^ self.encoding().inversion) as f32
+    }
+
+    fn encoding(&self) -> Encoding {
+        let has_ordinals =
+            matches!(&self.source, Source::Keywords { terms, .. } if terms.is_sorted());
+        Encoding {
+            inversion: -i64::from(self.sort_key.descending),
+            shift: if has_ordinals { 2 } else { 0 },
+            is_double: matches!(self.source, Source::Numbers { is_double: true, .. }),
+        }
+    }
+}
+
+/// The labels of some docs of one part: their values for `sort`, and then their primary keys.
+pub(super) fn labels(sort: &[SortKey], part: Compiler, docs: &[Doc], scores: &[f32]) -> Vec<Label> {
+    let mut labels = vec![Label::default(); docs.len()];
+    // Reading a column at a time lets the cache misses of different docs overlap.
+    let mut values = Vec::with_capacity(docs.len());
+    for sort_key in sort.iter().chain([BY_PRIMARY_KEY]) {
+        match SortColumn::open(sort_key, part) {
+            Some(column) => values.extend(docs.iter().map(|&doc| column.value(doc))),
+            None => values.extend(scores.iter().map(|&score| SortValue::of_score(score))),
+        }
+        for (label, value) in labels.iter_mut().zip(values.drain(..)) {
+            match value {
+                SortValue::Null => label.push_null(sort_key.nulls),
+                SortValue::Number(number) => label.push_number(number, sort_key.descending),
+                SortValue::Text(text) => label.push_text(&text, sort_key.descending),
+            }
+        }
+    }
+    labels
+}
+
+/// The keys of values lie between these two, which leaves the ends of `i64` for NULL.
+const LEAST_VALUE_KEY: i64 = i64::MIN + 1;
+const GREATEST_VALUE_KEY: i64 = i64::MAX - 1;
+
+/// What a column of doubles holds for −0, which sorts as 0.
+const NEGATIVE_ZERO: i64 = -1;
+
+/// Turns the integers of a column into keys.
+#[derive(Clone, Copy)]
+struct Encoding {
+    /// All ones for a descending sort, and otherwise zero.
+    inversion: i64,
+    /// Ordinals are multiplied by four, which leaves keys for texts that the part does not have.
+    shift: u32,
+    is_double: bool,
+}
+
+impl Encoding {
+    #[inline(always)]
+    fn key(self, number: i64) -> i64 {
+        let number = if self.is_double && number == NEGATIVE_ZERO { 0 } else { number };
+        let clamped = number.clamp(LEAST_VALUE_KEY >> self.shift, GREATEST_VALUE_KEY >> self.shift);
+        (clamped << self.shift) ^ self.inversion
+    }
+
+    #[inline]
+    fn key_of_score(self, score: f32) -> i64 {
+        number_of_double(score.into()) as i64 ^ self.inversion
+    }
+
+    fn apply(self, numbers: &mut [i64]) {
+        vectorised(
+            #[inline(always)]
+            || numbers.iter_mut().for_each(|number| *number = self.key(*number)),
+        );
+    }
+}
+
+fn saturate(number: i128) -> i64 {
+    number.clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}
+
+/// The keyword that a doc is sorted by, or [`Ordinal::NULL`] if it has none.
+#[inline]
+fn choose(keywords: &Keywords, terms: &Terms, by_largest: bool, doc: Doc) -> Ordinal {
+    let is_larger = |a: Ordinal, b: Ordinal| match terms.is_sorted() {
+        true => a > b,
+        false => terms.bytes(a) > terms.bytes(b),
+    };
+    let mut chosen = Ordinal::NULL;
+    keywords.each(doc, |ordinal| {
+        if chosen == Ordinal::NULL || is_larger(ordinal, chosen) == by_largest {
+            chosen = ordinal;
+        }
+    });
+    chosen
+}
+
+impl<'a> SortValue<'a> {
+    /// A value of a request, where `None` is NULL.
+    pub fn of_scalar(scalar: Option<&'a Scalar>) -> Self {
+        match scalar {
+            None => SortValue::Null,
+            Some(Scalar::Text(text)) => SortValue::Text(text.as_bytes().into()),
+            Some(number) => SortValue::Number(number_of(number)),
+        }
+    }
+
+    pub fn of_score(score: f32) -> Self {
+        SortValue::Number(number_of_double(score.into()))
+    }
+
+    pub fn of_datum(datum: Datum) -> Self {
+        match datum {
+            Datum::Null => SortValue::Null,
+            Datum::Number(number) => SortValue::Number(number),
+            Datum::Text(text) => SortValue::Text(text.into_bytes().into()),
+        }
+    }
+
+    pub fn borrowed(&self) -> SortValue<'_> {
+        match self {
+            SortValue::Text(text) => SortValue::Text(Cow::Borrowed(text)),
+            SortValue::Null | SortValue::Number(_) => self.clone(),
+        }
+    }
+}

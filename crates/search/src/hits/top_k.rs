@@ -1,0 +1,407 @@
+//! The k best docs of one part, by any list of sort columns.
+//!
+//! Docs arrive in blocks. Those that lie between `search_after` and the *threshold* go into a
+//! buffer. When the buffer is full, a quickselect keeps the best k, and the last of those becomes
+//! the new threshold.
+//!
+//! Both steps work a column at a time, as a most-significant-digit radix sort does: the first
+//! column decides for most docs, and each later one is read only for the docs that still tie. The
+//! same two steps also filter and rank zones, with the lower bounds of a zone's keys in place of a
+//! doc's keys.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use bytemuck::cast_slice;
+use smallvec::SmallVec;
+use snapdex_schema::Result;
+use snapdex_segment::{Doc, vectorised};
+
+use super::pruning::ScoreCollector;
+use super::sort_column::{SortColumn, SortValue};
+
+/// So many docs may tie with the threshold before the next column is read to tell them apart. Most
+/// ties never need that, because better docs push them out.
+const MAX_UNRESOLVED_TIES: usize = 512;
+
+/// A doc or a zone, with its key in the first column.
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub key: i64,
+    /// For a zone, this is the zone's number.
+    pub doc: Doc,
+}
+
+/// What entries stand for.
+#[derive(Clone, Copy, PartialEq)]
+enum Unit {
+    Docs,
+    Zones,
+}
+
+/// A place in the sort order, beyond which no doc can be a hit.
+pub(super) struct Boundary<'a> {
+    /// A key for each of the first few columns. The value is used only if the key is inexact.
+    pub keys: SmallVec<[(i64, SortValue<'a>); 2]>,
+    /// Whether a doc that ties on all of these is within the boundary.
+    pub is_inclusive: bool,
+}
+
+pub(super) struct TopK<'a> {
+    k: usize,
+    columns: Columns<'a>,
+    after: Option<Boundary<'a>>,
+    /// At least k docs, of this part or of others, are at or before the threshold.
+    threshold: Option<Boundary<'a>>,
+    best: Vec<Entry>,
+    /// How long `best` may grow before it is cut back.
+    capacity: usize,
+    /// The lowest key in the first column of all the docs offered, hits or not.
+    least_key: Option<i64>,
+    block: Vec<Entry>,
+}
+
+/// The sort columns, of which the last is the primary key, and buffers for reading them.
+struct Columns<'a> {
+    list: Vec<SortColumn<'a>>,
+    docs: Vec<Doc>,
+    keys: Vec<i64>,
+}
+
+impl<'a> TopK<'a> {
+    pub fn new(
+        k: usize,
+        columns: Vec<SortColumn<'a>>,
+        after: Option<Boundary<'a>>,
+        threshold: Option<Boundary<'a>>,
+    ) -> Self {
+        assert!(k > 0 && !columns.is_empty());
+        TopK {
+            k,
+            columns: Columns { list: columns, docs: Vec::new(), keys: Vec::new() },
+            after,
+            threshold,
+            best: Vec::new(),
+            capacity: 2 * k,
+            least_key: None,
+            block: Vec::new(),
+        }
+    }
+
+    pub fn k(&self) -> usize {
+        self.k
+    }
+
+    pub fn columns(&self) -> &[SortColumn<'a>] {
+        &self.columns.list
+    }
+
+    pub fn least_key(&self) -> Option<i64> {
+        self.least_key
+    }
+
+    /// Considers a block of ascending docs.
+    pub fn offer(&mut self, docs: &[Doc]) -> Result<()> {
+        let mut keys = std::mem::take(&mut self.columns.keys);
+        self.columns.list[0].keys(docs, &mut keys)?;
+        self.take_block(docs, &keys);
+        self.columns.keys = keys;
+        self.admit_block()
+    }
+
+    /// Puts in `block` the docs whose first key is within both boundaries.
+    fn take_block(&mut self, docs: &[Doc], keys: &[i64]) {
+        const LANES: usize = 16;
+        let first = first_key(&self.after).unwrap_or(i64::MIN);
+        let last = first_key(&self.threshold).unwrap_or(i64::MAX);
+        let is_within = |key: i64| (first <= key) & (key <= last);
+        self.block.clear();
+        vectorised(
+            #[inline(always)]
+            || {
+                self.least_key = keys.iter().copied().min().into_iter().chain(self.least_key).min();
+                // Once there is a threshold few docs pass, so many are tested at a time.
+                for (keys, docs) in keys.chunks(LANES).zip(docs.chunks(LANES)) {
+                    let bits = keys.iter().enumerate();
+                    let mut mask =
+                        bits.fold(0u32, |mask, (at, &key)| mask | u32::from(is_within(key)) << at);
+                    while mask != 0 {
+                        let at = mask.trailing_zeros() as usize;
+                        self.block.push(Entry { key: keys[at], doc: docs[at] });
+                        mask &= mask - 1;
+                    }
+                }
+            },
+        );
+    }
+
+    fn admit_block(&mut self) -> Result<()> {
+        if self.block.is_empty() {
+            return Ok(());
+        }
+        if let Some(threshold) = &self.threshold {
+            self.columns.retain(&mut self.block, threshold, Ordering::Less, Unit::Docs)?;
+        }
+        if let Some(after) = &self.after {
+            self.columns.retain(&mut self.block, after, Ordering::Greater, Unit::Docs)?;
+        }
+        self.best.extend_from_slice(&self.block);
+        if self.best.len() >= self.capacity {
+            self.cut_back(MAX_UNRESOLVED_TIES)?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the best k docs and up to `spare` ties, and tightens the threshold to match.
+    fn cut_back(&mut self, spare: usize) -> Result<()> {
+        if self.best.len() < self.k {
+            return Ok(());
+        }
+        let (kept, threshold) = self.columns.select(&mut self.best, self.k, spare, Unit::Docs)?;
+        self.best.truncate(kept);
+        self.capacity = 2 * kept;
+        // The new threshold may be the old one with fewer columns, which would let more docs pass.
+        let is_looser =
+            self.threshold.as_ref().is_some_and(|old| old.keys.starts_with(&threshold.keys));
+        if !is_looser {
+            self.threshold = Some(threshold);
+        }
+        Ok(())
+    }
+
+    /// The zones of a range that may hold a hit, each with a lower bound on its first keys.
+    pub fn zones(&mut self, range: Range<u32>) -> Vec<Entry> {
+        let zones: Vec<u32> = range.collect();
+        let Columns { list, keys, .. } = &mut self.columns;
+        let floor = first_key(&self.after).unwrap_or(i64::MIN);
+        list[0].zone_keys(&zones, floor, keys);
+
+        // When a page ends among many ties, the next column shows which zones have none left.
+        if let Some([_, (second_floor, _), ..]) = self.after.as_ref().map(|after| &after.keys[..])
+            && list[0].is_exact(floor)
+            && !list[1].may_have_max_key()
+        {
+            let mut seconds = Vec::new();
+            list[1].zone_keys(&zones, *second_floor, &mut seconds);
+            for (key, second) in keys.iter_mut().zip(seconds) {
+                *key = key.saturating_add(i64::from(*key == floor && second == i64::MAX));
+            }
+        }
+        let last = first_key(&self.threshold).unwrap_or(i64::MAX);
+        let entries = keys.iter().zip(zones).map(|(&key, zone)| Entry { key, doc: Doc(zone) });
+        entries.filter(|zone| zone.key <= last).collect()
+    }
+
+    /// Drops the zones that lie beyond the threshold, and then removes and returns the best `count`
+    /// of the others.
+    pub fn take_best_zones(&mut self, zones: &mut Vec<Entry>, count: usize) -> Result<Vec<u32>> {
+        self.cut_back(0)?;
+        if let Some(threshold) = &self.threshold {
+            self.columns.retain(zones, threshold, Ordering::Less, Unit::Zones)?;
+        }
+        if zones.len() > count {
+            self.columns.select(zones, count, 0, Unit::Zones)?;
+        }
+        Ok(zones.drain(..count.min(zones.len())).map(|zone| zone.doc.0).collect())
+    }
+
+    /// The best k docs, in ascending order of doc. There are more only if a key is visible twice.
+    pub fn finish(&mut self) -> Result<Vec<Entry>> {
+        if self.best.len() > self.k {
+            self.cut_back(0)?;
+        }
+        self.best.sort_unstable_by_key(|entry| entry.doc);
+        Ok(std::mem::take(&mut self.best))
+    }
+}
+
+/// The first column must be the score, descending.
+impl ScoreCollector for TopK<'_> {
+    fn k(&self) -> usize {
+        self.k
+    }
+
+    fn min_score(&mut self) -> Result<Option<f32>> {
+        // Waiting for a few more docs keeps the cost of cutting back constant for each doc.
+        if self.best.len() + self.capacity / 3 >= self.capacity {
+            self.cut_back(MAX_UNRESOLVED_TIES)?;
+        }
+        Ok(first_key(&self.threshold).map(|key| self.columns.list[0].score_of_key(key)))
+    }
+
+    fn expect_scores(&mut self, scores: &[f32]) {
+        assert!(self.threshold.is_none() && self.after.is_none());
+        let mut keys: Vec<_> =
+            scores.iter().map(|&it| self.columns.list[0].key_of_score(it)).collect();
+        if keys.len() >= self.k {
+            let key = *keys.select_nth_unstable(self.k - 1).1;
+            let keys = SmallVec::from_iter([(key, SortValue::Null)]);
+            self.threshold = Some(Boundary { keys, is_inclusive: true });
+        }
+    }
+
+    fn offer_scored(&mut self, docs: &[Doc], scores: &[f32]) -> Result<()> {
+        let mut keys = std::mem::take(&mut self.columns.keys);
+        keys.clear();
+        keys.extend(scores.iter().map(|&score| self.columns.list[0].key_of_score(score)));
+        self.take_block(docs, &keys);
+        self.columns.keys = keys;
+        self.admit_block()
+    }
+}
+
+fn first_key(boundary: &Option<Boundary>) -> Option<i64> {
+    Some(boundary.as_ref()?.keys.first()?.0)
+}
+
+impl<'a> Columns<'a> {
+    /// Keeps the entries that are on one `side` of a boundary, in any order.
+    fn retain(
+        &mut self,
+        entries: &mut Vec<Entry>,
+        boundary: &Boundary,
+        side: Ordering,
+        unit: Unit,
+    ) -> Result<()> {
+        // The entries before `decided` are kept. The others have tied on every column so far.
+        let mut decided = 0;
+        let mut decided_by_first = entries.len();
+        let mut keeps_ties = boundary.is_inclusive;
+        for (level, (key, value)) in boundary.keys.iter().enumerate() {
+            if level > 0 {
+                self.load_keys(level, &mut entries[decided..], unit)?;
+            }
+            decided = split(entries, decided, side, |entry| entry.key.cmp(key));
+            decided_by_first = decided_by_first.min(decided);
+            let column = &self.list[level];
+            if decided == entries.len() {
+                break;
+            } else if column.is_exact(*key) {
+                continue;
+            } else if unit == Unit::Zones {
+                keeps_ties = true;
+                break;
+            }
+            decided =
+                split(entries, decided, side, |it| column.compare(&column.value(it.doc), value));
+        }
+        if !keeps_ties {
+            entries.truncate(decided);
+        }
+        if let Some(&(first_key, _)) = boundary.keys.first() {
+            entries[decided_by_first..].iter_mut().for_each(|entry| entry.key = first_key);
+        }
+        Ok(())
+    }
+
+    /// Moves the best `count` entries to the front, followed by any that tie with the last of them.
+    /// Returns how many that makes, and the boundary that they are within.
+    ///
+    /// It stops reading columns as soon as no more than `spare` entries are left over.
+    fn select(
+        &mut self,
+        entries: &mut [Entry],
+        count: usize,
+        spare: usize,
+        unit: Unit,
+    ) -> Result<(usize, Boundary<'a>)> {
+        let mut boundary = Boundary { keys: SmallVec::new(), is_inclusive: true };
+        // The entries that tie with the last of the best on every column so far.
+        let mut tied = 0..entries.len();
+        let mut tied_on_first = 0..0;
+        for level in 0..self.list.len() {
+            if level > 0 {
+                self.load_keys(level, &mut entries[tied.clone()], unit)?;
+            }
+            tied = ties_of_nth(entries, tied, count - 1, |a, b| a.key.cmp(&b.key));
+            if level == 0 {
+                tied_on_first = tied.clone();
+            }
+            let column = &self.list[level];
+            let key = entries[count - 1].key;
+            if column.is_exact(key) {
+                boundary.keys.push((key, SortValue::Null));
+            } else if unit == Unit::Docs {
+                let value = |entry: &Entry| column.value(entry.doc);
+                tied = ties_of_nth(entries, tied, count - 1, |a, b| {
+                    column.compare(&value(a), &value(b))
+                });
+                boundary.keys.push((key, value(&entries[count - 1])));
+            } else {
+                boundary.keys.push((key, SortValue::Null));
+                break;
+            }
+            if tied.end <= count + spare {
+                break;
+            }
+        }
+        entries[tied_on_first].iter_mut().for_each(|entry| entry.key = boundary.keys[0].0);
+        Ok((tied.end, boundary))
+    }
+
+    /// Replaces the entries' keys with those of a later column. The caller puts the first ones back.
+    fn load_keys(&mut self, level: usize, entries: &mut [Entry], unit: Unit) -> Result<()> {
+        let column = &mut self.list[level];
+        if column.is_score() && unit == Unit::Docs {
+            entries.sort_unstable_by_key(|entry| entry.doc);
+        }
+        self.docs.clear();
+        self.docs.extend(entries.iter().map(|entry| entry.doc));
+        match unit {
+            Unit::Docs => column.keys(&self.docs, &mut self.keys)?,
+            Unit::Zones => column.zone_keys(cast_slice(&self.docs), i64::MIN, &mut self.keys),
+        }
+        entries.iter_mut().zip(&self.keys).for_each(|(entry, &key)| entry.key = key);
+        Ok(())
+    }
+}
+
+/// Of the entries from `start` on, drops those on the wrong side and puts those on the right `side`
+/// before those that tie. Returns where the ties begin.
+#[inline]
+fn split(
+    entries: &mut Vec<Entry>,
+    start: usize,
+    side: Ordering,
+    compare: impl Fn(&Entry) -> Ordering,
+) -> usize {
+    let mut ties_start = start;
+    let mut end = start;
+    for at in start..entries.len() {
+        let entry = entries[at];
+        let order = compare(&entry);
+        entries[end] = entry;
+        if order == side {
+            entries.swap(ties_start, end);
+            ties_start += 1;
+        }
+        end += usize::from(order != side.reverse());
+    }
+    entries.truncate(end);
+    ties_start
+}
+
+/// Partitions a `range` of the entries in three around the one that belongs at `nth`, and returns
+/// the range of those that tie with it.
+fn ties_of_nth(
+    entries: &mut [Entry],
+    range: Range<usize>,
+    nth: usize,
+    compare: impl Fn(&Entry, &Entry) -> Ordering,
+) -> Range<usize> {
+    let pivot = *entries[range.clone()].select_nth_unstable_by(nth - range.start, &compare).1;
+    let mut ties = nth..nth + 1;
+    for at in (range.start..nth).rev() {
+        if compare(&entries[at], &pivot).is_eq() {
+            ties.start -= 1;
+            entries.swap(at, ties.start);
+        }
+    }
+    for at in nth + 1..range.end {
+        if compare(&entries[at], &pivot).is_eq() {
+            entries.swap(at, ties.end);
+            ties.end += 1;
+        }
+    }
+    ties
+}
