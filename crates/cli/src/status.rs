@@ -8,7 +8,7 @@ use comfy_table::{Table, presets};
 use indicatif::{BinaryBytes, HumanCount, HumanDuration};
 use snapdex_protocol::status::{
     CleanupStatus, ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus,
-    NodeState, OpenSnapshot, ReplicaStatus, ShardStatus,
+    NodeState, OpenSnapshot, ProblemKind, ReplicaStatus, ShardStatus,
 };
 
 use crate::locate::Location;
@@ -47,8 +47,9 @@ fn describe(status: &ClusterStatus) -> String {
     };
     let mut sections =
         vec![format!("Cluster {} is {}. {feed}", status.cluster, colour(status.health))];
+    sections.extend(status.problems.iter().map(|problem| problem.message.clone()));
     sections.push(members(status));
-    sections.extend(status.stores.iter().chain(&status.nodes).flat_map(disk));
+    sections.extend(status.stores.iter().chain(&status.nodes).filter_map(damage));
     sections.extend(moves(status));
     sections.extend(status.indexes.iter().map(index));
     sections.extend(status.broken_indexes.iter().map(|name| {
@@ -67,7 +68,7 @@ fn describe(status: &ClusterStatus) -> String {
 fn members(status: &ClusterStatus) -> String {
     let row = |member: &MemberStatus, group: &str, rest: Vec<String>| {
         let part = member.group.as_ref().map(|report| format!("{} of the {group}", part(report)));
-        let first = [member.name.clone(), member.address.clone(), state(member)];
+        let first = [member.name.clone(), member.address.clone(), state(status, member)];
         first.into_iter().chain([part.unwrap_or_default()]).chain(rest).collect()
     };
     let stores = status.stores.iter().map(|store| {
@@ -82,7 +83,7 @@ fn members(status: &ClusterStatus) -> String {
     format!("{stores}\n\n{}", table("node,peer address,state,part,replicas,zone", nodes))
 }
 
-fn state(member: &MemberStatus) -> String {
+fn state(status: &ClusterStatus, member: &MemberStatus) -> String {
     let standing = match member.state {
         None | Some(NodeState::Serving) => "",
         Some(NodeState::Draining) => ", draining",
@@ -90,7 +91,17 @@ fn state(member: &MemberStatus) -> String {
         Some(NodeState::Away) => ", away",
         Some(NodeState::Removing) => ", removing",
     };
-    format!("{}{standing}", if member.up { "up" } else { "down" })
+    let has = |kind| {
+        let mut problems = status.problems.iter().filter(|problem| problem.kind == kind);
+        problems.any(|problem| problem.members.first() == Some(&member.name))
+    };
+    let condition = match member.up {
+        _ if has(ProblemKind::BrokenLink) => "partly cut off",
+        true if has(ProblemKind::Slow) => "slow",
+        true => "up",
+        false => "down",
+    };
+    format!("{condition}{standing}")
 }
 
 fn moves(status: &ClusterStatus) -> Option<String> {
@@ -104,16 +115,10 @@ fn moves(status: &ClusterStatus) -> Option<String> {
     (!status.moves.is_empty()).then(|| format!("Moves\n{}", moves()))
 }
 
-/// What is wrong with a member's disk, or has been.
-fn disk(member: &MemberStatus) -> Vec<String> {
-    let (name, Some(disk)) = (&member.name, &member.disk) else { return Vec::new() };
-    let trouble =
-        disk.reason.iter().map(|reason| format!("The disk of {name} needs help: {reason}."));
-    let damage = disk
-        .last_damage
-        .iter()
-        .map(|damage| format!("Since it started, {name} found that {damage}."));
-    trouble.chain(damage).collect()
+/// What has been wrong with a member's files.
+fn damage(member: &MemberStatus) -> Option<String> {
+    let damage = member.disk.as_ref()?.last_damage.as_ref()?;
+    Some(format!("Since it started, {} found that {damage}.", member.name))
 }
 
 fn index(index: &IndexStatus) -> String {

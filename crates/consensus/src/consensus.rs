@@ -14,6 +14,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_priority::Priority;
+use snapdex_protocol::fitness::Fitness;
+use snapdex_protocol::monitor::Monitored;
 use snapdex_protocol::{MemberId, Network, Router};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
@@ -213,6 +215,16 @@ impl Consensus {
     /// the word is wrong, committed entries may be lost.
     pub fn vouch(&self) {
         self.0.inbox.send(Input::Vouch);
+    }
+}
+
+impl Monitored for Consensus {
+    fn take_write_latency(&self) -> Option<Duration> {
+        self.0.disk.take_write_latency()
+    }
+
+    fn observe(&self, fitness: Fitness) {
+        self.0.inbox.send(Input::Observed(fitness));
     }
 }
 

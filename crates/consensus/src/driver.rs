@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use snapdex_protocol::fitness::{Fitness, Handicap};
 use snapdex_protocol::{MemberId, Message, Network};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
@@ -66,6 +67,7 @@ pub enum Input {
     Bundle(Bundle, usize),
     Export(GroupId, Export),
     Synced(Vec<Option<Seat>>),
+    Observed(Fitness),
     Vouch,
     Stop,
 }
@@ -217,6 +219,7 @@ struct Driver {
     /// When what was left in `outgoing` must go.
     held_until: Option<Instant>,
     vouched: bool,
+    fitness: Fitness,
     ticks: u64,
 }
 
@@ -260,6 +263,7 @@ impl Driver {
                 if self.vouched {
                     hosted.member.vouch();
                 }
+                hosted.member.set_fitness(self.fitness);
                 self.groups.insert(group, hosted);
                 self.touch(group);
             }
@@ -283,6 +287,10 @@ impl Driver {
             }
             Input::Synced(seats) => {
                 seats.into_iter().flatten().for_each(|seat| self.call(seat, Call::Synced, around));
+            }
+            Input::Observed(fitness) => {
+                self.fitness = fitness;
+                self.groups.values_mut().for_each(|hosted| hosted.member.set_fitness(fitness));
             }
             Input::Vouch => {
                 self.vouched = true;
@@ -352,6 +360,17 @@ impl Driver {
             }
             self.changes
                 .extend(effects.write.map(|w| (group, Change::Write(w), Some(hosted.seat))));
+            if let Some((successor, handicap)) = effects.demotion {
+                let why = match handicap {
+                    Handicap::CutOff => "is cut off from those it must serve",
+                    Handicap::Degraded => "is slower, or reaches fewer nodes",
+                };
+                tracing::warn!(
+                    "transferring leadership of group {group} to {}, because this process {why}: {:?}",
+                    around.network.name_of(successor),
+                    self.fitness
+                );
+            }
             if let Some(need) = effects.need {
                 hosted.fetching = Some(start_import(hosted.seat, need, around));
             }

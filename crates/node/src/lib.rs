@@ -18,6 +18,7 @@ mod map;
 mod metrics;
 mod node;
 mod placement;
+mod problems;
 mod search;
 mod shards;
 mod status;
@@ -32,6 +33,7 @@ use snapdex_disk::Disk;
 use snapdex_priority::Priority;
 use snapdex_protocol::directory::Directory;
 use snapdex_protocol::map::Site;
+use snapdex_protocol::monitor::Monitor;
 use snapdex_protocol::upkeep::Vouch;
 use snapdex_protocol::{Cluster, Folder, Network, Router, bind};
 use tokio::net::TcpListener;
@@ -159,6 +161,8 @@ async fn serve(
         node.routes(consensus.routes(directory.routes(Router::of(me), Some(site.clone()))));
     let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
     let router = disk.routes(router).with_search_runtime(requests.clone());
+    let monitor = Monitor::new(me, directory.clone());
+    let router = monitor.routes(router, || false);
     let replicas = replica_runtime(means.cores)?;
     let (following_map, following_feed) = (directory.saved.subscribe(), node.clone());
     let keeping = node.clone();
@@ -181,6 +185,7 @@ async fn serve(
     parts.spawn(disk.clone().outlive(async move { keeping.keeper.follow().await }));
     parts.spawn(directory.clone().run().map(Ok));
     parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
+    parts.spawn(monitor.run(consensus).map(Ok));
     parts.spawn(async move {
         tokio::join!(
             directory.announce(&site.member),

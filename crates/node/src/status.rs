@@ -10,9 +10,10 @@ use std::time::Duration;
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::directory::Directory;
 use snapdex_protocol::map::{ClusterMap, Duty, Layout, Stage, Subject};
+use snapdex_protocol::monitor::CheckLinks;
 use snapdex_protocol::status::{
-    ClusterStatus, DiskState, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus,
-    NodeReport, NodeState, ReplicaStatus, ShardStatus, StoreReport,
+    ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus, NodeReport,
+    NodeState, ReplicaStatus, ShardStatus, StoreReport,
 };
 use snapdex_protocol::to_database::{CatalogueEntry, Describe, Grant};
 use snapdex_protocol::to_node::Report;
@@ -20,24 +21,24 @@ use snapdex_protocol::upkeep::CheckDisk;
 use snapdex_protocol::{Member, MemberId, Network};
 
 use crate::placement::{self, Survey};
+use crate::problems;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Asks every store and node how it is.
 pub async fn gather(directory: &Directory, me: MemberId) -> ClusterStatus {
     let members: Vec<_> = directory.cluster().members().cloned().collect();
-    let (mut status, mut disks) = tokio::join!(
+    let (mut status, mut disks, links) = tokio::join!(
         gather_groups(directory, me),
-        directory.network.survey(&members, &CheckDisk, PATIENCE)
+        directory.network.survey(&members, &CheckDisk, PATIENCE),
+        directory.network.survey(&members, &CheckLinks, PATIENCE)
     );
     for member in status.stores.iter_mut().chain(&mut status.nodes) {
         member.disk = disks.remove(&MemberId::of(&member.name));
-        if member.disk.as_ref().is_some_and(|disk| disk.state != DiskState::Sound)
-            && member.replicas != Some(0)
-        {
-            status.health = status.health.min(Health::Yellow);
-        }
     }
+    status.problems = problems::diagnose(&status, &links);
+    status.health =
+        status.problems.iter().map(|problem| problem.health).fold(status.health, Ord::min);
     status
 }
 
@@ -90,6 +91,7 @@ async fn gather_groups(directory: &Directory, me: MemberId) -> ClusterStatus {
     ClusterStatus {
         cluster: cluster.name.clone(),
         health: shards.chain(health).min().unwrap_or(Health::Red),
+        problems: Vec::new(),
         position,
         stores: cluster.stores.iter().map(store).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),

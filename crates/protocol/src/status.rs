@@ -14,6 +14,8 @@ pub struct ClusterStatus {
     pub cluster: String,
     /// The worst health of the database, the map and any shard.
     pub health: Health,
+    /// What is wrong with the members and the links between them, and what to do about it.
+    pub problems: Vec<Problem>,
     /// The feed's position, if the database has a leader.
     pub position: Option<Position>,
     /// The database's replicas.
@@ -36,13 +38,41 @@ pub struct ClusterStatus {
     pub lock_waits: u64,
 }
 
+/// Something that an operator should look at.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Problem {
+    /// What sort of thing it is.
+    pub kind: ProblemKind,
+    /// The members that it concerns. The first is the one most likely to be at fault.
+    pub members: Vec<String>,
+    /// The cluster's health is no better than this while it lasts.
+    pub health: Health,
+    /// What is wrong, and what to do.
+    pub message: String,
+}
+
+/// The sorts of [`Problem`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    /// Nobody reaches the member.
+    Down,
+    /// The first member is running, but cannot talk to the others that are named.
+    BrokenLink,
+    /// The member's links or disk are much slower than its peers'.
+    Slow,
+    /// The member's disk is nearly full, has failed or is damaged.
+    Disk,
+}
+
 /// What can be lost without harm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
     /// Some Raft group has no leader, or some index is broken.
     Red,
-    /// Everything works, but some replica is away, behind or not voting.
+    /// Everything works, but some replica is away, behind or not voting, a link is broken, or a
+    /// leader is slow.
     Yellow,
     /// Every replica is caught up and voting, so any one process may lose its disk.
     Green,

@@ -27,6 +27,7 @@ use anyhow::{Context, Result, anyhow};
 use snapdex_consensus::Options;
 use snapdex_disk::Disk;
 use snapdex_protocol::directory::Directory;
+use snapdex_protocol::monitor::Monitor;
 use snapdex_protocol::upkeep::Vouch;
 use snapdex_protocol::{Cluster, Folder, Member, Network, Router, bind};
 use tokio::net::TcpListener;
@@ -91,12 +92,16 @@ async fn serve(
         store.clone(),
     );
     let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
-    let router = disk.routes(router);
+    let monitor = Monitor::new(member.id(), directory.clone());
+    let monitored = store.clone();
+    let leads_database = move || snapdex_link::Database::is_leading(&*monitored);
+    let router = monitor.routes(disk.routes(router), leads_database);
     tracing::info!("{} serves SQL on {}", member.name, sql_listener.local_addr()?);
 
     let mut parts = tokio::task::JoinSet::new();
     parts.spawn(router.serve(peer_listener, cluster));
     parts.spawn(directory.run());
+    parts.spawn(monitor.run(consensus));
     parts.spawn(sessions::serve(sql_listener, store.clone())?);
     parts.spawn(rationing);
     parts.spawn(snapdex_protocol::latency::log_stalls());

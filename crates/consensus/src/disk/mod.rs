@@ -19,7 +19,7 @@ mod zeroing;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
@@ -50,6 +50,15 @@ pub struct Disk {
     /// The number of the last batch that was synced, in any run.
     batches: Arc<AtomicU64>,
     failure: Arc<watch::Sender<Option<String>>>,
+    timing: Arc<Mutex<WriteTiming>>,
+}
+
+#[derive(Default)]
+struct WriteTiming {
+    /// When the batch that is being written was begun.
+    running_since: Option<Instant>,
+    /// How long the last batch took, until that is read.
+    latest: Option<Duration>,
 }
 
 pub enum Change {
@@ -92,6 +101,13 @@ impl Disk {
         Box::new((self.clone(), group))
     }
 
+    /// How long the latest batch took, if there has been one since the last call. A batch that is
+    /// still being written counts if it has taken longer, so that a disk which hangs is noticed.
+    pub fn take_write_latency(&self) -> Option<Duration> {
+        let mut timing = self.timing.lock();
+        timing.latest.take().max(timing.running_since.map(|start| start.elapsed()))
+    }
+
     /// Makes the changes that `queue` brings, and hands their tags to `synced`, until it closes.
     pub fn keep_writing<T>(
         &self,
@@ -129,7 +145,12 @@ impl Disk {
             if batch.approximate_size() >= BATCH_BYTES || changes.peek().is_none() {
                 let number = self.batches.load(SeqCst) + 1;
                 open::number_batch(&mut batch, number)?;
-                self.engine.write(&mut batch, !Bug::FsyncSkipped.is_planted())?;
+                let start = Instant::now();
+                self.timing.lock().running_since = Some(start);
+                let written = self.engine.write(&mut batch, !Bug::FsyncSkipped.is_planted());
+                *self.timing.lock() =
+                    WriteTiming { running_since: None, latest: Some(start.elapsed()) };
+                written?;
                 self.batches.store(number, SeqCst);
                 synced(std::mem::take(&mut tags));
             }

@@ -84,7 +84,7 @@ impl Disk {
         }
         let (engine, batches) = (Arc::new(engine), Arc::new(batches.into()));
         let (writes, purging, failure) = Default::default();
-        let disk = Disk { engine, writes, purging, batches, failure };
+        let disk = Disk { engine, writes, purging, batches, failure, timing: Arc::default() };
         disk.groups().try_for_each(|group| disk.load(group).map(drop)).map_err(Flaw::Corruption)?;
         if dir.join(DOUBTED).exists() {
             disk.groups().try_for_each(|group| disk.read_all(group))?;

@@ -19,7 +19,8 @@ use tokio::sync::oneshot;
 use super::WINDOW_MESSAGES;
 use super::log::Log;
 use super::membership::in_force;
-use super::wire::Body;
+use super::succession::Reason;
+use super::wire::{Body, Standing};
 use super::{HEARTBEAT_TICKS, Member};
 use crate::types::{Confirmed, MemberProgress, NotLeader, ProposeError};
 
@@ -34,10 +35,6 @@ const STALLED_TICKS: u64 = 100;
 const LIVE_TICKS: u32 = 30;
 /// A follower is caught up if it has what was committed between one and two such periods ago.
 const RECENT_TICKS: u64 = 10;
-/// A successor must be caught up for this long before it is handed the lead.
-const STEADY_TICKS: u32 = 20;
-const HANDOVER_TICKS: u32 = 10;
-const HANDOVER_RETRY_TICKS: u32 = 200;
 
 pub struct Proposal {
     pub data: Bytes,
@@ -68,6 +65,8 @@ pub struct Leadership {
     /// The commit index at the last two multiples of `RECENT_TICKS`, older first.
     recent_commits: [u64; 2],
     handover: Handover,
+    /// The tick at which the last handover was given up.
+    handover_failed_at: Option<u64>,
 }
 
 struct Follower {
@@ -77,6 +76,7 @@ struct Follower {
     round: u64,
     /// The commit index that it was last sent.
     told: u64,
+    standing: Standing,
 }
 
 struct Round {
@@ -85,11 +85,13 @@ struct Round {
     waiting: Vec<Confirmation>,
 }
 
-/// The stages of giving the lead to a successor, with the ticks left in each. Proposals
-/// are held back from `Draining` on, so that none is left in doubt.
+/// The stages of giving the lead to a successor. Proposals are held back from `Draining` on, so
+/// that none is left in doubt.
 #[derive(Clone, Copy)]
 enum Handover {
-    Watching(u32),
+    /// With the reason to hand over, if there is one, and the ticks for which it has held.
+    Watching(Option<Reason>, u32),
+    /// With the ticks that are left.
     Draining(u32),
     Offered(u32),
 }
@@ -105,7 +107,8 @@ impl Leadership {
             rounds: VecDeque::new(),
             last_round: 0,
             recent_commits: [raft.raft_log.last_index(); 2],
-            handover: Handover::Watching(STEADY_TICKS),
+            handover: Handover::Watching(None, 0),
+            handover_failed_at: None,
         };
         leadership.lead(peers);
         leadership
@@ -116,7 +119,8 @@ impl Leadership {
         self.followers.retain(|follower| peers.contains(&follower.id));
         for &id in peers {
             if self.followers.iter().all(|follower| follower.id != id) {
-                self.followers.push(Follower { id, silent_ticks: 0, round: 0, told: 0 });
+                let standing = Standing::default();
+                self.followers.push(Follower { id, silent_ticks: 0, round: 0, told: 0, standing });
             }
         }
     }
@@ -134,6 +138,14 @@ impl Leadership {
         {
             (follower.round, follower.silent_ticks) = (follower.round.max(round), 0);
         }
+    }
+
+    pub fn note_standing(&mut self, id: MemberId, standing: Standing) {
+        self.followers.iter_mut().filter(|f| f.id == id).for_each(|f| f.standing = standing);
+    }
+
+    pub fn standing_of(&self, id: MemberId) -> Option<Standing> {
+        self.followers.iter().find(|follower| follower.id == id).map(|follower| follower.standing)
     }
 
     pub fn is_live(&self, id: MemberId) -> bool {
@@ -181,7 +193,7 @@ impl Leadership {
     }
 
     fn log_queued(&mut self, raft: &mut Raft<Log>) {
-        if self.queued.is_empty() || !matches!(self.handover, Handover::Watching(_)) {
+        if self.queued.is_empty() || !matches!(self.handover, Handover::Watching(..)) {
             return;
         }
         let mut entries = Vec::with_capacity(self.queued.len());
@@ -369,35 +381,48 @@ impl Member {
 
     /// Says whether entries may be logged.
     fn tick_handover(&mut self) -> bool {
-        let is_fit = self.successor().is_some();
+        let reason = self.successor().map(|(_, reason)| reason);
         let Some(leadership) = &mut self.leadership else { return false };
-        leadership.handover = match leadership.handover {
-            Handover::Watching(left) if !is_fit => Handover::Watching(left.max(STEADY_TICKS)),
-            Handover::Watching(0) => Handover::Draining(HANDOVER_TICKS),
-            Handover::Watching(left) => Handover::Watching(left - 1),
-            Handover::Draining(0) | Handover::Offered(0) => {
-                Handover::Watching(HANDOVER_RETRY_TICKS)
-            }
-            Handover::Draining(left) => Handover::Draining(left - 1),
-            Handover::Offered(left) => Handover::Offered(left - 1),
+        let is_due = |reason: Reason, held_ticks| {
+            let may_retry = |tick| self.ticks >= tick + u64::from(reason.retry_ticks());
+            held_ticks >= reason.hold_ticks() && leadership.handover_failed_at.is_none_or(may_retry)
         };
-        matches!(leadership.handover, Handover::Watching(_))
+        leadership.handover = match leadership.handover {
+            Handover::Watching(before, _) if before != reason => Handover::Watching(reason, 0),
+            Handover::Watching(Some(reason), held_ticks) if is_due(reason, held_ticks) => {
+                Handover::Draining(reason.timeout_ticks())
+            }
+            Handover::Watching(_, ticks) => Handover::Watching(reason, ticks.saturating_add(1)),
+            Handover::Draining(left) if left > 0 && reason.is_some() => {
+                Handover::Draining(left - 1)
+            }
+            Handover::Offered(left) if left > 0 => Handover::Offered(left - 1),
+            Handover::Draining(_) | Handover::Offered(_) => {
+                leadership.handover_failed_at = Some(self.ticks);
+                Handover::Watching(None, 0)
+            }
+        };
+        matches!(leadership.handover, Handover::Watching(..))
     }
 
     fn offer_lead(&mut self) {
         let is_draining = |l: &Leadership| matches!(l.handover, Handover::Draining(_));
         let successor =
             self.leadership.as_ref().filter(|l| is_draining(l)).and_then(|_| self.successor());
-        let (Some(MemberId(successor)), Some(leadership)) = (successor, &mut self.leadership)
+        let (Some((successor, reason)), Some(leadership)) = (successor, &mut self.leadership)
         else {
             return;
         };
         let last = self.raft.raft_log.last_index();
         let has_all =
-            self.raft.prs().get(successor).is_some_and(|progress| progress.matched == last);
+            self.raft.prs().get(successor.0).is_some_and(|progress| progress.matched == last);
         if has_all && self.raft.raft_log.committed == last {
-            leadership.handover = Handover::Offered(HANDOVER_TICKS);
-            self.raft.send_timeout_now(successor);
+            leadership.handover = Handover::Offered(reason.timeout_ticks());
+            self.raft.send_timeout_now(successor.0);
+            if let Reason::Unfit(handicap) = reason {
+                self.probation.begin(self.ticks);
+                self.effects.demotion = Some((successor, handicap));
+            }
         }
     }
 }

@@ -20,6 +20,7 @@ mod session;
 #[cfg(test)]
 mod simulation;
 mod steering;
+mod succession;
 mod wire;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -29,6 +30,7 @@ use raft::{Raft, StateRole};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use snapdex_planted::Bug;
+use snapdex_protocol::fitness::{Fitness, Handicap};
 use snapdex_protocol::{MemberId, Membership};
 
 use self::applied::Applied;
@@ -41,6 +43,7 @@ pub use self::membership::outlook;
 pub use self::rejoin::Rejoin;
 use self::session::{Session, Sessions};
 use self::steering::Aim;
+use self::succession::Probation;
 use self::wire::{Body, RaftMessage};
 pub use self::wire::{Envelope, Outlook, Point, Report, Role};
 use crate::types::{Options, Origin, Progress, Status};
@@ -71,6 +74,8 @@ pub struct Effects {
     pub messages: Vec<(MemberId, Envelope)>,
     pub write: Option<Write>,
     pub need: Option<Need>,
+    /// The member that leadership is being transferred to because this one is unfit. It is for the log.
+    pub demotion: Option<(MemberId, Handicap)>,
 }
 
 pub struct Member {
@@ -82,6 +87,8 @@ pub struct Member {
     sessions: Sessions,
     rejoin: Rejoin,
     is_abstaining: bool,
+    fitness: Fitness,
+    probation: Probation,
     election: Election,
     /// Present while this member leads.
     leadership: Option<Leadership>,
@@ -136,6 +143,8 @@ impl Member {
             options,
             rejoin,
             is_abstaining: false,
+            fitness: Fitness::default(),
+            probation: Probation::default(),
             leadership: None,
             refusals: Refusals::default(),
             applied: Applied::new(applied),

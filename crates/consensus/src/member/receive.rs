@@ -43,6 +43,11 @@ impl Member {
             Body::Report(_) => {}
             _ if self.rejoin.floor().is_none() || self.is_abstaining => {}
             Body::Raft { term, message } => self.receive_raft(from, term, message),
+            Body::Standing(standing) => {
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.note_standing(from, standing);
+                }
+            }
             Body::Commit { term, index } => self.learn_commit(from, term, index),
             Body::Everywhere { index } => self.applied.everywhere = index,
             Body::Poll { term, .. } | Body::PollReply { term, .. } if term != self.raft.term => {}
@@ -96,6 +101,9 @@ impl Member {
     fn receive_raft(&mut self, from: MemberId, term: u64, message: RaftMessage) {
         if !message.is_well_formed(term) {
             return;
+        }
+        if matches!(message, RaftMessage::Heartbeat { .. }) {
+            self.send(from, Body::Standing(self.standing()));
         }
         let log = &self.raft.raft_log;
         let allowed = match message {

@@ -45,17 +45,6 @@ impl Member {
             .filter(move |&id| steers && !self.membership().includes(id))
     }
 
-    /// The member that this one should hand the lead to, if that is fit to take it.
-    pub(super) fn successor(&self) -> Option<MemberId> {
-        let is_leaving = self.aim.is_named && !self.aim.members.contains(&self.me());
-        let choices = match (is_leaving, self.options.return_to_preferred) {
-            (true, _) => self.aim.members.len(),
-            (false, returns) => usize::from(returns),
-        };
-        let can_lead = |&id: &MemberId| id != self.me() && self.is_voter(id) && self.is_fit(id);
-        self.aim.members.iter().copied().take(choices).find(can_lead)
-    }
-
     /// Whether this member leads, and has committed both the last change and an entry of its own.
     pub(super) fn is_settled(&self) -> bool {
         self.leadership.is_some()
@@ -111,7 +100,7 @@ impl Member {
         (is_safe && now.voters.len() > self.aim.members.len()).then_some(leaver)
     }
 
-    fn is_fit(&self, id: MemberId) -> bool {
+    pub(super) fn is_fit(&self, id: MemberId) -> bool {
         self.progress_of(id).is_some_and(|progress| progress.caught_up && progress.voting)
     }
 }

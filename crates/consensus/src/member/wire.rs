@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
+use snapdex_protocol::fitness::Fitness;
 use snapdex_protocol::{MemberId, Membership};
 
 /// No honest term or index comes near this, and sums of smaller ones cannot overflow.
@@ -64,6 +65,8 @@ pub enum Body {
     Everywhere {
         index: u64,
     },
+    /// A follower sends this with each answer to a heartbeat.
+    Standing(Standing),
     /// "Is this still your term?"
     Poll {
         term: u64,
@@ -73,6 +76,14 @@ pub enum Body {
         term: u64,
         round: u64,
     },
+}
+
+/// How good a leader a member would be.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    pub fitness: Fitness,
+    /// Whether it has lately given up leadership because it was unfit.
+    pub is_on_probation: bool,
 }
 
 /// What a member tells one that has restarted.

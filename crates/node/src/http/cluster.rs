@@ -105,6 +105,7 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
         "initializing_shards": open - active,
         "unassigned_shards": replicas - open,
         "disk_troubles": troubles,
+        "problems": status.problems,
     })
 }
 

@@ -1,0 +1,110 @@
+//! How fit a process is to lead, and when another is so much fitter that it should take over.
+//!
+//! Raft elects a leader that a majority of its own group can hear. That leader may still be useless:
+//! a shard's leader must be reached by the database, the database's leader must reach the nodes, and
+//! every commit waits for the leader's links and disk. So each process measures these things (see
+//! [`crate::monitor`]), and each leader compares its own figures with those of its followers.
+//!
+//! Only differences between members count. When the database is down, or every machine is busy, all
+//! members are equally unfit and nothing moves.
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A member is slow if its latency is more than this many times another's, plus [`SLOW_MARGIN`].
+const SLOW_FACTOR: u32 = 3;
+/// Smaller differences are ordinary noise on a busy machine, and cost a commit little.
+const SLOW_MARGIN: Duration = Duration::from_millis(20);
+
+/// What a process has measured of its own links and disk. The default is a perfect member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fitness {
+    /// How many Raft groups a commit may need that this process cannot talk to. For a node that is
+    /// the database's leader. For a store it is each group of which it reaches no replica.
+    pub unreachable_groups: u32,
+    /// For a store, how many nodes it cannot talk to. They could take no searches while it led.
+    pub unreachable_nodes: u32,
+    /// The round trip between the database and the nodes, plus that to its own peers.
+    pub network_latency: Duration,
+    /// How long a write to its Raft log takes, with the fsync.
+    pub disk_latency: Duration,
+}
+
+/// Why one member is a worse leader than another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Handicap {
+    /// Commits stop while it leads.
+    CutOff,
+    /// Commits go on while it leads, but they are slow, or some nodes cannot search.
+    Degraded,
+}
+
+impl Fitness {
+    /// Roughly what this member's links and disk add to a commit while it leads.
+    pub fn latency(&self) -> Duration {
+        self.network_latency.saturating_add(self.disk_latency)
+    }
+
+    /// Whether this member's latency is far above `usual`.
+    pub fn is_much_slower_than(&self, usual: Duration) -> bool {
+        self.latency() > usual.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN)
+    }
+
+    /// Why this member should transfer leadership to `other`, if it should.
+    pub fn handicap_against(&self, other: &Fitness) -> Option<Handicap> {
+        let groups = self.unreachable_groups.cmp(&other.unreachable_groups);
+        let nodes = self.unreachable_nodes.cmp(&other.unreachable_nodes);
+        match (groups, nodes) {
+            (Ordering::Greater, _) => Some(Handicap::CutOff),
+            (Ordering::Equal, Ordering::Greater) => Some(Handicap::Degraded),
+            (Ordering::Equal, Ordering::Equal) => {
+                self.is_much_slower_than(other.latency()).then_some(Handicap::Degraded)
+            }
+            (Ordering::Less, _) | (Ordering::Equal, Ordering::Less) => None,
+        }
+    }
+
+    /// Whether this member may take leadership back from `other`. The limit is half of the one at
+    /// which it would lose it again, so a member whose latency is near either limit does not flap.
+    pub fn is_about_as_good_as(&self, other: &Fitness) -> bool {
+        let doubled = Fitness {
+            network_latency: self.network_latency.saturating_mul(2),
+            disk_latency: self.disk_latency.saturating_mul(2),
+            ..*self
+        };
+        doubled.handicap_against(other).is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn slow(millis: u64) -> Fitness {
+        Fitness { disk_latency: Duration::from_millis(millis), ..Fitness::default() }
+    }
+
+    #[test]
+    fn only_a_large_difference_in_latency_counts() {
+        assert_eq!(slow(100).handicap_against(&slow(1)), Some(Handicap::Degraded));
+        assert_eq!(slow(15).handicap_against(&slow(1)), None);
+        assert_eq!(slow(900).handicap_against(&slow(400)), None);
+    }
+
+    #[test]
+    fn a_member_that_is_cut_off_is_worse_than_any_that_is_slow() {
+        let cut_off = Fitness { unreachable_groups: 1, ..Fitness::default() };
+        assert_eq!(cut_off.handicap_against(&slow(900)), Some(Handicap::CutOff));
+        assert_eq!(slow(900).handicap_against(&cut_off), None);
+        assert_eq!(cut_off.handicap_against(&cut_off), None);
+    }
+
+    #[test]
+    fn between_the_two_limits_leadership_stays_where_it_is() {
+        assert_eq!(slow(15).handicap_against(&slow(1)), None);
+        assert!(!slow(15).is_about_as_good_as(&slow(1)));
+        assert!(slow(400).is_about_as_good_as(&slow(400)));
+    }
+}

@@ -1,0 +1,343 @@
+//! The failure detector: every process probes the others, and works out its own [`Fitness`].
+//!
+//! Commits cross between the database and the nodes, so those links are probed in every round, from
+//! both ends. Each end opens its own connection, and the link works only if both do. Links between
+//! nodes are many, so each node probes only a few of them in a round, in turn.
+//!
+//! Three things keep a busy cluster from looking broken:
+//!
+//! - Time is counted in rounds, and missed rounds are not made up. A process that was itself paused
+//!   does not blame its peers.
+//! - A latency is the lower quartile of the last few seconds, so a burst of work does not move it.
+//! - A probe can queue behind a leader's own traffic, which is on only one of a link's two
+//!   connections. So the link's latency is the lower of the figures that its two ends have measured.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::directory::Directory;
+use crate::fitness::Fitness;
+use crate::map::ClusterMap;
+use crate::{MemberId, Router, requests};
+
+const ROUND: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A link is broken once a probe has had no reply for this many rounds.
+const BROKEN_ROUNDS: u64 = 3;
+/// Health reports a broken link only after this many, since a hiccup is of no interest to operators.
+const REPORTED_ROUNDS: u64 = 8;
+/// How many of the processes of its own kind are probed in a round, beside those that are silent.
+const PEERS_PER_ROUND: usize = 2;
+const WINDOW_SAMPLES: usize = 12;
+/// Fewer samples than this say nothing yet. The first ones include opening connections and files.
+const MIN_SAMPLES: usize = 4;
+
+requests! {
+    Probe = 63 => ProbeReply;
+    CheckLinks = 64 => LinkReport;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Probe {
+    from: MemberId,
+    /// The round trip that the sender has measured on this link.
+    round_trip: Option<Duration>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ProbeReply {
+    leads_database: bool,
+}
+
+/// Asks a process what its monitor has seen.
+#[derive(Serialize, Deserialize)]
+pub struct CheckLinks;
+
+/// What a process has seen of the others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LinkReport {
+    /// Its own fitness to lead.
+    pub fitness: Fitness,
+    /// The members that answered its latest probe.
+    pub reachable: Vec<MemberId>,
+    /// The members that have answered none for a couple of seconds.
+    pub unreachable: Vec<MemberId>,
+}
+
+/// The process that a monitor runs in.
+pub trait Monitored: Send + Sync {
+    /// How long its latest write to the Raft log took, or has taken so far, if there has been one
+    /// since the last call.
+    fn take_write_latency(&self) -> Option<Duration>;
+
+    /// Takes what the monitor has found in a round.
+    fn observe(&self, fitness: Fitness);
+}
+
+/// A process that is in no Raft group, such as PostgreSQL, only takes part in the probing.
+impl Monitored for () {
+    fn take_write_latency(&self) -> Option<Duration> {
+        None
+    }
+
+    fn observe(&self, _: Fitness) {}
+}
+
+/// A process's failure detector. Clones share it.
+#[derive(Clone)]
+pub struct Monitor(Arc<Shared>);
+
+struct Shared {
+    me: MemberId,
+    directory: Directory,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    round: u64,
+    links: BTreeMap<MemberId, Link>,
+    writes: Window,
+    fitness: Fitness,
+}
+
+/// What is known of the link to one member.
+#[derive(Default)]
+struct Link {
+    /// Whether it is between a store and a node.
+    is_cross_tier: bool,
+    /// The round of the first probe that was sent after the last reply.
+    unanswered_since: Option<u64>,
+    /// The round in which the member last probed us, if it ever has.
+    probed_us_in: Option<u64>,
+    round_trips: Window,
+    their_round_trip: Option<Duration>,
+    leads_database: bool,
+}
+
+/// The last few samples of a latency.
+#[derive(Default)]
+struct Window(VecDeque<Duration>);
+
+impl Monitor {
+    /// The monitor of the member `me`.
+    pub fn new(me: MemberId, directory: Directory) -> Monitor {
+        Monitor(Arc::new(Shared { me, directory, state: Mutex::default() }))
+    }
+
+    /// Adds the answers to other monitors and to health checks.
+    pub fn routes(
+        &self,
+        router: Router,
+        leads_database: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Router {
+        let monitor = self.clone();
+        let answer = move |probe| {
+            monitor.0.state.lock().note_probe(&probe);
+            std::future::ready(ProbeReply { leads_database: leads_database() })
+        };
+        router
+            .request::<Probe, _>(answer)
+            .request_with(self, async |monitor, CheckLinks| monitor.0.state.lock().report())
+    }
+
+    /// Probes the other members and tells `process` the results. It never ends.
+    pub async fn run(self, process: impl Monitored) {
+        let Shared { me, directory, state } = &*self.0;
+        let stores: Vec<_> = directory.network.cluster().stores.iter().map(|s| s.id()).collect();
+        let is_store = stores.contains(me);
+        let mut probes = JoinSet::new();
+        loop {
+            while probes.try_join_next().is_some() {}
+            let map = directory.map.get();
+            let others =
+                directory.cluster().members().map(|member| member.id()).collect::<Vec<_>>();
+            let others = others.into_iter().filter(|id| id != me);
+            let others = others.map(|id| (id, stores.contains(&id) != is_store)).collect();
+            for (peer, round_trip) in state.lock().start_round(&others) {
+                probes.spawn(self.clone().probe(peer, Probe { from: *me, round_trip }));
+            }
+            sleep(ROUND).await;
+
+            let write_latency = process.take_write_latency();
+            let fitness = state.lock().end_round(write_latency, is_store.then_some(&map));
+            process.observe(fitness);
+        }
+    }
+
+    async fn probe(self, peer: MemberId, probe: Probe) {
+        let start = Instant::now();
+        let reply = timeout(PROBE_TIMEOUT, self.0.directory.network.call(peer, &probe)).await;
+        let mut state = self.0.state.lock();
+        if let (Some(link), Ok(Ok(reply))) = (state.links.get_mut(&peer), reply) {
+            link.unanswered_since = None;
+            link.round_trips.push(start.elapsed());
+            link.leads_database = reply.leads_database;
+        }
+    }
+}
+
+impl State {
+    /// Takes the other members, each with whether it is of the other kind. Returns those to probe,
+    /// each with the round trip measured so far.
+    fn start_round(
+        &mut self,
+        others: &BTreeMap<MemberId, bool>,
+    ) -> Vec<(MemberId, Option<Duration>)> {
+        self.links.retain(|id, _| others.contains_key(id));
+        for (&id, &is_cross_tier) in others {
+            self.links.entry(id).or_insert_with(|| Link { is_cross_tier, ..Link::default() });
+        }
+        let peers: Vec<_> = others.iter().filter(|(_, cross)| !**cross).map(|(id, _)| id).collect();
+        let first = (self.round as usize * PEERS_PER_ROUND).checked_rem(peers.len()).unwrap_or(0);
+        let in_turn: Vec<_> = peers.into_iter().cycle().skip(first).take(PEERS_PER_ROUND).collect();
+        let mut due = Vec::new();
+        for (id, link) in &mut self.links {
+            if link.is_cross_tier || link.unanswered_since.is_some() || in_turn.contains(&id) {
+                link.unanswered_since.get_or_insert(self.round);
+                due.push((*id, link.round_trips.lower_quartile()));
+            }
+        }
+        due
+    }
+
+    fn note_probe(&mut self, probe: &Probe) {
+        if let Some(link) = self.links.get_mut(&probe.from) {
+            link.probed_us_in = Some(self.round);
+            link.their_round_trip = probe.round_trip;
+        }
+    }
+
+    /// A store passes the map, which says what it has to reach.
+    fn end_round(&mut self, write_latency: Option<Duration>, map: Option<&ClusterMap>) -> Fitness {
+        self.round += 1;
+        // An idle disk keeps its last figure. Forgetting it would give leadership back to a slow one.
+        if let Some(latency) = write_latency {
+            self.writes.push(latency);
+        }
+        let works = |link: &&Link| link.works(self.round);
+        let cross_tier = self.links.values().filter(|link| link.is_cross_tier);
+        let peers = self.links.values().filter(|link| !link.is_cross_tier).filter(works);
+        // These are the links that commits would cross, if this process led.
+        let served = cross_tier.clone().filter(works);
+        let served: Vec<_> = served.filter(|link| map.is_some() || link.leads_database).collect();
+        let (unreachable_groups, unreachable_nodes) = match map {
+            Some(map) => {
+                let is_reached = |id| self.links.get(id).filter(works).is_some();
+                let groups = map.subjects().map(|subject| map.holders(subject));
+                let lost = groups.filter(|holders| !holders.iter().any(is_reached));
+                (lost.count(), cross_tier.count() - served.len())
+            }
+            None => (usize::from(served.is_empty()), 0),
+        };
+        self.fitness = Fitness {
+            unreachable_groups: unreachable_groups as u32,
+            unreachable_nodes: unreachable_nodes as u32,
+            network_latency: median(served.into_iter().filter_map(Link::round_trip))
+                + median(peers.filter_map(Link::round_trip)),
+            disk_latency: self.writes.lower_quartile().unwrap_or_default(),
+        };
+        self.fitness
+    }
+
+    fn report(&self) -> LinkReport {
+        let members = |holds: &dyn Fn(&Link) -> bool| {
+            self.links.iter().filter(|(_, link)| holds(link)).map(|(&id, _)| id).collect()
+        };
+        LinkReport {
+            fitness: self.fitness,
+            reachable: members(&|link| link.is_answering(self.round, 1)),
+            unreachable: members(&|link| link.silent_rounds(self.round) >= REPORTED_ROUNDS),
+        }
+    }
+}
+
+impl Link {
+    fn silent_rounds(&self, round: u64) -> u64 {
+        self.unanswered_since.map_or(0, |since| round - since)
+    }
+
+    fn is_answering(&self, round: u64, limit_rounds: u64) -> bool {
+        !self.round_trips.0.is_empty() && self.silent_rounds(round) < limit_rounds
+    }
+
+    fn works(&self, round: u64) -> bool {
+        let probes_us = self.probed_us_in.is_some_and(|last| round - last <= BROKEN_ROUNDS + 1);
+        self.is_answering(round, BROKEN_ROUNDS) && (probes_us || !self.is_cross_tier)
+    }
+
+    fn round_trip(&self) -> Option<Duration> {
+        let ours = self.round_trips.lower_quartile()?;
+        Some(self.their_round_trip.map_or(ours, |theirs| theirs.min(ours)))
+    }
+}
+
+impl Window {
+    fn push(&mut self, sample: Duration) {
+        if self.0.len() == WINDOW_SAMPLES {
+            self.0.pop_front();
+        }
+        self.0.push_back(sample);
+    }
+
+    fn lower_quartile(&self) -> Option<Duration> {
+        let mut sorted = Vec::from(self.0.clone());
+        sorted.sort();
+        (sorted.len() >= MIN_SAMPLES).then(|| sorted[(sorted.len() - 1) / 4])
+    }
+}
+
+/// The lower median, so that one slow peer out of two does not make this process look slow.
+pub fn median(latencies: impl Iterator<Item = Duration>) -> Duration {
+    let mut sorted: Vec<_> = latencies.collect();
+    sorted.sort();
+    sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STORE: MemberId = MemberId(1);
+
+    /// A round on a node whose only link is to the leading store.
+    fn round(state: &mut State, reply_millis: Option<u64>, is_probed: bool) -> Fitness {
+        state.start_round(&[(STORE, true)].into());
+        if is_probed {
+            state.note_probe(&Probe { from: STORE, round_trip: None });
+        }
+        if let (Some(link), Some(millis)) = (state.links.get_mut(&STORE), reply_millis) {
+            link.unanswered_since = None;
+            link.round_trips.push(Duration::from_millis(millis));
+            link.leads_database = true;
+        }
+        state.end_round(None, None)
+    }
+
+    #[test]
+    fn a_link_is_broken_within_about_a_second_if_either_direction_is() {
+        for (reply_millis, is_probed) in [(None, true), (Some(1), false)] {
+            let mut state = State::default();
+            assert_eq!(round(&mut state, Some(1), true).unreachable_groups, 0);
+            let rounds = (0..4).map(|_| round(&mut state, reply_millis, is_probed));
+            let unreachable: Vec<_> = rounds.map(|fitness| fitness.unreachable_groups).collect();
+            assert_eq!([unreachable[1], unreachable[3]], [0, 1]);
+        }
+    }
+
+    #[test]
+    fn a_link_is_slow_only_if_nearly_every_probe_is() {
+        let mut state = State::default();
+        let mut latency = |millis| round(&mut state, Some(millis), true).network_latency;
+        for millis in [1, 300, 300].repeat(10) {
+            assert!(latency(millis) <= Duration::from_millis(1));
+        }
+        assert_eq!((0..12).map(|_| latency(100)).last(), Some(Duration::from_millis(100)));
+    }
+}
