@@ -1,7 +1,7 @@
 //! One seed, from an empty cluster to its verdict.
 //!
 //! ```text
-//!   start ─► fill the table ─► clients and faults ─► calm ─► everything works again, in time
+//!   start ─► fill the table ─► perhaps a lasting fault ─► clients and faults ─► calm ─► everything works again, in time
 //! ```
 //!
 //! Each seed has only some kinds of fault, so that no kind is always there to hide another's effect.
@@ -78,11 +78,19 @@ impl Plan {
         let storm = Storm::new(shop.clone(), servers, joiners);
         storm.calm();
         in_time("the table could not be made", shop.make_table()).await;
-        let settings = json!({"replace_after_seconds": self.replace_after_seconds});
-        shop.change_roster(Method::PUT, "/_placement", settings).await;
         if random_bool(0.7) {
             in_time("the index could not be built", shop.ensure_index()).await;
+            if let Some(&fault) = self.faults.iter().find(|fault| fault.can_last()) {
+                in_time("the cluster did not turn green", shop.turn_green()).await;
+                // Stalled threads would make it impossible to compare latencies.
+                host::with(|host| host.drag_micros = 0);
+                storm.endure(fault).await;
+                host::with(|host| host.drag_micros = self.drag_micros);
+                storm.calm();
+            }
         }
+        let settings = json!({"replace_after_seconds": self.replace_after_seconds});
+        shop.change_roster(Method::PUT, "/_placement", settings).await;
 
         let mut clients = JoinSet::new();
         Rc::clone(&shop).open(&mut clients);

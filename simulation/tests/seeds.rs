@@ -40,6 +40,13 @@ fn no_process_dies_of_a_failing_disk() {
     assert!(has_passed, "{story}");
 }
 
+#[test]
+fn commits_resume_while_a_link_is_broken_or_a_member_is_slow() {
+    let faults = "partial-cut,slow-link,slow-disk";
+    let Report { has_passed, story, summary } = simulate(&["0..16", "--faults", faults]);
+    assert!(has_passed && summary.contains("lasting faults"), "{story}{summary}");
+}
+
 /// A story ends with a hash of every turn that a thread had and every byte that was sent.
 #[test]
 fn a_seed_replays_exactly() {

@@ -33,7 +33,7 @@ pub struct Fitness {
 }
 
 /// Why one member is a worse leader than another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Handicap {
     /// Commits stop while it leads.
     CutOff,

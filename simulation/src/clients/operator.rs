@@ -1,5 +1,6 @@
 //! What an operator does: make the table and its index, ask for cleanups, and watch the health.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use rand::random_range;
@@ -71,6 +72,10 @@ impl Shop {
     pub async fn is_green(&self) -> bool {
         let health = self.http(Method::GET, self.any_node(), "/_cluster/health", Value::Null);
         matches!(timeout(HEALTH_PATIENCE, health).await, Ok(Ok(it)) if it["status"] == "green")
+    }
+
+    pub async fn status(&self, node: SocketAddrV4) -> Value {
+        self.http(Method::GET, node, "/_status", Value::Null).await.unwrap_or_default()
     }
 
     pub async fn turn_green(&self) {

@@ -1,5 +1,8 @@
 //! One turn: a transaction that changes an account, looks at its own work, and commits or does not.
 
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
 use rand::{random_bool, random_range};
 
 use super::Shop;
@@ -41,15 +44,27 @@ impl Shop {
     /// Commits a change to every row, so that every shard must take it.
     pub async fn write_everywhere(&self) {
         for account in 0..ACCOUNTS {
-            self.insist(async |session| {
-                let mut transaction = Transaction::begin(self, session, account).await?;
-                for key in head(account) + 1..head(account + 1) {
-                    transaction.change(key).await?;
-                }
-                transaction.commit().await
-            })
-            .await;
+            self.rewrite(account).await;
         }
+    }
+
+    /// Commits a change to every row of one account, and returns how long the `COMMIT` took.
+    pub async fn time_a_commit(&self) -> Duration {
+        self.rewrite(random_range(0..ACCOUNTS)).await
+    }
+
+    async fn rewrite(&self, account: usize) -> Duration {
+        let took = Cell::default();
+        self.insist(async |session| {
+            let mut transaction = Transaction::begin(self, session, account).await?;
+            for key in head(account) + 1..head(account + 1) {
+                transaction.change(key).await?;
+            }
+            let start = Instant::now();
+            transaction.commit().await.map(|()| took.set(start.elapsed()))
+        })
+        .await;
+        took.get()
     }
 }
 
@@ -116,7 +131,7 @@ impl<'a> Transaction<'a> {
         };
         let commit = async {
             self.change_any().await?;
-            tokio::time::sleep(std::time::Duration::from_millis(random_range(0..8))).await;
+            tokio::time::sleep(Duration::from_millis(random_range(0..8))).await;
             self.commit().await
         };
         tokio::join!(search, commit).1

@@ -1,10 +1,12 @@
 //! Networks that are cut, slow or lossy.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rand::{random_bool, random_range};
 
 use super::{Storm, a_while};
+use crate::cluster::Role;
 use crate::host::{self, MachineId, Weather};
 use crate::story::tell;
 
@@ -26,6 +28,25 @@ impl Storm {
             [*from, *to].contains(&machine) && (is_total || kin.contains(from) && kin.contains(to))
         };
         self.cut(self.links().filter(is_cut).collect()).await;
+    }
+
+    /// A server's links with those of the other kind: outwards, inwards, or both.
+    pub(super) fn links_to_other_role(&self, victim: usize) -> Vec<(MachineId, MachineId)> {
+        let (machine, role) = self.with(victim, |server| (server.machine, server.role));
+        let other_role = if role == Role::Store { Role::Node } else { Role::Store };
+        let others = self.of_role(other_role).into_iter().map(|at| self.machine(at));
+        let directions = [0..1, 1..2, 0..2][random_range(0..3)].clone();
+        let links = |other| [(machine, other), (other, machine)][directions.clone()].to_vec();
+        others.flat_map(links).collect()
+    }
+
+    pub(super) async fn slow_link(&self, victim: usize) {
+        let (machine, delay) =
+            (self.machine(victim), Duration::from_millis(1 << random_range(4..10)));
+        tell!("all that {} sends is {delay:?} late", self.with(victim, |it| it.name.clone()));
+        host::with(|host| host.machine(machine).send_delay = delay);
+        a_while().await;
+        host::with(|host| host.machine(machine).send_delay = Duration::ZERO);
     }
 
     pub(super) async fn cut(&self, links: Vec<(MachineId, MachineId)>) {

@@ -1,6 +1,7 @@
 //! What goes wrong. Each fault begins, lasts a while and ends, and any may overlap.
 
 mod disks;
+mod lasting;
 mod links;
 
 use std::cell::{Cell, RefCell};
@@ -36,6 +37,10 @@ pub enum Fault {
     Isolation,
     /// Some links fail, each in one direction.
     OneWayCuts,
+    /// A node loses its links with the stores, or a store with the nodes, and keeps the others.
+    PartialCut,
+    /// All that one machine sends is late.
+    SlowLink,
     BadNetwork,
     SlowDisk,
     NearlyFullDisk,
@@ -101,6 +106,8 @@ impl Storm {
             Fault::OneWayCuts => {
                 self.cut(self.links().filter(|_| random_bool(0.2)).collect()).await
             }
+            Fault::PartialCut => self.cut(self.links_to_other_role(victim)).await,
+            Fault::SlowLink => self.slow_link(victim).await,
             Fault::BadNetwork => links::spoil_network().await,
             Fault::SlowDisk => self.slow_disk(victim).await,
             Fault::NearlyFullDisk => self.sicken_disk(victim, DiskHealth::NearlyFull).await,

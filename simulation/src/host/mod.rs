@@ -65,6 +65,8 @@ pub struct Machine {
     pub is_on: bool,
     pub disk: DiskHealth,
     pub sync_micros: Range<u64>,
+    /// Added to all that it sends.
+    pub send_delay: Duration,
     /// What its calendar is wrong by.
     pub skew_seconds: i64,
 }
@@ -161,7 +163,13 @@ pub fn launch(machine: MachineId, name: &str, main: impl FnOnce() + Send + 'stat
 
 impl Default for Machine {
     fn default() -> Self {
-        Machine { is_on: true, disk: DiskHealth::Sound, sync_micros: 100..2000, skew_seconds: 0 }
+        Machine {
+            is_on: true,
+            disk: DiskHealth::Sound,
+            sync_micros: 100..2000,
+            send_delay: Duration::ZERO,
+            skew_seconds: 0,
+        }
     }
 }
 

@@ -199,7 +199,9 @@ impl Host {
     }
 
     fn post(&mut self, from: SocketId, segment: Segment) {
-        let due = self.now + self.draw_delay(self.network.weather.delay_micros.clone());
+        let sender = MachineId::at(self.network.socket(from).local);
+        let delay = self.draw_delay(self.network.weather.delay_micros.clone());
+        let due = self.now + delay + self.machine(sender).send_delay;
         let sent = &mut self.network.socket(from).sent;
         sent.push_back((due, segment));
         if sent.len() == 1 {

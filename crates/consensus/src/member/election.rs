@@ -75,7 +75,7 @@ impl Member {
         self.raft.election_elapsed += 1;
         let order = &self.aim.members;
         let rank = order.iter().position(|&id| id == self.me()).unwrap_or(order.len());
-        let rank = if self.standing().is_on_probation { order.len() } else { rank };
+        let rank = if self.standing().probation.is_some() { order.len() } else { rank };
         if self.raft.election_elapsed >= self.election.patience_ticks(rank) {
             self.stand();
         }

@@ -420,7 +420,7 @@ impl Member {
             leadership.handover = Handover::Offered(reason.timeout_ticks());
             self.raft.send_timeout_now(successor.0);
             if let Reason::Unfit(handicap) = reason {
-                self.probation.begin(self.ticks);
+                self.probation.begin(handicap, self.ticks);
                 self.effects.demotion = Some((successor, handicap));
             }
         }

@@ -9,8 +9,8 @@
 //! - A reason must hold without a break for some time before the leader acts on it.
 //! - A member must be much worse than another to lose leadership, and nearly as good to get it back.
 //! - A member may be unfit only while it leads, or only now and then. So one that has given up
-//!   leadership is *on probation*, for twice as long each time, and is passed over meanwhile unless
-//!   commits have stopped.
+//!   leadership is *on probation*, for twice as long each time, and does not get it back merely
+//!   because it is preferred. One that was slow does not relieve a slow leader either.
 
 use snapdex_protocol::MemberId;
 use snapdex_protocol::fitness::{Fitness, Handicap};
@@ -35,6 +35,7 @@ pub enum Reason {
 /// The time for which this member is not to be given leadership.
 #[derive(Default)]
 pub struct Probation {
+    cause: Option<Handicap>,
     until_tick: u64,
     length_ticks: u64,
 }
@@ -68,7 +69,8 @@ impl Reason {
 }
 
 impl Probation {
-    pub fn begin(&mut self, now_tick: u64) {
+    pub fn begin(&mut self, cause: Handicap, now_tick: u64) {
+        self.cause = Some(cause);
         if now_tick >= self.until_tick + PARDON_TICKS {
             self.length_ticks = 0;
         }
@@ -85,7 +87,8 @@ impl Member {
     }
 
     pub(super) fn standing(&self) -> Standing {
-        Standing { fitness: self.fitness, is_on_probation: self.ticks < self.probation.until_tick }
+        let probation = self.probation.cause.filter(|_| self.ticks < self.probation.until_tick);
+        Standing { fitness: self.fitness, probation }
     }
 
     /// The member that this one should transfer leadership to, if any is ready to take it.
@@ -97,7 +100,8 @@ impl Member {
 
         let fitter = candidates.clone().filter_map(|(id, standing)| {
             let handicap = self.fitness.handicap_against(&standing.fitness)?;
-            let is_eligible = handicap == Handicap::CutOff || !standing.is_on_probation;
+            let is_eligible =
+                handicap == Handicap::CutOff || standing.probation != Some(Handicap::Degraded);
             // A candidate that is itself much worse than another would soon have to transfer again.
             let is_outdone = candidates
                 .clone()
@@ -110,7 +114,7 @@ impl Member {
         }
 
         let is_acceptable = |(_, standing): &(MemberId, Standing)| {
-            !standing.is_on_probation && standing.fitness.is_about_as_good_as(&self.fitness)
+            standing.probation.is_none() && standing.fitness.is_about_as_good_as(&self.fitness)
         };
         let is_leaving = self.aim.is_named && !self.aim.members.contains(&self.me());
         let chosen = if is_leaving {

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use snapdex_protocol::fitness::Fitness;
+use snapdex_protocol::fitness::{Fitness, Handicap};
 use snapdex_protocol::{MemberId, Membership};
 
 /// No honest term or index comes near this, and sums of smaller ones cannot overflow.
@@ -82,8 +82,8 @@ pub enum Body {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
     pub fitness: Fitness,
-    /// Whether it has lately given up leadership because it was unfit.
-    pub is_on_probation: bool,
+    /// Why it is on probation, if it is.
+    pub probation: Option<Handicap>,
 }
 
 /// What a member tells one that has restarted.

@@ -8,4 +8,5 @@ mod judge;
 mod machine;
 mod moves;
 mod stories;
+mod succession;
 mod world;
