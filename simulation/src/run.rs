@@ -83,9 +83,9 @@ impl Plan {
             if let Some(&fault) = self.faults.iter().find(|fault| fault.can_last()) {
                 in_time("the cluster did not turn green", shop.turn_green()).await;
                 // Stalled threads would make it impossible to compare latencies.
-                host::with(|host| host.drag_micros = 0);
+                host::with(|host| host.stalls_threads = false);
                 storm.endure(fault).await;
-                host::with(|host| host.drag_micros = self.drag_micros);
+                host::with(|host| host.stalls_threads = true);
                 storm.calm();
             }
         }

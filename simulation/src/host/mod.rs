@@ -51,6 +51,8 @@ pub struct Host {
     pub fingerprint: u64,
     /// Every packet and every fsync takes up to this much longer, which widens every race.
     pub drag_micros: u64,
+    /// Whether a thread is now and then kept off its core for a long while.
+    pub stalls_threads: bool,
     machines: Vec<Machine>,
     processes: Vec<Process>,
     threads: Threads,
@@ -115,6 +117,7 @@ pub fn start(seed: u64, main: impl FnOnce() + Send + 'static) -> ! {
         now: Duration::ZERO,
         fingerprint: 0,
         drag_micros: 0,
+        stalls_threads: true,
         machines: vec![Machine::default(); 1 << u8::BITS],
         processes: vec![Process { machine: MachineId(0), name: "".into(), life: Life::Running }],
         threads: Threads::with_first(ProcessId(0)),

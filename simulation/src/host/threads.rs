@@ -84,7 +84,7 @@ pub fn sleep(time: Duration) {
 /// What a real scheduler may do to a thread that has just made work for another.
 pub fn maybe_give_way() {
     let pause = with(|host| match host.random.random_range(0..GIVES_WAY * STALLS) {
-        0 => Some(host.draw_micros(STALL_MICROS)),
+        0 if host.stalls_threads => Some(host.draw_micros(STALL_MICROS)),
         draw => (draw < STALLS).then_some(Duration::ZERO),
     });
     pause.into_iter().for_each(sleep);
