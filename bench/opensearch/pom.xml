@@ -1,4 +1,4 @@
-<!-- What `install` fetches: OpenSearch's server, and the one module that the benchmark needs. -->
+<!-- What `install` fetches: OpenSearch's server, and the two modules that the benchmark needs. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>snapdex</groupId>
@@ -14,6 +14,11 @@
     <dependency>
       <groupId>org.opensearch.plugin</groupId>
       <artifactId>transport-netty4-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.opensearch.plugin</groupId>
+      <artifactId>mapper-extras-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -13,10 +13,12 @@
 
 mod check;
 mod cleanup;
+mod cliffs;
 mod cores;
 mod full;
 mod options;
 mod peak;
+mod profile;
 mod report;
 mod scenarios;
 mod series;
@@ -24,6 +26,7 @@ mod system;
 mod text;
 mod traffic;
 mod usage;
+mod varied;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -54,8 +57,12 @@ fn run_through(
 ) -> Result<Report> {
     let began = Instant::now();
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    println!("{} on {}: {} rows, --seed {seed}", options.scenario, options.system, options.rows);
     let mut report = Report::default();
+    if !options.varied.compare.is_empty() {
+        report.add(varied::compare_files(&options.varied.compare)?);
+        return Ok(report);
+    }
+    println!("{} on {}: {} rows, --seed {seed}", options.scenario, options.system, options.rows);
     report.add(json!({
            "scenario": options.scenario.to_string(),
            "system": options.system.to_string(),
@@ -81,6 +88,8 @@ fn run_through(
             cleanup::report::run(options, seed, &mut report)?
         }
         (Scenario::Full, SystemName::Snapdex) => full::run(options, seed, &mut report)?,
+        (Scenario::Cliffs, SystemName::Snapdex) => cliffs::run(options, seed, &mut report)?,
+        (Scenario::Varied, _) => varied::run(options, seed, &mut report)?,
         (Scenario::Text, _) => text::run(options, seed, &mut report)?,
         _ => run_script(options, seed, wrap, &mut report)?,
     }

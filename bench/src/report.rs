@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde_json::{Map, Value};
 
+const MAX_LISTED: usize = 12;
+
 /// The figures of a run.
 #[derive(Debug, Default)]
 pub struct Report(Map<String, Value>);
@@ -38,6 +40,12 @@ fn list(f: &mut fmt::Formatter, figures: &Map<String, Value>, indent: usize) -> 
     figures.iter().try_for_each(|(name, value)| {
         let name = format!("{:indent$}{}", "", name.replace('_', " "));
         match value {
+            // Scenarios with this many kinds print a table of their own.
+            Value::Object(more)
+                if more.len() > MAX_LISTED && more.values().all(Value::is_object) =>
+            {
+                writeln!(f, "{name:44} {}, in the last line", more.len())
+            }
             Value::Object(more) => writeln!(f, "{name}").and_then(|()| list(f, more, indent + 2)),
             Value::Array(items) => writeln!(f, "{name:44} {}, in the last line", items.len()),
             Value::String(text) => writeln!(f, "{name:44} {text}"),

@@ -73,6 +73,23 @@ fn wide_runs() {
 }
 
 #[test]
+fn every_kind_of_varied_is_measured_and_checked() {
+    let report = run(&options("varied")).unwrap();
+    let figures = last_line(&report);
+    let kinds = figures["kinds"].as_object().unwrap();
+    assert!(report.exit_code() == 0 && kinds.len() > 50, "{report}");
+    assert!(figures["checked"].as_u64() >= Some(kinds.len() as u64), "{report}");
+    assert!(figures["writes_per_second"].as_f64() > Some(0.0), "{report}");
+    assert!(kinds.values().all(|kind| kind["searches"].as_u64() > Some(0)), "{report}");
+}
+
+#[test]
+fn cliffs_runs() {
+    let report = run(&options("cliffs --kinds facet,page,report,1000_edits,17_open")).unwrap();
+    assert!(report.exit_code() == 0 && last_line(&report)["checked"] == 10, "{report}");
+}
+
+#[test]
 fn dead_runs() {
     let report = run(&options("dead")).unwrap();
     let figures = last_line(&report);

@@ -1,6 +1,7 @@
 //! What a run is asked to do.
 
 mod full;
+mod varied;
 
 use std::fmt;
 use std::path::PathBuf;
@@ -10,6 +11,7 @@ use clap::{Parser, ValueEnum, value_parser};
 
 use self::full::FullOptions;
 pub use self::full::{Order, Round, Stage};
+use self::varied::VariedOptions;
 
 /// Run one scenario of the Larkspur benchmark
 ///
@@ -25,9 +27,9 @@ pub struct Options {
     /// Give Snapdex PostgreSQL with the extension as its database, in slice or writes
     #[arg(long, conflicts_with_all = ["system", "store_dir"])]
     pub(crate) postgres: bool,
-    /// How many listings to load. For dead it is 33000000 unless given, for text and wide 2000000, and for report 200000
+    /// How many listings to load. For dead it is 33000000 unless given, for text and wide 2000000, for cliffs 3000000, and for report 200000
     #[arg(long, value_name = "N", default_value_t = 10_000_000)]
-    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000"), ("scenario", "wide", "2000000"), ("scenario", "text", "2000000")])]
+    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000"), ("scenario", "wide", "2000000"), ("scenario", "text", "2000000"), ("scenario", "cliffs", "3000000")])]
     #[arg(value_parser = value_parser!(u64).range(20_000..=1 << 40))]
     pub(crate) rows: u64,
     /// Turn off whatever the system keeps of earlier results
@@ -76,6 +78,8 @@ pub struct Options {
     pub(crate) store_dir: Option<PathBuf>,
     #[command(flatten)]
     pub(crate) full: FullOptions,
+    #[command(flatten)]
+    pub(crate) varied: VariedOptions,
 }
 
 /// The scenarios, by name.
@@ -91,6 +95,10 @@ pub enum Scenario {
     Report,
     /// Real text with text keys, unique queries and wide facets: CPU a search, by kind
     Text,
+    /// Four tables drawn from the seed, and many kinds of request, under writes: CPU per search
+    Varied,
+    /// Requests that differ only a little from fast ones, with caches off: CPU per search
+    Cliffs,
     /// Slice at 60% of its peak, while a node and then the leading store is killed, paused, cut off
     Failover,
     /// Many small nodes on one machine: what each costs when idle, under load, and when one fails
@@ -132,11 +140,12 @@ impl Options {
 impl Scenario {
     /// The name of its table, and so of its index.
     pub fn table_name(self) -> &'static str {
-        if self.has_writes() { snapdex_larkspur::table::NAME } else { "passages" }
+        if self.has_listings() { snapdex_larkspur::table::NAME } else { "passages" }
     }
 
-    pub fn has_writes(self) -> bool {
-        !matches!(self, Scenario::Text)
+    /// Whether it uses the Larkspur catalogue. Only then is OpenSearch fed from a database.
+    pub fn has_listings(self) -> bool {
+        !matches!(self, Scenario::Text | Scenario::Varied)
     }
 }
 

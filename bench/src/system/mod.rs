@@ -26,7 +26,7 @@ use tokio_postgres::Client;
 pub use self::fallible::{Fallible, Fault};
 pub use self::host::Host;
 pub use self::hosts::Hosts;
-use self::http::Http;
+pub use self::http::Http;
 pub use self::opensearch::OpenSearch;
 pub use self::postgres::{Postgres, search as search_by_sql};
 pub use self::snapdex::Snapdex;
@@ -154,7 +154,7 @@ pub trait System: Send + Sync {
 
 impl Pin {
     /// Pins a fresh snapshot of an index.
-    async fn take(http: &Http, index: &str) -> Result<Pin> {
+    pub async fn take(http: &Http, index: &str) -> Result<Pin> {
         Pin::from_response(&http.post(&Pin::path(index), String::new()).await?)
     }
 

@@ -107,8 +107,22 @@ impl Snapdex {
     }
 
     async fn create_index(&self, table: &Table) -> Result<()> {
-        let body = self.indexing.apply_to(table.index.clone()).to_string();
-        call(&self.session().await?, self.index, ["create_index"], &body).await.map(drop)
+        self.create_named_index(self.index, &self.indexing.apply_to(table.index.clone())).await
+    }
+
+    /// Indexes any table, with exactly this create-index body.
+    pub async fn create_named_index(&self, table: &str, body: &Value) -> Result<()> {
+        call(&self.session().await?, table, ["create_index"], &body.to_string()).await.map(drop)
+    }
+
+    /// The stand-in's own answer to a search of any table.
+    pub async fn scan_table(&self, table: &str, pin: &Pin, body: &str) -> Result<Bytes> {
+        let [answer] = call(&pin.import(self).await?, table, ["scan"], body).await?;
+        Ok(answer)
+    }
+
+    pub fn http(&self) -> &Http {
+        &self.http
     }
 }
 
@@ -157,8 +171,7 @@ impl System for Snapdex {
         if self.cluster.is_postgres() {
             return beside_postgres::scan(self, pin, body).await;
         }
-        let [answer] = call(&pin.import(self).await?, self.index, ["scan"], body).await?;
-        Ok(answer)
+        self.scan_table(self.index, pin, body).await
     }
 
     async fn search_and_scan_within(&self, session: &Client, body: &str) -> Result<[Bytes; 2]> {

@@ -41,6 +41,11 @@ impl Rows {
         Rows::new(catalogue.ids(), move |ids| catalogue.copy_text(ids))
     }
 
+    /// The same rows, with each run of them translated into another format.
+    pub fn map(self, translate: impl Fn(String) -> String + Send + Sync + 'static) -> Rows {
+        Rows::new(self.numbers, move |run| translate((self.text)(run)))
+    }
+
     /// Gives every row to one of the `takers`, a run at a time. They all work at once.
     pub async fn share_out<T, F: Future<Output = Result<()>>>(
         &self,

@@ -10,6 +10,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use hyper::Method;
 use serde_json::{Value, json};
+use snapdex_larkspur::Rows;
 
 use super::OpenSearch;
 use crate::system::http::Http;
@@ -24,7 +25,17 @@ const ID_SUFFIX: &str = "_id";
 impl OpenSearch {
     /// Builds the index, and returns figures for the report.
     pub(super) async fn build(&self, table: &Table) -> Result<Value> {
-        let mut body = self.indexing.apply_to(tuned(table.index.clone()));
+        let body = self.indexing.apply_to(tuned(table.index.clone()));
+        let described = table.clone();
+        let actions = table.rows.clone().map(move |rows| actions(&described, &rows));
+        self.build_index(table.name, body, &actions).await
+    }
+
+    /// Builds any index from its create-index body, and from rows in the form of bulk actions.
+    pub async fn build_index(&self, index: &str, mut body: Value, actions: &Rows) -> Result<Value> {
+        let ask = async |method, path: &str, body| {
+            self.http.ask(method, &format!("/{index}{path}"), body).await
+        };
         let serving = json!({
             "number_of_replicas": body["settings"]["number_of_replicas"],
             "index.refresh_interval": "1s",
@@ -37,23 +48,24 @@ impl OpenSearch {
         body["settings"]["index.translog.flush_threshold_size"] = json!("4gb");
 
         let began = Instant::now();
-        self.ask_index(Method::PUT, "", body).await?;
-        let load = |_, rows: String| async move {
-            send(&self.http, table.name, actions(table, &rows)).await
-        };
-        table.rows.share_out(0..REQUESTS_AT_ONCE, load).await?;
-        self.ask_index(Method::POST, "/_flush", Value::Null).await?;
-        self.ask_index(Method::PUT, "/_settings", serving).await?;
-        self.wait_for_green().await?;
-        self.ask_index(Method::POST, "/_refresh", Value::Null).await?;
+        ask(Method::PUT, "", body).await?;
+        actions.share_out(0..REQUESTS_AT_ONCE, |_, actions| self.bulk(index, actions)).await?;
+        ask(Method::POST, "/_flush", Value::Null).await?;
+        ask(Method::PUT, "/_settings", serving).await?;
+        self.wait_for_green(index).await?;
+        ask(Method::POST, "/_refresh", Value::Null).await?;
         let build_seconds = began.elapsed().as_secs_f64();
-        println!("OpenSearch built its index in {build_seconds:.1} s");
+        println!("OpenSearch built {index} in {build_seconds:.1} s");
 
         for path in ["/_forcemerge?max_num_segments=1", "/_refresh", "/_flush?force=true"] {
-            self.ask_index(Method::POST, path, Value::Null).await?;
+            ask(Method::POST, path, Value::Null).await?;
         }
         let merge_seconds = began.elapsed().as_secs_f64() - build_seconds;
         Ok(json!({"build_seconds": build_seconds, "force_merge_seconds": merge_seconds}))
+    }
+
+    pub async fn bulk(&self, index: &str, actions: String) -> Result<()> {
+        send(&self.http, index, actions).await
     }
 }
 

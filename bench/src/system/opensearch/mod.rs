@@ -52,7 +52,7 @@ const WAYS: [Way; 4] = [
 pub struct OpenSearch {
     host: Host,
     pids: Vec<u32>,
-    /// There is none if the scenario has no writes.
+    /// There is none if the scenario has no writes, or sends them to OpenSearch itself.
     database: Option<Server>,
     http: Arc<Http>,
     index: &'static str,
@@ -66,9 +66,9 @@ impl OpenSearch {
         let host = Host::new(options)?;
         let home = std::path::absolute(options.dir.join("opensearch"))?;
         let nodes = nodes::start(&host, &home, &cores.nodes)?;
-        let takes_writes = options.scenario.has_writes();
+        let has_database = options.scenario.has_listings();
         Ok(OpenSearch {
-            database: takes_writes
+            database: has_database
                 .then(|| Server::start_primary(&host, &cores.stores))
                 .transpose()?,
             host,
@@ -81,7 +81,11 @@ impl OpenSearch {
         })
     }
 
-    async fn wait_until_ready(&self) -> Result<()> {
+    pub fn http(&self) -> &Http {
+        &self.http
+    }
+
+    pub async fn wait_until_ready(&self) -> Result<()> {
         let path = &format!("/_cluster/health?wait_for_nodes={}&timeout=1s", self.pids.len());
         self.host.wait_for(|| async { self.http.get_from_all(path).await.map(drop) }).await?;
         match &self.database {
@@ -90,8 +94,8 @@ impl OpenSearch {
         }
     }
 
-    async fn wait_for_green(&self) -> Result<()> {
-        let path = format!("/_cluster/health/{}?wait_for_status=green&timeout=30m", self.index);
+    async fn wait_for_green(&self, index: &str) -> Result<()> {
+        let path = format!("/_cluster/health/{index}?wait_for_status=green&timeout=30m");
         self.http.get_from_all(&path).await.map(drop)
     }
 
@@ -122,7 +126,7 @@ impl System for OpenSearch {
 
     async fn open(&self) -> Result<()> {
         self.wait_until_ready().await?;
-        self.wait_for_green().await?;
+        self.wait_for_green(self.index).await?;
         self.use_way(0).await?;
         match &self.database {
             Some(database) => feeder::start(database, self.http.clone()).await,

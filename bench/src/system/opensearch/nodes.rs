@@ -81,6 +81,7 @@ cluster.routing.allocation.disk.threshold_enabled: false
 indices.memory.index_buffer_size: 20%
 indices.recovery.max_bytes_per_sec: 0
 indices.requests.cache.size: 5%
+thread_pool.force_merge.size: 4
 ",
         data = folder.join("data"),
     )

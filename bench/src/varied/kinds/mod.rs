@@ -1,0 +1,93 @@
+//! The kinds of request. Most follow what well-known software sends, cut down to the features that
+//! Snapdex has. Those in `grammar` combine all of its features at random.
+//!
+//! A request has `track_total_hits` only if the software that it follows sets it. Without it,
+//! OpenSearch stops counting at 10,000 and skips what cannot reach the page. Snapdex always counts.
+
+mod articles;
+mod dashboards;
+mod grammar;
+mod reports;
+mod shop;
+mod workloads;
+
+use serde_json::{Value, json};
+use snapdex_larkspur::Random;
+
+use super::sampler::Sampler;
+use super::schema::{Schema, TableName};
+
+/// A kind's name, its weight, and the function that draws its requests.
+type Entry = (&'static str, u32, fn(&mut Sampler) -> Value);
+
+/// Each family of kinds, with the table that it searches, or `None` for all of them.
+const FAMILIES: [(&str, Option<TableName>, &[Entry]); 6] = [
+    ("shop", Some(TableName::Products), shop::KINDS),
+    ("dashboard", Some(TableName::Events), dashboards::KINDS),
+    ("workload", Some(TableName::Events), workloads::KINDS),
+    ("report", Some(TableName::Orders), reports::KINDS),
+    ("text", Some(TableName::Articles), articles::KINDS),
+    ("random", None, grammar::KINDS),
+];
+
+#[derive(Clone)]
+pub struct Kind {
+    /// The family's name and the kind's own, such as `shop/autocomplete`.
+    pub name: String,
+    /// How common such requests are, from 1 to 5. This is our judgement, not a measurement.
+    pub weight: u32,
+    table: Option<TableName>,
+    draw: fn(&mut Sampler) -> Value,
+}
+
+/// One search.
+pub struct Request {
+    pub index: &'static str,
+    pub body: Value,
+}
+
+impl Kind {
+    pub fn all() -> impl Iterator<Item = Kind> {
+        FAMILIES.into_iter().flat_map(|(family, table, entries)| {
+            entries.iter().map(move |&(name, weight, draw)| Kind {
+                name: format!("{family}/{name}"),
+                weight,
+                table,
+                draw,
+            })
+        })
+    }
+
+    pub fn searches(&self, table: TableName) -> bool {
+        self.table.is_none_or(|own| own == table)
+    }
+
+    /// The request with this number. It is the same whichever system and other kinds are run.
+    pub fn request(&self, schemas: &[Schema], seed: u64, number: u64) -> Request {
+        let stream = self.name.bytes().fold(Random::new(!seed), |it, byte| it.fork(byte.into()));
+        let position = self.table.map_or(number as usize % schemas.len(), |table| table as usize);
+        let schema = &schemas[position];
+        let body = (self.draw)(&mut Sampler::new(schema, stream.fork(number)));
+        Request { index: schema.name(), body }
+    }
+}
+
+/// A query that matches the rows that all the clauses match, and does not score them.
+fn all_of(clauses: impl IntoIterator<Item = Value>) -> Value {
+    json!({"bool": {"filter": Vec::from_iter(clauses)}})
+}
+
+/// A `terms` aggregation.
+fn top(field: &str, size: u32) -> Value {
+    json!({"terms": {"field": field, "size": size}})
+}
+
+fn metric(name: &str, field: &str) -> Value {
+    json!({name: {"field": field}})
+}
+
+/// An aggregation with sub-aggregations.
+fn nest(mut parent: Value, children: Value) -> Value {
+    parent["aggs"] = children;
+    parent
+}
