@@ -55,6 +55,7 @@ in the history, at the commit that its page names.
 
 - [Getting a feed out of PostgreSQL](postgres-feed.md)
 - [Capturing PostgreSQL's changes](postgres-capture.md)
+- [Failing closed beside PostgreSQL](postgres-identity.md)
 - [What an index costs a PostgreSQL commit](postgres-commit-cost.md)
 
 **Checks and measurements**

@@ -39,3 +39,18 @@
 | The length of a text of 2²⁴ words or more could be rounded up where Lucene rounds it down, which changed its score. | reading every bound again | The low bits are cleared before the conversion to a float. | `bm25::a_length_that_no_float_holds_is_rounded_down` |
 | A phrase of 1,000 b's over a text of 200,000 b's took time in proportion to their product, and ran on after its timeout. Work was counted by the doc, however many clauses or positions a doc cost. | outside review | Filters, scorers, phrases and term expansion count their own work. A phrase with repeats is counted by Knuth-Morris-Pratt. | `extremes::slow_queries_over_few_docs_notice_the_deadline`, `extremes::the_work_of_a_phrase_does_not_grow_with_its_repeats` |
 | Not yet a bug: wildcard match arms would have scored a new kind of query as 0, in the engine and the oracle alike. | outside review | The variants are listed. | `clippy::wildcard_enum_match_arm`, in `search`, `segment` and `scan` |
+| On PostgreSQL, a role with TRIGGER could call `snapdex.capture` from its own trigger's condition, and so remove a live row from the index or crash the server. | outside review | The extension's own calls bear a mark that SQL cannot make, and the rows must be the transaction's own. See [postgres-identity.md](postgres-identity.md). | `postgres/refusals/forged_by_a_trigger` |
+| On PostgreSQL, a role that had made the schema `snapdex` could overload `capture`, and have a superuser run it. | outside review | The extension is not created in a schema that others control. The triggers' calls have exact types, and their functions must belong to the extension. | `postgres/refusals/a_schema_made_beforehand`, `an_overloaded_capture` |
+| On PostgreSQL, a transaction that imported a pin missed rows in an SQL index that had been built concurrently since. | outside review | Its planner ignores newer indexes. | `postgres/searching/a_pin_and_concurrent_builds` |
+| On PostgreSQL, a database that was replaced by its copy was served the discarded one's rows. | outside review | An index records its database, and the relay sees in the WAL that one was dropped. | `copies::a_database_that_is_replaced_by_its_copy_has_stale_indexes`, `copies::a_database_that_is_replaced_under_the_same_oid_has_stale_indexes` |
+| On PostgreSQL, restoring a data-only dump gave an index a second row in the catalogue, and a `TRUNCATE` then left its rows. | outside review | Only the row that the extension wrote describes an index, and the index records its table's storage. | `copies::data_that_is_restored_into_its_own_database_leaves_one_exact_index` |
+| On PostgreSQL, DDL inside a rewrite was taken for the end of the rewrite, and the old values stayed indexed. | outside review | A table counts as rewritten when its storage has changed. | `postgres/tables/rewritten_by_a_function_that_runs_ddl` |
+| On PostgreSQL, a search in a parallel worker missed its transaction's changes. | outside review | It is refused. | `postgres/searching/in_a_parallel_worker` |
+| On PostgreSQL, the index went on serving a column that `DISCARD TEMP` had dropped. So it did after any change while the event triggers were off. | outside review | The table's identity is checked wherever a search is granted. | `postgres/tables/a_column_dropped_by_discard`, `changed_without_event_triggers` |
+| On PostgreSQL, a rule's action saw two versions of a row after a concurrent update, and its search saw one. | outside review | That search is refused with 40001. | `postgres/searching/in_a_rule_after_a_concurrent_update` |
+| On PostgreSQL, a snapshot was refused as too old by an index that was built at an equal snapshot, if a horizon had come between the two. | outside review | A snapshot's position is that of its last commit. | `postgres/tables/truncate_beside_an_equal_snapshot` |
+| On PostgreSQL, a trigger's condition that ran before the capture could delete the new row, and the shard then failed. | review | Such a trigger is refused. | `postgres/refusals/a_condition_before_the_capture` |
+| On PostgreSQL, a `VACUUM FULL` that was waiting for `snapdex.indexes` stopped the relay, and so all searches and indexed commits. | outside review | Readers do not keep that lock, and the relay does not queue for it. | `postgres/failures/vacuum_full_waits_for_a_lock` |
+| On PostgreSQL, ten connections could make the relay hold 643 MB of tokens. | outside review | Tokens share a memory budget. | `postgres/searching/too_many_tokens` |
+| On PostgreSQL, any role could hold back `VACUUM` in every database by taking a token. | outside review | A token is held by its own backend's `xmin`. | `vacuum::a_token_holds_vacuum_back_in_its_own_database_only` |
+| On PostgreSQL, `statement_timeout` did not bound the wait for the shards at a commit. | outside review | The extension applies it there. | `postgres/failures/statement_timeout_at_commit` |

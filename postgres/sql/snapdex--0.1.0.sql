@@ -1,5 +1,35 @@
 \echo Use "CREATE EXTENSION snapdex" to load this file. \quit
 
+-- Nothing here may find an object that another role has put in the extension's schema.
+SET LOCAL search_path = pg_catalog, pg_temp;
+
+-- CREATE EXTENSION uses a schema that exists already. A role that owns it, may create in it or has
+-- objects in it could overload the extension's functions, and so run code as whoever calls them.
+DO $$
+DECLARE
+    schema oid := 'snapdex'::regnamespace;
+BEGIN
+    IF EXISTS (
+        SELECT FROM pg_namespace n JOIN pg_roles r ON r.oid = n.nspowner
+        WHERE n.oid = schema AND NOT r.rolsuper
+    ) OR EXISTS (
+        SELECT FROM pg_namespace n, aclexplode(n.nspacl) a LEFT JOIN pg_roles r ON r.oid = a.grantee
+        WHERE n.oid = schema AND a.privilege_type = 'CREATE' AND r.rolsuper IS NOT TRUE
+    ) OR EXISTS (
+        SELECT FROM (
+            SELECT proowner FROM pg_proc WHERE pronamespace = schema
+            UNION SELECT oprowner FROM pg_operator WHERE oprnamespace = schema
+            UNION SELECT typowner FROM pg_type WHERE typnamespace = schema
+            UNION SELECT relowner FROM pg_class WHERE relnamespace = schema
+        ) owners (id) JOIN pg_roles r ON r.oid = owners.id
+        WHERE NOT r.rolsuper
+    ) THEN
+        RAISE insufficient_privilege USING
+            MESSAGE = 'a role that is not a superuser owns the schema "snapdex", may create in it, or has objects in it',
+            HINT = 'Drop or rename that schema, and create the extension again.';
+    END IF;
+END $$;
+
 -- Each function checks the caller's rights to the table that it is given.
 GRANT USAGE ON SCHEMA snapdex TO PUBLIC;
 
@@ -49,6 +79,10 @@ CREATE FUNCTION snapdex.rewriting() RETURNS event_trigger
 
 CREATE FUNCTION snapdex.altered() RETURNS event_trigger
     LANGUAGE c AS 'MODULE_PATHNAME', 'altered_wrapper';
+
+-- A trigger needs no privilege to call its function. A trigger's condition does, so every role may
+-- execute snapdex.capture, which checks its caller itself.
+REVOKE ALL ON FUNCTION snapdex.truncated(), snapdex.rewriting(), snapdex.altered() FROM PUBLIC;
 
 CREATE EVENT TRIGGER snapdex_rewriting ON table_rewrite EXECUTE FUNCTION snapdex.rewriting();
 CREATE EVENT TRIGGER snapdex_altered ON ddl_command_end EXECUTE FUNCTION snapdex.altered();

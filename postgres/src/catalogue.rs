@@ -4,13 +4,15 @@
 //! that it describes, in a dump or a copy of the server. It is then *stale*: good for rebuilding
 //! the index, and for nothing else.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
-use crate::pg::{IndexesTable, Snapshot, TableId};
+use crate::error::refuse;
+use crate::pg::{Identity, IndexesTable, Snapshot, TableId};
 use crate::shape::Shape;
 use crate::xid::{PgSnapshot, Xid};
 
@@ -23,7 +25,7 @@ pub struct Entry {
     pub table: TableId,
     /// What `create_index` was given.
     pub body: String,
-    /// Missing if it was written for another table's id, or cannot be read.
+    /// Missing if the row came from a dump, or cannot be read.
     pub descriptor: Option<Descriptor>,
 }
 
@@ -39,9 +41,16 @@ pub struct Descriptor {
     pub answers_since: Option<PgSnapshot>,
     pub definition: Arc<IndexDefinition>,
     pub shape: Shape,
+    /// The generation is exact only while the table has this identity.
+    pub identity: Identity,
 }
 
 impl Descriptor {
+    /// The identity that its table has at `snapshot`, unless the table is gone.
+    pub fn identity_at(&self, snapshot: &Snapshot) -> Option<Identity> {
+        Identity::read(self.table, &self.shape.places(), snapshot)
+    }
+
     /// Whether the generation shows the table as `seen` does. Places in the feed cannot tell, since
     /// the feed lacks what was done to the table before it had an index.
     pub fn answers(&self, seen: &PgSnapshot) -> bool {
@@ -49,13 +58,18 @@ impl Descriptor {
     }
 }
 
-/// The rows that `snapshot` sees. Without the extension there are none.
+/// One entry for each table that has a row at `snapshot`. Without the extension there are none.
 pub fn read(snapshot: &Snapshot) -> Vec<Entry> {
-    let entry = |(table, body, descriptor): (TableId, String, Vec<u8>)| {
-        let descriptor = postcard::from_bytes::<Descriptor>(&descriptor).ok();
-        Entry { table, body, descriptor: descriptor.filter(|it| it.table == table) }
-    };
-    IndexesTable::open().map_or(vec![], |it| it.rows(snapshot)).into_iter().map(entry).collect()
+    let mut entries = BTreeMap::<TableId, Entry>::new();
+    for (table, body, bytes) in IndexesTable::with(|it| it.rows(snapshot)).unwrap_or_default() {
+        let descriptor = postcard::from_bytes::<Descriptor>(&bytes).ok();
+        // Restoring a dump can add rows beside the one that we wrote, which alone has a descriptor.
+        if entries.get(&table).is_none_or(|other| other.descriptor.is_none()) {
+            let descriptor = descriptor.filter(|it| it.table == table);
+            entries.insert(table, Entry { table, body, descriptor });
+        }
+    }
+    entries.into_values().collect()
 }
 
 /// The table's row as it is now. The caller's lock on the table keeps it so.
@@ -65,10 +79,14 @@ pub fn find(table: TableId) -> Option<Entry> {
 
 /// Replaces the table's row, or deletes it.
 pub fn write(table: TableId, row: Option<(&str, &Descriptor)>) {
-    let indexes = IndexesTable::open().expect("its functions are running");
-    indexes.delete(table);
-    if let Some((body, descriptor)) = row {
-        let bytes = postcard::to_stdvec(descriptor).expect("plain data always encodes");
-        indexes.insert(table, &descriptor.definition.name, body, &bytes);
+    let written = IndexesTable::with(|indexes| {
+        indexes.delete(table);
+        if let Some((body, descriptor)) = row {
+            let bytes = postcard::to_stdvec(descriptor).expect("plain data always encodes");
+            indexes.insert(table, &descriptor.definition.name, body, &bytes);
+        }
+    });
+    if written.is_none() {
+        refuse!(WRONG_STATE, "snapdex.indexes is missing or altered; create the extension again");
     }
 }

@@ -20,6 +20,7 @@ pub mod code {
         ERRCODE_INSUFFICIENT_PRIVILEGE as NO_PRIVILEGE, ERRCODE_IO_ERROR as IO_ERROR,
         ERRCODE_LOCK_NOT_AVAILABLE as LOCK_NOT_AVAILABLE,
         ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE as WRONG_STATE,
+        ERRCODE_T_R_SERIALIZATION_FAILURE as SERIALIZATION_FAILURE,
         ERRCODE_UNDEFINED_TABLE as UNDEFINED_TABLE,
     };
 }
@@ -50,6 +51,14 @@ impl<T> OrRaise<T> for Result<T, Error> {
 pub fn no_index(name: &str) -> Error {
     ErrorKind::NoIndex
         .because(format!("no such index [{name}]; create it with snapdex.create_index"))
+}
+
+pub fn stale(name: &str) -> Error {
+    ErrorKind::Unavailable.because(format!(
+        "index [{name}] is stale: the database was restored, promoted or replaced, it lost its \
+         replication slot, or the table changed in a way that the index could not follow; call \
+         snapdex.rebuild_index"
+    ))
 }
 
 pub fn too_early(name: &str) -> Error {

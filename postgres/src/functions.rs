@@ -20,6 +20,8 @@ pub extern "C-unwind" fn _PG_init() {
         pg::worker::register_relay();
     }
     pg::install_shortcut(backend::capture::in_hand);
+    pg::install_planner_hook();
+    pg::listen_for_invalidations();
     pg::install_hooks(Hooks {
         ending: backend::ending,
         rolled_back: backend::rolled_back,
@@ -28,6 +30,7 @@ pub extern "C-unwind" fn _PG_init() {
         importing: searches::import,
         imported: searches::imported,
         truncating: backend::note_replaced,
+        moved: backend::note_moved,
         dropping_extension: backend::note_edit,
     });
 }
@@ -108,12 +111,16 @@ fn truncated(call: FunctionCallInfo) {
 }
 
 #[pg_extern]
-fn rewriting() {
+fn rewriting(call: FunctionCallInfo) {
+    // SAFETY: it is this call's own.
+    unsafe { Invocation::new(call) }.expect_event_trigger();
     backend::note_replaced(pg::rewritten_table());
 }
 
 #[pg_extern]
-fn altered() {
+fn altered(call: FunctionCallInfo) {
+    // SAFETY: it is this call's own.
+    unsafe { Invocation::new(call) }.expect_event_trigger();
     backend::note_writing();
     indexes::altered();
 }

@@ -1,8 +1,9 @@
 //! What the extension writes to the WAL. With PostgreSQL's own commit records, that makes the feed.
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Commit, Horizon};
+use snapdex_mvcc::{Commit, Generation, Horizon};
 
+use crate::pg::DatabaseId;
 use crate::xid::Xid;
 
 /// One record of ours.
@@ -22,4 +23,8 @@ pub enum Note {
     Adopted,
     /// A superuser has given this feed up.
     StartOver,
+    /// Changes to a table of this database are captured for a new generation from now on.
+    CaptureStarted(Generation, DatabaseId),
+    /// These generations hear of no more changes, and so must never serve again.
+    CaptureStopped(Vec<Generation>),
 }

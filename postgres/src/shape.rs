@@ -41,10 +41,18 @@ impl Shape {
         Ok((definition, shape))
     }
 
+    /// The places of the columns that it reads.
+    pub fn places(&self) -> Vec<u16> {
+        self.columns().map(|column| column.place).collect()
+    }
+
+    fn columns(&self) -> impl Iterator<Item = &Column> {
+        [&self.key, &self.routing].into_iter().chain(&self.fields)
+    }
+
     /// Whether an update left all that the index reads as it was.
     pub fn is_unchanged(&self, old: &Cells, new: &Cells) -> bool {
-        let mut columns = [&self.key, &self.routing].into_iter().chain(&self.fields);
-        columns.all(|&column| old.is_stored_alike(new, column))
+        self.columns().all(|&column| old.is_stored_alike(new, column))
     }
 
     pub fn key(&self, cells: &Cells) -> Result<Key> {

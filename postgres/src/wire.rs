@@ -61,7 +61,8 @@ pub enum Call {
     Search { target: Target, view: View, body: String },
     /// Opens a token: `Token`.
     Export { view: View, own_indexes: Vec<CatalogueEntry>, own_drops: Vec<Generation> },
-    /// Holds a token's snapshot for this transaction too: `PgSnapshot`.
+    /// Holds a token's snapshot for this transaction too: `(PgSnapshot, Option<i32>)`, with the
+    /// pid of the backend that exported it. A pin has none, and is kept until [`Request::Release`].
     Import(String, Backend),
     /// Tells of the only snapshot that a transaction will have: `()`.
     Register(PgSnapshot, Backend),

@@ -19,7 +19,7 @@ use super::edits::Built;
 use super::session::Session;
 use crate::catalogue::{self, Descriptor, Origin};
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{Progress, Snapshot, Table};
+use crate::pg::{Identity, Progress, Snapshot, Table};
 use crate::shape::Shape;
 use crate::wire::{Call, Request};
 
@@ -62,10 +62,18 @@ impl Build<'_> {
         let built = Built { generation, name, cid: snapshot.cid(), scanned, in_place_of_own };
         session.transaction.edits.note(table.id(), retired, Some(built));
 
-        let (table, builder, definition) = (table.id(), transaction::xid(), definition.into());
-        let descriptor =
-            Descriptor { origin, table, generation, builder, answers_since, definition, shape };
-        catalogue::write(table, Some((body, &descriptor)));
+        let identity = Identity::read(table.id(), &shape.places(), &snapshot);
+        let descriptor = Descriptor {
+            origin,
+            table: table.id(),
+            generation,
+            builder: transaction::xid(),
+            answers_since,
+            definition: definition.into(),
+            shape,
+            identity: identity.expect("the table is locked"),
+        };
+        catalogue::write(table.id(), Some((body, &descriptor)));
         Ok(())
     }
 }

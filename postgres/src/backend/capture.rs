@@ -16,7 +16,7 @@ use crate::wire::{Capture, Change};
 pub fn in_hand(Written { table, cid, old, new }: Written) {
     with_session(|session| {
         let captures = session.captures(table.id())?;
-        send(session, &captures, cid, old, new)
+        send(session, table.id(), &captures, cid, old, new)
     })
     .or_raise();
 }
@@ -29,18 +29,22 @@ pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
         let (old, ended_by) = old.map(|tid| table.ended(tid)).unzip();
         let (new, made_by) = new.map(|tid| table.made(tid)).unzip();
         let cid = made_by.or(ended_by).unwrap_or_default();
-        with_session(|session| send(session, &captures, cid, old, new)).or_raise();
+        with_session(|session| send(session, table.id(), &captures, cid, old, new)).or_raise();
     }
 }
 
 /// An insert has no `old`, a delete has no `new`, and an update has both.
 fn send(
     session: &mut Session,
+    table: TableId,
     captures: &[Capture],
     cid: Cid,
     old: Option<Cells>,
     new: Option<Cells>,
 ) -> Result<()> {
+    if let Some(maker) = old.as_ref().and_then(Cells::concurrent_maker) {
+        session.transaction.overwrites.note(table, maker, cid);
+    }
     for Capture { generation, shape } in captures {
         let update = old.as_ref().zip(new.as_ref());
         let is_unchanged = update.is_some_and(|(old, new)| shape.is_unchanged(old, new));

@@ -56,6 +56,12 @@ pub fn brief_patience() -> Duration {
     settings::timeout().min(MAX_BRIEF_PATIENCE)
 }
 
+/// How long a commit may wait. PostgreSQL stops the timer of `statement_timeout` before it commits,
+/// so we apply that limit here.
+pub fn commit_timeout() -> Duration {
+    settings::timeout().min(transaction::statement_timeout().unwrap_or(Duration::MAX))
+}
+
 /// Whether a relay is serving this database just now.
 pub fn has_relay() -> bool {
     shared::get().is_some_and(|shared| shared.incarnation().is_some())
@@ -230,8 +236,8 @@ impl Connection {
                 Ok(())
             }
             Err(Interrupted | WouldBlock) => Err(ErrorKind::Unavailable.because(
-                "the search cluster did not answer within snapdex.timeout; run `snapdex status` \
-                 to see which nodes are down",
+                "the search cluster did not answer within snapdex.timeout, or at a commit within \
+                 statement_timeout; run `snapdex status` to see which nodes are down",
             )),
             _ => Err(self.break_off()),
         }
@@ -240,6 +246,13 @@ impl Connection {
 
 /// Fails at once where no relay will ever answer.
 fn expect_relay() {
+    if transaction::is_parallel_worker() {
+        refuse!(
+            NOT_SUPPORTED,
+            "a parallel worker cannot use Snapdex, because it does not know its transaction's \
+             changes; mark the calling function PARALLEL RESTRICTED"
+        );
+    }
     if transaction::is_standby() {
         refuse!(NOT_SUPPORTED, "a standby cannot use Snapdex's indexes; connect to the primary");
     }

@@ -3,7 +3,7 @@
 use snapdex_mvcc::{Generation, Snapshot};
 
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{Cid, TableId};
+use crate::pg::{Cid, Storage, TableId};
 use crate::xid::PgSnapshot;
 
 #[derive(Default)]
@@ -14,7 +14,16 @@ pub struct Edits {
     begun: Vec<(Subtransaction, Generation)>,
     /// The tables that a command has truncated or rewritten, and whose indexes are yet to follow.
     replaced: Vec<(Subtransaction, TableId)>,
+    moves: Vec<Move>,
     has_others: bool,
+}
+
+/// A command such as `VACUUM FULL` has copied a table's rows, unchanged, to other storage.
+struct Move {
+    subtransaction: Subtransaction,
+    table: TableId,
+    from: Storage,
+    to: Storage,
 }
 
 pub struct Edit {
@@ -44,7 +53,6 @@ impl Edits {
     }
 
     pub fn note(&mut self, table: TableId, retired: Option<Generation>, built: Option<Built>) {
-        self.settle(table);
         self.edits.push(Edit {
             subtransaction: transaction::subtransaction(),
             table,
@@ -66,6 +74,21 @@ impl Edits {
         self.replaced.iter().map(|(_, table)| *table)
     }
 
+    pub fn note_moved(&mut self, table: TableId, from: Storage, to: Storage) {
+        self.moves.push(Move { subtransaction: transaction::subtransaction(), table, from, to });
+    }
+
+    pub fn has_moves(&self) -> bool {
+        !self.moves.is_empty()
+    }
+
+    /// Where the rows are now that were in `storage`. A move from any other storage does not
+    /// count, since the table had then been rewritten without its index.
+    pub fn follow_moves(&self, table: TableId, storage: Storage) -> Storage {
+        let moves = self.moves.iter().filter(|it| it.table == table);
+        moves.fold(storage, |storage, it| if it.from == storage { it.to } else { storage })
+    }
+
     pub fn note_other(&mut self) {
         self.has_others = true;
     }
@@ -77,6 +100,7 @@ impl Edits {
     /// Forgets what a subtransaction did, and returns the generations that it made.
     pub fn roll_back(&mut self, subtransaction: Subtransaction) -> Vec<Generation> {
         self.replaced.retain(|(within, _)| *within < subtransaction);
+        self.moves.retain(|it| it.subtransaction < subtransaction);
         self.edits.retain(|edit| edit.subtransaction < subtransaction);
         let undone = self.begun.extract_if(.., |(within, _)| *within >= subtransaction);
         undone.map(|(_, generation)| generation).collect()

@@ -4,17 +4,21 @@
 //! has locked strongly enough to have changed is described afresh. If its index would no longer be
 //! the same, the command is refused; unless it rewrote the table, and then the index is rebuilt
 //! too.
+//!
+//! None of this is needed for an answer to be right. If a command goes unnoticed here, the table no
+//! longer has the [`Identity`] that its index recorded, and the index is stale.
 
 use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
 use super::build::Build;
+use super::edits::Edits;
 use super::session::Session;
-use super::{fitter, note_writing, with_session};
-use crate::catalogue::{self, Entry};
+use super::{fitter, note_edit, note_writing, with_session};
+use crate::catalogue::{self, Descriptor, Entry};
 use crate::error::{OrRaise, no_index, raise, refuse};
 use crate::pg::triggers::{self, Fitting};
-use crate::pg::{Lock, Snapshot, Table, TableId, transaction};
+use crate::pg::{Identity, Lock, Snapshot, Table, TableId, transaction};
 use crate::shape::Shape;
 
 pub fn create(name: &str, body: &str) {
@@ -79,19 +83,66 @@ pub fn altered() {
     }
 }
 
+/// Records the new storage of the tables whose rows the committing transaction has moved.
+pub fn record_moves() {
+    if !with_session(|session| session.transaction.edits.has_moves()) {
+        return;
+    }
+    for Entry { body, descriptor, .. } in catalogue::read(&Snapshot::latest()) {
+        let Some(old) = descriptor else { continue };
+        let identity = with_session(|session| expected_identity(&old, &session.transaction.edits));
+        update_identity(&body, &old, identity);
+    }
+}
+
+/// The generations whose tables this transaction has changed without their following. The relay
+/// cannot see such a change until it commits.
+pub fn outdated(edits: &Edits) -> Vec<Descriptor> {
+    let snapshot = Snapshot::latest();
+    let descriptors = catalogue::read(&snapshot).into_iter().filter_map(|entry| entry.descriptor);
+    descriptors
+        .filter(|it| it.table.is_locked(Lock::Manage))
+        .filter(|it| it.identity_at(&snapshot) != Some(expected_identity(it, edits)))
+        .collect()
+}
+
+/// The recorded identity, brought up to date with the moves that this transaction has made.
+fn expected_identity(descriptor: &Descriptor, edits: &Edits) -> Identity {
+    let mut identity = descriptor.identity.clone();
+    identity.storage = edits.follow_moves(descriptor.table, identity.storage);
+    identity
+}
+
+fn update_identity(body: &str, old: &Descriptor, identity: Identity) {
+    if identity != old.identity {
+        note_edit();
+        catalogue::write(old.table, Some((body, &Descriptor { identity, ..old.clone() })));
+    }
+}
+
 fn review(table: &Table, entry: &Entry) {
     // A table that is being restored from a dump has its row, and no index to spoil.
     let fitting = triggers::fitting(table);
     let Some(old) = entry.descriptor.as_ref().filter(|_| fitting != Fitting::Absent) else {
-        return;
+        return settle(table.id());
     };
+    let found = old.identity_at(&Snapshot::latest()).expect("the table is locked");
+    let mut expected = with_session(|session| expected_identity(old, &session.transaction.edits));
+    let is_rewritten = found.storage != expected.storage;
+    if is_replaced(table) && !is_rewritten {
+        // This command was run by the one that is rewriting the table, which has yet to finish.
+        return;
+    }
     let problem = match (table.obstacle(), Shape::parse(table, &entry.body)) {
         (Some(obstacle), _) => format!("the table then {obstacle}"),
         _ if fitting == Fitting::Partial => "it needs all its triggers, always enabled".into(),
         (_, Err(error)) => error.reason,
-        (_, Ok(_)) if is_replaced(table) => return renew(table, entry),
+        (_, Ok(_)) if is_rewritten => return renew(table, entry),
         (_, Ok((definition, shape))) if definition == *old.definition && shape == old.shape => {
-            return;
+            // A column may have another type that is stored in the same way, as `varchar` and
+            // `text` are. Any other difference remains, and makes the index stale.
+            expected.columns = found.columns;
+            return update_identity(&entry.body, old, expected);
         }
         _ => "the table's name, its key or a mapped column would change".into(),
     };
@@ -112,7 +163,11 @@ fn renew(table: &Table, entry: &Entry) {
     if let Some(retired) = live_generation(entry) {
         build(table, &entry.body, Some(retired), |_| false);
     }
-    with_session(|session| session.transaction.edits.settle(table.id()));
+    settle(table.id());
+}
+
+fn settle(table: TableId) {
+    with_session(|session| session.transaction.edits.settle(table));
 }
 
 fn build(
@@ -129,6 +184,7 @@ fn build(
 fn forget(entry: &Entry) {
     let retired = entry.descriptor.as_ref().map(|descriptor| descriptor.generation);
     with_session(|session| session.transaction.edits.note(entry.table, retired, None));
+    settle(entry.table);
     catalogue::write(entry.table, None);
 }
 

@@ -15,6 +15,7 @@ mod connection;
 mod edits;
 pub mod fitter;
 pub mod indexes;
+mod overwrites;
 pub mod searches;
 mod session;
 
@@ -24,7 +25,7 @@ use self::session::Session;
 use crate::error::{OrRaise, refuse};
 use crate::pg::shared::{self, Editing, Fence};
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{Cid, Ending, TableId};
+use crate::pg::{Cid, Ending, Storage, TableId};
 use crate::{catalogue, spool};
 
 thread_local! {
@@ -46,15 +47,20 @@ fn with_session_if_free(work: impl FnOnce(&mut Session)) {
 
 pub fn ending(ending: Ending) {
     if ending == Ending::Ended {
-        let _ = HELD.try_with(Cell::take);
-        return with_session_if_free(Session::end);
+        let has_edited = HELD.try_with(|held| held.take().1.is_some()).unwrap_or(false);
+        with_session_if_free(Session::end);
+        if has_edited {
+            session::await_catalogue_read();
+        }
+        return;
     }
+    indexes::record_moves();
     with_session(|session| {
         let has_edits = session.transaction.edits.are_made();
         if has_edits && ending == Ending::BeforePrepare {
             refuse!(
                 NOT_SUPPORTED,
-                "cannot PREPARE a transaction that has built or dropped a Snapdex index, as \
+                "cannot PREPARE a transaction that has built, moved or dropped a Snapdex index, as \
                  TRUNCATE and some forms of ALTER TABLE do; commit that by itself"
             );
         }
@@ -87,6 +93,10 @@ pub fn note_writing() {
 /// Notes that the catalogue is changed by other means than ours.
 pub fn note_edit() {
     with_session(|session| session.transaction.edits.note_other());
+}
+
+pub fn note_moved(table: TableId, from: Storage, to: Storage) {
+    with_session(|session| session.transaction.edits.note_moved(table, from, to));
 }
 
 /// Notes that the running command truncates or rewrites a table.

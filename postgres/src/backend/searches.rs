@@ -8,11 +8,11 @@ use snapdex_schema::Result;
 
 use super::connection::{brief_patience, has_relay};
 use super::session::Session;
-use super::with_session;
-use crate::error::{OrRaise, no_index, raise, refuse, too_early};
+use super::{indexes, with_session};
+use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{self, Backend, Lock, Snapshot, Table, TableId};
-use crate::wire::{Call, Target, View};
+use crate::pg::{self, Backend, ImportError, Lock, Snapshot, Table, TableId};
+use crate::wire::{Call, Request, Target, View};
 use crate::xid::PgSnapshot;
 
 /// The response's JSON.
@@ -52,13 +52,20 @@ pub fn hits(name: &str, body: &str) -> Vec<(String, Option<f64>)> {
 pub fn export() -> String {
     let token = with_session(|session| -> Result<Token> {
         let snapshot = Snapshot::executing();
-        let (view, edits) = (view(session, &snapshot), &session.transaction.edits);
-        let own_indexes = edits.built().map(|built| {
+        let view = view(session, &snapshot, None);
+        let edits = &session.transaction.edits;
+        let mut own_drops: Vec<_> = edits.retired().collect();
+        if pg::has_altered_a_table() {
+            own_drops.extend(indexes::outdated(edits).iter().map(|it| it.generation));
+        }
+        let own_indexes = edits.built().filter(|built| !own_drops.contains(&built.generation));
+        let own_indexes = own_indexes.map(|built| {
             let answers = built.answers(&view.seen, snapshot.cid()).is_some();
             let since = Position(if answers { 0 } else { u64::MAX });
             CatalogueEntry { name: built.name.clone(), generation: built.generation, since }
         });
-        let (own_indexes, own_drops) = (own_indexes.collect(), edits.retired().collect());
+        let own_indexes = own_indexes.collect();
+        session.transaction.guard_token(&snapshot, view.seen.xmin);
         let unseen = view.command;
         session.transaction.has_holds = true;
         let token = session.connection()?.call(Call::Export { view, own_indexes, own_drops })?;
@@ -76,12 +83,17 @@ pub fn import(token: &str) {
             "a transaction that takes a token's snapshot must be REPEATABLE READ"
         );
     }
-    let find = |session: &mut Session| -> Result<PgSnapshot> {
+    let find = |session: &mut Session| -> Result<(PgSnapshot, Option<i32>)> {
         session.transaction.has_holds = true;
         session.connection()?.call(Call::Import(token.into(), Backend::current()))
     };
-    if !pg::import_snapshot(|| with_session(find).or_raise()) {
-        refuse!(ACTIVE_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
+    match pg::import_snapshot(|| with_session(find).or_raise()) {
+        // This backend's own `xmin` now holds `VACUUM` back, so the relay need not.
+        Ok(()) => with_session(|session| session.tell(&Request::Release)),
+        Err(ImportError::ExporterEnded) => raise(Token::refusal()),
+        Err(ImportError::TooLate) => {
+            refuse!(ACTIVE_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
+        }
     }
 }
 
@@ -97,7 +109,13 @@ pub fn imported() {
 
 fn ask(session: &mut Session, table: &Table, body: &str) -> Result<String> {
     let snapshot = Snapshot::executing();
-    let mut view = view(session, &snapshot);
+    let mut view = view(session, &snapshot, Some(table.id()));
+    // Without a strong lock, this transaction cannot have changed the table's definition.
+    if table.id().is_locked(Lock::Manage)
+        && indexes::outdated(&session.transaction.edits).iter().any(|it| it.table == table.id())
+    {
+        return Err(stale(&table.name()));
+    }
     let target = match session.transaction.edits.of(table.id()) {
         None => Target::Committed(table.id(), table.name()),
         Some(edit) => {
@@ -111,7 +129,16 @@ fn ask(session: &mut Session, table: &Table, body: &str) -> Result<String> {
     session.connection()?.call(Call::Search { target, view, body: body.into() })
 }
 
-fn view(session: &mut Session, snapshot: &Snapshot) -> View {
+/// What a snapshot sees of one table, or with none, of all.
+fn view(session: &mut Session, snapshot: &Snapshot, table: Option<TableId>) -> View {
+    let is_asked = |changed| table.is_none_or(|table| table == changed);
+    if session.transaction.overwrites.seen_by(snapshot).any(is_asked) {
+        refuse!(
+            SERIALIZATION_FAILURE,
+            "could not search, because this statement has changed a row that a concurrent \
+             transaction had just changed; try again, or search in a statement of its own"
+        );
+    }
     if session.transaction.edits.replaced().next().is_some() {
         refuse!(
             NOT_SUPPORTED,

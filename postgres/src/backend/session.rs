@@ -5,24 +5,26 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use snapdex_link::Token;
 use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
 use snapdex_schema::Result;
 
 use super::commands::Commands;
-use super::connection::{Connection, Offset, brief_patience, lost, shared};
+use super::connection::{Connection, Offset, brief_patience, commit_timeout, lost, shared};
 use super::edits::Edits;
+use super::overwrites::Overwrites;
 use crate::error::refuse;
 use crate::note::Note;
 use crate::pg::shared::Fence;
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{Cid, Ending, TableId, wal};
-use crate::settings;
+use crate::pg::{Cid, Ending, Invalidated, Snapshot, SnapshotGuard, TableId, wal};
 use crate::spool::Spool;
 use crate::wire::{Call, Capture, Change, Request};
 use crate::xid::Xid;
+
+const CATALOGUE_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Session {
@@ -42,6 +44,20 @@ pub struct Transaction {
     pub tokens: Vec<(Command, Token)>,
     /// Whether it has asked the relay to hold any snapshot.
     pub has_holds: bool,
+    /// Keeps `VACUUM` away from what its tokens see. It has the least `xmin` among them.
+    token_guard: Option<(Xid, SnapshotGuard)>,
+    pub overwrites: Overwrites,
+}
+
+impl Transaction {
+    /// Keeps `VACUUM` away from the rows that a token's snapshot sees, until the transaction ends.
+    pub fn guard_token(&mut self, snapshot: &Snapshot, xmin: Xid) {
+        if self.token_guard.as_ref().is_none_or(|(guarded, _)| xmin < *guarded)
+            && let Some((_, newer)) = self.token_guard.replace((xmin, snapshot.guard()))
+        {
+            newer.release();
+        }
+    }
 }
 
 #[derive(Default)]
@@ -70,6 +86,10 @@ impl Session {
 
     /// The generations that must hear of changes to `table`, which the caller has locked.
     pub fn captures(&mut self, table: TableId) -> Result<Rc<[Capture]>> {
+        // The index of a table that has changed may be stale, and so may want no more changes.
+        if let Some(invalidated) = Invalidated::take() {
+            self.captures.retain(|&cached, _| !invalidated.any(|table| table == cached));
+        }
         let now = (self.connection()?.incarnation(), shared().captures_version());
         if std::mem::replace(&mut self.captures_as_of, now) != now {
             self.captures.clear();
@@ -115,14 +135,20 @@ impl Session {
     /// Does all that must precede the commit's record. If the transaction is a writer, the fence
     /// must be kept until that has been written.
     pub fn prepare(&mut self, ending: Ending) -> Result<Option<Fence>> {
-        self.close(None, Vec::new(), settings::timeout());
+        let timeout = commit_timeout();
+        let began = Instant::now();
+        self.close(None, Vec::new(), timeout);
+        if let Some((_, guard)) = self.transaction.token_guard.take() {
+            guard.release();
+        }
         let Stage::Writing { xid, .. } = self.transaction.stage else {
             self.transaction.stage = Stage::Sealed;
             return Ok(None);
         };
         let rolled_back = self.transaction.commands.rolled_back();
         let connection = self.connection()?;
-        let commit: Option<Commit> = connection.call(Call::Prepare(rolled_back))?;
+        let commit: Option<Commit> = connection
+            .call_within(Call::Prepare(rolled_back), timeout.saturating_sub(began.elapsed()))?;
         let incarnation = connection.incarnation();
         if let Stage::Writing { spool: Some(spool), .. } =
             std::mem::replace(&mut self.transaction.stage, Stage::Sealed)
@@ -153,7 +179,8 @@ impl Session {
     }
 
     pub fn roll_back(&mut self, subtransaction: Subtransaction) {
-        let Transaction { commands, edits, .. } = &mut self.transaction;
+        let Transaction { commands, edits, overwrites, .. } = &mut self.transaction;
+        overwrites.roll_back(subtransaction);
         let (from, builds) = (commands.roll_back(subtransaction), edits.roll_back(subtransaction));
         if self.close(Some(from), builds, brief_patience())
             && let Some(connection) = &mut self.connection
@@ -178,7 +205,7 @@ impl Session {
         }
     }
 
-    fn tell(&mut self, request: &Request) {
+    pub fn tell(&mut self, request: &Request) {
         if let Some(connection) = self.connection.as_mut().filter(|it| it.is_sound()) {
             connection.tell(request);
         }
@@ -207,5 +234,15 @@ impl Session {
         }
         self.transaction.tokens.retain(|(unseen, _)| !goes(*unseen));
         are_any
+    }
+}
+
+/// Gives the relay a moment to read the catalogue, which this session has just changed. The next
+/// command could otherwise lock the relay out first, as a `VACUUM FULL` of the database does.
+pub fn await_catalogue_read() {
+    if let Some(mut connection) = shared().incarnation().and_then(Connection::to) {
+        // The relay brings its catalogue up to date before it does any job.
+        let nothing = Call::Close { tokens: vec![], builds: vec![] };
+        let _ = connection.call_within::<()>(nothing, CATALOGUE_READ_TIMEOUT);
     }
 }

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use snapdex_schema::{Error, ErrorKind, Result, Value};
 
 use super::Table;
+use super::transaction::next_xid;
+use crate::xid::Xid;
 
 /// From 1970, where an index counts from, to 2000, where PostgreSQL does.
 const EPOCH_MICROS: i64 = 946_684_800_000_000;
@@ -117,7 +119,7 @@ impl<'a> Cells<'a> {
         Cells { table, tuple, datums: datums.into(), nulls: nulls.into(), buffer }
     }
 
-    /// The row that the executor has in hand, if any. It has no header and no place.
+    /// The row that the executor has in hand, if any. It has a header only if it is stored.
     ///
     /// # Safety
     /// The slot is null, or holds one of the table's rows for `'a`.
@@ -134,13 +136,31 @@ impl<'a> Cells<'a> {
             }
             let datums = std::slice::from_raw_parts((*slot).tts_values, count as usize).into();
             let nulls = std::slice::from_raw_parts((*slot).tts_isnull, count as usize).into();
-            Some(Cells { table, tuple: Default::default(), datums, nulls, buffer: None })
+            let stored = std::ptr::eq((*slot).tts_ops, &raw const pg_sys::TTSOpsBufferHeapTuple)
+                .then(|| (*slot.cast::<pg_sys::HeapTupleTableSlot>()).tuple.as_ref().copied());
+            let tuple = stored.flatten().unwrap_or_default();
+            Some(Cells { table, tuple, datums, nulls, buffer: None })
         }
     }
 
     /// Its page, and its place in that.
     pub fn place(&self) -> (u32, u16) {
         pgrx::itemptr::item_pointer_get_both(self.tuple.t_self)
+    }
+
+    /// The other (sub)transaction that made this stored version, if the snapshot of the outermost
+    /// running statement does not include it.
+    pub fn concurrent_maker(&self) -> Option<Xid> {
+        assert!(!self.header().is_null(), "a row that is updated or deleted is a stored one");
+        // SAFETY: the row's page is pinned, and the snapshot is active or registered.
+        unsafe {
+            let maker = pg_sys::HeapTupleHeaderGetXmin(self.header());
+            let oldest = pg_sys::GetOldestSnapshot();
+            let is_concurrent = !oldest.is_null()
+                && pg_sys::XidInMVCCSnapshot(maker, oldest)
+                && !pg_sys::TransactionIdIsCurrentTransactionId(maker);
+            is_concurrent.then(|| next_xid().nearest(maker.into()))
+        }
     }
 
     pub fn value(&self, column: Column) -> Result<Value> {

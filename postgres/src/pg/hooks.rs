@@ -1,5 +1,6 @@
 //! Being called by PostgreSQL: as transactions end, around some commands, and from triggers.
 
+use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
@@ -7,8 +8,9 @@ use std::sync::OnceLock;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 use pgrx::{is_a, pg_guard};
 
-use super::transaction::Subtransaction;
-use super::{TableId, c_string, elements, string};
+use super::transaction::{self, Subtransaction};
+use super::triggers::{self, Fitting};
+use super::{Lock, Storage, Table, TableId, c_string, elements, planner, string};
 use crate::error::refuse;
 
 /// What to call.
@@ -25,6 +27,8 @@ pub struct Hooks {
     /// It was given something that PostgreSQL did, and has succeeded.
     pub imported: fn(),
     pub truncating: fn(TableId),
+    /// A table with our triggers has had its rows moved, unchanged, from one storage to another.
+    pub moved: fn(TableId, Storage, Storage),
     pub dropping_extension: fn(),
 }
 
@@ -47,7 +51,19 @@ struct Installed {
     next_finish: pg_sys::ExecutorFinish_hook_type,
 }
 
+/// A utility command that is running.
+struct RunningCommand {
+    subtransaction: Subtransaction,
+    /// Whether it is known to keep every row as it is, if it gives a table new storage.
+    only_moves_rows: bool,
+}
+
 static INSTALLED: OnceLock<Installed> = OnceLock::new();
+
+thread_local! {
+    /// The outermost is first. One that fails stays here until its (sub)transaction aborts.
+    static COMMANDS: RefCell<Vec<RunningCommand>> = const { RefCell::new(Vec::new()) };
+}
 
 pub fn is_preloading() -> bool {
     // SAFETY: it is this process's own variable.
@@ -91,26 +107,25 @@ impl Invocation {
         Invocation(call)
     }
 
-    /// Fails unless the first argument is the `tableoid` of a trigger's OLD or NEW. Every writer
+    /// Fails unless the call is the condition of one of the triggers that we add. Every writer
     /// needs the right to call the function, and must not be able to make changes up with it.
     pub fn expect_trigger_condition(&self) {
-        // SAFETY: each node's type is checked before it is used. In a plan, a reference to an inner
-        // or outer row is never to a system column.
+        // SAFETY: the node's type is checked before it is used.
         let is_condition = unsafe {
             let call = (*self.0).flinfo.as_ref().map_or(null_mut(), |function| function.fn_expr);
             is_a(call, NodeTag::T_FuncExpr)
-                && elements::<pg_sys::Node>((*call.cast::<pg_sys::FuncExpr>()).args)
-                    .first()
-                    .is_some_and(|&table| {
-                        is_a(table, NodeTag::T_Var) && {
-                            let table = &*table.cast::<pg_sys::Var>();
-                            [pg_sys::INNER_VAR, pg_sys::OUTER_VAR].contains(&table.varno)
-                                && i32::from(table.varattno) == pg_sys::TableOidAttributeNumber
-                        }
-                    })
+                && (*call.cast::<pg_sys::FuncExpr>()).funcformat == triggers::CALL_FORMAT
         };
         if !is_condition {
             refuse!(NO_PRIVILEGE, "snapdex.capture is only for the triggers of an indexed table");
+        }
+    }
+
+    /// Fails unless the caller is an event trigger, which only a superuser can create.
+    pub fn expect_event_trigger(&self) {
+        // SAFETY: the context is null or a node.
+        if !unsafe { is_a((*self.0).context, NodeTag::T_EventTriggerData) } {
+            refuse!(NO_PRIVILEGE, "this function is only for the extension's event triggers");
         }
     }
 
@@ -123,6 +138,7 @@ impl Invocation {
                 .then(|| &*context.cast::<pg_sys::TriggerData>());
             match trigger.filter(|it| {
                 it.tg_event & pg_sys::TRIGGER_EVENT_OPMASK == pg_sys::TRIGGER_EVENT_TRUNCATE
+                    && triggers::is_ours(&*it.tg_trigger)
             }) {
                 Some(trigger) => TableId((*trigger.tg_relation).rd_id.to_u32()),
                 None => {
@@ -143,6 +159,9 @@ fn installed() -> &'static Installed {
 #[pg_guard]
 unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
     use pg_sys::XactEvent::*;
+    if matches!(event, XACT_EVENT_ABORT | XACT_EVENT_PARALLEL_ABORT) {
+        forget_commands(Subtransaction(0));
+    }
     (installed().hooks.ending)(match event {
         XACT_EVENT_PRE_COMMIT => Ending::BeforeCommit,
         XACT_EVENT_PRE_PREPARE => Ending::BeforePrepare,
@@ -159,8 +178,15 @@ unsafe extern "C-unwind" fn on_subtransaction(
     _argument: *mut c_void,
 ) {
     if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
+        forget_commands(Subtransaction(subtransaction));
         (installed().hooks.rolled_back)(Subtransaction(subtransaction));
     }
+}
+
+/// Forgets the commands that began in an aborted subtransaction, or in any within it.
+fn forget_commands(aborted: Subtransaction) {
+    // The variable is gone only while the process exits.
+    let _ = COMMANDS.try_with(|all| all.borrow_mut().retain(|it| it.subtransaction < aborted));
 }
 
 #[pg_guard]
@@ -186,7 +212,46 @@ unsafe extern "C-unwind" fn on_access(
         (installed().hooks.dropping_extension)();
     } else if access == pg_sys::ObjectAccessType::OAT_TRUNCATE {
         (installed().hooks.truncating)(TableId(object.to_u32()));
+    } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
+        && class == pg_sys::RelationRelationId
+        && COMMANDS.with_borrow(|all| all.last().is_some_and(|it| it.only_moves_rows))
+    {
+        report_move(TableId(object.to_u32()));
     }
+}
+
+fn report_move(table: TableId) {
+    let has_triggers = |table: Table| triggers::fitting(&table) != Fitting::Absent;
+    if Table::open(table, Lock::Held).is_some_and(has_triggers)
+        && let Some((from, to)) = Storage::before_and_after(table)
+    {
+        (installed().hooks.moved)(table, from, to);
+    }
+}
+
+/// Notes that a command begins, and returns how many were running before.
+#[pg_guard]
+unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
+    // SAFETY: each node's type is checked before it is used, and an ALTER TABLE has a list of
+    // subcommands.
+    let only_moves_rows = unsafe {
+        match (*command).type_ {
+            NodeTag::T_VacuumStmt | NodeTag::T_ClusterStmt | NodeTag::T_AlterTableMoveAllStmt => {
+                true
+            }
+            NodeTag::T_AlterTableStmt => {
+                elements::<pg_sys::AlterTableCmd>((*command.cast::<pg_sys::AlterTableStmt>()).cmds)
+                    .into_iter()
+                    .all(|part| (*part).subtype == pg_sys::AlterTableType::AT_SetTableSpace)
+            }
+            _ => false,
+        }
+    };
+    let command = RunningCommand { subtransaction: transaction::subtransaction(), only_moves_rows };
+    COMMANDS.with_borrow_mut(|all| {
+        all.push(command);
+        all.len() - 1
+    })
 }
 
 /// Not guarded as a whole, so that other commands' errors pass through it untouched. It has nothing
@@ -204,6 +269,7 @@ unsafe extern "C-unwind" fn on_utility(
     // SAFETY: the next in line is given what we were.
     unsafe {
         if !intercept((*planned).utilityStmt) {
+            let depth = begin_command((*planned).utilityStmt);
             let next = installed().next_utility.unwrap_or(standard_ProcessUtility);
             next(
                 planned,
@@ -215,6 +281,7 @@ unsafe extern "C-unwind" fn on_utility(
                 destination,
                 completion,
             );
+            COMMANDS.with_borrow_mut(|all| all.truncate(depth));
         }
     }
 }
@@ -283,6 +350,8 @@ unsafe extern "C-unwind" fn intercept(command: *mut pg_sys::Node) -> bool {
                 } else {
                     (hooks.importing)(&token);
                 }
+                // A snapshot that PostgreSQL exported may have come from a pin as well.
+                planner::avoid_newer_indexes();
                 return true;
             }
         }

@@ -1,11 +1,14 @@
 //! Reading and writing `snapdex.indexes` directly, as PostgreSQL does its own catalogues: with no
 //! privileges, search path or isolation level to get in the way.
+//!
+//! A descriptor is stored behind the id of the transaction that wrote it, and counts only if that
+//! is its row's `xmin`. So one that was restored from a dump, or copied by SQL, describes no index.
 
 use pgrx::IntoDatum;
 use pgrx::pg_sys::{self, Oid};
 
 use super::cells::{Cells, bytes};
-use super::{Lock, Snapshot, Table, TableId, transaction};
+use super::{Lock, Snapshot, Table, TableId, is_in_extension, transaction};
 
 const COLUMNS: [Oid; 4] = [pg_sys::REGCLASSOID, pg_sys::TEXTOID, pg_sys::BYTEAOID, pg_sys::TEXTOID];
 
@@ -13,26 +16,44 @@ const COLUMNS: [Oid; 4] = [pg_sys::REGCLASSOID, pg_sys::TEXTOID, pg_sys::BYTEAOI
 pub struct IndexesTable(Table);
 
 impl IndexesTable {
-    /// Opens it, if the extension has been created.
-    pub fn open() -> Option<IndexesTable> {
-        // SAFETY: these only read the catalogues.
-        let (extension, table) = unsafe {
-            let schema = pg_sys::get_namespace_oid(c"snapdex".as_ptr(), true);
-            let extension = pg_sys::get_extension_oid(c"snapdex".as_ptr(), true);
-            (extension, pg_sys::get_relname_relid(c"indexes".as_ptr(), schema))
-        };
-        let table = Table::open(TableId(table.to_u32()), Lock::Read)?;
-        let is_ours = extension != Oid::INVALID
-            && table.is_heap()
-            && table.forms().iter().map(|column| column.atttypid).eq(COLUMNS);
-        is_ours.then_some(IndexesTable(table))
+    /// Lends it to `work`, if the extension has been created. As with a system catalogue, a reader
+    /// does not keep its lock, or every open transaction that ran DDL would hold `VACUUM FULL` up.
+    pub fn with<T>(work: impl FnOnce(&IndexesTable) -> T) -> Option<T> {
+        let id = IndexesTable::find()?;
+        let table = IndexesTable(Table::open(id, Lock::Read)?);
+        let is_sound =
+            table.0.is_heap() && table.0.forms().iter().map(|column| column.atttypid).eq(COLUMNS);
+        let outcome = is_sound.then(|| work(&table));
+        drop(table);
+        // SAFETY: we took that lock just now.
+        unsafe { pg_sys::UnlockRelationOid(id.oid(), Lock::Read as _) };
+        outcome
     }
 
+    /// Makes sure that this transaction can read it without waiting, or returns false.
+    pub fn try_lock() -> bool {
+        IndexesTable::find().is_none_or(|id| id.try_lock(Lock::Read))
+    }
+
+    fn find() -> Option<TableId> {
+        // SAFETY: these only read the catalogues.
+        let table = unsafe {
+            let schema = pg_sys::get_namespace_oid(c"snapdex".as_ptr(), true);
+            pg_sys::get_relname_relid(c"indexes".as_ptr(), schema)
+        };
+        (table != Oid::INVALID && is_in_extension(pg_sys::RelationRelationId, table))
+            .then(|| TableId(table.to_u32()))
+    }
+
+    /// Each row's table, body and descriptor. A descriptor that does not count is empty.
     pub fn rows(&self, snapshot: &Snapshot) -> Vec<(TableId, String, Vec<u8>)> {
         let read = |cells: &Cells| {
             // SAFETY: those are the columns' types.
-            let (body, descriptor) = unsafe { (bytes(cells.raw(1)?), bytes(cells.raw(2)?)) };
-            Some((table_of(cells)?, String::from_utf8(body).ok()?, descriptor))
+            let (body, stored) = unsafe { (bytes(cells.raw(1)?), bytes(cells.raw(2)?)) };
+            // SAFETY: the scan has the row's page pinned.
+            let xmin = u32::from(unsafe { pg_sys::HeapTupleHeaderGetRawXmin(cells.header()) });
+            let descriptor = stored.strip_prefix(&xmin.to_le_bytes()).unwrap_or_default();
+            Some((table_of(cells)?, String::from_utf8(body).ok()?, descriptor.to_vec()))
         };
         let (mut scan, mut rows) = (self.0.scan(snapshot), Vec::new());
         while let Some(cells) = scan.next() {
@@ -41,7 +62,7 @@ impl IndexesTable {
         rows
     }
 
-    /// Deletes a table's row, if it has one.
+    /// Deletes a table's rows. A restored dump can have left several.
     pub fn delete(&self, table: TableId) {
         let (_locked, snapshot) = (Table::open(self.0.id(), Lock::Write), Snapshot::latest());
         let mut scan = self.0.scan(&snapshot);
@@ -56,12 +77,13 @@ impl IndexesTable {
 
     /// Adds a row. Call [`IndexesTable::delete`] first, which takes the lock.
     pub fn insert(&self, table: TableId, name: &str, body: &str, descriptor: &[u8]) {
-        let datums = [
-            table.oid().into_datum(),
-            body.into_datum(),
-            descriptor.into_datum(),
-            name.into_datum(),
-        ];
+        // SAFETY: we are in a transaction that may write.
+        let xmin = u32::from(unsafe { pg_sys::GetCurrentTransactionId() });
+        let stored = [&xmin.to_le_bytes(), descriptor].concat();
+        // Storing a long value takes a snapshot, and a transaction that is committing has none.
+        let _snapshot = Snapshot::latest();
+        let datums =
+            [table.oid().into_datum(), body.into_datum(), stored.into_datum(), name.into_datum()];
         let (mut datums, mut nulls) =
             (datums.map(|datum| datum.expect("none is null")), [false; 4]);
         // SAFETY: the datums have the columns' types.

@@ -13,7 +13,10 @@
 
 mod cells;
 mod hooks;
+mod identity;
 mod indexes_table;
+mod invalidation;
+mod planner;
 mod progress;
 pub mod shared;
 mod shortcut;
@@ -27,16 +30,34 @@ pub mod worker;
 
 use std::ffi::{CStr, CString, c_char};
 
+use pgrx::pg_sys;
+
 pub use self::cells::{Cells, Column, Kind, Tid};
 pub use self::hooks::{
     Ending, Hooks, Invocation, install_hooks, is_preloading, reserve_settings, rewritten_table,
 };
+pub use self::identity::{DatabaseId, Identity, Storage, try_lock_system_catalogues};
 pub use self::indexes_table::IndexesTable;
+pub use self::invalidation::{Invalidated, has_altered_a_table, listen_for_invalidations};
+pub use self::planner::install_planner_hook;
 pub use self::progress::Progress;
 pub use self::shortcut::{Written, install_shortcut};
 pub use self::slot::Slot;
-pub use self::snapshot::{Backend, Cid, Process, Snapshot, import_snapshot, processes};
+pub use self::snapshot::{
+    Backend, Cid, ImportError, Process, Snapshot, SnapshotGuard, import_snapshot, processes,
+};
 pub use self::table::{Attribute, Lock, Table, TableId};
+
+/// Whether an object is a member of the extension. A name in its schema proves nothing, because
+/// the schema can be renamed, and any role that may create schemas can then make another.
+fn is_in_extension(class: pg_sys::Oid, object: pg_sys::Oid) -> bool {
+    // SAFETY: these only read the catalogues.
+    unsafe {
+        let extension = pg_sys::get_extension_oid(c"snapdex".as_ptr(), true);
+        extension != pg_sys::Oid::INVALID
+            && pg_sys::getExtensionOfObject(class, object) == extension
+    }
+}
 
 /// Text that came from SQL, and so has no NUL.
 fn c_string(text: &str) -> CString {
@@ -54,7 +75,7 @@ unsafe fn string(text: *const c_char) -> Option<String> {
 ///
 /// # Safety
 /// `list` is null, or a list of pointers to `T`.
-unsafe fn elements<T>(list: *mut pgrx::pg_sys::List) -> Vec<*mut T> {
+unsafe fn elements<T>(list: *mut pg_sys::List) -> Vec<*mut T> {
     // SAFETY: the caller's word; a list has `length` cells.
     unsafe {
         let Some(list) = list.as_ref() else { return Vec::new() };

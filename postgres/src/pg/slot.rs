@@ -1,5 +1,5 @@
 //! The relay's replication slot. It keeps the WAL that the relay would need after a restart, and
-//! keeps `VACUUM` away from the rows that tokens and pins can see.
+//! keeps `VACUUM` away from the rows that pins can see.
 //!
 //! It is a physical slot, which backups and standbys do not copy. So its absence also tells a copy
 //! of the server from the original.

@@ -15,6 +15,21 @@ pub struct Cid(pub u32);
 /// A registered snapshot, whose rows `VACUUM` leaves alone.
 pub struct Snapshot(pub(super) pg_sys::Snapshot);
 
+/// Keeps `VACUUM` away from a snapshot's rows for longer than a statement, in this database only.
+/// It must be released before the transaction commits. An abort releases it anyway.
+pub struct SnapshotGuard {
+    snapshot: pg_sys::Snapshot,
+    owner: Backend,
+}
+
+/// Why a snapshot was not imported.
+pub enum ImportError {
+    /// The transaction already has a snapshot.
+    TooLate,
+    /// The exporting transaction has just ended.
+    ExporterEnded,
+}
+
 /// A process in one of its transactions.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Backend {
@@ -38,6 +53,16 @@ impl Backend {
     }
 }
 
+impl SnapshotGuard {
+    pub fn release(self) {
+        assert!(self.owner == Backend::current(), "a guard outlived its transaction");
+        // SAFETY: it was registered with this transaction's owner.
+        unsafe {
+            pg_sys::UnregisterSnapshotFromOwner(self.snapshot, pg_sys::TopTransactionResourceOwner)
+        }
+    }
+}
+
 impl Snapshot {
     /// That of the query that is calling us, which for a cursor may be an old one.
     pub fn executing() -> Snapshot {
@@ -58,8 +83,14 @@ impl Snapshot {
 
     /// The present, whatever the isolation level.
     pub fn latest() -> Snapshot {
-        // SAFETY: as above.
-        Snapshot(unsafe { pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot()) })
+        // SAFETY: as above. A parallel plan allows only catalogue snapshots, and one that is for no
+        // cached catalogue is always new.
+        unsafe {
+            Snapshot(pg_sys::RegisterSnapshot(match pg_sys::IsInParallelMode() {
+                true => pg_sys::GetCatalogSnapshot(pg_sys::Oid::INVALID),
+                false => pg_sys::GetLatestSnapshot(),
+            }))
+        }
     }
 
     /// It sees its own transaction's commands before this.
@@ -88,6 +119,19 @@ impl Snapshot {
         PgSnapshot { xmin, xmax, running }
     }
 
+    /// Whether it takes another transaction, or a subtransaction of one, to be running.
+    pub fn excludes(&self, xid: Xid) -> bool {
+        // SAFETY: it is registered.
+        unsafe { pg_sys::XidInMVCCSnapshot((xid.0 as u32).into(), self.0) }
+    }
+
+    pub fn guard(&self) -> SnapshotGuard {
+        // SAFETY: we are in a transaction, whose owner outlives its statements and savepoints.
+        let snapshot =
+            unsafe { pg_sys::RegisterSnapshotOnOwner(self.0, pg_sys::TopTransactionResourceOwner) };
+        SnapshotGuard { snapshot, owner: Backend::current() }
+    }
+
     pub(super) fn while_active<T>(&self, work: impl FnOnce() -> T) -> T {
         // SAFETY: it is registered. If `work` fails, the abort pops it.
         unsafe { pg_sys::PushActiveSnapshot(self.0) };
@@ -107,9 +151,12 @@ impl Drop for Snapshot {
     }
 }
 
-/// Makes what `find` returns the transaction's snapshot, or says that it is too late for that.
-/// Until this returns, somebody else must keep `VACUUM` behind its `xmin`.
-pub fn import_snapshot(find: impl FnOnce() -> PgSnapshot) -> bool {
+/// Makes the snapshot that `find` returns the transaction's. `find` also returns the pid of the
+/// backend that keeps `VACUUM` behind the snapshot's `xmin`. With none, the relay's slot must do so
+/// until this returns.
+pub fn import_snapshot(
+    find: impl FnOnce() -> (PgSnapshot, Option<i32>),
+) -> Result<(), ImportError> {
     // SAFETY: these read this process's own state.
     let is_late = unsafe {
         pg_sys::FirstSnapshotSet
@@ -117,9 +164,10 @@ pub fn import_snapshot(find: impl FnOnce() -> PgSnapshot) -> bool {
             || pg_sys::IsSubTransaction()
     };
     if is_late {
-        return false;
+        return Err(ImportError::TooLate);
     }
-    let (seen, narrow) = (find(), |xid: Xid| TransactionId::from(xid.0 as u32));
+    let (seen, exporter) = find();
+    let narrow = |xid: Xid| TransactionId::from(xid.0 as u32);
     let mut running: Vec<_> = seen.running.iter().copied().map(narrow).collect();
     let mut snapshot = pg_sys::SnapshotData {
         snapshot_type: pg_sys::SnapshotType::SNAPSHOT_MVCC,
@@ -137,10 +185,19 @@ pub fn import_snapshot(find: impl FnOnce() -> PgSnapshot) -> bool {
     unsafe {
         assert!(running.len() <= pg_sys::GetMaxSnapshotXidCount() as usize);
         pg_sys::InvalidateCatalogSnapshot();
-        (&raw mut (*pg_sys::MyProc).xmin).write_volatile(snapshot.xmin);
+        if let Some(pid) = exporter {
+            // A transaction that aborts loses its `xmin` before it can close its tokens.
+            let exporter = pg_sys::BackendPidGetProc(pid);
+            if exporter.is_null() || !pg_sys::ProcArrayInstallRestoredXmin(snapshot.xmin, exporter)
+            {
+                return Err(ImportError::ExporterEnded);
+            }
+        } else {
+            (&raw mut (*pg_sys::MyProc).xmin).write_volatile(snapshot.xmin);
+        }
         pg_sys::RestoreTransactionSnapshot(&mut snapshot, pg_sys::MyProc.cast());
     }
-    true
+    Ok(())
 }
 
 /// The other processes that may search, at one instant.

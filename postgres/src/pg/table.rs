@@ -6,7 +6,7 @@ use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
 
 use super::cells::{Cells, Column, Kind, Tid};
-use super::{Cid, Snapshot, c_string, string};
+use super::{Cid, Snapshot, c_string, string, triggers};
 
 unsafe extern "C-unwind" {
     fn has_superclass(table: Oid) -> bool;
@@ -102,6 +102,12 @@ impl TableId {
         (lock as u32..=Lock::Exclusive as u32).any(holds)
     }
 
+    /// Locks it until the transaction ends, unless that would mean waiting.
+    pub fn try_lock(self, lock: Lock) -> bool {
+        // SAFETY: any OID can be locked.
+        unsafe { pg_sys::ConditionalLockRelationOid(self.oid(), lock as _) }
+    }
+
     /// Waits until every other transaction that has written it so far has ended.
     pub fn wait_for_writers(self) {
         // SAFETY: it waits in the lock manager, which sees deadlocks and cancellations.
@@ -170,6 +176,8 @@ impl Table {
             Some("has no primary key of one column that is not DEFERRABLE")
         } else if class.relrowsecurity {
             Some("has row-level security, which a search would bypass")
+        } else if triggers::has_earlier_condition(self) {
+            Some("has an AFTER trigger with a WHEN condition, whose name sorts before Snapdex's")
         } else {
             inherits().then_some("inherits or is inherited from")
         }
@@ -183,7 +191,9 @@ impl Table {
             };
             Some(Attribute { place, name, type_name, kind: Kind::of(it) })
         };
-        (0..).zip(self.forms()).filter(|(_, it)| !it.attisdropped).filter_map(describe).collect()
+        // Looking a type up can rebuild the table's descriptor, so we work on a copy.
+        let forms = self.forms().to_vec();
+        (0..).zip(&forms).filter(|(_, it)| !it.attisdropped).filter_map(describe).collect()
     }
 
     /// The place of the primary key, if that is one column and is checked row by row.
@@ -206,16 +216,32 @@ impl Table {
     /// A version that this transaction has just made, and the command that did.
     pub fn made(&self, tid: Tid) -> (Cells<'_>, Cid) {
         let cells = Cells::fetch(self, tid);
-        // SAFETY: its page is pinned.
-        let cid = Cid(unsafe { pg_sys::HeapTupleHeaderGetCmin(cells.header()) });
+        // SAFETY: its page is pinned. Only the transaction that wrote a command id can decode it.
+        let cid = unsafe {
+            // `COPY FREEZE` leaves only the raw `xmin` to say who made it.
+            let maker = pg_sys::HeapTupleHeaderGetRawXmin(cells.header());
+            assert!(pg_sys::TransactionIdIsCurrentTransactionId(maker), "another made this row");
+            Cid(pg_sys::HeapTupleHeaderGetCmin(cells.header()))
+        };
         (cells, cid)
     }
 
     /// A version that this transaction has just ended, and the command that did.
     pub fn ended(&self, tid: Tid) -> (Cells<'_>, Cid) {
         let cells = Cells::fetch(self, tid);
-        // SAFETY: its page is pinned.
-        let cid = Cid(unsafe { pg_sys::HeapTupleHeaderGetCmax(cells.header()) });
+        // SAFETY: as above. `xmax` is a multixact if others have a key-share lock on the row.
+        let cid = unsafe {
+            let header = cells.header();
+            let flags = u32::from((*header).t_infomask);
+            let is_ended = flags & (pg_sys::HEAP_XMAX_INVALID | pg_sys::HEAP_XMAX_LOCK_ONLY) == 0;
+            let ender = || match flags & pg_sys::HEAP_XMAX_IS_MULTI {
+                0 => (*header).t_choice.t_heap.t_xmax,
+                _ => pg_sys::HeapTupleGetUpdateXid(header),
+            };
+            let is_ours = is_ended && pg_sys::TransactionIdIsCurrentTransactionId(ender());
+            assert!(is_ours, "this transaction has not ended this row");
+            Cid(pg_sys::HeapTupleHeaderGetCmax(header))
+        };
         (cells, cid)
     }
 
@@ -240,7 +266,8 @@ impl Table {
     }
 
     pub(super) fn forms(&self) -> &[pg_sys::FormData_pg_attribute] {
-        // SAFETY: it has `natts` attributes, which our lock keeps from changing.
+        // SAFETY: it has `natts` attributes. Callers hold the reference across no call that could
+        // rebuild it, which `ALTER COLUMN SET STATISTICS` causes even while the table is written.
         unsafe {
             let descriptor = &*self.relation().rd_att;
             descriptor.attrs.as_slice(descriptor.natts as usize)

@@ -105,6 +105,21 @@ pub fn is_superuser() -> bool {
     unsafe { pg_sys::superuser() }
 }
 
+pub fn is_parallel_worker() -> bool {
+    // SAFETY: it is this process's own variable.
+    unsafe { pg_sys::ParallelWorkerNumber >= 0 }
+}
+
+/// A client's `statement_timeout`, if it has set one. Background workers do not obey that.
+pub fn statement_timeout() -> Option<Duration> {
+    // SAFETY: they are this process's own variables.
+    let timeout_ms = unsafe {
+        (pg_sys::MyBackendType == pg_sys::BackendType::B_BACKEND)
+            .then_some(pg_sys::StatementTimeout)?
+    };
+    (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.unsigned_abs().into()))
+}
+
 pub fn is_standby() -> bool {
     // SAFETY: it may be asked at any time.
     unsafe { pg_sys::RecoveryInProgress() }

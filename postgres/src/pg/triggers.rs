@@ -6,20 +6,30 @@
 //!
 //! They are internal, like those of a foreign key, so dumps leave them out. They fire whatever
 //! `session_replication_role` is, and their names put them before the user's own.
+//!
+//! Every writer must be allowed to execute the condition's function, so that function has to know
+//! these conditions from anything that a user has written. Their calls have the format
+//! [`CALL_FORMAT`], which the parser gives only to some functions of `pg_catalog`.
 
 use std::ffi::CStr;
 use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
 
-use super::{Table, c_string, elements, transaction};
+use super::{Table, c_string, elements, is_in_extension, transaction};
+use crate::error::refuse;
 
 /// Begins each one's name.
 const PREFIX: &str = "!snapdex_";
+/// Each one's only argument. Unlike a name, a table's owner cannot change it.
+const ARGUMENT: &str = "snapdex";
+/// No SQL text gives a call of one of our functions this format, which only affects display.
+pub(super) const CALL_FORMAT: pg_sys::CoercionForm::Type = pg_sys::CoercionForm::COERCE_SQL_SYNTAX;
+/// Each argument has exactly the function's type, so no overload can be chosen instead.
 const TRIGGERS: [(&str, &str); 4] = [
-    ("INSERT", "ROW WHEN (snapdex.capture(NEW.tableoid, NULL, NEW.ctid))"),
+    ("INSERT", "ROW WHEN (snapdex.capture(NEW.tableoid, NULL::pg_catalog.tid, NEW.ctid))"),
     ("UPDATE", "ROW WHEN (snapdex.capture(NEW.tableoid, OLD.ctid, NEW.ctid))"),
-    ("DELETE", "ROW WHEN (snapdex.capture(OLD.tableoid, OLD.ctid, NULL))"),
+    ("DELETE", "ROW WHEN (snapdex.capture(OLD.tableoid, OLD.ctid, NULL::pg_catalog.tid))"),
     ("TRUNCATE", "STATEMENT"),
 ];
 
@@ -47,17 +57,24 @@ pub fn fit(table: &Table) {
     // A statement that is writing the table already would not use them.
     // SAFETY: the table is open, once.
     unsafe { pg_sys::CheckTableNotInUse(table.0, c"snapdex.create_index".as_ptr()) };
+    expect_own_function("snapdex.capture", &[pg_sys::OIDOID, pg_sys::TIDOID, pg_sys::TIDOID]);
+    expect_own_function("snapdex.truncated", &[]);
     remove(table);
     for (event, each) in TRIGGERS {
         let text = c_string(&format!(
             "CREATE TRIGGER \"{PREFIX}{}\" AFTER {event} ON t FOR EACH {each} \
-             EXECUTE FUNCTION snapdex.truncated()",
+             EXECUTE FUNCTION snapdex.truncated('{ARGUMENT}')",
             event.to_lowercase()
         ));
-        // SAFETY: that is one CREATE TRIGGER. Its table is ignored in favour of the one passed.
+        // SAFETY: that is one CREATE TRIGGER, whose condition is missing or is a call. Its
+        // table is ignored in favour of the one passed.
         unsafe {
             let parsed = pg_sys::raw_parser(text.as_ptr(), pg_sys::RawParseMode::RAW_PARSE_DEFAULT);
-            let statement = (*elements::<pg_sys::RawStmt>(parsed)[0]).stmt.cast();
+            let statement: *mut pg_sys::CreateTrigStmt =
+                (*elements::<pg_sys::RawStmt>(parsed)[0]).stmt.cast();
+            if let Some(call) = (*statement).whenClause.cast::<pg_sys::FuncCall>().as_mut() {
+                call.funcformat = CALL_FORMAT;
+            }
             let (table, none, always) =
                 (table.id().oid(), Oid::INVALID, pg_sys::TRIGGER_FIRES_ALWAYS as _);
             let (text, is_internal) = (text.as_ptr(), true);
@@ -95,20 +112,53 @@ pub fn remove(table: &Table) {
     transaction::next_command();
 }
 
+/// Whether another trigger's condition is evaluated between a row's change and its capture. That
+/// condition could search the table or write it again.
+pub(super) fn has_earlier_condition(table: &Table) -> bool {
+    let all = all(table);
+    let last_of_ours = all.iter().rposition(is_ours).unwrap_or(0);
+    all.iter().enumerate().any(|(place, trigger)| {
+        // SAFETY: every trigger has a name.
+        let name = unsafe { CStr::from_ptr(trigger.tgname) }.to_bytes();
+        let is_earlier =
+            place < last_of_ours || name.iter().take(PREFIX.len()).le(PREFIX.as_bytes());
+        let timing = trigger.tgtype as u32 & pg_sys::TRIGGER_TYPE_TIMING_MASK;
+        is_earlier
+            && timing == pg_sys::TRIGGER_TYPE_AFTER
+            && !trigger.tgqual.is_null()
+            && !is_ours(trigger)
+    })
+}
+
 pub(super) fn is_ours(trigger: &pg_sys::Trigger) -> bool {
-    // SAFETY: every trigger has a name.
-    let name = || unsafe { CStr::from_ptr(trigger.tgname) };
-    trigger.tgisinternal && name().to_bytes().starts_with(PREFIX.as_bytes())
+    // SAFETY: it is read only if the trigger has an argument.
+    let argument = || unsafe { CStr::from_ptr(*trigger.tgargs) };
+    trigger.tgisinternal && trigger.tgnargs == 1 && argument().to_bytes() == ARGUMENT.as_bytes()
+}
+
+/// Fails unless this name and these argument types mean a function of the extension.
+fn expect_own_function(name: &str, arguments: &[Oid]) {
+    // SAFETY: the name and the types outlive the calls.
+    let function = unsafe {
+        let parts = pg_sys::stringToQualifiedNameList(c_string(name).as_ptr());
+        pg_sys::LookupFuncName(parts, arguments.len() as _, arguments.as_ptr(), true)
+    };
+    if !is_in_extension(pg_sys::ProcedureRelationId, function) {
+        refuse!(WRONG_STATE, "{name} is not the extension's function; create the extension again");
+    }
 }
 
 /// Each one's id, and whether it always fires.
 fn ours(table: &Table) -> Vec<(Oid, bool)> {
+    let ours = all(table).iter().filter(|it| is_ours(it));
+    ours.map(|it| (it.tgoid, it.tgenabled as u8 == pg_sys::TRIGGER_FIRES_ALWAYS)).collect()
+}
+
+/// The table's triggers, in the order in which they fire. Any call into PostgreSQL may free them.
+fn all(table: &Table) -> &[pg_sys::Trigger] {
     // SAFETY: a table's triggers are null, or `numtriggers` of them.
     unsafe {
-        let Some(all) = table.relation().trigdesc.as_ref() else { return Vec::new() };
-        let all = std::slice::from_raw_parts(all.triggers, all.numtriggers as usize).iter();
-        all.filter(|it| is_ours(it))
-            .map(|it| (it.tgoid, it.tgenabled as u8 == pg_sys::TRIGGER_FIRES_ALWAYS))
-            .collect()
+        let Some(all) = table.relation().trigdesc.as_ref() else { return &[] };
+        std::slice::from_raw_parts(all.triggers, all.numtriggers as usize)
     }
 }

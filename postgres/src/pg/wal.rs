@@ -9,13 +9,16 @@ use std::ptr::{null, null_mut};
 use pgrx::pg_sys::{self, RmgrIds};
 use serde::{Deserialize, Serialize};
 
-use super::string;
 use super::transaction::next_xid;
+use super::{DatabaseId, string};
 use crate::note::Note;
 use crate::xid::Xid;
 
 /// Begins each note, and has the number of their format.
 const MAGIC: &[u8] = b"snapdex1";
+
+/// From `dbcommands_xlog.h`, which pgrx does not cover.
+const XLOG_DBASE_DROP: u32 = 0x20;
 
 /// A place in the WAL.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +37,8 @@ pub enum Record {
     Prepared(Xid),
     Committed(Xid),
     Aborted(Xid),
+    /// A database's files were removed: it was dropped, or moved to another tablespace.
+    DatabaseDropped(DatabaseId),
 }
 
 /// Follows the WAL as far as it is on disk. It lasts as long as its process.
@@ -170,6 +175,12 @@ impl Reader {
                 return note
                     .map(|it| it.map(Record::Note))
                     .map_err(|error| format!("a note cannot be read: {error}"));
+            } else if manager == RmgrIds::RM_DBASE_ID
+                && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == XLOG_DBASE_DROP
+            {
+                // The record begins with the database's OID.
+                let database = DatabaseId(data.cast::<u32>().read_unaligned());
+                return Ok(Some(Record::DatabaseDropped(database)));
             } else if manager != RmgrIds::RM_XACT_ID {
                 return Ok(None);
             }

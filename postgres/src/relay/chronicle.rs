@@ -12,11 +12,12 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use snapdex_link::{Feed, FeedImage, Trim};
 use snapdex_mvcc::{
-    Commit, Event, FeedRecord, Horizon, Incarnation, Position, Signature, Succession,
+    Commit, Event, FeedRecord, Generation, Horizon, Incarnation, Position, Signature, Succession,
 };
 
 use crate::catalogue::Origin;
 use crate::note::Note;
+use crate::pg::DatabaseId;
 use crate::pg::wal::{Lsn, Record, Timeline};
 use crate::xid::Xid;
 
@@ -32,6 +33,9 @@ pub struct Chronicle {
     pub last_change: Position,
     /// The highest id of any such commit.
     pub highest: Xid,
+    /// The generations that have heard of every change since they were made. No other may serve,
+    /// whatever the catalogue says: its rows can come back from a copy of the database.
+    pub capturing: BTreeMap<Generation, DatabaseId>,
     head: Position,
     undecided: BTreeMap<Xid, Undecided>,
 }
@@ -101,6 +105,11 @@ impl Chronicle {
             }
             Record::Committed(xid) => self.commit(xid)?,
             Record::Aborted(xid) => self.undecided.remove(&xid).and(None),
+            // Another database can take its name, and even its OID.
+            Record::DatabaseDropped(dropped) => {
+                self.capturing.retain(|_, database| *database != dropped);
+                None
+            }
         };
         Ok(event.map(|event| {
             self.head = self.next();
@@ -130,6 +139,10 @@ impl Chronicle {
             }
             Note::SetCleanup { automatic } => self.is_cleanup_off = !automatic,
             Note::Adopted => self.standing = Standing::Adopted,
+            Note::CaptureStarted(generation, database) => {
+                self.capturing.insert(generation, database);
+            }
+            Note::CaptureStopped(stopped) => self.capturing.retain(|it, _| !stopped.contains(it)),
             Note::StartOver => return Err("snapdex.start_over was called".into()),
         }
         Ok(None)

@@ -8,6 +8,10 @@
 //!
 //! A writer's commit is on disk before any snapshot includes it. So after the third step the feed
 //! has every commit that the present includes, and all that any job's own snapshot does.
+//!
+//! Every search and every commit depends on this thread, so it never queues for a lock. If it cannot
+//! read the catalogue at once, it goes on with what it read last. Only if that is known to be out of
+//! date do searches wait, and commits go on even then.
 
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -26,8 +30,9 @@ use super::generations::Generations;
 use super::history::History;
 use super::holds::{Hold, Holder, Holds};
 use super::log::Log;
+use crate::catalogue::Descriptor;
 use crate::note::Note;
-use crate::pg::{self, Backend, transaction, wal, worker};
+use crate::pg::{self, Backend, IndexesTable, Invalidated, transaction, wal, worker};
 use crate::xid::{PgSnapshot, Xid};
 use crate::{catalogue, spool};
 
@@ -51,6 +56,12 @@ pub struct Clerk {
     pub present: PgSnapshot,
     /// How many edits had ended before the snapshot with which the catalogue was last read.
     edits_read: Option<u64>,
+    /// Whether to read the catalogue although no edit has been announced.
+    wants_catalogue: bool,
+    /// Whether some indexed table may have changed since its identity was last checked.
+    must_verify: bool,
+    /// Whether `generations` is true of the present. No search is granted otherwise.
+    pub is_current: bool,
 }
 
 impl Clerk {
@@ -72,8 +83,17 @@ impl Clerk {
             held_by,
             present,
             edits_read: None,
+            wants_catalogue: false,
+            must_verify: false,
+            is_current: false,
         };
         clerk.round([]);
+        // A link removes from the cluster whatever it is not told of.
+        while !clerk.is_current {
+            std::thread::sleep(IDLE_PAUSE);
+            worker::attend_to_signals();
+            clerk.round([]);
+        }
         clerk.history.forget(Xid(0), &clerk.present);
         if clerk.log.chronicle.standing == Standing::Adopted {
             clerk.start_link();
@@ -111,7 +131,7 @@ impl Clerk {
 
     /// The place in the feed of a snapshot that was taken before this round.
     pub fn place(&self, seen: &PgSnapshot) -> Result<Snapshot> {
-        self.history.place(seen, &self.present, self.log.chronicle.head())
+        self.history.place(seen, &self.present)
     }
 
     /// The same for a backend's snapshot, which is registered if it is that transaction's only one.
@@ -134,6 +154,7 @@ impl Clerk {
         let committed = self.generations.entries(seen);
         let (indexes, pinned_index) = match holder {
             Holder::Pin { index, .. } => (committed.collect(), Some(index.clone())),
+            Holder::Importer { .. } => (committed.collect(), None),
             Holder::Transaction { own_indexes, own_drops, .. } => {
                 let kept = committed.filter(|index| !own_drops.contains(&index.generation));
                 (own_indexes.iter().cloned().chain(kept).collect(), None)
@@ -144,10 +165,10 @@ impl Clerk {
 
     /// Has the next round read the catalogue. A dump's rows come into it by `COPY`, unannounced.
     pub fn doubt_catalogue(&mut self) {
-        self.edits_read = None;
+        self.wants_catalogue = true;
     }
 
-    /// Keeps `VACUUM` away from what the holds can see. Call it before telling anybody of a new
+    /// Keeps `VACUUM` away from what the pins can see. Call it before telling anybody of a new
     /// one.
     pub fn hold_vacuum(&self) {
         self.log.slot.hold(self.holds.xmin());
@@ -169,11 +190,16 @@ impl Clerk {
     }
 
     /// Stops capturing for generations, and removes them from the cluster.
-    pub fn drop_generations(&self, unwanted: &[Generation]) {
-        if let Some(link) = self.relay.link.get().filter(|_| !unwanted.is_empty()) {
-            unwanted.iter().for_each(|&generation| link.drop_generation(generation));
-            self.relay.shared.captures_changed();
+    pub fn drop_generations(&mut self, unwanted: &[Generation]) {
+        if unwanted.is_empty() {
+            return;
         }
+        // This is in the WAL before any commit that these generations miss.
+        self.note(&Note::CaptureStopped(unwanted.to_vec()));
+        if let Some(link) = self.relay.link.get() {
+            unwanted.iter().for_each(|&generation| link.drop_generation(generation));
+        }
+        self.relay.shared.captures_changed();
     }
 
     fn start_link(&self) -> Link {
@@ -187,23 +213,47 @@ impl Clerk {
     }
 
     fn round(&mut self, jobs: impl IntoIterator<Item = Job>) {
-        let shared = self.relay.shared;
-        let edits_ended = shared.edits_ended();
+        let edits_ended = self.relay.shared.edits_ended();
         worker::in_transaction(|| {
+            // These came when the transaction began or earlier, so the snapshot sees their causes.
+            // Any that come while we take locks are left for the next round.
+            self.must_verify |= Invalidated::take()
+                .is_some_and(|changed| changed.any(|table| self.generations.serves(table)));
             let snapshot = pg::Snapshot::executing();
             self.present = snapshot.seen();
             self.read_wal();
-            if self.edits_read != Some(shared.edits_begun())
-                || self.generations.awaits_catalogue(&self.present)
-            {
-                let (entries, origin) = (catalogue::read(&snapshot), self.log.chronicle.origin);
-                let unwanted =
-                    self.generations.follow(entries, &self.present, origin, self.relay.link.get());
-                self.drop_generations(&unwanted);
-                self.edits_read = Some(edits_ended);
-            }
+            self.is_current = self.refresh_generations(&snapshot, edits_ended);
             jobs.into_iter().for_each(|job| job(self));
         });
+    }
+
+    /// Brings `generations` up to the present, and returns false if a lock is in the way of that.
+    /// `edits_ended` was read before the snapshot was taken.
+    fn refresh_generations(&mut self, snapshot: &pg::Snapshot, edits_ended: u64) -> bool {
+        let must_read = self.edits_read != Some(self.relay.shared.edits_begun())
+            || self.generations.awaits_catalogue(&self.present);
+        let is_current = !must_read && !self.must_verify;
+        if (is_current && !self.wants_catalogue) || !pg::try_lock_system_catalogues() {
+            return is_current;
+        }
+        if (must_read || self.wants_catalogue) && IndexesTable::try_lock() {
+            let chronicle = &self.log.chronicle;
+            let is_unbroken = |it: &Descriptor| {
+                it.origin == chronicle.origin && chronicle.capturing.contains_key(&it.generation)
+            };
+            self.generations.follow(catalogue::read(snapshot), &self.present, is_unbroken);
+            self.edits_read = Some(edits_ended);
+        } else if must_read {
+            return false;
+        }
+        self.generations.verify(snapshot);
+        self.wants_catalogue = false;
+        self.must_verify = false;
+
+        let capturing = self.log.chronicle.capturing.keys().copied();
+        let unwanted: Vec<_> = capturing.filter(|&it| !self.generations.wants(it)).collect();
+        self.drop_generations(&unwanted);
+        true
     }
 
     fn read_wal(&mut self) -> bool {

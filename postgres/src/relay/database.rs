@@ -28,25 +28,25 @@ impl Database for Relay {
     }
 
     async fn fresh(&self) -> Result<Grant, Refusal> {
-        Ok(self.ask(|clerk| clerk.fresh()).await?)
+        Ok(self.grant(|clerk| clerk.fresh()).await?)
     }
 
     async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant, Refusal> {
         let token = token.to_owned();
-        Ok(self.ask(move |clerk| clerk.resolve(&token, keep_alive.unwrap_or_default())).await?)
+        Ok(self.grant(move |clerk| clerk.resolve(&token, keep_alive.unwrap_or_default())).await?)
     }
 
     async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, Refusal> {
         let index = index.to_owned();
-        self.ask(move |clerk| {
+        let pin = self.grant(move |clerk| {
             let grant = clerk.fresh()?;
             grant.generation(&index)?;
             let token =
                 clerk.holds.pin(clerk.present.clone(), grant.snapshot, index, keep_alive)?;
             clerk.hold_vacuum();
             Ok(token.to_string())
-        })
-        .await
+        });
+        Ok(pin.await?)
     }
 
     async fn unpin(&self, tokens: &[String]) -> Result<(), Refusal> {

@@ -1,16 +1,16 @@
 //! Which generation serves each table, and which want to hear of its changes.
 //!
 //! This follows the catalogue, as of the clerk's latest snapshot. A generation captures from before
-//! its base is scanned until no row names it and its builder has ended.
+//! its base is scanned until no row names it and its builder has ended, or until its table no
+//! longer has the identity that the row records.
 
-use snapdex_link::Link;
 use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::CatalogueEntry;
-use snapdex_schema::{Error, ErrorKind, Result};
+use snapdex_schema::{ErrorKind, Result};
 
-use crate::catalogue::{Descriptor, Entry, Origin};
-use crate::error::{no_index, too_early};
-use crate::pg::TableId;
+use crate::catalogue::{Descriptor, Entry};
+use crate::error::{no_index, stale, too_early};
+use crate::pg::{Snapshot, TableId};
 use crate::wire::Capture;
 use crate::xid::{PgSnapshot, Xid};
 
@@ -43,27 +43,35 @@ impl Generations {
         self.builds.iter().any(|build| present.includes(build.builder))
     }
 
-    /// Takes in the catalogue as `present` sees it, and returns what is no longer wanted.
+    /// Takes in the catalogue as `present` sees it. Only a generation that `is_unbroken`, having
+    /// heard of every change, can serve. Call [`Generations::verify`] before using the result.
     pub fn follow(
         &mut self,
         entries: Vec<Entry>,
         present: &PgSnapshot,
-        origin: Origin,
-        link: Option<&Link>,
-    ) -> Vec<Generation> {
-        let mut unwanted: Vec<_> = self.generations().collect();
-        (self.served, self.stale) = Default::default();
+        is_unbroken: impl Fn(&Descriptor) -> bool,
+    ) {
+        self.served.clear();
+        self.stale.clear();
         self.builds.retain(|build| !present.includes(build.builder));
-        let is_open = |it: &Descriptor| link.is_none_or(|link| link.index(it.generation).is_some());
         for Entry { table, descriptor, .. } in entries {
-            match (descriptor.filter(|it| it.origin == origin && is_open(it)), table.name()) {
-                (Some(descriptor), Some(_)) => self.served.push(descriptor),
-                (None, Some(name)) => self.stale.push((table, name)),
-                (_, None) => {}
+            match descriptor.filter(&is_unbroken) {
+                Some(descriptor) => self.served.push(descriptor),
+                None => self.stale.extend(table.name().map(|name| (table, name))),
             }
         }
-        unwanted.retain(|&old| self.generations().all(|wanted| wanted != old));
-        unwanted
+    }
+
+    /// Calls every index stale whose table, at `snapshot`, is not the one that it was built for.
+    pub fn verify(&mut self, snapshot: &Snapshot) {
+        let differs = |it: &mut Descriptor| it.identity_at(snapshot).as_ref() != Some(&it.identity);
+        for Descriptor { table, .. } in self.served.extract_if(.., differs) {
+            self.stale.extend(table.name().map(|name| (table, name)));
+        }
+    }
+
+    pub fn serves(&self, table: TableId) -> bool {
+        self.served.iter().any(|it| it.table == table)
     }
 
     /// Starts capturing for a build, unless another table's index has its name.
@@ -117,15 +125,9 @@ impl Generations {
         served.chain(self.stale.iter().map(stale))
     }
 
-    fn generations(&self) -> impl Iterator<Item = Generation> {
-        let builds = self.builds.iter().map(|build| build.capture.generation);
-        self.served.iter().map(|it| it.generation).chain(builds)
+    /// Whether the generation serves a table, or is being built.
+    pub fn wants(&self, generation: Generation) -> bool {
+        self.served.iter().any(|it| it.generation == generation)
+            || self.builds.iter().any(|build| build.capture.generation == generation)
     }
-}
-
-fn stale(name: &str) -> Error {
-    ErrorKind::Unavailable.because(format!(
-        "index [{name}] is out of step with this database, which was restored or promoted, or lost \
-         its replication slot; call snapdex.rebuild_index"
-    ))
 }

@@ -11,6 +11,10 @@
 //!
 //! Most snapshots are a prefix all the same, and are then as cheap as the stand-in's. Commits are
 //! remembered until every snapshot includes them.
+//!
+//! A snapshot's position is always that of a commit, or of the incarnation's start, and never that
+//! of a later horizon. Snapshots that include the same commits thus get the same position whenever
+//! they are placed, and a replica can compare one with a build's base.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -27,6 +31,8 @@ pub struct History {
     succession: Succession,
     commits: VecDeque<Committed>,
     positions: BTreeMap<Xid, Position>,
+    /// The position of the last commit that is not here, or of the incarnation's start.
+    start: Position,
     /// The highest id of any commit that is not here.
     highest_forgotten: Xid,
     /// Lower ids that were seen running since, and so are known not to be among those.
@@ -48,6 +54,7 @@ impl History {
             succession,
             commits: VecDeque::new(),
             positions: BTreeMap::new(),
+            start: succession.signature.since,
             highest_forgotten: highest,
             survivors: BTreeSet::new(),
             has_committed,
@@ -62,13 +69,8 @@ impl History {
     }
 
     /// The snapshot that includes just the commits that `seen` does. All commits that the later
-    /// snapshot `present` includes must have been pushed, and the feed must end at `head`.
-    pub fn place(
-        &self,
-        seen: &PgSnapshot,
-        present: &PgSnapshot,
-        head: Position,
-    ) -> Result<Snapshot> {
+    /// snapshot `present` includes must have been pushed.
+    pub fn place(&self, seen: &PgSnapshot, present: &PgSnapshot) -> Result<Snapshot> {
         let may_be_forgotten = |&xid: &Xid| {
             xid <= self.highest_forgotten
                 && present.includes(xid)
@@ -83,8 +85,8 @@ impl History {
             ));
         }
         let last_included = self.commits.iter().rposition(|commit| seen.includes(commit.xid));
-        let position = self.before(last_included.map_or(0, |last| last + 1), head);
-        let since = self.settled(seen, head);
+        let position = self.before(last_included.map_or(0, |last| last + 1));
+        let since = self.settled(seen);
         let matters = |xid: &&Xid| self.positions.get(xid).is_some_and(|at| *at <= position);
         let running = (since < position).then(|| Running {
             since,
@@ -96,30 +98,25 @@ impl History {
 
     /// The same for a build's base. It lists even those running writers that have yet to commit,
     /// so that a replica can tell that a later snapshot which leaves them out too covers it.
-    pub fn place_base(
-        &self,
-        seen: &PgSnapshot,
-        present: &PgSnapshot,
-        head: Position,
-    ) -> Result<Snapshot> {
-        let mut base = self.place(seen, present, head)?;
+    pub fn place_base(&self, seen: &PgSnapshot, present: &PgSnapshot) -> Result<Snapshot> {
+        let mut base = self.place(seen, present)?;
         if let Some(running) = &mut base.running {
             running.writers = seen.running.iter().map(|&xid| self.writer(xid)).collect();
         }
         Ok(base)
     }
 
-    /// The last position before any commit that `seen` leaves out.
-    pub fn settled(&self, seen: &PgSnapshot, head: Position) -> Position {
+    /// The position of the last commit before any that `seen` leaves out.
+    pub fn settled(&self, seen: &PgSnapshot) -> Position {
         let running = seen.running.iter().filter_map(|xid| self.positions.get(xid));
         running
-            .map(|at| Position(at.0 - 1))
-            .fold(self.before_any_from(seen.xmax, head), Position::min)
+            .map(|&at| self.before(self.commits.partition_point(|commit| commit.position < at)))
+            .fold(self.before_any_from(seen.xmax), Position::min)
     }
 
-    /// The last position before any commit whose id is `xid` or higher.
-    pub fn before_any_from(&self, xid: Xid, head: Position) -> Position {
-        self.before(self.commits.partition_point(|commit| commit.highest < xid), head)
+    /// The position of the last commit before any whose id is `xid` or higher.
+    pub fn before_any_from(&self, xid: Xid) -> Position {
+        self.before(self.commits.partition_point(|commit| commit.highest < xid))
     }
 
     /// Forgets what every snapshot includes, given that none has an `xmin` before this.
@@ -132,6 +129,7 @@ impl History {
             let Some(first) = self.commits.pop_front_if(goes) else { break };
             self.positions.remove(&first.xid);
             self.survivors.remove(&first.xid);
+            self.start = first.position;
             self.highest_forgotten = first.highest;
         }
         self.survivors.retain(|xid| *xid >= xmin);
@@ -143,8 +141,9 @@ impl History {
         Writer { incarnation: self.succession.incarnation, id: xid.0 }
     }
 
-    fn before(&self, place: usize, head: Position) -> Position {
-        self.commits.get(place).map_or(head, |commit| Position(commit.position.0 - 1))
+    /// The position of the commit before the one at this place in `commits`.
+    fn before(&self, place: usize) -> Position {
+        place.checked_sub(1).map_or(self.start, |previous| self.commits[previous].position)
     }
 }
 
@@ -188,12 +187,12 @@ mod tests {
                 open.extend((step == 6).then(|| present.clone()));
                 history.forget(open.iter().fold(xmin, |xmin, it| xmin.min(it.xmin)), &present);
 
-                bases.push(history.place_base(&present, &present, head).unwrap());
-                let latest = history.place(&present, &present, head).unwrap();
+                bases.push(history.place_base(&present, &present).unwrap());
+                let latest = history.place(&present, &present).unwrap();
                 prop_assert!(bases.iter().all(|base| latest.covers(base)));
                 for seen in open.iter().chain([&present]) {
-                    let placed = history.place(seen, &present, head).unwrap();
-                    prop_assert!(history.before_any_from(seen.xmin, head) <= placed.settled());
+                    let placed = history.place(seen, &present).unwrap();
+                    prop_assert!(history.before_any_from(seen.xmin) <= placed.settled());
                     for (&xid, &position) in &log {
                         let writer = Writer { incarnation: Default::default(), id: xid.0 };
                         prop_assert_eq!(placed.includes(writer, position), seen.includes(xid));
@@ -214,7 +213,7 @@ mod tests {
         };
         // 6 was running then, and has since committed without changing an index. 9 aborted.
         history.forget(Xid(1), &at(11, &[6, 7]));
-        let is_placed = |seen| history.place(&seen, &at(20, &[7]), Position(5)).is_ok();
+        let is_placed = |seen| history.place(&seen, &at(20, &[7])).is_ok();
         assert!(is_placed(at(11, &[6, 7, 9])) && is_placed(at(15, &[12])));
         assert!(!is_placed(at(10, &[])) && !is_placed(at(11, &[8])));
     }

@@ -1,7 +1,10 @@
 //! The snapshots that the relay holds open: transactions' tokens, pins, and imports of either.
 //!
-//! Each keeps its own span of the feed and no more, and keeps `VACUUM` away too, so that a
-//! transaction can take it over. None outlives the incarnation.
+//! Each keeps its own span of the feed and no more. None outlives the incarnation.
+//!
+//! A transaction can take any of them over, so `VACUUM` must be kept away too. For a token, the
+//! backend that made it does that, which affects only its own database. A pin has no backend, and
+//! needs the relay's slot, which affects the whole server.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -10,17 +13,23 @@ use snapdex_link::{Deadlines, Token};
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::status::{OpenSnapshot, PinStatus};
 use snapdex_protocol::to_database::CatalogueEntry;
-use snapdex_schema::Result;
+use snapdex_schema::{ErrorKind, Result};
 
 use crate::xid::{PgSnapshot, Xid};
+
+/// The memory for the tokens of all transactions together.
+const MAX_TOKEN_BYTES: usize = 64 << 20;
+/// What a hold takes apart from its lists, with its share of the tables that it is in.
+const BYTES_PER_HOLD: usize = 1024;
 
 #[derive(Default)]
 pub struct Holds {
     holds: HashMap<Token, Hold>,
     deadlines: Deadlines,
     last_pin: u64,
-    /// No hold has an `xmin` before this.
+    /// No hold that needs the slot has an `xmin` before this.
     xmin: Option<Xid>,
+    token_bytes: usize,
 }
 
 pub struct Hold {
@@ -35,6 +44,10 @@ pub enum Holder {
         id: u64,
         index: String,
     },
+    /// A transaction that is importing a pin, and has yet to set its own `xmin`.
+    Importer {
+        pid: i32,
+    },
     /// With the indexes that it has made and dropped, and nobody else knows of yet.
     Transaction {
         pid: i32,
@@ -45,8 +58,19 @@ pub enum Holder {
 
 impl Holds {
     pub fn add(&mut self, token: Token, seen: PgSnapshot, placed: Snapshot, holder: Holder) {
-        self.xmin = Some(self.xmin.map_or(seen.xmin, |xmin| xmin.min(seen.xmin)));
-        self.holds.insert(token, Hold { seen, placed, holder, since: Instant::now() });
+        let hold = Hold { seen, placed, holder, since: Instant::now() };
+        self.xmin = self.xmin.into_iter().chain(hold.slot_xmin()).min();
+        self.token_bytes += hold.token_bytes();
+        self.holds.insert(token, hold);
+    }
+
+    /// Fails if transactions' tokens have used up their memory.
+    pub fn expect_room(&self) -> Result<()> {
+        if self.token_bytes < MAX_TOKEN_BYTES {
+            return Ok(());
+        }
+        Err(ErrorKind::Overloaded
+            .because("too many snapshot tokens are open; end the transactions that hold them"))
     }
 
     pub fn pin(
@@ -73,14 +97,14 @@ impl Holds {
     }
 
     pub fn close(&mut self, token: Token) {
-        self.holds.remove(&token);
+        self.token_bytes -= self.holds.remove(&token).map_or(0, |hold| hold.token_bytes());
     }
 
     /// Releases the pins that are `unwanted`, by their tokens and ids.
     pub fn unpin(&mut self, unwanted: impl Fn(Token, u64) -> bool) {
         let goes = |token: &Token, hold: &mut Hold| match hold.holder {
             Holder::Pin { id, .. } => unwanted(*token, id),
-            Holder::Transaction { .. } => false,
+            Holder::Importer { .. } | Holder::Transaction { .. } => false,
         };
         self.holds.extract_if(goes).for_each(|(token, _)| self.deadlines.release(token));
     }
@@ -88,7 +112,7 @@ impl Holds {
     /// Releases the pins that have expired.
     pub fn sweep(&mut self) {
         self.deadlines.take_expired().into_iter().for_each(|token| self.close(token));
-        self.xmin = self.holds.values().map(|hold| hold.seen.xmin).min();
+        self.xmin = self.holds.values().filter_map(Hold::slot_xmin).min();
     }
 
     pub fn xmin(&self) -> Option<Xid> {
@@ -118,11 +142,26 @@ impl Holds {
 }
 
 impl Hold {
+    /// Where the slot must hold `VACUUM` for it, unless a backend does that.
+    fn slot_xmin(&self) -> Option<Xid> {
+        (!matches!(self.holder, Holder::Transaction { .. })).then_some(self.seen.xmin)
+    }
+
+    /// An estimate of its memory, if it is a transaction's token.
+    fn token_bytes(&self) -> usize {
+        let Holder::Transaction { own_indexes, own_drops, .. } = &self.holder else { return 0 };
+        let lists = (&self.seen, &self.placed, own_indexes, own_drops);
+        // A number that takes one byte when it is encoded takes up to eight in memory.
+        BYTES_PER_HOLD + 8 * postcard::to_stdvec(&lists).expect("plain data always encodes").len()
+    }
+
     /// As an operator sees it.
     pub fn describe(&self) -> OpenSnapshot {
         let holder = match &self.holder {
             Holder::Pin { id, index } => format!("pin {id} of [{index}]"),
-            Holder::Transaction { pid, .. } => format!("a token of backend {pid}"),
+            Holder::Importer { pid } | Holder::Transaction { pid, .. } => {
+                format!("a token of backend {pid}")
+            }
         };
         OpenSnapshot {
             position: self.placed.settled(),

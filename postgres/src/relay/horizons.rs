@@ -38,15 +38,15 @@ impl Clerk {
 
     /// Notes which backends have snapshots now, and returns them all.
     pub fn survey_backends(&mut self) -> Vec<pg::Process> {
-        let (processes, present, head) =
-            (pg::processes(), self.settled(), self.log.chronicle.head());
-        self.backends.survey(&processes, present, |xmin| self.history.before_any_from(xmin, head));
+        let processes = pg::processes();
+        let present = self.settled();
+        self.backends.survey(&processes, present, |xmin| self.history.before_any_from(xmin));
         processes
     }
 
     /// The present includes every commit up to here, and so will every later snapshot.
     pub fn settled(&self) -> Position {
-        self.history.settled(&self.present, self.log.chronicle.head())
+        self.history.settled(&self.present)
     }
 
     /// The tokens, pins and backends that hold snapshots, as an operator sees them.

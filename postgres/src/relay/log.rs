@@ -23,7 +23,7 @@ use crate::pg::wal::{self, Lsn, Reader};
 use crate::xid::Xid;
 
 /// It has the number of its format.
-const FILE: &str = "snapdex/feed-1";
+const FILE: &str = "snapdex/feed-2";
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Log {

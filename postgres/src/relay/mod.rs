@@ -39,6 +39,7 @@ use snapdex_protocol::directory::Directory;
 use snapdex_protocol::monitor::Monitor;
 use snapdex_protocol::upkeep::{CheckDisk, Vouch};
 use snapdex_protocol::{Cluster, Network, Router, bind};
+use snapdex_schema::ErrorKind;
 use tokio::net::UnixListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -52,6 +53,7 @@ use crate::{catalogue, settings, spool, wire};
 
 const MAX_THREADS: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+const CATALOGUE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the relay's threads share.
 pub struct Relay {
@@ -85,6 +87,29 @@ impl Relay {
                 Err(_) => std::future::pending().await,
             }
         }
+    }
+
+    /// As [`Relay::ask`], for a job that grants a search. It waits for a round in which the clerk
+    /// knows which indexes are exact.
+    async fn grant<T, F>(&self, mut job: F) -> snapdex_schema::Result<T>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut Clerk) -> snapdex_schema::Result<T> + Send + 'static,
+    {
+        let deadline = Instant::now() + CATALOGUE_LOCK_TIMEOUT;
+        while Instant::now() < deadline {
+            let attempt =
+                move |clerk: &mut Clerk| if clerk.is_current { Ok(job(clerk)) } else { Err(job) };
+            match self.ask(attempt).await {
+                Ok(outcome) => return outcome,
+                Err(not_run) => job = not_run,
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        Err(ErrorKind::Unavailable.because(
+            "an indexed table has changed, and a lock on snapdex.indexes or a system catalogue \
+             keeps the Snapdex relay from checking it; see pg_locks",
+        ))
     }
 }
 

@@ -20,12 +20,15 @@ use super::generations::Build;
 use super::holds::{Hold, Holder};
 use super::writer::{self, Writer};
 use crate::catalogue::Origin;
-use crate::pg::{Backend, TableId};
+use crate::note::Note;
+use crate::pg::{Backend, DatabaseId, TableId};
 use crate::shape::Shape;
 use crate::wire::{self, Call, Capture, Request, Target, View};
 use crate::xid::{PgSnapshot, Xid};
 
-const MAX_TOKENS: usize = 100_000;
+const MAX_TOKENS: usize = 10_000;
+/// A transaction gets this many even when others have used up the memory for tokens.
+const GUARANTEED_TOKENS: usize = 16;
 
 struct Session {
     relay: Arc<Relay>,
@@ -172,7 +175,7 @@ impl Session {
         let (mut lost, mut has_doubted) = (None, false);
         loop {
             let (locate, target, seen) = (self.locate(&view)?, target.clone(), view.seen.clone());
-            let found = self.relay.ask(move |clerk| -> Result<_> {
+            let found = self.relay.grant(move |clerk| {
                 let snapshot = locate(clerk)?;
                 match target {
                     Target::Committed(table, name) => {
@@ -201,27 +204,40 @@ impl Session {
     }
 
     async fn export(&mut self, view: View, holder: Holder) -> Result<Token> {
-        let (locate, token) = (self.locate(&view)?, self.new_token(view.command)?);
+        let locate = self.locate(&view)?;
+        let token = self.new_token(view.command)?;
+        let is_guaranteed = self.tokens.len() <= GUARANTEED_TOKENS;
         let hold = move |clerk: &mut Clerk| {
+            if !is_guaranteed {
+                clerk.holds.expect_room()?;
+            }
             let placed = locate(clerk)?;
             clerk.holds.add(token, view.seen, placed, holder);
-            clerk.hold_vacuum();
             Ok(token)
         };
-        self.relay.ask(hold).await
+        self.relay.ask(hold).await.inspect_err(|_| _ = self.tokens.pop())
     }
 
-    async fn import(&mut self, theirs: String, backend: Backend) -> Result<PgSnapshot> {
+    /// A token's snapshot, and the pid of the backend that keeps `VACUUM` away from it, if any does.
+    async fn import(
+        &mut self,
+        theirs: String,
+        backend: Backend,
+    ) -> Result<(PgSnapshot, Option<i32>)> {
         let ours = self.new_token(Command(0))?;
-        let holder = Holder::Transaction { pid: self.pid, own_indexes: vec![], own_drops: vec![] };
-        let hold = move |clerk: &mut Clerk| {
-            let Hold { seen, placed, .. } = clerk.holds.find(&theirs, Duration::ZERO)?;
-            let (seen, placed) = (seen.clone(), Snapshot { own: None, ..placed.clone() });
+        let import = move |clerk: &mut Clerk| {
+            let Hold { seen, placed, holder, .. } = clerk.holds.find(&theirs, Duration::ZERO)?;
+            let seen = seen.clone();
+            let placed = Snapshot { own: None, ..placed.clone() };
             clerk.backends.register(backend, &seen, &placed);
-            clerk.holds.add(ours, seen.clone(), placed, holder);
-            Ok(seen)
+            if let Holder::Transaction { pid, .. } = holder {
+                return Ok((seen, Some(*pid)));
+            }
+            // The pin could be released before the importer has set its own `xmin`.
+            clerk.holds.add(ours, seen.clone(), placed, Holder::Importer { pid: backend.pid });
+            Ok((seen, None))
         };
-        self.relay.ask(hold).await
+        self.relay.ask(import).await
     }
 
     fn new_token(&mut self, command: Command) -> Result<Token> {
@@ -259,6 +275,7 @@ impl Session {
         let begin = move |clerk: &mut Clerk| {
             let begun = clerk.generations.begin(build);
             begun.inspect_err(|_| clerk.drop_generations(&[generation]))?;
+            clerk.note(&Note::CaptureStarted(generation, DatabaseId::current()));
             clerk.relay.shared.captures_changed();
             Ok((generation, clerk.log.chronicle.origin))
         };
@@ -270,9 +287,7 @@ impl Session {
             return Err(ErrorKind::Invalid.because("no build has begun"));
         };
         base.finish().await?;
-        let place = move |clerk: &mut Clerk| {
-            clerk.history.place_base(&scanned, &clerk.present, clerk.log.chronicle.head())
-        };
+        let place = move |clerk: &mut Clerk| clerk.history.place_base(&scanned, &clerk.present);
         let snapshot = self.relay.ask(place).await?;
         index.complete_base(&snapshot).await.map(|()| snapshot)
     }

@@ -5,7 +5,7 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::Result;
-use snapdex_tests::{Cluster, Sql};
+use snapdex_tests::{Cluster, Sql, wait_for};
 
 use super::{assert_fails, create_index, with_items};
 use crate::command_line::printed;
@@ -80,5 +80,68 @@ fn another_database_of_the_server_is_refused() -> Result<()> {
     let search = other.run("CREATE EXTENSION snapdex").and_then(|_| other.search("items", "{}"));
     assert_fails(search, "0A000", "snapdex.database");
     other.run("TRUNCATE items; DROP TABLE items")?;
+    cluster.verify("items")
+}
+
+/// Copies the served database, changes the original, and replaces it with the copy.
+fn replace_with_an_older_copy(options: &str) -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    drop(sql);
+    let mut admin = Sql::connect(&format!("{} dbname=template1", cluster.connection_string()))?;
+    admin.run("SET allow_system_table_mods = on")?;
+    // The relay is connected to the database, and comes back a second after it has been stopped.
+    let mut without_sessions = |statement: &str| {
+        wait_for(statement, || {
+            admin.run(
+                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'postgres'",
+            )?;
+            admin.run(statement).map(drop)
+        })
+    };
+    without_sessions("CREATE DATABASE copy TEMPLATE postgres")?;
+    cluster.sql()?.run("DELETE FROM items WHERE id = 1")?;
+    without_sessions("DROP DATABASE postgres")?;
+    without_sessions(&format!("CREATE DATABASE postgres TEMPLATE copy {options}"))?;
+
+    let mut sql = cluster.sql()?;
+    assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
+    let fresh = cluster.http(0).get("/items/_count?timeout=2s")?;
+    assert_ne!(fresh.status, 200, "{}", fresh.text);
+    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
+    Ok(())
+}
+
+#[test]
+fn a_database_that_is_replaced_by_its_copy_has_stale_indexes() -> Result<()> {
+    replace_with_an_older_copy("")
+}
+
+#[test]
+fn a_database_that_is_replaced_under_the_same_oid_has_stale_indexes() -> Result<()> {
+    replace_with_an_older_copy("OID 5")
+}
+
+#[test]
+fn data_that_is_restored_into_its_own_database_leaves_one_exact_index() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let connection = cluster.connection_string();
+    let folder = tempfile::tempdir()?;
+    let dump = folder.path().join("dump.sql");
+    printed(Command::new("pg_dump").args(["--data-only", &connection, "-f"]).arg(&dump).output()?)?;
+
+    for _ in 0..2 {
+        sql.run("TRUNCATE items")?;
+        sql.run("VACUUM")?;
+        let mut restore = Command::new("psql");
+        restore.args(["-X", "--set=ON_ERROR_STOP=1", &connection, "-f"]);
+        printed(restore.arg(&dump).output()?)?;
+        assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
+    }
+    sql.run("TRUNCATE items")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 0);
+    assert_eq!(sql.value("SELECT count(*) FROM snapdex.indexes")?, "1");
     cluster.verify("items")
 }

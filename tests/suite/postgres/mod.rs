@@ -4,6 +4,7 @@ mod building;
 mod copies;
 mod dev;
 mod subscriber;
+mod vacuum;
 
 use anyhow::Result;
 use snapdex_tests::{Cluster, Sql, sqlstate};

@@ -1,0 +1,223 @@
+//! What the system catalogues say about an indexed table, as far as its index depends on it.
+//!
+//! An index records its table's [`Identity`] when it is built, and is stale whenever the table has
+//! another. This does not depend on hearing of the command that made the difference.
+//!
+//! An identity is read from the catalogues' rows with a given MVCC snapshot, and not from the
+//! caches. It therefore agrees with `snapdex.indexes` as the same snapshot sees that, and reading
+//! it needs no lock on the table.
+
+use pgrx::pg_sys::{self, HeapTuple, Oid};
+use serde::{Deserialize, Serialize};
+
+use super::{Lock, Snapshot, TableId, string};
+
+// PostgreSQL has fixed these OIDs, but pgrx has no names for them.
+const PG_INHERITS: u32 = 2611;
+const PG_INHERITS_CHILD_INDEX: u32 = 2680;
+const PG_INHERITS_PARENT_INDEX: u32 = 2187;
+
+/// The system catalogues and indexes that the relay reads, directly or to refill a cache.
+const RELAY_READS: [&[u32]; 11] = [
+    &[1259, 2662, 2663], // pg_class
+    &[1249, 2659],       // pg_attribute
+    &[2610, 2678, 2679], // pg_index
+    &[2620, 2701],       // pg_trigger
+    &[PG_INHERITS, PG_INHERITS_CHILD_INDEX, PG_INHERITS_PARENT_INDEX],
+    &[2615, 2684], // pg_namespace
+    &[3079, 3081], // pg_extension
+    &[2608, 2673], // pg_depend
+    &[2601, 2652], // pg_am
+    &[2616, 2687], // pg_opclass
+    &[2603, 2655], // pg_amproc
+];
+
+/// A database's OID.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseId(pub u32);
+
+/// Everything about a table that must stay the same for its index to stay exact.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Identity {
+    /// A copy of a database has the same table OIDs and file numbers as the original.
+    database: DatabaseId,
+    /// Truncating or rewriting a table gives it new storage.
+    pub storage: Storage,
+    /// The columns that the index reads.
+    pub columns: Vec<ColumnIdentity>,
+    name: String,
+    kind: u8,
+    persistence: u8,
+    has_row_security: bool,
+    has_parent_or_child: bool,
+    /// The column numbers of the primary key, unless that is missing or deferrable.
+    key: Vec<i16>,
+    /// Each capturing trigger's OID, and the `xmin` of its row. The `xmin` gives away a trigger
+    /// that was disabled and then enabled again.
+    triggers: Vec<(u32, u32)>,
+}
+
+/// The file that has a table's rows.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Storage {
+    tablespace: u32,
+    relfilenode: u32,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ColumnIdentity {
+    number: i16,
+    name: String,
+    /// It is 0 once the column has been dropped.
+    type_oid: u32,
+    type_modifier: i32,
+}
+
+impl DatabaseId {
+    /// The database that this process is connected to.
+    pub fn current() -> DatabaseId {
+        // SAFETY: it is set when the session begins.
+        DatabaseId(unsafe { pg_sys::MyDatabaseId }.to_u32())
+    }
+}
+
+impl Identity {
+    /// The table's identity at `snapshot`, for an index that reads the columns at these places.
+    /// There is none if the snapshot sees no such table.
+    pub fn read(table: TableId, places: &[u16], snapshot: &Snapshot) -> Option<Identity> {
+        let class = class(table, snapshot.0)?;
+        let is_related = |index, column| {
+            !scan(PG_INHERITS.into(), index, column, table, snapshot.0, |_| Some(())).is_empty()
+        };
+        Some(Identity {
+            database: DatabaseId::current(),
+            storage: Storage::of(&class),
+            columns: columns(table, places, snapshot),
+            // SAFETY: a name ends with a NUL.
+            name: unsafe { string(class.relname.data.as_ptr()) }?,
+            kind: class.relkind as u8,
+            persistence: class.relpersistence as u8,
+            has_row_security: class.relrowsecurity,
+            has_parent_or_child: is_related(PG_INHERITS_CHILD_INDEX, 1)
+                || is_related(PG_INHERITS_PARENT_INDEX, 2),
+            key: primary_key(table, snapshot),
+            triggers: triggers(table, snapshot),
+        })
+    }
+}
+
+impl Storage {
+    /// The table's storage before and after the running command's change to its row in
+    /// `pg_class`. Call it from the hook that follows that change.
+    pub(super) fn before_and_after(table: TableId) -> Option<(Storage, Storage)> {
+        let before = class(table, Snapshot::latest().0)?;
+        let after = class(table, &raw mut pg_sys::SnapshotSelfData)?;
+        Some((Storage::of(&before), Storage::of(&after)))
+    }
+
+    fn of(class: &pg_sys::FormData_pg_class) -> Storage {
+        Storage {
+            tablespace: class.reltablespace.to_u32(),
+            relfilenode: class.relfilenode.to_u32(),
+        }
+    }
+}
+
+/// Locks the system catalogues that the relay reads, until the transaction ends. It gives up and
+/// returns false instead of waiting, as it would have to behind a `VACUUM FULL`.
+pub fn try_lock_system_catalogues() -> bool {
+    RELAY_READS.into_iter().flatten().all(|&oid| TableId(oid).try_lock(Lock::Read))
+}
+
+fn class(table: TableId, snapshot: pg_sys::Snapshot) -> Option<pg_sys::FormData_pg_class> {
+    // SAFETY: the tuple is a row of `pg_class`, whose form has only columns of fixed size.
+    let read = |tuple| Some(unsafe { form::<pg_sys::FormData_pg_class>(tuple).read() });
+    let column = pg_sys::Anum_pg_class_oid;
+    scan(pg_sys::RelationRelationId, pg_sys::ClassOidIndexId, column, table, snapshot, read).pop()
+}
+
+fn columns(table: TableId, places: &[u16], snapshot: &Snapshot) -> Vec<ColumnIdentity> {
+    // SAFETY: the tuple is a row of `pg_attribute`, and a name ends with a NUL.
+    let read = |tuple| unsafe {
+        let column = &*form::<pg_sys::FormData_pg_attribute>(tuple);
+        u16::try_from(column.attnum - 1).ok().filter(|place| places.contains(place))?;
+        Some(ColumnIdentity {
+            number: column.attnum,
+            name: string(column.attname.data.as_ptr())?,
+            type_oid: column.atttypid.to_u32(),
+            type_modifier: column.atttypmod,
+        })
+    };
+    let index = pg_sys::AttributeRelidNumIndexId;
+    let column = pg_sys::Anum_pg_attribute_attrelid;
+    let mut columns = scan(pg_sys::AttributeRelationId, index, column, table, snapshot.0, read);
+    columns.sort_by_key(|column| column.number);
+    columns
+}
+
+fn primary_key(table: TableId, snapshot: &Snapshot) -> Vec<i16> {
+    // SAFETY: the tuple is a row of `pg_index`, whose `indkey` has at least `indnkeyatts` numbers.
+    let read = |tuple| unsafe {
+        let index = form::<pg_sys::FormData_pg_index>(tuple);
+        let numbers = (&raw const (*index).indkey.values).cast::<i16>();
+        ((*index).indisprimary && (*index).indimmediate)
+            .then(|| std::slice::from_raw_parts(numbers, (*index).indnkeyatts as usize).to_vec())
+    };
+    let column = pg_sys::Anum_pg_index_indrelid;
+    scan(pg_sys::IndexRelationId, pg_sys::IndexIndrelidIndexId, column, table, snapshot.0, read)
+        .concat()
+}
+
+fn triggers(table: TableId, snapshot: &Snapshot) -> Vec<(u32, u32)> {
+    // SAFETY: the tuple is a row of `pg_trigger`. Freezing it leaves its raw `xmin` as it was.
+    let read = |tuple: HeapTuple| unsafe {
+        let trigger = form::<pg_sys::FormData_pg_trigger>(tuple);
+        let xmin = pg_sys::HeapTupleHeaderGetRawXmin((*tuple).t_data);
+        // All of PostgreSQL's own internal triggers belong to constraints.
+        ((*trigger).tgisinternal && (*trigger).tgconstraint == Oid::INVALID)
+            .then(|| ((*trigger).oid.to_u32(), xmin.into()))
+    };
+    let index = pg_sys::TriggerRelidNameIndexId;
+    let column = pg_sys::Anum_pg_trigger_tgrelid;
+    let mut triggers = scan(pg_sys::TriggerRelationId, index, column, table, snapshot.0, read);
+    triggers.sort_unstable();
+    triggers
+}
+
+/// Reads the rows of a system catalogue that have `table` in `column`, the first column of `index`.
+fn scan<T>(
+    catalogue: Oid,
+    index: u32,
+    column: u32,
+    table: TableId,
+    snapshot: pg_sys::Snapshot,
+    read: impl Fn(HeapTuple) -> Option<T>,
+) -> Vec<T> {
+    let mut found = Vec::new();
+    let mut key = pg_sys::ScanKeyData::default();
+    // SAFETY: the key and the snapshot outlive the scan, and each tuple is read before the next.
+    unsafe {
+        let equals = pg_sys::BTEqualStrategyNumber as _;
+        let operator = pg_sys::F_OIDEQ.into();
+        pg_sys::ScanKeyInit(&mut key, column as _, equals, operator, table.oid().into());
+        let relation = pg_sys::table_open(catalogue, Lock::Read as _);
+        let scan = pg_sys::systable_beginscan(relation, index.into(), true, snapshot, 1, &mut key);
+        loop {
+            let tuple = pg_sys::systable_getnext(scan);
+            if tuple.is_null() {
+                break;
+            }
+            found.extend(read(tuple));
+        }
+        pg_sys::systable_endscan(scan);
+        pg_sys::table_close(relation, Lock::Read as _);
+    }
+    found
+}
+
+/// # Safety
+/// The tuple is a row of the system catalogue whose form is `T`.
+unsafe fn form<T>(tuple: HeapTuple) -> *const T {
+    // SAFETY: the caller's word.
+    unsafe { pg_sys::GETSTRUCT(tuple).cast() }
+}
