@@ -19,6 +19,7 @@ mod majorities;
 mod nodes;
 mod overload;
 mod postgres;
+mod pruning;
 mod rebuild;
 mod shop;
 mod status;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use snapdex_mvcc::{Change, Generation, ShardId, Snapshot};
-use snapdex_protocol::stable_hash;
+use snapdex_protocol::shard_of;
 use snapdex_schema::{ErrorKind, IndexDefinition, Result, Row, Value};
 
 use crate::BaseSender;
@@ -83,17 +83,6 @@ impl Index {
 
     /// The stream of the shard that rows with this routing value live on.
     pub(crate) fn route(&self, routing: &Value) -> &Arc<Stream> {
-        let hash = match routing {
-            Value::Null => 0,
-            Value::Bool(value) => stable_hash(&[u8::from(*value)]),
-            Value::Int(value) | Value::Date(value) => stable_hash(&value.to_le_bytes()),
-            Value::Double(value) => stable_hash(&value.to_le_bytes()),
-            Value::Decimal(value) => stable_hash(&value.to_le_bytes()),
-            Value::Text(text) => stable_hash(text.as_bytes()),
-            Value::Texts(texts) => {
-                texts.iter().flatten().next().map_or(0, |first| stable_hash(first.as_bytes()))
-            }
-        };
-        &self.streams[(hash % self.streams.len() as u64) as usize]
+        &self.streams[usize::from(shard_of(routing, self.definition.shards))]
     }
 }

@@ -42,7 +42,7 @@ use tokio::runtime::Runtime;
 use crate::database::Database;
 use crate::map::Keeper;
 use crate::node::Node;
-use crate::search::{Coordinator, Means};
+use crate::search::{Coordinator, SearchResources};
 use crate::shards::Shards;
 
 /// What a node needs to start.
@@ -105,22 +105,22 @@ pub async fn run(config: Config) -> Result<()> {
     }
     cluster.check().map_err(|problem| anyhow!(problem))?;
     let disk = Disk::new(&folder, &cluster, site.member.id(), &peer_listener)?;
-    let means = Means { cores, cache_bytes, request_bytes };
+    let resources = SearchResources { cores, cache_bytes, request_bytes };
     let http = HttpListener { socket: http_listener, max_connections };
-    disk.supervise(serve(cluster, site, means, &folder, &disk, peer_listener, http)).await
+    disk.supervise(serve(cluster, site, resources, &folder, &disk, peer_listener, http)).await
 }
 
 async fn serve(
     cluster: Cluster,
     site: Site,
-    means: Means,
+    resources: SearchResources,
     folder: &Folder,
     disk: &Disk,
     peer_listener: TcpListener,
     http: HttpListener,
 ) -> Result<()> {
     let (me, name) = (site.member.id(), site.member.name.clone());
-    let requests = request_runtime(means.cores)?.handle();
+    let requests = request_runtime(resources.cores)?.handle();
     let network = Network::with_search_runtime(&cluster, requests.clone());
     let database = Database::new(network.clone());
     let directory = Directory::open(folder.path(), network.clone());
@@ -134,7 +134,7 @@ async fn serve(
         disk.clone(),
         consensus.clone(),
         database.clone(),
-        means.cores,
+        resources.cores,
     ));
     let metrics = metrics::Metrics::new(shards.feed.time.clone());
     let coordinator = Arc::new(Coordinator::new(
@@ -143,7 +143,7 @@ async fn serve(
         database.clone(),
         directory.map.subscribe(),
         shards.clone(),
-        means,
+        resources,
         &metrics,
     )?);
     let node = Arc::new(Node {
@@ -163,7 +163,7 @@ async fn serve(
     let router = disk.routes(router).with_search_runtime(requests.clone());
     let monitor = Monitor::new(me, directory.clone());
     let router = monitor.routes(router, || false);
-    let replicas = replica_runtime(means.cores)?;
+    let replicas = replica_runtime(resources.cores)?;
     let (following_map, following_feed) = (directory.saved.subscribe(), node.clone());
     let keeping = node.clone();
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));

@@ -18,6 +18,7 @@ mod map_copy;
 mod membership;
 pub mod monitor;
 pub mod record;
+mod routing;
 pub mod status;
 pub mod to_database;
 pub mod to_node;
@@ -30,6 +31,7 @@ pub use files::{read_summed, write_atomically, write_summed};
 pub use folder::{Folder, FolderError};
 pub use map_copy::MapCopy;
 pub use membership::Membership;
+pub use routing::shard_of;
 pub use transport::{
     BindError, CallError, Channel, Message, Network, Peer, RECEIVED, Received, Request, Router,
     bind,

@@ -10,7 +10,7 @@
 //!
 //! Most searches end after the first round. A round that is only about hits leaves out the shares that can have none to add.
 
-use snapdex_query::Request;
+use snapdex_query::{Aggregation, AggregationKind, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::View;
 
@@ -20,6 +20,7 @@ use crate::hits::Shortlist;
 use crate::json::Answer;
 use crate::merging::Merger;
 use crate::round::{Asks, Partial, Round, malformed};
+use crate::scoring::Words;
 use crate::share::Share;
 
 /// One search over a list of shares.
@@ -103,4 +104,14 @@ pub fn answer(
             Step::Done(answer) => return Ok(answer),
         }
     }
+}
+
+/// Whether the answer would be the same without the rows that do not match. It would not be if words
+/// are scored, or if a `terms` has a bucket for every value of the index.
+pub fn depends_only_on_matches(request: &Request) -> bool {
+    fn lists_all_values(aggregation: &Aggregation) -> bool {
+        matches!(&aggregation.kind, AggregationKind::Terms(terms) if terms.min_doc_count == 0)
+            || aggregation.subs.iter().any(lists_all_values)
+    }
+    Words::of(request).is_empty() && !request.aggregations.iter().any(lists_all_values)
 }

@@ -43,7 +43,7 @@ mod text;
 
 pub use cache::{Cache, CacheLimits, CacheReport, Caches, query_key};
 pub use deadline::Pace;
-pub use gather::{Gather, Step, answer};
+pub use gather::{Gather, Step, answer, depends_only_on_matches};
 pub use json::{Answer, Envelope};
 pub use round::{Partial, Round};
 pub use share::{Findings, Share};

@@ -1,4 +1,4 @@
-//! The node that a search arrives at: it finds the snapshot, and gathers the shares.
+//! The node that a search arrives at: it finds the snapshot, and runs the search as its root.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,15 +12,16 @@ use snapdex_protocol::to_database::Grant;
 use snapdex_protocol::{Channel, MemberId, Network, Router};
 use snapdex_query::Body;
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::Partial;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::admission::AdmissionControl;
-use super::crew::{Busy, Crew};
-use super::expectations::Search;
-use super::question::{Answered, Question};
-use super::share::{CallOff, Executor, IsUnderWay, Means, SearchShare, Setback};
+use super::leaf::{
+    Cancel, IsRunning, Leaf, LeafError, LeafResponse, RemoteLeafRequest, SearchResources,
+};
+use super::leaves::{Busy, Leaves};
+use super::request::{BoundRequest, Response};
+use super::root::Root;
 use super::{Deadline, out_of_memory};
 use crate::database::Database;
 use crate::lease::InFlight;
@@ -30,7 +31,7 @@ use crate::shards::Shards;
 /// A limit, since an index that the nodes have lost looks dropped every time.
 const REBUILDS_OUTLIVED: usize = 8;
 
-/// How long this node's map may lag another coordinator's before a share is handed back.
+/// How long this node's map may lag another coordinator's before a leaf request is handed back.
 const MAP_PATIENCE: Duration = Duration::from_millis(200);
 /// How often a search that waits for the database looks whether there is any hope.
 const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
@@ -44,7 +45,7 @@ pub struct Coordinator {
     pub admission: AdmissionControl,
     /// For the bodies of requests, the replies that are gathered for them, and their responses.
     pub request_memory: MemoryBudget,
-    crew: Crew,
+    leaves: Leaves,
     restarts: Counter,
 }
 
@@ -55,67 +56,69 @@ impl Coordinator {
         database: Database,
         map: watch::Receiver<Arc<ClusterMap>>,
         shards: Arc<Shards>,
-        means: Means,
+        resources: SearchResources,
         metrics: &Metrics,
     ) -> std::io::Result<Coordinator> {
-        let crew = Crew {
+        let leaves = Leaves {
             me,
             network: network.on(Channel::Search),
-            executor: Executor::new(shards, means)?,
-            outlook: Default::default(),
+            local: Leaf::new(shards, resources)?,
+            loads: Default::default(),
+            distances: Default::default(),
             hedges: metrics.hedges.clone(),
             retries: metrics.retries.clone(),
             rounds: metrics.rounds.clone(),
-            shares: metrics.shares.clone(),
+            requests: metrics.shares.clone(),
         };
         Ok(Coordinator {
             network,
             database,
             map,
             in_flight: InFlight::default(),
-            admission: AdmissionControl::new(means.cores),
-            request_memory: MemoryBudget::new(means.request_bytes / 2),
-            crew,
+            admission: AdmissionControl::new(resources.cores),
+            request_memory: MemoryBudget::new(resources.request_bytes / 2),
+            leaves,
             restarts: metrics.restarts.clone(),
         })
     }
 
     /// Adds the answers to other nodes' coordinators.
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
-        let (called_off, told) = (self.clone(), self.clone());
+        let cancelling = self.clone();
+        let listening = self.clone();
         router
-            .request_with(self, async |this, share| {
-                (this.serve(share).await, this.crew.executor.cores.news())
+            .request_with(self, async |this, request| {
+                (this.serve(request).await, this.leaves.local.scheduler.load_report())
             })
-            .request_with(self, async |this, IsUnderWay(id)| this.crew.executor.is_under_way(id))
-            .message(move |CallOff(id)| called_off.crew.executor.call_off(id))
-            .message(move |Busy { node, news }| told.crew.outlook.note(node, news))
+            .request_with(self, async |this, IsRunning(id)| this.leaves.local.is_running(id))
+            .message(move |Cancel(id)| cancelling.leaves.local.cancel(id))
+            .message(move |Busy { node, report }| listening.leaves.loads.record(node, report))
     }
 
-    async fn serve(&self, share: SearchShare) -> Result<Partial, Setback> {
-        let layout = self.layout(share.order.generation, Deadline::after(Some(MAP_PATIENCE)));
-        let _memory = self.request_memory.reserve(share.body.len()).map_err(out_of_memory)?;
-        self.crew.executor.serve(share, async { layout.await.ok() }).await
+    async fn serve(&self, remote: RemoteLeafRequest) -> Result<LeafResponse, LeafError> {
+        let layout = self.layout(remote.request.generation, Deadline::after(Some(MAP_PATIENCE)));
+        let _memory = self.request_memory.reserve(remote.body.len()).map_err(out_of_memory)?;
+        self.leaves.local.serve(remote, async { layout.await.ok() }).await
     }
 
     /// How this node's caches are doing.
     pub fn cache_report(&self) -> snapdex_search::CacheReport {
-        self.crew.executor.caches.report()
+        self.leaves.local.shared.caches.report()
     }
 
     /// The budget for executing searches on this node's replicas.
     pub fn execution_memory(&self) -> &MemoryBudget {
-        self.crew.executor.cores.memory()
+        self.leaves.local.scheduler.memory()
     }
 
     /// Does what searches need doing between them. It never ends.
     pub async fn keep_house(&self) {
-        tokio::join!(self.crew.tell_when_busy(), self.crew.executor.interlude.sweep());
+        tokio::join!(self.leaves.keep_in_touch(), self.leaves.local.shared.contexts.sweep());
     }
 
     /// Reads a search's body.
     pub fn parse(&self, text: &str) -> Result<Body> {
-        self.crew.executor.memo.parse(text)
+        self.leaves.local.shared.memo.parse(text)
     }
 
     /// Searches `index` at the body's token, or else at a fresh snapshot.
@@ -125,7 +128,7 @@ impl Coordinator {
         index: Option<&str>,
         body: &Body,
         deadline: Deadline,
-    ) -> Result<Answered> {
+    ) -> Result<Response> {
         self.admission.track(outliving_rebuilds(|| self.search_once(index, body, deadline))).await
     }
 
@@ -134,16 +137,16 @@ impl Coordinator {
         index: Option<&str>,
         body: &Body,
         deadline: Deadline,
-    ) -> Result<Answered> {
+    ) -> Result<Response> {
         let Some(pit) = body.pit()? else { return self.search_fresh(index, body, deadline).await };
         let grant = self.grant(self.database.resolve(&pit.id, pit.keep_alive), deadline).await?;
         let has_own_writes = grant.snapshot.own.is_some();
-        let answered = self.search_granted(index, body, grant, deadline).await?;
+        let response = self.search_granted(index, body, grant, deadline).await?;
         if has_own_writes {
             // The writer may have ended during the search, and shards may have forgotten it.
             self.grant(self.database.resolve(&pit.id, None), deadline).await?;
         }
-        Ok(answered)
+        Ok(response)
     }
 
     /// If the lease runs out and cleanup overtakes the snapshot, a later one is just as fresh.
@@ -152,7 +155,7 @@ impl Coordinator {
         index: Option<&str>,
         body: &Body,
         deadline: Deadline,
-    ) -> Result<Answered> {
+    ) -> Result<Response> {
         loop {
             let _hold = self.in_flight.hold();
             let grant = self.grant(self.database.fresh(), deadline).await?;
@@ -176,7 +179,7 @@ impl Coordinator {
                 return grant;
             } else if deadline.has_passed() {
                 return deadline.database(call).await;
-            } else if self.crew.is_cut_off() {
+            } else if self.leaves.is_cut_off() {
                 return Err(ErrorKind::Unavailable.because(
                     "this node reaches neither the database nor any other node; try another",
                 ));
@@ -190,7 +193,7 @@ impl Coordinator {
         body: &Body,
         grant: Grant,
         deadline: Deadline,
-    ) -> Result<Answered> {
+    ) -> Result<Response> {
         let index = index.or(grant.pinned_index.as_deref()).ok_or_else(|| {
             ErrorKind::Invalid.because("name one index in the path, as in /listings/_search")
         })?;
@@ -204,31 +207,28 @@ impl Coordinator {
         body: &Body,
         snapshot: Snapshot,
         deadline: Deadline,
-    ) -> Result<Answered> {
+    ) -> Result<Response> {
         let mut layout = self.layout(generation, deadline).await?;
         let now_micros = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as i64);
-        let caches = self.crew.executor.caches.clone();
-        let question = Arc::new(Question::new(body, layout.clone(), now_micros, deadline, caches)?);
+        let caches = self.leaves.local.shared.caches.clone();
+        let request =
+            Arc::new(BoundRequest::new(body, layout.clone(), now_micros, deadline, caches)?);
         let snapshot = Arc::new(snapshot);
         loop {
-            let search = Search {
-                crew: &self.crew,
-                layout: &layout,
-                body,
-                question: &question,
-                snapshot: snapshot.clone(),
-                notes: Default::default(),
-            };
+            let root = Root::new(&self.leaves, &layout, body, &request, snapshot.clone());
             // A writer holds row locks while it searches, and would have to roll back if refused.
             if snapshot.own.is_none() {
-                self.admission.admit(|| search.queueing_delay())?;
+                self.admission.admit(|| root.queueing_delay())?;
             }
-            let running = search.run(|| {
+            let running = root.run(|| {
                 let map = self.map.borrow();
                 map.layouts.get(&generation).is_none_or(|now| now.shards != layout.shards)
             });
-            match timeout_at(deadline.instant(), running).await.map_err(|_| search.lateness())?? {
-                Some(answered) => return Ok(answered),
+            match timeout_at(deadline.instant(), running)
+                .await
+                .map_err(|_| root.timeout_error())??
+            {
+                Some(response) => return Ok(response),
                 None => layout = self.layout(generation, deadline).await?,
             }
         }

@@ -22,6 +22,17 @@ impl Deadline {
         Deadline { began: Instant::now(), timeout }
     }
 
+    /// The deadline of a request that began `age` ago on another node, and has `remaining` to go.
+    pub fn resume(age: Duration, remaining: Duration) -> Self {
+        let now = Instant::now();
+        let began = now.checked_sub(age).unwrap_or(now);
+        Deadline { began, timeout: (now - began) + remaining.min(MAX_TIMEOUT) }
+    }
+
+    pub fn remaining(self) -> Duration {
+        self.instant().duration_since(Instant::now())
+    }
+
     pub fn instant(self) -> Instant {
         self.began + self.timeout
     }

@@ -1,35 +1,40 @@
 //! A search, from a snapshot to a response.
 //!
+//! The node that receives a search is its *root*. Each node that searches some shards for it is a *leaf*.
+//!
 //! ```text
-//!   coordinator ── cover: one replica of each shard, on few nodes, where the outlook is good
-//!        │
-//!        ├──► share on this node ──┐   each: prove every replica caught up, wait for a core, execute
-//!        └──► share on another   ──┴─► gather; another round if scores or top terms need it
+//!   coordinator ──► root ──► attempts ──► leaves ┄┄ network ┄┄► leaf ──► scheduler
+//!   snapshot,       rounds,  retries,                           proofs,  a core
+//!   admission       merging  hedges                             views
+//!                     │
+//!                     └── pruning: which shards;  selection: which replicas, by their costs
 //! ```
 //!
 //! Every replica gives the same answer at a snapshot, and needs nothing from an earlier round. So a
-//! share may be given to another node at any moment, or to two at once.
+//! leaf's shards may be given to another node at any moment, or to two at once.
 
 mod admission;
+mod attempts;
+mod contexts;
 mod coordinator;
-mod cores;
-mod cover;
-mod crew;
+mod costs;
 mod deadline;
-mod errands;
-mod expectations;
-mod interlude;
-mod outlook;
-mod question;
+mod distances;
+mod leaf;
+mod leaves;
+mod loads;
+mod pruning;
 mod queue;
-mod rounds;
-mod share;
+mod request;
+mod root;
+mod scheduler;
+mod selection;
 
 pub use coordinator::Coordinator;
-#[cfg(test)]
-pub use cover::tests::{Spread, spread};
 pub use deadline::Deadline;
-pub use share::Means;
+pub use leaf::SearchResources;
+#[cfg(test)]
+pub use selection::tests::{Spread, spread};
 
 /// The error for a request that a memory budget has refused.
 pub fn out_of_memory(refusal: snapdex_memory::BudgetExceeded) -> snapdex_schema::Error {

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use snapdex_schema::{ErrorKind, Result};
 
-use super::outlook::{LOAD_HALF_LIFE, left_after};
+use super::loads::{LOAD_HALF_LIFE, left_after};
 
 const SHORT: Duration = Duration::from_millis(10);
 pub const LONG: Duration = Duration::from_millis(100);

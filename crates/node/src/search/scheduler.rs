@@ -20,8 +20,8 @@ use snapdex_segment::Tail;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use super::loads::LoadReport;
 use super::out_of_memory;
-use super::outlook::News;
 use super::queue::{Account, BENCH_PER_CORE, Queue, Ticket, Verdict};
 
 const SLICE: Duration = Duration::from_millis(2);
@@ -30,9 +30,9 @@ const ASLEEP_PER_CORE: usize = BENCH_PER_CORE + 8;
 /// How soon a search that is asleep notices that nobody wants it any more.
 const NAP: Duration = Duration::from_millis(100);
 
-/// A node's cores, as searches share them.
+/// Shares a node's cores among searches.
 #[derive(Clone)]
-pub struct Cores(Arc<Shared>);
+pub struct Scheduler(Arc<Shared>);
 
 struct Shared {
     state: Mutex<State>,
@@ -63,7 +63,7 @@ pub struct Standing {
 struct Job {
     account: Account,
     signals: Arc<Signals>,
-    work: Box<dyn FnOnce(Turn) + Send>,
+    work: Box<dyn FnOnce(CorePermit) + Send>,
 }
 
 #[derive(Default)]
@@ -73,10 +73,10 @@ struct Signals {
 }
 
 /// A running search's hold on its core.
-pub struct Turn(Rc<Meter>);
+pub struct CorePermit(Rc<Meter>);
 
 struct Meter {
-    cores: Cores,
+    scheduler: Scheduler,
     signals: Arc<Signals>,
     account: Cell<Account>,
     slice_began: Cell<Instant>,
@@ -86,11 +86,11 @@ struct Meter {
 }
 
 /// Stops a search when its caller goes away.
-struct Interest(Arc<Signals>);
+struct CancelOnDrop(Arc<Signals>);
 
-impl Cores {
+impl Scheduler {
     /// The threads come and go as they are needed, for as long as the process lasts.
-    pub fn new(cores: usize, memory_bytes: usize) -> std::io::Result<Cores> {
+    pub fn new(cores: usize, memory_bytes: usize) -> std::io::Result<Scheduler> {
         let max_asleep = ASLEEP_PER_CORE * cores;
         let mut builder = Builder::new_current_thread();
         builder.thread_name("search").thread_keep_alive(snapdex_memory::PERIOD);
@@ -99,7 +99,7 @@ impl Cores {
         let threads = Box::leak(Box::new(builder.build()?)).handle().clone();
         let state = Mutex::new(State { queue: Queue::new(cores, Instant::now()), asleep: 0 });
         let memory = MemoryBudget::new(memory_bytes);
-        Ok(Cores(Arc::new(Shared { state, max_asleep, threads, memory })))
+        Ok(Scheduler(Arc::new(Shared { state, max_asleep, threads, memory })))
     }
 
     /// The budget that running searches are charged to.
@@ -107,10 +107,10 @@ impl Cores {
         &self.0.memory
     }
 
-    /// How they are doing.
-    pub fn news(&self) -> News {
+    /// How busy the cores are.
+    pub fn load_report(&self) -> LoadReport {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
-        News { wait: state.queue.expected_wait(now), load: state.queue.load(now) }
+        LoadReport { wait: state.queue.expected_wait(now), load: state.queue.load(now) }
     }
 
     /// Fails if no more searches should begin.
@@ -127,16 +127,16 @@ impl Cores {
     pub async fn run<T: Send + 'static>(
         &self,
         Standing { age, is_writer }: Standing,
-        work: impl FnOnce(Turn) -> Result<T> + Send + 'static,
+        work: impl FnOnce(CorePermit) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (interest, (reply, result)) = (Interest(Arc::default()), oneshot::channel());
+        let (cancel, (reply, result)) = (CancelOnDrop(Arc::default()), oneshot::channel());
         let now = Instant::now();
-        let work = Box::new(move |turn| {
+        let work = Box::new(move |permit| {
             let allocations = AllocationMeter::start();
-            let output = work(turn);
+            let output = work(permit);
             drop(reply.send((output, allocations.net_bytes())));
         });
-        let mut job = Job { account: Account::aged(age, now), signals: interest.0.clone(), work };
+        let mut job = Job { account: Account::aged(age, now), signals: cancel.0.clone(), work };
         {
             let mut state = self.0.state.lock();
             if is_writer {
@@ -155,9 +155,9 @@ impl Cores {
 
     fn start(&self, job: Option<Job>) {
         let Some(mut job) = job else { return };
-        let cores = self.clone();
+        let scheduler = self.clone();
         self.0.threads.spawn_blocking(move || {
-            while let Some(next) = cores.work_on(job) {
+            while let Some(next) = scheduler.work_on(job) {
                 job = next;
             }
         });
@@ -166,7 +166,7 @@ impl Cores {
     /// Returns the job that gets the core next, unless that has a thread of its own.
     fn work_on(&self, Job { account, signals, work }: Job) -> Option<Job> {
         let meter = Rc::new(Meter {
-            cores: self.clone(),
+            scheduler: self.clone(),
             signals,
             account: Cell::new(account),
             slice_began: Cell::new(Instant::now()),
@@ -174,7 +174,7 @@ impl Cores {
             memory: RefCell::new(self.0.memory.empty_reservation()),
         });
         if !meter.signals.is_unwanted.load(Relaxed) {
-            let _ = catch_unwind(AssertUnwindSafe(|| work(Turn(meter.clone()))));
+            let _ = catch_unwind(AssertUnwindSafe(|| work(CorePermit(meter.clone()))));
         }
         let (now, mut state) = (Instant::now(), self.0.state.lock());
         state.queue.finish(&meter.account.get(), now - meter.slice_began.get(), now);
@@ -195,7 +195,7 @@ impl State {
     }
 }
 
-impl Pace for Turn {
+impl Pace for CorePermit {
     fn check(&self) -> Result<()> {
         let meter = &self.0;
         let held_bytes = meter.allocations.net_bytes().try_into().unwrap_or(0);
@@ -216,8 +216,8 @@ impl Pace for Turn {
 impl Meter {
     fn end_slice(&self) -> Result<()> {
         let (now, mut account) = (Instant::now(), self.account.get());
-        let mut state = self.cores.0.state.lock();
-        let may_wait = state.asleep < self.cores.0.max_asleep;
+        let mut state = self.scheduler.0.state.lock();
+        let may_wait = state.asleep < self.scheduler.0.max_asleep;
         let waiter = || Waiter::Asleep(self.signals.clone());
         let slice = now - self.slice_began.get();
         let verdict = state.queue.charge(&mut account, slice, may_wait, waiter, now);
@@ -233,7 +233,7 @@ impl Meter {
 
     fn sleep(&self, state: &mut MutexGuard<State>, ticket: Ticket, account: &mut Account) {
         let next = state.next_job();
-        MutexGuard::unlocked(state, || self.cores.start(next));
+        MutexGuard::unlocked(state, || self.scheduler.start(next));
         while state.queue.is_waiting(ticket) {
             if self.signals.is_unwanted.load(Relaxed) {
                 return state.queue.recall(ticket, account);
@@ -244,7 +244,7 @@ impl Meter {
     }
 }
 
-impl Drop for Interest {
+impl Drop for CancelOnDrop {
     fn drop(&mut self) {
         self.0.is_unwanted.store(true, Relaxed);
     }
@@ -257,45 +257,46 @@ mod tests {
     use super::*;
 
     /// Works until it is stopped, and drops `alive` then.
-    async fn endless(cores: Cores, alive: mpsc::Sender<()>) -> Result<()> {
-        let work = move |turn: Turn| {
+    async fn endless(scheduler: Scheduler, alive: mpsc::Sender<()>) -> Result<()> {
+        let work = move |permit: CorePermit| {
             let began = Instant::now();
             while began.elapsed() < 3 * super::super::queue::LONG {
-                turn.check()?;
+                permit.check()?;
             }
             let _ = alive.try_send(());
             loop {
-                turn.check()?;
+                permit.check()?;
             }
         };
-        cores.run(Standing::default(), work).await
+        scheduler.run(Standing::default(), work).await
     }
 
     #[tokio::test]
     async fn endless_searches_give_way_and_end_when_they_are_dropped() {
-        let (cores, (alive, mut signs)) = (Cores::new(1, usize::MAX).unwrap(), mpsc::channel(8));
+        let (scheduler, (alive, mut signs)) =
+            (Scheduler::new(1, usize::MAX).unwrap(), mpsc::channel(8));
         let mut reports = tokio::task::JoinSet::new();
         for _ in 0..3 {
-            reports.spawn(endless(cores.clone(), alive.clone()));
+            reports.spawn(endless(scheduler.clone(), alive.clone()));
         }
         signs.recv().await.unwrap();
         for number in 0..20 {
-            assert_eq!(cores.run(Standing::default(), move |_| Ok(number)).await, Ok(number));
+            assert_eq!(scheduler.run(Standing::default(), move |_| Ok(number)).await, Ok(number));
         }
         drop((reports, alive));
         while signs.recv().await.is_some() {}
 
         // The one core and the one place are free again.
         let (alive, mut signs) = mpsc::channel(1);
-        let report = tokio::spawn(endless(cores, alive));
+        let report = tokio::spawn(endless(scheduler, alive));
         signs.recv().await.unwrap();
         report.abort();
     }
 
     #[tokio::test]
     async fn a_panic_costs_no_core() {
-        let cores = Cores::new(1, usize::MAX).unwrap();
-        assert!(cores.run::<()>(Standing::default(), |_| panic!("on purpose")).await.is_err());
-        assert_eq!(cores.run(Standing::default(), |_| Ok(())).await, Ok(()));
+        let scheduler = Scheduler::new(1, usize::MAX).unwrap();
+        assert!(scheduler.run::<()>(Standing::default(), |_| panic!("on purpose")).await.is_err());
+        assert_eq!(scheduler.run(Standing::default(), |_| Ok(())).await, Ok(()));
     }
 }

@@ -37,13 +37,13 @@ const HABIT: f32 = 1.5;
 
 /// The shards that one node answers for.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Share {
+pub struct Selected {
     pub node: MemberId,
     pub shards: Vec<u16>,
 }
 
-/// What a cover is chosen by.
-pub trait Prospects {
+/// What replicas are chosen by.
+pub trait CostModel {
     /// How long a replica would keep the search waiting.
     fn wait(&self, node: MemberId, shard: u16) -> Duration;
 
@@ -66,18 +66,18 @@ pub fn choose(
     shards: &[u16],
     me: MemberId,
     query: u64,
-    prospects: &impl Prospects,
-) -> Vec<Share> {
-    let mut offers = offers(holders, shards, query, prospects);
+    costs: &impl CostModel,
+) -> Vec<Selected> {
+    let mut offers = offers(holders, shards, query, costs);
     if offers.iter().any(|offer| offer.node == me && offer.places.len() == shards.len()) {
-        return vec![Share { node: me, shards: shards.into() }];
+        return vec![Selected { node: me, shards: shards.into() }];
     }
     let first = query as usize % shards.len().max(1);
     take_enough(&mut offers, shards.len(), first);
     let habit = HABIT * fraction(query);
     for offer in &mut offers {
         let is_usual = std::mem::take(&mut offer.is_taken);
-        offer.price += FULL_PRICE * prospects.load(offer.node) - if is_usual { habit } else { 0.0 };
+        offer.price += FULL_PRICE * costs.load(offer.node) - if is_usual { habit } else { 0.0 };
     }
     take_enough(&mut offers, shards.len(), first);
 
@@ -85,7 +85,7 @@ pub fn choose(
     offers.retain(|offer| offer.is_taken);
     offers.sort_by(|a, b| a.price.total_cmp(&b.price));
     let mut left: Vec<_> = shards.iter().copied().map(Some).collect();
-    let shares = offers.into_iter().map(|Offer { node, places, .. }| Share {
+    let shares = offers.into_iter().map(|Offer { node, places, .. }| Selected {
         node,
         shards: places.into_iter().filter_map(|place| left[place].take()).collect(),
     });
@@ -96,13 +96,13 @@ fn offers(
     holders: &[Vec<MemberId>],
     shards: &[u16],
     query: u64,
-    prospects: &impl Prospects,
+    costs: &impl CostModel,
 ) -> Vec<Offer> {
     let (mut offers, mut by_node, mut waits) = (Vec::new(), HashMap::default(), Vec::new());
     for (place, &shard) in shards.iter().enumerate() {
         let nodes = &holders[usize::from(shard)];
         waits.clear();
-        waits.extend(nodes.iter().map(|&node| prospects.wait(node, shard)));
+        waits.extend(nodes.iter().map(|&node| costs.wait(node, shard)));
         let least = waits.iter().min().copied().unwrap_or_default();
         let bearable = least + (least + TOLERANCE).min(MAX_TOLERANCE);
         for (&node, _) in nodes.iter().zip(&waits).filter(|(_, wait)| **wait <= bearable) {
@@ -145,12 +145,12 @@ fn take_enough(offers: &mut [Offer], places: usize, first: usize) {
 #[cfg(test)]
 pub mod tests {
     use super::*;
-    use crate::search::outlook::LOAD_HALF_LIFE;
+    use crate::search::loads::LOAD_HALF_LIFE;
 
     /// The loads of some nodes, and a rule for waits.
     struct Given<F>(HashMap<MemberId, f32>, F);
 
-    impl<F: Fn(u64, u16) -> u64> Prospects for Given<F> {
+    impl<F: Fn(u64, u16) -> u64> CostModel for Given<F> {
         fn wait(&self, node: MemberId, shard: u16) -> Duration {
             Duration::from_millis(self.1(node.0, shard))
         }
@@ -161,10 +161,10 @@ pub mod tests {
     }
 
     /// Chooses for node 7, and checks that every shard is answered for once, by a holder.
-    fn cover(holders: &[Vec<MemberId>], query: u64, prospects: &impl Prospects) -> Vec<Share> {
+    fn cover(holders: &[Vec<MemberId>], query: u64, costs: &impl CostModel) -> Vec<Selected> {
         let all: Vec<_> = (0..holders.len() as u16).collect();
-        let (cover, mut covered) = (choose(holders, &all, MemberId(7), query, prospects), vec![]);
-        for Share { node, shards } in &cover {
+        let (cover, mut covered) = (choose(holders, &all, MemberId(7), query, costs), vec![]);
+        for Selected { node, shards } in &cover {
             assert!(shards.iter().all(|&shard| holders[usize::from(shard)].contains(node)));
             covered.extend_from_slice(shards);
         }
@@ -198,7 +198,7 @@ pub mod tests {
             given.0.values_mut().for_each(|load| *load -= *load / memory);
             let weight = if fraction(search) < 0.05 { 12.0 } else { 0.42 };
             let query = FixedState::default().hash_one(search % SEARCHES);
-            for Share { node, shards } in cover(holders, query, &given) {
+            for Selected { node, shards } in cover(holders, query, &given) {
                 let load = 0.8 * weight * shards.len() as f32 / mean / memory;
                 *given.0.entry(node).or_default() += load;
                 let is_loyal = |&&shard: &&u16| went.insert((query, shard), node) == Some(node);

@@ -1,10 +1,10 @@
-//! What a coordinator expects of each node. It only steers: no answer depends on it.
+//! What a root expects of each node. It only steers: no answer depends on it.
 //!
 //! With every reply a node says how busy it has been and how long its queue is, and one that keeps a
-//! share waiting is noted for that too. Both fade, so a node that was slow is soon tried again.
+//! request waiting is recorded for that too. Both fade, so a node that was slow is soon tried again.
 //!
-//! A share is *late* when it has taken well over the usual time, reckoned as TCP does for its
-//! timeouts. Hedges are paid for out of a budget that finished shares refill, so at worst they add a
+//! A request is *late* when it has taken well over the usual time, reckoned as TCP does for its
+//! timeouts. Hedges are paid for out of a budget that finished requests refill, so at worst they add a
 //! tenth to the work.
 
 use std::time::Duration;
@@ -24,16 +24,16 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 const MAX_WAIT: Duration = Duration::from_secs(5);
 const MIN_LATENESS: Duration = Duration::from_millis(10);
 const MAX_LATENESS: Duration = Duration::from_millis(100);
-/// The usual time is over about this many shares.
+/// The usual time is over about this many requests.
 const MEMORY: u32 = 32;
-const SHARES_A_HEDGE: u32 = 10;
+const REQUESTS_PER_HEDGE: u32 = 10;
 /// Enough for all that are in flight to a node at the moment that it stops.
 const MAX_SAVED_HEDGES: u32 = 1000;
 
 /// How a node's cores are doing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct News {
-    /// How long a share would wait for one.
+pub struct LoadReport {
+    /// How long a request would wait for one.
     pub wait: Duration,
     /// How many searches there have been for each, lately.
     pub load: f32,
@@ -41,51 +41,51 @@ pub struct News {
 
 /// What has been seen lately.
 #[derive(Default)]
-pub struct Outlook(Mutex<Seen>);
+pub struct NodeLoads(Mutex<Seen>);
 
 #[derive(Default)]
 struct Seen {
-    nodes: HashMap<MemberId, (News, Instant)>,
+    nodes: HashMap<MemberId, (LoadReport, Instant)>,
     usual: Duration,
     deviation: Duration,
-    /// The shares that must finish before the budget is full again.
-    owed_shares: u32,
+    /// The requests that must finish before the budget is full again.
+    owed_requests: u32,
 }
 
-impl Outlook {
-    /// Notes what `node` says of itself.
-    pub fn note(&self, node: MemberId, news: News) {
-        self.revise(node, |known| News { wait: known.wait.max(news.wait), ..news });
+impl NodeLoads {
+    /// Records what `node` says of itself.
+    pub fn record(&self, node: MemberId, report: LoadReport) {
+        self.revise(node, |known| LoadReport { wait: known.wait.max(report.wait), ..report });
     }
 
-    /// Notes that `node` keeps shares waiting for this long.
-    pub fn note_wait(&self, node: MemberId, wait: Duration) {
-        self.revise(node, |known| News { wait: known.wait.max(wait), ..known });
+    /// Records that `node` keeps requests waiting for this long.
+    pub fn record_wait(&self, node: MemberId, wait: Duration) {
+        self.revise(node, |known| LoadReport { wait: known.wait.max(wait), ..known });
     }
 
-    fn revise(&self, node: MemberId, revise: impl FnOnce(News) -> News) {
+    fn revise(&self, node: MemberId, revise: impl FnOnce(LoadReport) -> LoadReport) {
         let (now, nodes) = (Instant::now(), &mut self.0.lock().nodes);
-        let known = nodes.entry(node).or_insert((News::default(), now));
-        let news = revise(faded(*known, now));
-        *known = (News { wait: news.wait.min(MAX_WAIT), ..news }, now);
+        let known = nodes.entry(node).or_insert((LoadReport::default(), now));
+        let report = revise(faded(*known, now));
+        *known = (LoadReport { wait: report.wait.min(MAX_WAIT), ..report }, now);
     }
 
     /// What is expected of each node that has been heard of lately.
-    pub fn news(&self) -> HashMap<MemberId, News> {
+    pub fn reports(&self) -> HashMap<MemberId, LoadReport> {
         let (now, nodes) = (Instant::now(), &mut self.0.lock().nodes);
         nodes.retain(|_, known| now - known.1 < FORGOTTEN_AFTER);
         nodes.iter().map(|(&node, &known)| (node, faded(known, now))).collect()
     }
 
-    pub fn note_finished(&self, took: Duration) {
+    pub fn record_latency(&self, took: Duration) {
         let (took, mut seen) = (took.min(MAX_LATENESS), self.0.lock());
         let blend = |old: Duration, new: Duration| (old * (MEMORY - 1) + new) / MEMORY;
         seen.deviation = blend(seen.deviation, took.abs_diff(seen.usual));
         seen.usual = blend(seen.usual, took);
-        seen.owed_shares = seen.owed_shares.saturating_sub(1);
+        seen.owed_requests = seen.owed_requests.saturating_sub(1);
     }
 
-    /// The time after which a share is late.
+    /// The time after which a request is late.
     pub fn lateness(&self) -> Duration {
         let seen = self.0.lock();
         (seen.usual + 4 * seen.deviation).clamp(MIN_LATENESS, MAX_LATENESS)
@@ -93,16 +93,19 @@ impl Outlook {
 
     /// Pays for a hedge, if the budget allows.
     pub fn buy_hedge(&self) -> bool {
-        let owed = &mut self.0.lock().owed_shares;
-        let can_pay = *owed + SHARES_A_HEDGE <= MAX_SAVED_HEDGES * SHARES_A_HEDGE;
-        *owed += if can_pay { SHARES_A_HEDGE } else { 0 };
+        let owed = &mut self.0.lock().owed_requests;
+        let can_pay = *owed + REQUESTS_PER_HEDGE <= MAX_SAVED_HEDGES * REQUESTS_PER_HEDGE;
+        *owed += if can_pay { REQUESTS_PER_HEDGE } else { 0 };
         can_pay
     }
 }
 
-fn faded((News { wait, load }, since): (News, Instant), now: Instant) -> News {
+fn faded((LoadReport { wait, load }, since): (LoadReport, Instant), now: Instant) -> LoadReport {
     let wait = wait.mul_f32(left_after(now - since, WAIT_HALF_LIFE));
-    News { wait, load: load * left_after((now - since).saturating_sub(LOAD_GRACE), LOAD_HALF_LIFE) }
+    LoadReport {
+        wait,
+        load: load * left_after((now - since).saturating_sub(LOAD_GRACE), LOAD_HALF_LIFE),
+    }
 }
 
 /// How much is left of something that fades.
@@ -116,34 +119,34 @@ mod tests {
 
     #[test]
     fn once_the_savings_are_spent_a_tenth_of_shares_are_hedged() {
-        let outlook = Outlook::default();
-        assert_eq!((0..5000).filter(|_| outlook.buy_hedge()).count(), 1000);
+        let loads = NodeLoads::default();
+        assert_eq!((0..5000).filter(|_| loads.buy_hedge()).count(), 1000);
         let finish_and_hedge = |_: &u32| {
-            outlook.note_finished(Duration::ZERO);
-            outlook.buy_hedge()
+            loads.record_latency(Duration::ZERO);
+            loads.buy_hedge()
         };
         assert_eq!((0..5000).filter(finish_and_hedge).count(), 500);
     }
 
     #[test]
     fn lateness_follows_the_usual_time() {
-        let outlook = Outlook::default();
+        let loads = NodeLoads::default();
         let lateness_after = |millis| {
-            (0..1000).for_each(|_| outlook.note_finished(Duration::from_millis(millis)));
-            outlook.lateness().as_millis()
+            (0..1000).for_each(|_| loads.record_latency(Duration::from_millis(millis)));
+            loads.lateness().as_millis()
         };
         assert!(matches!([1, 40, 5000].map(lateness_after), [10, 39..=41, 99..=100]));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_node_is_forgiven() {
-        let (outlook, node) = (Outlook::default(), MemberId(1));
-        outlook.note(node, News { wait: Duration::from_millis(400), load: 1.0 });
+        let (loads, node) = (NodeLoads::default(), MemberId(1));
+        loads.record(node, LoadReport { wait: Duration::from_millis(400), load: 1.0 });
         tokio::time::sleep(2 * WAIT_HALF_LIFE).await;
-        outlook.note_wait(node, Duration::from_millis(10));
-        let News { wait, load } = outlook.news()[&node];
+        loads.record_wait(node, Duration::from_millis(10));
+        let LoadReport { wait, load } = loads.reports()[&node];
         assert!(matches!((wait.as_millis(), load), (99..=100, 0.94..0.96)));
         tokio::time::sleep(FORGOTTEN_AFTER).await;
-        assert!(outlook.news().is_empty());
+        assert!(loads.reports().is_empty());
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use snapdex_protocol::map::Layout;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result};
@@ -9,11 +10,11 @@ use snapdex_search::{Answer, Cache, Caches, Envelope, Share};
 use snapdex_segment::View;
 
 use super::Deadline;
-use super::cores::Turn;
+use super::scheduler::CorePermit;
 
-/// What is asked, of which index.
-pub struct Question {
-    pub request: Request,
+/// A parsed request, and the index that it is for.
+pub struct BoundRequest {
+    pub parsed: Request,
     /// What `now` means in it, on every node.
     pub now_micros: i64,
     pub deadline: Deadline,
@@ -23,25 +24,26 @@ pub struct Question {
     caches: Arc<Caches>,
 }
 
-/// A search that has its answer.
-pub struct Answered {
+/// The answer to a search.
+#[derive(Serialize, Deserialize)]
+pub struct Response {
     pub total: u64,
     pub shards: u16,
     /// The body of the response.
     pub json: String,
 }
 
-impl Question {
+impl BoundRequest {
     pub fn new(
         body: &Body,
         layout: Arc<Layout>,
         now_micros: i64,
         deadline: Deadline,
         caches: Arc<Caches>,
-    ) -> Result<Question> {
-        let request = Request::parse(body, &layout.definition.mapping, now_micros)?;
+    ) -> Result<BoundRequest> {
+        let parsed = Request::parse(body, &layout.definition.mapping, now_micros)?;
         let pit_id = body.pit()?.map(|pit| pit.id);
-        Ok(Question { request, now_micros, deadline, layout, pit_id, caches })
+        Ok(BoundRequest { parsed, now_micros, deadline, layout, pit_id, caches })
     }
 
     pub fn mapping(&self) -> &Mapping {
@@ -49,24 +51,24 @@ impl Question {
     }
 
     /// A share that has yet to do anything.
-    pub fn share<'a>(&'a self, views: &'a [View], turn: Turn) -> Share<'a> {
-        Share::new(&self.request, self.mapping(), views, self.cache(), turn)
+    pub fn share<'a>(&'a self, views: &'a [View], permit: CorePermit) -> Share<'a> {
+        Share::new(&self.parsed, self.mapping(), views, self.cache(), permit)
     }
 
-    /// The answer from views of the whole index. It is printed here, while it is in this core's
+    /// The answer from views that hold every row that matters. It is printed here, while it is in this core's
     /// cache, and so that its many small parts are freed by the thread that made them.
-    pub fn answer(&self, views: &[View], turn: Turn) -> Result<Answered> {
+    pub fn answer(&self, views: &[View], permit: CorePermit) -> Result<Response> {
         let answer =
-            snapdex_search::answer(&self.request, self.mapping(), views, self.cache(), turn);
+            snapdex_search::answer(&self.parsed, self.mapping(), views, self.cache(), permit);
         Ok(self.print(&answer?))
     }
 
-    pub fn print(&self, answer: &Answer) -> Answered {
+    pub fn print(&self, answer: &Answer) -> Response {
         let (index, shards) = (&self.layout.definition.name, self.layout.definition.shards);
         let (took, pit_id) = (self.deadline.age(), self.pit_id.as_deref());
         let envelope = Envelope { index, shards, took, pit_id };
-        let json = answer.to_json(&self.request, self.mapping(), &envelope);
-        Answered { total: answer.total(), shards, json }
+        let json = answer.to_json(&self.parsed, self.mapping(), &envelope);
+        Response { total: answer.total(), shards, json }
     }
 
     fn cache(&self) -> Cache<'_> {

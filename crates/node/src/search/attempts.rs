@@ -1,0 +1,248 @@
+//! Getting a response from every leaf of one round, with retries and hedged requests.
+//!
+//! An *attempt* is one sending of a leaf request. If it fails, or if it is hedged, the same shards go to
+//! *backups* on other nodes, so the work of the other leaves stands. No single node need hold all of
+//! those shards, so there may be several backups, and each may need backups in its turn. Whichever side
+//! loses the race is cancelled.
+//!
+//! A late attempt is hedged if its node is silent, or is still waiting for a replica to catch up. One
+//! that is running may be late because the search is heavy, and it would be no lighter elsewhere. The
+//! other leaves show whether that is so, and it is hedged only if they have left it far behind. While
+//! most of them are late too, the trouble is not with one node, and hedges would only add to it.
+
+use std::future::pending;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select, try_join_all};
+use parking_lot::Mutex;
+use snapdex_protocol::MemberId;
+use tokio::time::{Instant, sleep};
+
+use super::contexts::ContextId;
+use super::costs::{ReplicaCosts, UNPROMISING};
+use super::leaf::{AttemptId, LeafError, LeafRequest, LeafResponse, Work};
+use super::root::Root;
+use super::selection::Selected;
+
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// An attempt is left behind when it has taken so many times as long as the others of its round.
+const LEFT_BEHIND_FACTOR: u32 = 4;
+
+/// The shards that one node searches, with the name under which it keeps state between rounds.
+pub struct Assignment {
+    context: ContextId,
+    node: MemberId,
+    shards: Vec<u16>,
+}
+
+/// The responses that together cover one assignment's shards, each with the assignment that gave it.
+pub type Responses = Vec<(Arc<Assignment>, LeafResponse)>;
+
+/// One sending of an assignment to its node.
+struct Attempt {
+    id: AttemptId,
+    assignment: Arc<Assignment>,
+    sent: Instant,
+}
+
+/// The attempts of one round.
+struct Attempts<'a> {
+    root: &'a Root<'a>,
+    work: &'a Work,
+    /// How many leaves the round began with.
+    leaves: usize,
+    finished: Mutex<Finished>,
+}
+
+/// Sums over the attempts that have succeeded.
+#[derive(Clone, Copy, Default)]
+struct Finished {
+    attempts: u32,
+    shards: u32,
+    took: Duration,
+}
+
+impl Assignment {
+    pub fn new(Selected { node, shards }: Selected) -> Arc<Assignment> {
+        Arc::new(Assignment { context: ContextId::random(), node, shards })
+    }
+}
+
+/// Has `work` done over the shards of each assignment, and returns the responses in the same order.
+pub async fn run(
+    root: &Root<'_>,
+    work: &Work,
+    assignments: Vec<Arc<Assignment>>,
+) -> Result<Vec<Responses>, LeafError> {
+    let attempts = Attempts { root, work, leaves: assignments.len(), finished: Mutex::default() };
+    try_join_all(assignments.into_iter().map(|assignment| attempts.run(assignment, &[]))).await
+}
+
+impl Attempts<'_> {
+    /// Has an assignment carried out by its own node, or else by any that has not been `tried`.
+    async fn run(
+        &self,
+        assignment: Arc<Assignment>,
+        tried: &[MemberId],
+    ) -> Result<Responses, LeafError> {
+        let attempt = Attempt { id: AttemptId::random(), assignment, sent: Instant::now() };
+        let mut original = pin!(self.send(&attempt));
+        let tried = || [tried, &[attempt.assignment.node]].concat();
+        let backups = loop {
+            tokio::select! {
+                biased;
+                outcome = &mut original => return match outcome {
+                    Err(error) => self.retry(&attempt, tried(), error).await,
+                    done => done,
+                },
+                () = self.stalls(&attempt) => {
+                    if let Some(backups) = self.hedge(&attempt, &tried())? {
+                        break backups;
+                    }
+                }
+            }
+        };
+        match select(original, self.run_backups(backups, tried())).await {
+            Either::Left((Err(error), backups)) if !error.is_final() => backups.await,
+            Either::Right((Err(error), original)) if !error.is_final() => original.await,
+            Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
+        }
+    }
+
+    async fn send(&self, attempt: &Attempt) -> Result<Responses, LeafError> {
+        let Assignment { context, node, ref shards } = *attempt.assignment;
+        let root = self.root;
+        let request = LeafRequest {
+            attempt: attempt.id,
+            context,
+            generation: root.layout.generation,
+            shards: shards.clone(),
+            snapshot: root.snapshot.clone(),
+            age: root.request.deadline.age(),
+            work: self.work.clone(),
+        };
+        let response = root.leaves.search(node, request, root).await;
+        let response = response.map_err(|error| root.failures.record(root.layout, node, error))?;
+
+        let took = attempt.sent.elapsed();
+        root.leaves.loads.record_latency(took);
+        let mut finished = self.finished.lock();
+        finished.attempts += 1;
+        finished.shards += shards.len() as u32;
+        finished.took += took;
+        Ok(vec![(attempt.assignment.clone(), response)])
+    }
+
+    fn run_backups(
+        &self,
+        backups: Vec<Selected>,
+        tried: Vec<MemberId>,
+    ) -> BoxFuture<'_, Result<Responses, LeafError>> {
+        let running = async move {
+            let each = backups.into_iter().map(|backup| self.run(Assignment::new(backup), &tried));
+            Ok(try_join_all(each).await?.into_iter().flatten().collect())
+        };
+        running.boxed()
+    }
+
+    /// Has other nodes take over after an error, unless a whole new selection would do better.
+    async fn retry(
+        &self,
+        failed: &Attempt,
+        tried: Vec<MemberId>,
+        error: LeafError,
+    ) -> Result<Responses, LeafError> {
+        if let LeafError::Failed(_) = error {
+            return Err(error);
+        }
+        self.root.leaves.retries.inc();
+        let shards = &failed.assignment.shards;
+        let backups = ReplicaCosts::new(self.root, &tried).backups(shards, UNPROMISING);
+        let backups = backups.filter(|backups| self.can_use(backups)).ok_or(error)?;
+        self.run_backups(backups, tried).await
+    }
+
+    /// Backups to race against an attempt that has stalled, or an error if only a new selection can help.
+    fn hedge(
+        &self,
+        stalled: &Attempt,
+        tried: &[MemberId],
+    ) -> Result<Option<Vec<Selected>>, LeafError> {
+        let Assignment { node, ref shards, .. } = *stalled.assignment;
+        let Root { leaves, layout, failures, .. } = self.root;
+        let waited = stalled.sent.elapsed();
+        leaves.loads.record_wait(node, 2 * waited);
+        let backups = ReplicaCosts::new(self.root, tried).backups(shards, waited);
+        let Some(backups) = backups.filter(|_| leaves.loads.buy_hedge()) else { return Ok(None) };
+        leaves.hedges.inc();
+        match self.can_use(&backups) {
+            true => Ok(Some(backups)),
+            false => Err(failures.record(layout, node, LeafError::Behind(shards.clone()))),
+        }
+    }
+
+    /// A whole search cannot be divided among several nodes.
+    fn can_use(&self, backups: &[Selected]) -> bool {
+        backups.len() == 1 || matches!(self.work, Work::Round { .. })
+    }
+
+    /// Ends when an attempt is later than most, and is either left behind or not known to be running.
+    async fn stalls(&self, attempt: &Attempt) {
+        let leaves = self.root.leaves;
+        let node = attempt.assignment.node;
+        if self.leaves == 1 && node == leaves.me && leaves.local.is_running(attempt.id) {
+            return pending().await;
+        }
+        let mut interval = leaves.loads.lateness();
+        loop {
+            sleep(interval).await;
+            let finished = *self.finished.lock();
+            if !finished.are_half_of(self.leaves) {
+                continue;
+            }
+            if finished.have_left_behind(attempt)
+                || !leaves.is_running(node, attempt.id, interval).await
+            {
+                return;
+            }
+            interval = (2 * interval).min(MAX_CHECK_INTERVAL);
+        }
+    }
+}
+
+impl Finished {
+    /// Whether they are about half of so many leaves. Half of one is none.
+    fn are_half_of(self, leaves: usize) -> bool {
+        self.attempts as usize >= leaves / 2
+    }
+
+    /// Whether they took far less than `attempt` has, even allowing for their size.
+    fn have_left_behind(self, attempt: &Attempt) -> bool {
+        let shards = attempt.assignment.shards.len() as u32;
+        let usual = || (self.took / self.attempts).max(self.took / self.shards.max(1) * shards);
+        self.attempts > 0 && attempt.sent.elapsed() > LEFT_BEHIND_FACTOR * usual()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_attempt_is_left_behind_only_by_most_others_and_by_far() {
+        let assignment = Assignment::new(Selected { node: MemberId(1), shards: vec![0, 1, 2, 3] });
+        let attempt = Attempt { id: AttemptId::random(), assignment, sent: Instant::now() };
+        sleep(Duration::from_millis(100)).await;
+        let is_left = |attempts: u32, shards_each: u32, millis_each| {
+            let took = attempts * Duration::from_millis(millis_each);
+            let finished = Finished { attempts, shards: attempts * shards_each, took };
+            finished.are_half_of(14) && finished.have_left_behind(&attempt)
+        };
+        assert!(is_left(7, 4, 20));
+        assert!(!is_left(0, 4, 20) && !is_left(6, 4, 20));
+        assert!(!is_left(13, 4, 30) && !is_left(13, 1, 20) && !is_left(13, 8, 30));
+    }
+}

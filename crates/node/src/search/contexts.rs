@@ -1,0 +1,124 @@
+//! What leaves keep between two rounds, while the root adds up the statistics that scores need. Only
+//! searches whose hits cannot be ranked provisionally, such as those with `search_after`, need this.
+//!
+//! The views are immutable and were proved at the search's snapshot, so to go on with them is the same
+//! as to have taken longer over one round. Nothing depends on their being here: a leaf whose context has
+//! been dropped, or that takes over from another, proves and matches again. So the memory is bounded,
+//! and what a dead root leaves is soon swept up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use snapdex_index::State;
+use snapdex_search::Findings;
+use snapdex_segment::View;
+use tokio::time::sleep;
+
+use super::request::BoundRequest;
+
+const ROOM_BYTES_PER_CORE: usize = 32 << 20;
+/// What is allowed for a context's request, and for each of its views.
+const REQUEST_BYTES: usize = 64 << 10;
+const VIEW_BYTES: usize = 1 << 10;
+/// A context is kept for between one and two of these.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Names one leaf of one search, through all its rounds.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ContextId([u8; 16]);
+
+/// What a leaf has found in the first round.
+pub struct SearchContext {
+    pub request: Arc<BoundRequest>,
+    pub states: Arc<[State]>,
+    pub views: Vec<View>,
+    pub findings: Findings,
+}
+
+/// The searches on this node that are between rounds.
+pub struct SearchContexts(Mutex<Store<SearchContext>>);
+
+struct Store<T> {
+    /// With their sizes: those put since the last sweep, and those from before it.
+    ages: [HashMap<ContextId, (T, usize)>; 2],
+    room_bytes: usize,
+}
+
+impl ContextId {
+    /// An answer depends on no two searches having the same, so it is long.
+    pub fn random() -> ContextId {
+        ContextId(rand::random())
+    }
+}
+
+impl SearchContexts {
+    pub fn new(cores: usize) -> SearchContexts {
+        SearchContexts(Mutex::new(Store::new(ROOM_BYTES_PER_CORE * cores)))
+    }
+
+    /// Keeps a context, if there is room.
+    pub fn keep(&self, id: ContextId, context: SearchContext) {
+        let SearchContext { views, findings, .. } = &context;
+        let size_bytes = REQUEST_BYTES + VIEW_BYTES * views.len() + findings.size_bytes();
+        let _unwanted = self.0.lock().put(id, context, size_bytes);
+    }
+
+    pub fn take(&self, id: ContextId) -> Option<SearchContext> {
+        self.0.lock().take(id)
+    }
+
+    /// Drops what nobody comes back for. It never ends.
+    pub async fn sweep(&self) {
+        loop {
+            sleep(SWEEP_INTERVAL).await;
+            let _unwanted = self.0.lock().sweep();
+        }
+    }
+}
+
+/// What it gives up is returned, to be dropped once the lock is free.
+impl<T> Store<T> {
+    fn new(room_bytes: usize) -> Self {
+        Store { ages: Default::default(), room_bytes }
+    }
+
+    fn put(&mut self, id: ContextId, kept: T, size_bytes: usize) -> Option<T> {
+        if size_bytes > self.room_bytes {
+            return Some(kept);
+        }
+        let earlier = self.take(id);
+        self.room_bytes -= size_bytes;
+        self.ages[0].insert(id, (kept, size_bytes));
+        earlier
+    }
+
+    fn take(&mut self, id: ContextId) -> Option<T> {
+        let (kept, size_bytes) = self.ages.iter_mut().find_map(|age| age.remove(&id))?;
+        self.room_bytes += size_bytes;
+        Some(kept)
+    }
+
+    fn sweep(&mut self) -> HashMap<ContextId, (T, usize)> {
+        self.ages.swap(0, 1);
+        self.room_bytes += self.ages[0].values().map(|(_, size_bytes)| size_bytes).sum::<usize>();
+        std::mem::take(&mut self.ages[0])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_room_is_bounded_and_comes_back() {
+        let (mut store, ids) = (Store::new(100), [(); 3].map(|()| ContextId::random()));
+        assert_eq!([0, 1, 2].map(|at| store.put(ids[at], at, 40)), [None, None, Some(2)]);
+        assert!(store.sweep().is_empty());
+        assert_eq!([store.take(ids[0]), store.take(ids[0])], [Some(0), None]);
+        assert_eq!((store.sweep().len(), store.take(ids[1])), (1, None));
+        assert_eq!(store.room_bytes, 100);
+    }
+}
