@@ -54,3 +54,5 @@
 | On PostgreSQL, ten connections could make the relay hold 643 MB of tokens. | outside review | Tokens share a memory budget. | `postgres/searching/too_many_tokens` |
 | On PostgreSQL, any role could hold back `VACUUM` in every database by taking a token. | outside review | A token is held by its own backend's `xmin`. | `vacuum::a_token_holds_vacuum_back_in_its_own_database_only` |
 | On PostgreSQL, `statement_timeout` did not bound the wait for the shards at a commit. | outside review | The extension applies it there. | `postgres/failures/statement_timeout_at_commit` |
+| A write that rolled back corrupted a `range` count, and the cache kept the error. The search checked that a column fitted 64 bits, and later opened the tail again, which by then held an outlier that no view showed. | outside review | A view has one fixed state of the tail; see [tail.md](tail.md#one-fixed-state-without-a-lock). | `extremes::an_outlier_that_is_written_during_a_search_changes_no_count`, `tails::later_rows_change_no_state` |
+| A slow search stopped commits. It held the tail's read lock, the applier waited for that, and commits waited for the applier. | outside review | Readers of a tail take no lock. | `extremes::an_append_does_not_wait_for_a_search_of_the_tail`, `slow_searches::commits_go_on_while_a_very_slow_search_runs` |

@@ -77,7 +77,7 @@ impl Index {
     }
 
     fn add_part(&mut self, random: &mut Random, docs: usize, path: &Path) {
-        let tail = Arc::new(Tail::new(self.mapping.clone()));
+        let mut tail = Tail::new(self.mapping.clone());
         let visible_share = random.pick(&[1.0, 0.9, 0.9, 0.5, 0.05]);
         let mut visible = Vec::new();
         for _ in 0..docs {
@@ -90,7 +90,7 @@ impl Index {
                 tail.push(&random.row(n));
             }
         }
-        let mut part = Part::Tail(tail.clone());
+        let mut part = Part::Tail(Arc::new(tail.clone()));
         if random.chance(0.6) {
             let keep =
                 |_, doc: Doc| !doc.0.is_multiple_of(5) || visible.binary_search(&doc).is_ok();

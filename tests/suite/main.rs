@@ -22,5 +22,6 @@ mod postgres;
 mod pruning;
 mod rebuild;
 mod shop;
+mod slow_searches;
 mod status;
 mod transfer;

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use snapdex_mvcc::{Change, Horizon, Position, RolledBack, Stamp, Succession, Writer};
 use snapdex_schema::{Key, Mapping, Row};
-use snapdex_segment::{Doc, Part};
+use snapdex_segment::Doc;
 
 use crate::history::Effect;
 use crate::ledger::Ledger;
@@ -97,18 +97,18 @@ impl State {
     }
 
     /// Appends the changes' rows to the tail, and returns their docs. They go in together because
-    /// each append waits for the searches that are reading the tail.
+    /// each append makes a new state of the tail.
     fn push_rows(&mut self, changes: &[Change], mapping: &Mapping) -> Result<Range<u32>, Fault> {
         let rows = changes.iter().filter_map(row_of);
         if let Some(row) = rows.clone().find(|row| !mapping.fits(row)) {
             return Err(format!("row {} does not fit the mapping", row.key));
         }
         let ledger = self.tail();
-        let Part::Tail(tail) = ledger.part() else { unreachable!("the last part is the tail") };
-        if rows.clone().next().is_some() {
-            tail.extend(rows);
-        }
-        let docs = ledger.docs..tail.len();
+        let docs = match rows.clone().next() {
+            Some(_) => ledger.newest.append(rows),
+            None => ledger.docs..ledger.docs,
+        };
+        assert_eq!(docs.start, ledger.docs, "something else has appended to the tail");
         ledger.docs = docs.end;
         Ok(docs)
     }

@@ -32,7 +32,7 @@ use crate::unresolved::Unresolved;
 pub struct Ledger {
     /// Names the part's files. A seal or a merge makes a part with a new id.
     pub id: FileId,
-    /// How many versions the part holds. A tail outgrows a clone of its ledger.
+    /// How many versions the part holds.
     pub docs: u32,
     /// What is visible after every commit applied so far.
     pub newest: View,
@@ -102,6 +102,9 @@ impl Ledger {
 
     /// The committed versions that `snapshot` sees, which must be kept and must have been reached.
     pub fn view_at(&self, snapshot: &Snapshot, undone_versions: u64) -> View {
-        self.past.rewind(&self.newest, &self.history, snapshot, undone_versions)
+        let mut view = self.past.rewind(&self.newest, &self.history, snapshot, undone_versions);
+        // A view that was remembered may be of a tail that does not yet have the caller's own versions.
+        view.catch_up(self.part());
+        view
     }
 }

@@ -10,8 +10,7 @@ const WORK_BETWEEN_CHECKS: usize = 8192;
 
 /// Whoever decides when a share may work. An [`Instant`] lets it work until then.
 pub trait Pace: 'static {
-    /// Fails if the share must stop. It may block for a while first, so the caller holds no lock
-    /// but a tail's.
+    /// Fails if the share must stop. It may block for a while first, so the caller holds no lock.
     fn check(&self) -> Result<()>;
 }
 

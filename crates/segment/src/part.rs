@@ -6,18 +6,17 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, Weak};
 
-use smallvec::SmallVec;
 use snapdex_schema::{Key, Mapping, Row};
 
 use crate::ids::Doc;
 use crate::reader::Reader;
 use crate::segment::Segment;
-use crate::tail::Tail;
+use crate::tail::{Shared, Tail};
 
 /// Some versions, numbered from 0. Cloning one is cheap.
 #[derive(Clone)]
 pub enum Part {
-    /// In memory, and perhaps still growing.
+    /// One fixed state of a part that is in memory. The tail may have grown since.
     Tail(Arc<Tail>),
     /// In a file, for good.
     Segment(Arc<Segment>),
@@ -32,10 +31,13 @@ pub struct PartId {
 
 impl Part {
     /// What tells it from every other part that exists, or that has a [`PartId`].
+    ///
+    /// All the states of one tail have the same address. They agree on every doc and ordinal that
+    /// both have, but on nothing else: not on a column's bounds, nor on a query's matches.
     #[inline]
     pub fn address(&self) -> usize {
         match self {
-            Part::Tail(tail) => Arc::as_ptr(tail).addr(),
+            Part::Tail(tail) => Arc::as_ptr(tail.shared()).addr(),
             Part::Segment(segment) => Arc::as_ptr(segment).addr(),
         }
     }
@@ -43,7 +45,7 @@ impl Part {
     /// A name for it, for whoever remembers something about it.
     pub fn id(&self) -> PartId {
         let part: Weak<dyn Any + Send + Sync> = match self {
-            Part::Tail(tail) => Arc::<Tail>::downgrade(tail),
+            Part::Tail(tail) => Arc::<Shared>::downgrade(tail.shared()),
             Part::Segment(segment) => Arc::<Segment>::downgrade(segment),
         };
         PartId { address: self.address(), part }
@@ -86,11 +88,9 @@ impl Part {
         self.len() == 0
     }
 
-    /// Visits every doc with this key, in no particular order. No lock is held meanwhile.
+    /// Visits every doc with this key, in no particular order.
     pub fn find(&self, key: &Key, each: impl FnMut(Doc)) {
-        let mut docs = SmallVec::<[Doc; 8]>::new();
-        self.reader().find(key, |doc| docs.push(doc));
-        docs.into_iter().for_each(each);
+        self.reader().find(key, each);
     }
 
     /// The doc's primary key.

@@ -10,33 +10,33 @@ use crate::cells::{Cells, Kind};
 use crate::column::{Keys, Keywords, Lengths, Numbers, Stored, ZoneMap};
 use crate::ids::Doc;
 use crate::segment::Segment;
-use crate::tail::{Guard, Tail};
+use crate::tail::Tail;
 use crate::terms::{Bands, Terms};
 
-/// An open part. A tail cannot grow while it has one, so keep it for one part's search at most.
+/// An open part. It holds no lock, and every reader of one [`Part`](crate::Part) sees the same.
 pub struct Reader<'a> {
     mapping: &'a Mapping,
     source: Source<'a>,
 }
 
 enum Source<'a> {
-    Tail(Guard<'a>),
+    Tail(&'a Tail),
     Segment(&'a Segment),
 }
 
 impl<'a> Reader<'a> {
     pub(crate) fn of_tail(tail: &'a Tail) -> Self {
-        Reader { mapping: tail.mapping(), source: Source::Tail(tail.read()) }
+        Reader { mapping: tail.mapping(), source: Source::Tail(tail) }
     }
 
     pub(crate) fn of_segment(segment: &'a Segment) -> Self {
         Reader { mapping: segment.mapping(), source: Source::Segment(segment) }
     }
 
-    /// How many docs there are. A tail may have more than it had when a view of it was made.
+    /// How many docs there are.
     pub fn len(&self) -> u32 {
         match &self.source {
-            Source::Tail(tail) => tail.keys.len(),
+            Source::Tail(tail) => tail.len(),
             Source::Segment(segment) => segment.len(),
         }
     }
@@ -56,7 +56,7 @@ impl<'a> Reader<'a> {
     pub fn terms(&self, field: FieldId) -> Terms<'_> {
         match &self.source {
             _ if is_numeric(self.kind(field)) => Terms::none(),
-            Source::Tail(tail) => tail.fields[field.index()].terms(),
+            Source::Tail(tail) => tail.field(field).terms(),
             Source::Segment(segment) => segment.terms(field),
         }
     }
@@ -65,7 +65,7 @@ impl<'a> Reader<'a> {
     pub fn lengths(&self, field: FieldId) -> Lengths<'_> {
         match &self.source {
             _ if is_numeric(self.kind(field)) => Lengths::default(),
-            Source::Tail(tail) => tail.fields[field.index()].lengths(),
+            Source::Tail(tail) => tail.field(field).lengths(),
             Source::Segment(segment) => segment.lengths(field),
         }
     }
@@ -74,7 +74,7 @@ impl<'a> Reader<'a> {
     pub fn keywords(&self, field: FieldId) -> Keywords<'_> {
         match &self.source {
             _ if !matches!(self.kind(field), FieldType::Keyword { .. }) => Keywords::none(),
-            Source::Tail(tail) => tail.fields[field.index()].keywords(),
+            Source::Tail(tail) => tail.field(field).keywords(),
             Source::Segment(segment) => segment.keywords(field),
         }
     }
@@ -88,7 +88,7 @@ impl<'a> Reader<'a> {
     pub fn numbers(&self, field: FieldId) -> Numbers<'_> {
         match &self.source {
             _ if !is_numeric(self.kind(field)) => Numbers::default(),
-            Source::Tail(tail) => tail.fields[field.index()].numbers(),
+            Source::Tail(tail) => tail.field(field).numbers(),
             Source::Segment(segment) => segment.numbers(field),
         }
     }
@@ -101,7 +101,7 @@ impl<'a> Reader<'a> {
     /// The primary keys.
     pub fn keys(&self) -> Keys<'_> {
         match &self.source {
-            Source::Tail(tail) => tail.keys.keys(),
+            Source::Tail(tail) => tail.keys(),
             Source::Segment(segment) => segment.keys(),
         }
     }
@@ -109,7 +109,7 @@ impl<'a> Reader<'a> {
     /// Visits every doc with this key, in no particular order.
     pub fn find(&self, key: &Key, each: impl FnMut(Doc)) {
         match &self.source {
-            Source::Tail(tail) => tail.keys.find(key.into()).for_each(each),
+            Source::Tail(tail) => tail.find(key.into()).for_each(each),
             Source::Segment(segment) => segment.find(key.into(), each),
         }
     }
@@ -149,7 +149,7 @@ impl<'a> Reader<'a> {
 
     pub(crate) fn stored(&self, field: FieldId) -> Stored<'_> {
         match &self.source {
-            Source::Tail(tail) => tail.fields[field.index()].stored(),
+            Source::Tail(tail) => tail.field(field).stored(),
             Source::Segment(segment) => segment.stored(field),
         }
     }

@@ -7,10 +7,11 @@
 //! BM25 needs totals over exactly the visible docs. They change with the bits, so they live here,
 //! and a search never has to add them up.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use snapdex_schema::FieldId;
+use snapdex_schema::{FieldId, Row};
 
 use crate::bitmap;
 use crate::ids::Doc;
@@ -19,7 +20,7 @@ use crate::pages::Pages;
 use crate::part::Part;
 use crate::terms::{Piece, Postings};
 
-/// A part, and which of its docs are visible. Pushing to a tail changes no view of it.
+/// A part, and which of its docs are visible. If the part is a tail, this is one fixed state of it.
 #[derive(Clone, Debug)]
 pub struct View {
     part: Part,
@@ -53,7 +54,7 @@ impl View {
         View { part, visible: Arc::new(visible) }
     }
 
-    /// A view of every doc that the part has now.
+    /// A view of every doc that the part has.
     pub fn all(part: Part) -> View {
         View::from_words(part, std::iter::repeat(u64::MAX))
     }
@@ -71,6 +72,23 @@ impl View {
         view
     }
 
+    /// Appends rows to the part, which must be a tail, and returns their docs. This view moves on to
+    /// the tail's new state, in which they are hidden. No other view changes.
+    pub fn append<'a>(&mut self, rows: impl IntoIterator<Item = &'a Row>) -> Range<u32> {
+        let Part::Tail(tail) = &self.part else { panic!("a segment cannot be appended to") };
+        let (first, tail) = tail.extended(rows);
+        self.part = Part::Tail(Arc::new(tail));
+        first.0..self.part.len()
+    }
+
+    /// Moves on to another state of the same part if that is later, so that its docs can be shown.
+    pub fn catch_up(&mut self, part: &Part) {
+        assert_eq!(self.part.address(), part.address(), "a view cannot move to another part");
+        if part.len() > self.part.len() {
+            self.part = part.clone();
+        }
+    }
+
     /// Makes `doc` visible, if the part has such a doc.
     pub fn show(&mut self, doc: Doc) {
         self.set([doc], true);
@@ -85,6 +103,13 @@ impl View {
     pub fn set(&mut self, docs: impl IntoIterator<Item = Doc>, is_visible: bool) {
         let (len, mut flipped) = (self.part.len(), SmallVec::<[Doc; 16]>::new());
         for doc in docs {
+            if let (Part::Tail(tail), true) = (&self.part, is_visible && doc.0 >= len) {
+                // Ignoring this would lose a row from an answer.
+                assert!(
+                    !tail.is_before(doc),
+                    "the view must catch up with its tail to show {doc:?}"
+                );
+            }
             if doc.0 < len && self.contains(doc) != is_visible {
                 *Arc::make_mut(&mut self.visible).pages.word_mut(doc.index() / 64) ^=
                     1 << (doc.0 % 64);
@@ -150,7 +175,7 @@ impl View {
         self.visible.pages.word(index)
     }
 
-    /// The bitmap, with a word for every 64 docs that the part has now.
+    /// The bitmap, with a word for every 64 docs that the part has.
     pub fn words(&self) -> impl Iterator<Item = u64> {
         (0..self.part.len().div_ceil(64) as usize).map(|index| self.word(index))
     }

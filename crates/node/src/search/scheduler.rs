@@ -16,7 +16,6 @@ use snapdex_memory::{AllocationMeter, MemoryBudget, Reservation};
 use snapdex_priority::Priority;
 use snapdex_schema::{ErrorKind, Result};
 use snapdex_search::Pace;
-use snapdex_segment::Tail;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -200,10 +199,9 @@ impl Pace for CorePermit {
         let meter = &self.0;
         let held_bytes = meter.allocations.net_bytes().try_into().unwrap_or(0);
         meter.memory.borrow_mut().resize(held_bytes).map_err(out_of_memory)?;
-        // Asleep with a tail open, it would hold up the replica and so every other search.
         let is_wanted = || !meter.signals.is_unwanted.load(Relaxed);
         let is_over = meter.slice_began.get().elapsed() >= SLICE;
-        if is_over && is_wanted() && !Tail::is_held_by_this_thread() {
+        if is_over && is_wanted() {
             meter.end_slice()?;
         }
         if !is_wanted() {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use snapdex_larkspur::{Catalogue, Random, Zipf};
 use snapdex_schema::{Key, Mapping};
-use snapdex_segment::{Part, Segment, Tail, View, write};
+use snapdex_segment::{Doc, Part, Segment, Tail, View, write};
 
 /// Where each loaded segment ends, in hundredths of the rows: what merging by fours leaves.
 const LOADED_ENDS: [u64; 4] = [64, 80, 96, 100];
@@ -55,9 +55,8 @@ impl<'a> Index<'a> {
         let shard = id as usize % self.shards.len();
         let views = &mut self.shards[shard];
         let last = views.last_mut().expect("a tail");
-        let Part::Tail(tail) = last.part() else { unreachable!("the last part is a tail") };
-        let doc = tail.push(&self.catalogue.listing(id).to_row());
-        last.show(doc);
+        let docs = last.append([&self.catalogue.listing(id).to_row()]);
+        last.show(Doc(docs.start));
         hide_all_but_newest(views, id);
     }
 
@@ -104,7 +103,7 @@ fn hide_all_but_newest(views: &mut [View], id: i64) {
 }
 
 fn tail(catalogue: &Catalogue, mapping: &Arc<Mapping>, ids: &[i64]) -> Part {
-    let tail = Tail::new(mapping.clone());
+    let mut tail = Tail::new(mapping.clone());
     for &id in ids {
         tail.push(&catalogue.listing(id).to_row());
     }

@@ -33,12 +33,9 @@ impl<'a> Lexicon<'a> {
         parts: impl Iterator<Item = &'p Part>,
     ) -> Vec<Self> {
         let parts: Vec<_> = parts.collect();
-        // An open tail cannot grow, so each is opened alone.
-        let are_sealed =
-            |a: &&Part, b: &&Part| matches!((a, b), (Part::Segment(_), Part::Segment(_)));
         let at_once = AT_ONCE.div_ceil(words.len().max(1));
         let mut lexicons = Vec::with_capacity(parts.len());
-        for parts in parts.chunk_by(are_sealed).flat_map(|parts| parts.chunks(at_once)) {
+        for parts in parts.chunks(at_once) {
             let readers: Vec<_> = parts.iter().map(|part| part.reader()).collect();
             let sought = readers
                 .iter()

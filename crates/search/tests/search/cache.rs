@@ -44,9 +44,9 @@ fn changed(shares: &[Vec<View>], table: &Table, most: u64, random: &mut Random) 
     // A snapshot may see nothing of a part.
     shares.iter_mut().for_each(|views| views.retain(|_| most < 50 || random.percent(90)));
     for view in shares.iter_mut().flatten() {
-        if let Part::Tail(tail) = view.part() {
-            let doc = tail.push(&table.row(random.bits() as u32 as i64, random));
-            view.show(doc);
+        if let Part::Tail(_) = view.part() {
+            let docs = view.append([&table.row(random.bits() as u32 as i64, random)]);
+            view.show(Doc(docs.start));
         }
         for _ in 0..random.below(most + 1) {
             let doc = Doc(random.below(u64::from(view.part().len()) + 1) as u32);

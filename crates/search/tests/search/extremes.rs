@@ -7,13 +7,16 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
+use proptest::prelude::*;
 use serde_json::{Value as Json, json};
+use snapdex_larkspur::Random;
 use snapdex_schema::{ErrorKind, KeyType, Result, Row, Value};
 use snapdex_search::Pace;
 
 use crate::bounds::Rows;
 use crate::layout::{Layout, append_unseen};
-use crate::rows::{mapping, row_with};
+use crate::requests::Requests;
+use crate::rows::{Table, long_text, mapping, pick, row_with};
 
 /// An append that has not finished after this long is taken to be waiting for the search.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,7 +71,6 @@ fn append_meanwhile(layout: &Layout, row: Row) -> impl Fn() + use<> {
 }
 
 #[test]
-#[ignore = "a search does not yet see one fixed state of the tail"]
 fn an_outlier_that_is_written_during_a_search_changes_no_count() {
     let mapping = Arc::new(mapping(KeyType::Int, None));
     let price = |id, units| row_with(id, "price", Value::Decimal(units));
@@ -100,8 +102,55 @@ fn an_outlier_that_is_written_during_a_search_changes_no_count() {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 12, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    /// The outliers are in no view, as if their transactions had rolled back. They are written both
+    /// at the search's checks, which a seed repeats, and by a thread of their own, which it does not.
+    #[test]
+    fn outliers_that_are_written_concurrently_change_no_answer(seed: u64) {
+        let random = &mut Random::new(seed);
+        let tame = Table { key_type: KeyType::Int, null_percent: 0, extreme_percent: 0 };
+        let wild = Table { null_percent: 10, extreme_percent: 100, ..tame };
+        let mapping = Arc::new(mapping(tame.key_type, None));
+        let rows = Rows((0..9000).map(|id| tame.row(id, random)).collect());
+        let (old, recent) = rows.0.split_at(pick(random, &[8700, 8990]));
+        let segment = Layout::sealed(&mapping, old).shares.concat();
+        let mut outliers: Vec<_> = (0..20).map(|id| wild.row(8980 + id, random)).collect();
+        outliers[9].values[0] = Value::Text(long_text("red new words", random));
+        let outliers = Arc::new(outliers);
+        let mut requests = Requests(random.fork(0));
+        for _ in 0..20 {
+            // Each request has a new tail, whose columns are still narrow and without NULLs.
+            let mut layout = Layout::plain(&mapping, &[recent]);
+            let tail = layout.shares[0][0].clone();
+            layout.shares[0].splice(..0, segment.clone());
+            let body = requests.body().to_string();
+            let Ok(request) = layout.request(&body) else { continue };
+            let is_racing = random.percent(50);
+            let during = thread::scope(|scope| {
+                if is_racing {
+                    scope.spawn(|| outliers.iter().for_each(|row| append_unseen(&tail, row)));
+                }
+                let tail = tail.clone();
+                let outliers = outliers.clone();
+                let action = move |check: usize| {
+                    let outlier = check.checked_sub(1).and_then(|at| outliers.get(at));
+                    outlier.inspect(|row| append_unseen(&tail, row));
+                    Ok(())
+                };
+                layout.answer_by(&request, OnCheck { checks: Rc::default(), action })
+            });
+            let scanned = snapdex_scan::scan(&request, &mapping, "things", &rows);
+            for answer in [during, layout.answer(&request)] {
+                let expected = scanned.clone().map_err(|it| it.kind);
+                prop_assert_eq!(answer.map_err(|it| it.kind), expected, "{}", body);
+            }
+        }
+    }
+}
+
 #[test]
-#[ignore = "a search does not yet see one fixed state of the tail"]
 fn an_append_does_not_wait_for_a_search_of_the_tail() {
     let rows = titles((0..20_000).map(|id| format!("w{id} red")));
     let layout = Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &[&rows]);

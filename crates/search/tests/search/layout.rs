@@ -151,13 +151,13 @@ impl Layout {
 
 /// Appends a row to the view's part, if that is a tail. No view shows it, as after a rollback.
 pub fn append_unseen(view: &View, row: &Row) {
-    if let Part::Tail(tail) = view.part() {
-        tail.push(row);
+    if let Part::Tail(_) = view.part() {
+        view.clone().append([row]);
     }
 }
 
 fn tail<'a>(mapping: &Arc<Mapping>, rows: impl Iterator<Item = &'a Row>) -> Part {
-    let tail = Tail::new(mapping.clone());
+    let mut tail = Tail::new(mapping.clone());
     tail.extend(rows);
     Part::Tail(Arc::new(tail))
 }

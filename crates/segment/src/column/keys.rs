@@ -72,7 +72,7 @@ impl<'a> Keys<'a> {
 
     /// The bounds of the [sort keys](Self::sort_key) in each zone, if the part keeps them.
     pub fn zone_map(&self) -> Option<ZoneMap<'a>> {
-        self.bounds.map(|bounds| ZoneMap { bounds, has_nulls: false })
+        self.bounds.map(|bounds| ZoneMap { bounds, open_zone: None, has_nulls: false })
     }
 
     /// The doc's key.

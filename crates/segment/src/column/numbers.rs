@@ -16,7 +16,7 @@ use std::ops::RangeInclusive;
 use bytemuck::cast_slice;
 use snapdex_schema::{FieldType, Value};
 
-use super::lane::{GrowingLane, Lane};
+use super::lane::Lane;
 use super::zones::ZoneMap;
 use crate::ids::Doc;
 
@@ -28,7 +28,9 @@ pub struct Numbers<'a> {
     pub(crate) high: Lane<'a>,
     /// Each zone's least and greatest number in turn, clamped to 64 bits.
     pub(crate) bounds: Lane<'a>,
-    /// The same for the whole part.
+    /// A tail's last zone and its bounds, which are not in that lane until the zone is full.
+    pub(crate) open_zone: Option<(u32, Bounds)>,
+    /// The least and the greatest number of the whole part.
     pub(crate) extremes: (i64, i64),
 }
 
@@ -114,13 +116,16 @@ impl<'a> Numbers<'a> {
     /// The same for the docs from `zone × ZONE_DOCS` up to the next zone.
     #[inline]
     pub fn zone_bounds(&self, zone: u32) -> RangeInclusive<i128> {
+        if let Some((_, bounds)) = self.open_zone.filter(|&(open, _)| zone >= open) {
+            return self.widen((bounds.least, bounds.most));
+        }
         let at = 2 * zone as usize;
         self.widen((self.bounds.get(at), self.bounds.get(at + 1)))
     }
 
     /// The bounds of all zones, clamped to 64 bits.
     pub fn zone_map(&self) -> ZoneMap<'a> {
-        ZoneMap { bounds: self.bounds, has_nulls: !self.is_full() }
+        ZoneMap { bounds: self.bounds, open_zone: self.open_zone, has_nulls: !self.is_full() }
     }
 
     #[inline]
@@ -132,31 +137,39 @@ impl<'a> Numbers<'a> {
     }
 }
 
-/// The bounds of a column's blocks, gathered as its numbers go by.
-pub(crate) struct GrowingBounds {
-    pub blocks: GrowingLane<8>,
-    pub extremes: (i64, i64),
-    docs: u32,
+/// The least and the greatest of some numbers, clamped to 64 bits.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bounds {
+    pub least: i64,
+    pub most: i64,
 }
 
-const NO_NUMBERS: (i64, i64) = (i64::MAX, i64::MIN);
+impl Default for Bounds {
+    /// The bounds of no numbers.
+    fn default() -> Self {
+        Bounds { least: i64::MAX, most: i64::MIN }
+    }
+}
+
+impl Bounds {
+    /// The bounds after one more number.
+    #[inline]
+    pub fn with(self, number: i128) -> Self {
+        Bounds { least: self.least.min(clamp(number)), most: self.most.max(clamp(number)) }
+    }
+}
+
+/// The bounds of a column's zones, gathered as its numbers go by.
+pub(crate) struct GrowingBounds {
+    /// Each zone's least and greatest number in turn.
+    pub blocks: Vec<i64>,
+    pub extremes: (i64, i64),
+}
 
 impl GrowingBounds {
     pub fn new() -> Self {
-        GrowingBounds { blocks: GrowingLane::default(), extremes: NO_NUMBERS, docs: 0 }
-    }
-
-    #[inline]
-    pub fn push(&mut self, number: Option<i128>) {
-        let (mut least, mut most) = number.map(clamp).map_or(NO_NUMBERS, |number| (number, number));
-        self.extremes = (self.extremes.0.min(least), self.extremes.1.max(most));
-        if !self.docs.is_multiple_of(Numbers::ZONE_DOCS) {
-            most = most.max(self.blocks.pop().unwrap_or(most));
-            least = least.min(self.blocks.pop().unwrap_or(least));
-        }
-        self.blocks.push(least);
-        self.blocks.push(most);
-        self.docs += 1;
+        let Bounds { least, most } = Bounds::default();
+        GrowingBounds { blocks: Vec::new(), extremes: (least, most) }
     }
 
     /// Pushes the `numbers` of each item, which stands for one doc. Only whole zones may have come
@@ -166,16 +179,11 @@ impl GrowingBounds {
         I: IntoIterator<Item = i128>,
     {
         for zone in items.chunks(Numbers::ZONE_DOCS as usize) {
-            let (least, most) = zone
-                .iter()
-                .flat_map(&numbers)
-                .map(clamp)
-                .fold(NO_NUMBERS, |all, it| (all.0.min(it), all.1.max(it)));
+            let Bounds { least, most } =
+                zone.iter().flat_map(&numbers).fold(Bounds::default(), Bounds::with);
             self.extremes = (self.extremes.0.min(least), self.extremes.1.max(most));
-            self.blocks.push(least);
-            self.blocks.push(most);
+            self.blocks.extend([least, most]);
         }
-        self.docs += items.len() as u32;
     }
 }
 

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use super::lane::{GrowingLane, Lane};
+use super::lane::Lane;
 
 /// Where each thing ends, as a distance from the base of its block, which keeps the number small.
 #[derive(Clone, Copy, Debug, Default)]
@@ -101,35 +101,4 @@ pub(crate) fn text_of(bytes: &[u8]) -> Cow<'_, str> {
         return Cow::Borrowed(unsafe { str::from_utf8_unchecked(bytes) });
     }
     str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)
-}
-
-/// Byte strings in the tail.
-#[derive(Default)]
-pub(crate) struct GrowingStrings {
-    ends: GrowingLane<8>,
-    bytes: Vec<u8>,
-}
-
-impl GrowingStrings {
-    pub fn push(&mut self, string: &[u8]) {
-        self.bytes.extend_from_slice(string);
-        self.ends.push(self.bytes.len() as i64);
-    }
-
-    /// The same as through [`strings`](Self::strings), without the arithmetic of packed lanes. Every
-    /// word that is pushed comes this way.
-    #[inline]
-    pub fn get(&self, index: usize) -> &[u8] {
-        let start = index.checked_sub(1).map_or(0, |before| self.ends.get(before));
-        &self.bytes[start as usize..self.ends.get(index) as usize]
-    }
-
-    #[inline]
-    pub fn strings(&self) -> Strings<'_> {
-        Strings { spans: Spans::ending_at(self.ends.lane()), bytes: &self.bytes }
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.ends.size_bytes() + self.bytes.capacity()
-    }
 }

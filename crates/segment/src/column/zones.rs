@@ -4,12 +4,15 @@
 //! ordinals, and a text primary key is [abbreviated](abbreviate).
 
 use super::lane::Lane;
+use super::numbers::Bounds;
 
 /// The zone map of one column of one part.
 #[derive(Clone, Copy, Debug)]
 pub struct ZoneMap<'a> {
     /// The least and the greatest value of each zone in turn.
     pub(crate) bounds: Lane<'a>,
+    /// A tail's last zone and its bounds, which are not in that lane until the zone is full.
+    pub(crate) open_zone: Option<(u32, Bounds)>,
     pub(crate) has_nulls: bool,
 }
 
@@ -37,6 +40,10 @@ impl ZoneMap<'_> {
         };
         values.resize(zones.len(), 0);
         every_other.gather(zones, values);
+        if let Some((open, bounds)) = self.open_zone {
+            let in_open_zone = values.iter_mut().zip(zones).filter(|&(_, &zone)| zone >= open);
+            in_open_zone.for_each(|(value, _)| *value = [bounds.least, bounds.most][end]);
+        }
     }
 }
 

@@ -147,7 +147,7 @@ impl Segment {
             return Numbers::default();
         };
         let [present, low, high, bounds] = [present, low, high, bounds].map(|id| self.lane(id));
-        Numbers { present, low, high, bounds, extremes }
+        Numbers { present, low, high, bounds, open_zone: None, extremes }
     }
 
     pub(crate) fn bands(&self, field: FieldId) -> Option<Bands<'_>> {
@@ -168,7 +168,11 @@ impl Segment {
 
     pub(crate) fn ordinal_zone_map(&self, field: FieldId) -> Option<ZoneMap<'_>> {
         let FieldLayout::Keyword { zones, .. } = *self.field(field) else { return None };
-        Some(ZoneMap { bounds: self.lane(zones.bounds), has_nulls: zones.has_nulls })
+        Some(ZoneMap {
+            open_zone: None,
+            bounds: self.lane(zones.bounds),
+            has_nulls: zones.has_nulls,
+        })
     }
 
     pub(crate) fn terms(&self, field: FieldId) -> Terms<'_> {

@@ -1,113 +1,131 @@
 //! The newest versions, in memory, searchable from the moment that they are pushed.
 //!
 //! The tail is a real index, with postings and columns, so searching it costs by the match and not
-//! by the row. It only grows, and a doc or an ordinal never changes its meaning. That is why a
-//! view needs no copy of it: docs that came later are simply not in the view.
+//! by the row. It only grows, and a doc or an ordinal never changes its meaning.
 //!
-//! One lock guards it all. A waiting appender shuts a gate in front of it, so that a stream of
-//! searches cannot starve the writes. That would deadlock a thread which reads twice with an appender
-//! arriving in between, so a thread that is already reading any tail goes round the gate.
+//! A [`Tail`] value is one *state* of it, and never changes unless its owner appends through it.
+//! Its length, its columns' widths and bounds, its terms and their postings are all fixed, so a search
+//! that asks twice gets the same answer twice. Yet states share nearly all of their memory:
 //!
-//! Either side spins for a moment before it sleeps. Most appends are over in tens of microseconds,
-//! while a thread that has slept often wakes on a busy core, and waits there for milliseconds.
+//! ```text
+//!   an older state ─────────────┐         ┌── the newest state
+//!                               ▼         ▼
+//!   arrays, shared by all    ▪▪▪▪▪▪▪▪▪▪▪▪▪▪░░░░ ◄── the appender writes only here
+//! ```
+//!
+//! This is the single-writer design of Twitter's Earlybird (Busch et al., ICDE 2012). The arrays are
+//! [append-only](append), and each state has its own copy of the few things that a later row could
+//! change. Readers take no lock and write nothing, so an append never waits for a search, nor a search
+//! for an append.
 
+mod append;
+mod columns;
 mod fields;
+mod keys;
+mod table;
+mod terms;
 
-use std::cell::Cell;
-use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
-use parking_lot::{RecursiveRwLock, RecursiveRwLockReadGuard, RwLock};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
-use snapdex_schema::{Mapping, Row, Value};
+use snapdex_schema::{FieldId, Mapping, Row, Value};
 
-use self::fields::{GrowingField, GrowingKeys};
+use self::append::{Appender, Epoch};
+use self::fields::{FieldState, GrowingField, TailField};
+use self::keys::GrowingKeys;
+use self::table::Table;
+use self::terms::Probe;
+pub(crate) use self::terms::TailTerms;
+use crate::column::{KeyRef, Keys};
 use crate::ids::Doc;
-use crate::terms::GrowingTerms;
 
 /// How many rows have their terms looked up together.
 const ROWS_AT_ONCE: usize = 3;
-/// These take one or two tenths of a millisecond.
-const SPINS: u32 = 4000;
 
-/// An append-only part, for one appender and many concurrent readers.
+/// One fixed state of an append-only part. Appending through a clone does not change it.
+#[derive(Clone)]
 pub struct Tail {
+    shared: Arc<Shared>,
+    contents: Contents,
+    epoch: Arc<Epoch>,
+}
+
+/// What all the states of one tail have in common.
+pub(crate) struct Shared {
     mapping: Arc<Mapping>,
-    gate: RwLock<()>,
-    contents: RecursiveRwLock<Contents>,
-    len: AtomicU32,
-    size_bytes: AtomicUsize,
+    keys: GrowingKeys,
+    fields: Vec<GrowingField>,
+    /// The newest state. Only appenders take this lock, and it makes sure that there is one at a time.
+    newest: Mutex<(Contents, Arc<Epoch>)>,
 }
 
-pub(crate) struct Contents {
-    pub keys: GrowingKeys,
-    pub fields: Vec<GrowingField>,
-}
-
-impl Contents {
-    /// Takes side by side the cache misses that pushing `rows` would take one by one.
-    fn warm(&self, rows: &[&Row]) {
-        let mut probes = SmallVec::<[_; 64]>::new();
-        for row in rows {
-            let fields = self.fields.iter().zip(&row.values);
-            fields.for_each(|(field, value)| field.probe(value, &mut probes));
-        }
-        GrowingTerms::warm(&probes);
-    }
-
-    fn push(&mut self, row: &Row) {
-        let doc = self.keys.push(&row.key);
-        for (place, field) in self.fields.iter_mut().enumerate() {
-            field.push(doc, row.values.get(place).unwrap_or(&Value::Null));
-        }
-    }
+/// How much of the shared arrays a state has, and what is true of that much.
+#[derive(Clone)]
+struct Contents {
+    docs: u32,
+    /// Each key's newest doc.
+    keys: Table,
+    fields: Vec<FieldState>,
+    array_bytes: usize,
 }
 
 impl Tail {
     /// An empty tail.
     pub fn new(mapping: Arc<Mapping>) -> Tail {
-        let fields =
-            mapping.fields.iter().map(|field| GrowingField::new(field.kind, mapping.source));
-        let contents =
-            Contents { keys: GrowingKeys::new(mapping.key_type), fields: fields.collect() };
-        Tail {
+        let fields = vec![FieldState::default(); mapping.fields.len()];
+        let contents = Contents { docs: 0, keys: Table::default(), fields, array_bytes: 0 };
+        let epoch = Arc::<Epoch>::default();
+        let fields = mapping.fields.iter().map(|it| GrowingField::new(it.kind, mapping.source));
+        let shared = Shared {
+            keys: GrowingKeys::new(mapping.key_type),
+            fields: fields.collect(),
+            newest: Mutex::new((contents.clone(), epoch.clone())),
             mapping,
-            gate: RwLock::new(()),
-            contents: RecursiveRwLock::new(contents),
-            len: AtomicU32::new(0),
-            size_bytes: AtomicUsize::new(0),
-        }
+        };
+        Tail { shared: Arc::new(shared), contents, epoch }
     }
 
-    /// Appends a version. It waits for the [`Reader`](crate::Reader)s that are open, so this thread
-    /// must hold none. A row that the mapping does not [fit](Mapping::fits) is garbled, but harmless.
-    pub fn push(&self, row: &Row) -> Doc {
+    /// Appends a version. A row that the mapping does not [fit](Mapping::fits) is garbled, but harmless.
+    pub fn push(&mut self, row: &Row) -> Doc {
         self.extend([row])
     }
 
-    /// Appends several versions, and waits only once. They are numbered from the doc returned.
-    pub fn extend<'a>(&self, rows: impl IntoIterator<Item = &'a Row>) -> Doc {
-        let _shut = self.gate.write();
-        let mut contents =
-            spin(|| self.contents.try_write()).unwrap_or_else(|| self.contents.write());
-        let first = Doc(contents.keys.len());
+    /// Appends several versions, which are numbered from the doc returned. This becomes the tail's
+    /// newest state, so it also gains whatever was appended through its clones.
+    pub fn extend<'a>(&mut self, rows: impl IntoIterator<Item = &'a Row>) -> Doc {
+        let first;
+        (first, *self) = self.extended(rows);
+        first
+    }
+
+    /// Appends versions, and returns the first one's doc and the new state.
+    pub(crate) fn extended<'a>(&self, rows: impl IntoIterator<Item = &'a Row>) -> (Doc, Tail) {
+        let mut newest = self.shared.newest.lock();
+        let (contents, epoch) = &mut *newest;
+        let first = Doc(contents.docs);
+        let mut appender = Appender::new(epoch);
         let mut rows = rows.into_iter();
         while let few = SmallVec::<[_; ROWS_AT_ONCE]>::from_iter(rows.by_ref().take(ROWS_AT_ONCE))
             && !few.is_empty()
         {
-            contents.warm(&few);
-            few.iter().for_each(|row| contents.push(row));
+            self.shared.warm(contents, &few, appender.epoch());
+            few.iter().for_each(|row| self.shared.push(contents, row, &mut appender));
         }
-        let fields: usize = contents.fields.iter().map(GrowingField::size_bytes).sum();
-        self.size_bytes.store(contents.keys.size_bytes() + fields, Ordering::Relaxed);
-        self.len.store(contents.keys.len(), Ordering::Release);
-        first
+        contents.array_bytes += appender.added_bytes();
+        if let Some(next) = appender.finish() {
+            *epoch = next;
+        }
+        (
+            first,
+            Tail { shared: self.shared.clone(), contents: contents.clone(), epoch: epoch.clone() },
+        )
     }
 
     /// How many versions it holds.
+    #[inline]
     pub fn len(&self) -> u32 {
-        self.len.load(Ordering::Acquire)
+        self.contents.docs
     }
 
     /// Whether it holds none.
@@ -117,53 +135,61 @@ impl Tail {
 
     /// About how much memory it takes.
     pub fn size_bytes(&self) -> usize {
-        self.size_bytes.load(Ordering::Relaxed)
+        let Contents { keys, fields, array_bytes, .. } = &self.contents;
+        array_bytes + keys.size_bytes() + fields.iter().map(FieldState::size_bytes).sum::<usize>()
     }
 
-    /// Whether this thread has a reader of any tail open, and so keeps an appender waiting.
-    pub fn is_held_by_this_thread() -> bool {
-        GUARDS_HELD.get() > 0
+    /// What identifies the tail, whichever state this is.
+    pub(crate) fn shared(&self) -> &Arc<Shared> {
+        &self.shared
     }
 
     pub(crate) fn mapping(&self) -> &Arc<Mapping> {
-        &self.mapping
+        &self.shared.mapping
     }
 
-    pub(crate) fn read(&self) -> Guard<'_> {
-        let is_first = GUARDS_HELD.replace(GUARDS_HELD.get() + 1) == 0;
-        let _passing =
-            is_first.then(|| spin(|| self.gate.try_read()).unwrap_or_else(|| self.gate.read()));
-        Guard(self.contents.read())
+    #[inline]
+    pub(crate) fn field(&self, field: FieldId) -> TailField<'_> {
+        let state = &self.contents.fields[field.index()];
+        self.shared.fields[field.index()].at(state, self.len(), &self.epoch)
     }
-}
 
-/// Tries for a lock for about as long as it is usually held.
-fn spin<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
-    (0..SPINS).find_map(|_| {
-        attempt().or_else(|| {
-            std::hint::spin_loop();
-            None
-        })
-    })
-}
+    #[inline]
+    pub(crate) fn keys(&self) -> Keys<'_> {
+        self.shared.keys.keys(self.len() as usize, &self.epoch)
+    }
 
-thread_local! {
-    static GUARDS_HELD: Cell<usize> = const { Cell::new(0) };
-}
+    /// The docs with this key, newest first.
+    pub(crate) fn find(&self, key: KeyRef<'_>) -> impl Iterator<Item = Doc> {
+        let docs = self.shared.keys.find(&self.contents.keys, key, &self.epoch);
+        docs.skip_while(|doc| doc.0 >= self.len())
+    }
 
-/// Keeps appends out for as long as it lives. It cannot leave its thread.
-pub(crate) struct Guard<'a>(RecursiveRwLockReadGuard<'a, Contents>);
-
-impl Deref for Guard<'_> {
-    type Target = Contents;
-
-    fn deref(&self) -> &Contents {
-        &self.0
+    /// Whether only a later state has this doc.
+    pub(crate) fn is_before(&self, doc: Doc) -> bool {
+        (self.len() as usize..self.shared.keys.len(&self.epoch)).contains(&doc.index())
     }
 }
 
-impl Drop for Guard<'_> {
-    fn drop(&mut self) {
-        GUARDS_HELD.set(GUARDS_HELD.get() - 1);
+impl Shared {
+    /// Takes side by side the cache misses that pushing `rows` would take one by one.
+    fn warm(&self, contents: &Contents, rows: &[&Row], epoch: &Epoch) {
+        let mut probes = SmallVec::<[_; 64]>::new();
+        for row in rows {
+            for ((field, state), value) in self.fields.iter().zip(&contents.fields).zip(&row.values)
+            {
+                field.at(state, contents.docs, epoch).probe(value, &mut probes);
+            }
+        }
+        Probe::warm(&probes);
+    }
+
+    fn push(&self, contents: &mut Contents, row: &Row, appender: &mut Appender) {
+        let doc = Doc(contents.docs);
+        self.keys.push(&mut contents.keys, doc, &row.key, appender);
+        for (place, (field, state)) in self.fields.iter().zip(&mut contents.fields).enumerate() {
+            field.push(state, doc, row.values.get(place).unwrap_or(&Value::Null), appender);
+        }
+        contents.docs += 1;
     }
 }

@@ -9,12 +9,12 @@ use std::borrow::Cow;
 use std::hint::black_box;
 use std::ops::{Bound, Range, RangeBounds};
 
-use super::growing::GrowingTerms;
 use super::packed::{ListReader, Source};
 use super::postings::Postings;
 use super::table::TermTable;
 use crate::column::{Lane, Strings, partition_point, text_of};
 use crate::ids::Ordinal;
+use crate::tail::TailTerms;
 
 /// The terms of one text or keyword field of one part, visible or not.
 #[derive(Clone, Copy)]
@@ -26,7 +26,7 @@ pub struct Terms<'a> {
 
 #[derive(Clone, Copy)]
 enum Index<'a> {
-    Growing(&'a GrowingTerms),
+    Growing(TailTerms<'a>),
     Sealed { guide: Lane<'a>, lists: Strings<'a>, table: Option<&'a TermTable> },
 }
 
@@ -44,7 +44,7 @@ impl<'a> Terms<'a> {
         Self::sealed(0, Strings::default(), Lane::default(), Strings::default(), None)
     }
 
-    pub(crate) fn growing(terms: &'a GrowingTerms) -> Self {
+    pub(crate) fn growing(terms: TailTerms<'a>) -> Self {
         Terms { len: terms.len(), texts: terms.texts(), index: Index::Growing(terms) }
     }
 
@@ -179,7 +179,7 @@ impl<'a> Terms<'a> {
     /// How many docs have the term, visible or not.
     pub fn doc_count(&self, ordinal: Ordinal) -> u32 {
         match self.index {
-            Index::Growing(terms) => terms.list(ordinal).map_or(0, |list| list.docs),
+            Index::Growing(terms) => terms.occurrences(ordinal).0,
             Index::Sealed { lists, .. } => self.list(lists, ordinal).len,
         }
     }
@@ -187,7 +187,10 @@ impl<'a> Terms<'a> {
     /// The docs that have the term.
     pub fn postings(&self, ordinal: Ordinal) -> Postings<'a> {
         match self.index {
-            Index::Growing(terms) => Postings::growing(terms.list(ordinal)),
+            Index::Growing(terms) => {
+                let (docs, occurrences) = terms.occurrences(ordinal);
+                Postings::growing(docs, occurrences)
+            }
             Index::Sealed { lists, .. } => Postings::sealed(self.list(lists, ordinal)),
         }
     }
@@ -195,19 +198,15 @@ impl<'a> Terms<'a> {
     /// Brings some of a tail's terms, and the start of their occurrences, into the cache.
     pub(crate) fn warm_sources(&self, ordinals: &[Ordinal]) {
         let Index::Growing(terms) = self.index else { return };
-        let lists = || ordinals.iter().filter_map(|&ordinal| terms.list(ordinal));
-        lists().for_each(|list| _ = black_box(list.docs));
         ordinals.iter().for_each(|&ordinal| _ = black_box(self.bytes(ordinal).first().copied()));
-        lists().for_each(|list| _ = black_box(list.occurrences.first().copied()));
+        terms.warm_lists(ordinals);
     }
 
     /// All of a term's occurrences.
     #[inline]
     pub(crate) fn source(&self, ordinal: Ordinal) -> Source<'a> {
         match self.index {
-            Index::Growing(terms) => {
-                Source::growing(terms.list(ordinal).map_or(&[], |list| &list.occurrences))
-            }
+            Index::Growing(terms) => Source::growing(terms.occurrences(ordinal).1),
             Index::Sealed { lists, .. } => Source::sealed(self.list(lists, ordinal)),
         }
     }

@@ -3,8 +3,8 @@
 mod bands;
 mod dictionary;
 mod gaps;
-mod growing;
 mod impact;
+mod occurrence;
 mod packed;
 mod positions;
 mod postings;
@@ -12,8 +12,8 @@ mod table;
 
 pub use bands::Bands;
 pub use dictionary::Terms;
-pub(crate) use growing::{GrowingTerms, Occurrence, Probe};
 pub use impact::Impact;
+pub(crate) use occurrence::{Occurrence, by_doc};
 pub(crate) use packed::{Decoder, ListWriter, Source};
 pub use positions::Positions;
 pub use postings::{Piece, Postings};

@@ -13,8 +13,8 @@
 use super::gaps::{
     BLOCK_DOCS, Gaps, push_block, push_run, read_bitmap, read_block, run_bytes, widest,
 };
-use super::growing::Occurrence;
 use super::impact::Impact;
+use super::occurrence::{Occurrence, by_doc};
 use crate::column::{BitWriter, Lane, partition_point};
 use crate::ids::Doc;
 use crate::simd::prefetch;
@@ -118,10 +118,6 @@ impl ListWriter {
         push_run(out, positions, widths.position);
         &all[taken..]
     }
-}
-
-fn by_doc(occurrences: &[Occurrence]) -> impl Iterator<Item = &[Occurrence]> {
-    occurrences.chunk_by(|a, b| a.doc == b.doc)
 }
 
 fn push_varint(out: &mut BitWriter, mut number: u32) {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::gaps::BLOCK_DOCS;
-use super::growing::Occurrence;
+use super::occurrence::Occurrence;
 use crate::column::{Lane, partition_point};
 use crate::ids::Doc;
 

@@ -4,8 +4,8 @@
 //! nothing of how it was kept. Frequencies and positions cost nothing until they are asked for.
 
 use super::gaps::BLOCK_DOCS;
-use super::growing::{List, Occurrence};
 use super::impact::Impact;
+use super::occurrence::{Occurrence, by_doc};
 use super::packed::ListReader;
 use super::positions::{Kept, Positions};
 use crate::ids::Doc;
@@ -45,9 +45,8 @@ impl<'a> Postings<'a> {
     /// The most docs that a block can have.
     pub const BLOCK_DOCS: usize = BLOCK_DOCS;
 
-    pub(super) fn growing(list: Option<&'a List>) -> Self {
-        let (len, rest) = list.map_or((0, &[][..]), |list| (list.docs, &list.occurrences[..]));
-        Self::new(len, Source::Growing { all: rest, block: &[], rest })
+    pub(super) fn growing(docs: u32, all: &'a [Occurrence]) -> Self {
+        Self::new(docs, Source::Growing { all, block: &[], rest: all })
     }
 
     pub(super) fn sealed(list: ListReader<'a>) -> Self {
@@ -87,7 +86,7 @@ impl<'a> Postings<'a> {
             Source::Sealed(list) => self.block_len = list.read_block(&mut self.docs),
             Source::Growing { block, rest, .. } => {
                 let (mut len, mut taken) = (0, 0);
-                for run in rest.chunk_by(|a, b| a.doc == b.doc).take(BLOCK_DOCS) {
+                for run in by_doc(rest).take(BLOCK_DOCS) {
                     (self.docs[len], self.frequencies[len]) = (run[0].doc.0, run.len() as u32);
                     (len, taken) = (len + 1, taken + run.len());
                 }

@@ -196,5 +196,5 @@ impl<'a> Plan<'a> {
 }
 
 fn bounds(sink: &mut Sink, zones: &GrowingBounds) -> io::Result<LaneId> {
-    sink.lane((0..zones.blocks.len()).map(|at| zones.blocks.get(at)))
+    sink.lane(zones.blocks.iter().copied())
 }

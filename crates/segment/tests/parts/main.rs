@@ -4,4 +4,5 @@ mod agreement;
 mod files;
 mod model;
 mod rows;
+mod tails;
 mod views;

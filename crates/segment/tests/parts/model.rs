@@ -123,6 +123,10 @@ fn check_numbers(numbers: Numbers<'_>, bands: Option<Bands<'_>>, values: &[&Valu
             }
             _ => assert!(numbers.zone_bounds(block).is_empty()),
         }
+        let [mut least, mut most] = [Vec::new(), Vec::new()];
+        numbers.zone_map().gather_least(&[block], &mut least);
+        numbers.zone_map().gather_greatest(&[block], &mut most);
+        assert!(!is_narrow || numbers.zone_bounds(block) == (least[0].into()..=most[0].into()));
     }
     let ends: Vec<_> = expected.iter().flatten().copied().take(3).chain(edges()).collect();
     for range in ends.iter().flat_map(|&from| ends.iter().map(move |&to| from..=to)) {

@@ -8,8 +8,6 @@ use proptest::sample::select;
 use snapdex_schema::{Field, FieldId, FieldType, IndexSort, Key, KeyType, Mapping, Row, Value};
 use snapdex_segment::{Part, Tail};
 
-pub const TEXT: FieldId = FieldId(0);
-
 const KINDS: [FieldType; 9] = [
     FieldType::Text,
     FieldType::Keyword { array: true },
@@ -145,7 +143,7 @@ pub fn many_rows(ids: std::ops::Range<i64>) -> Vec<Row> {
 }
 
 pub fn tail_of(mapping: &Arc<Mapping>, rows: &[Row]) -> Part {
-    let tail = Tail::new(mapping.clone());
+    let mut tail = Tail::new(mapping.clone());
     for (row, doc) in rows.iter().zip(0..) {
         assert_eq!(tail.push(row).0, doc);
     }

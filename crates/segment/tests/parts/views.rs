@@ -2,15 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
-use std::thread;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use snapdex_schema::{FieldType, Row};
-use snapdex_segment::{Doc, FieldTotals, Part, Tail, View, write};
+use snapdex_segment::{Doc, FieldTotals, Part, View, write};
 
 use crate::model::terms_of;
-use crate::rows::{TEXT, many_rows, mapping, plain_mapping, rows, tail_of};
+use crate::rows::{many_rows, mapping, plain_mapping, rows, tail_of};
 
 fn check(view: &View, rows: &[Row], visible: &BTreeSet<Doc>) {
     assert_eq!(view.count() as usize, visible.len());
@@ -83,33 +82,4 @@ proptest! {
     ) {
         follow(LARGE.0.clone(), &LARGE.1, &changes);
     }
-}
-
-#[test]
-fn readers_neither_see_later_pushes_nor_deadlock_with_them() {
-    let (rows, tail) = (many_rows(0..5000), Arc::new(Tail::new(Arc::new(plain_mapping()))));
-    let part = Part::Tail(tail.clone());
-    tail.push(&rows[0]);
-    let read_until_full = || {
-        loop {
-            let mut view = View::all(part.clone());
-            let (len, reader) = (view.count() as u32, part.reader());
-            let terms = reader.terms(TEXT);
-            assert_eq!(terms.doc_count(terms.find("lamp").unwrap()), reader.len());
-            // Each of these takes the lock again, perhaps with the appender waiting.
-            part.find(&rows[len as usize - 1].key, |doc| view.hide(doc));
-            assert!(!view.contains(Doc(len - 1)) && !view.contains(Doc(len)));
-            if len as usize == rows.len() {
-                break;
-            }
-        }
-    };
-    thread::scope(|scope| {
-        for _ in 0..3 {
-            scope.spawn(read_until_full);
-        }
-        for row in &rows[1..] {
-            tail.push(row);
-        }
-    });
 }

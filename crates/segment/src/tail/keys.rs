@@ -1,0 +1,84 @@
+//! The tail's primary keys, and a chain from each key's newest doc back through its older ones.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use snapdex_schema::{Key, KeyType};
+
+use super::append::{AppendVec, Appender, Epoch};
+use super::columns::{GrowingLane, GrowingStrings};
+use super::table::Table;
+use crate::column::{KeyRef, Keys};
+use crate::ids::Doc;
+
+pub(super) struct GrowingKeys {
+    column: KeyColumn,
+    hasher: RandomState,
+    /// For each doc, the one before it with the same key.
+    older: AppendVec<Option<Doc>>,
+}
+
+enum KeyColumn {
+    Int(GrowingLane<8>),
+    Text(GrowingStrings),
+}
+
+impl GrowingKeys {
+    pub fn new(kind: KeyType) -> Self {
+        let column = match kind {
+            KeyType::Int => KeyColumn::Int(GrowingLane::default()),
+            KeyType::Text => KeyColumn::Text(GrowingStrings::default()),
+        };
+        GrowingKeys { column, hasher: RandomState::default(), older: AppendVec::default() }
+    }
+
+    /// Adds the key of the next doc, which becomes that key's entry in `newest`.
+    pub fn push(&self, newest: &mut Table, doc: Doc, key: &Key, appender: &mut Appender) {
+        match (&self.column, key) {
+            (KeyColumn::Int(ints), Key::Int(key)) => ints.push(*key, appender),
+            (KeyColumn::Text(texts), Key::Text(key)) => texts.push(key.as_bytes(), appender),
+            (KeyColumn::Int(ints), Key::Text(_)) => ints.push(0, appender),
+            (KeyColumn::Text(texts), Key::Int(_)) => texts.push(b"", appender),
+        }
+        let key = self.keys(doc.index() + 1, appender.epoch()).get(doc);
+        let older = self.newest_doc(newest, key, appender.epoch());
+        self.older.push(older, appender);
+        newest.insert(self.hash(key), doc.0, |other| Some(Doc(other)) == older);
+    }
+
+    /// How many docs there are by now.
+    pub fn len(&self, epoch: &Epoch) -> usize {
+        self.older.read(epoch).len()
+    }
+
+    /// The keys of the first `docs` docs.
+    #[inline]
+    pub fn keys<'a>(&'a self, docs: usize, epoch: &'a Epoch) -> Keys<'a> {
+        match &self.column {
+            KeyColumn::Int(ints) => Keys::ints(ints.lane(docs, epoch), None),
+            KeyColumn::Text(texts) => Keys::texts(texts.strings(docs, epoch)),
+        }
+    }
+
+    /// The docs with this key, newest first. They may begin with docs that are newer than `newest`.
+    pub fn find<'a>(
+        &'a self,
+        newest: &Table,
+        key: KeyRef<'_>,
+        epoch: &'a Epoch,
+    ) -> impl Iterator<Item = Doc> + use<'a> {
+        let first = self.newest_doc(newest, key, epoch);
+        // This is read after the table, so it reaches as far as any doc that was found there.
+        let older = self.older.read(epoch);
+        std::iter::successors(first, |doc| older[doc.index()])
+    }
+
+    fn newest_doc(&self, newest: &Table, key: KeyRef<'_>, epoch: &Epoch) -> Option<Doc> {
+        let has_key = |doc: u32| self.keys(doc as usize + 1, epoch).get(Doc(doc)) == key;
+        newest.find(self.hash(key), has_key).map(Doc)
+    }
+
+    fn hash(&self, key: KeyRef<'_>) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+}

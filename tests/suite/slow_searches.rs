@@ -1,0 +1,79 @@
+//! A search that would run for minutes over the newest rows holds up no commit, and stops in time.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use snapdex_tests::{Cluster, Sql, wait_for};
+
+use crate::shop;
+
+/// Linux reports CPU time in hundredths of a second.
+const TICKS_PER_SECOND: u64 = 100;
+/// More commits than a replica lets wait for its applier.
+const COMMITS: u64 = 100;
+
+/// A node with some very long texts in the tail of every shard.
+fn start() -> Result<(Cluster, Sql)> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let mut sql = shop::create(&cluster, 0)?;
+    let title = "b ".repeat(200_000);
+    sql.run(&format!(
+        "INSERT INTO shop SELECT n, '{title}', 0 FROM generate_series(1001, 1018) n"
+    ))?;
+    ensure!(shop::total(&sql.search("shop", r#"{"size": 0}"#)?) == shop::ROWS + 18);
+    Ok((cluster, sql))
+}
+
+/// Each of its clauses reads every position of those texts.
+fn slow_search() -> String {
+    let phrases = vec![json!({"match_phrase": {"title": "b b"}}); 300];
+    json!({"query": {"bool": {"should": phrases}}, "_source": false}).to_string()
+}
+
+/// The CPU time that the node has used.
+fn cpu_ticks(cluster: &Cluster) -> Result<u64> {
+    let stat =
+        std::fs::read_to_string(format!("/proc/{}/stat", cluster.process("node-1")?.pid()?))?;
+    let (_, fields) = stat.rsplit_once(") ").context("no fields")?;
+    fields.split(' ').skip(11).take(2).map(|ticks| Ok(ticks.parse::<u64>()?)).sum()
+}
+
+#[test]
+fn commits_go_on_while_a_very_slow_search_runs() -> Result<()> {
+    let (cluster, mut sql) = start()?;
+    let before = cpu_ticks(&cluster)?;
+    let http = cluster.http(0);
+    let search = thread::spawn(move || http.post("/shop/_search?timeout=2m", &slow_search()));
+    wait_for("the search to be under way", || {
+        ensure!(cpu_ticks(&cluster)? > before + TICKS_PER_SECOND / 2);
+        Ok(())
+    })?;
+    for raised in 1..=COMMITS {
+        sql.run(&format!("UPDATE shop SET price = id + {raised} WHERE id <= {}", shop::ROWS))?;
+        let top = json!({"query": {"term": {"price": shop::ROWS + raised}}}).to_string();
+        ensure!(shop::total(&sql.search("shop", &top)?) == 1);
+    }
+    ensure!(!search.is_finished(), "the commits waited for the search: {:?}", search.join());
+    Ok(())
+}
+
+#[test]
+fn a_very_slow_search_stops_at_its_timeout() -> Result<()> {
+    let (cluster, _) = start()?;
+    let response = cluster.http(0).post("/shop/_search?timeout=1s", &slow_search())?;
+    ensure!(response.status == 503, "{response:?}");
+
+    // Finishing the search would take ten times this allowance. Sealing the tails takes part of it.
+    let at_timeout = cpu_ticks(&cluster)?;
+    let mut last = (Instant::now(), at_timeout);
+    wait_for("the node to be idle", || {
+        ensure!(last.0.elapsed() >= Duration::from_secs(1));
+        let ticks = cpu_ticks(&cluster)?;
+        assert!(ticks - at_timeout < 3 * TICKS_PER_SECOND, "the search runs on");
+        let (_, earlier) = std::mem::replace(&mut last, (Instant::now(), ticks));
+        ensure!(ticks - earlier < TICKS_PER_SECOND / 10, "it is still busy");
+        Ok(())
+    })
+}
