@@ -21,15 +21,22 @@ const SEAL_ROWS: usize = 100_000;
 
 pub struct Index<'a> {
     catalogue: &'a Catalogue,
+    rows: u64,
     /// Each shard's views, oldest first.
     shards: Vec<Vec<View>>,
 }
 
 impl<'a> Index<'a> {
     /// Opens the segments in `dir`, and builds those that are missing or of another format.
-    pub fn open(dir: &Path, catalogue: &'a Catalogue, mapping: &Arc<Mapping>, shards: u64) -> Self {
+    pub fn open(
+        dir: &Path,
+        catalogue: &'a Catalogue,
+        mapping: &Arc<Mapping>,
+        rows: u64,
+        shards: u64,
+    ) -> Self {
         std::fs::create_dir_all(dir).expect("a folder for the segments");
-        let ids = ids_by_part(catalogue.rows());
+        let ids = ids_by_part(rows);
         let shard = |shard: u64| {
             let part = |(place, all): (usize, &Vec<i64>)| {
                 let own = all.iter().copied().filter(|&id| id as u64 % shards == shard);
@@ -37,7 +44,7 @@ impl<'a> Index<'a> {
                 if place + 1 == ids.len() {
                     return View::all(tail(catalogue, mapping, &own));
                 }
-                let path = dir.join(format!("{}-{shard}-of-{shards}-{place}", catalogue.rows()));
+                let path = dir.join(format!("{rows}-{shard}-of-{shards}-{place}"));
                 View::all(segment(&path, catalogue, mapping, &own))
             };
             let mut views: Vec<_> = ids.par_iter().enumerate().map(part).collect();
@@ -46,12 +53,12 @@ impl<'a> Index<'a> {
             own.for_each(|&id| hide_all_but_newest(&mut views, id));
             views
         };
-        Index { catalogue, shards: (0..shards).into_par_iter().map(shard).collect() }
+        Index { catalogue, rows, shards: (0..shards).into_par_iter().map(shard).collect() }
     }
 
     /// Gives one row a new version.
     pub fn write(&mut self, random: &mut Random) {
-        let id = written_id(self.catalogue.rows(), random);
+        let id = written_id(self.rows, random);
         let shard = id as usize % self.shards.len();
         let views = &mut self.shards[shard];
         let last = views.last_mut().expect("a tail");

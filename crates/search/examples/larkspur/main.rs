@@ -5,6 +5,7 @@
 //! The segments are kept in `DIR` for the next run. The last line is a digest of all the responses,
 //! which no gain in speed may change.
 
+mod heavy;
 mod index;
 
 use std::collections::BTreeMap;
@@ -14,7 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random, table};
+use nix::time::ClockId;
+use snapdex_larkspur::{Catalogue, Random, table};
 use snapdex_query::{Body, Request};
 use snapdex_schema::Mapping;
 use snapdex_search::{Answer, Cache, CacheLimits, Caches, Envelope, Gather, Share, Step, answer};
@@ -25,29 +27,16 @@ use self::index::Index;
 #[global_allocator]
 static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;
 
-/// Requests that visit every row.
-const HEAVY: [(&str, &str); 11] = [
-    ("finance report", FINANCE_REPORT),
-    ("distinct dates", r#"{"size":0,"aggs":{"n":{"cardinality":{"field":"listed_at"}}}}"#),
-    ("all brands", r#"{"size":0,"aggs":{"n":{"terms":{"field":"brand"}}}}"#),
-    ("all tags", r#"{"size":0,"aggs":{"n":{"terms":{"field":"tags"}}}}"#),
-    ("all sellers", r#"{"size":0,"aggs":{"n":{"terms":{"field":"seller_id"}}}}"#),
-    ("page by _id", r#"{"size":10000,"sort":["_id"],"search_after":["500000"]}"#),
-    ("by stock", r#"{"sort":["stock"]}"#),
-    ("by condition", r#"{"sort":["condition"]}"#),
-    ("by brand", r#"{"sort":["brand"]}"#),
-    ("one week", r#"{"query":{"range":{"listed_at":{"gte":"2025-03-01","lt":"2025-03-08"}}}}"#),
-    ("dearest brands", DEAREST_BRANDS),
-];
-const DEAREST_BRANDS: &str = r#"{"size":0,"query":{"range":{"price":{"lt":200}}},"aggs":{"n":{
-    "terms":{"field":"brand","order":{"mean":"desc"}},"aggs":{"mean":{"avg":{"field":"price"}}}}}}"#;
-
 #[derive(Parser)]
 struct Options {
     /// Where the segments are kept.
     dir: PathBuf,
     #[arg(long, default_value_t = 10_000_000)]
     rows: u64,
+    /// The size of the table that the rows are a sample of, which decides how many sellers there
+    /// are. It needs a folder of its own.
+    #[arg(long)]
+    table_rows: Option<u64>,
     #[arg(long, default_value_t = 1)]
     shards: u64,
     /// Among how many nodes the shards are dealt out. Their costs are added up.
@@ -85,7 +74,7 @@ struct Options {
     /// Runs each request that visits every row so many times, after the searches.
     #[arg(long, default_value_t = 0)]
     heavy: usize,
-    /// Only the one of those that has this name.
+    /// Only those of them whose names start with this.
     #[arg(long)]
     only_heavy: Option<String>,
     /// A file of requests to run in their place. Each line has a name, a tab and a body.
@@ -113,9 +102,9 @@ struct Runner<'a> {
 
 fn main() {
     let options = Options::parse();
-    let catalogue = Catalogue::new(1, options.rows);
+    let catalogue = Catalogue::new(1, options.table_rows.unwrap_or(options.rows));
     let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
-    let mut index = Index::open(&options.dir, &catalogue, &mapping, options.shards);
+    let mut index = Index::open(&options.dir, &catalogue, &mapping, options.rows, options.shards);
     let caches =
         Caches::new(CacheLimits { note_bytes: options.cache_mib << 20, ..Default::default() });
     let cache = caches.of_index(0, !options.no_cache);
@@ -143,15 +132,19 @@ fn main() {
     costs.iter().for_each(|(kind, cost)| kinds.entry(kind).or_default().push(cost));
     kinds.into_iter().for_each(|(kind, costs)| report(kind, costs));
     report("all", costs.iter().map(|(_, cost)| cost).collect());
-    let is_chosen =
-        |(name, _): &(&str, _)| options.only_heavy.as_ref().is_none_or(|only| only == name);
+    let is_chosen = |(name, _): &(&str, _)| {
+        options.only_heavy.as_ref().is_none_or(|only| name.starts_with(only))
+    };
     let file = options.requests.as_ref().map(|path| std::fs::read_to_string(path).unwrap());
     let requests = match &file {
-        Some(file) => file.lines().filter_map(|line| line.split_once('\t')).collect(),
-        None => HEAVY.to_vec(),
+        Some(file) => {
+            let lines = file.lines().filter_map(|line| line.split_once('\t'));
+            lines.map(|(name, body)| (name, body.to_owned())).collect()
+        }
+        None => heavy::requests(),
     };
     for (name, body) in requests.into_iter().filter(is_chosen) {
-        let costs: Vec<_> = (0..options.heavy).map(|_| run(body)).collect();
+        let costs: Vec<_> = (0..options.heavy).map(|_| run(&body)).collect();
         report(name, costs.iter().collect());
     }
     println!("{:?}", caches.report());
@@ -161,7 +154,7 @@ fn main() {
 
 impl Runner<'_> {
     fn run(&mut self, body: &str, shares: &[Vec<View>]) -> Cost {
-        let start = Instant::now();
+        let start = cpu_time();
         let mut request = Request::parse(&Body::parse(body).unwrap(), self.mapping, 0).unwrap();
         if self.options.no_facets {
             request.aggregations = Default::default();
@@ -169,13 +162,13 @@ impl Runner<'_> {
         if self.options.no_hits {
             (request.size, request.max_score) = (0, false);
         }
-        let mut cost = Cost { parse: start.elapsed(), ..Cost::default() };
+        let mut cost = Cost { parse: cpu_time() - start, ..Cost::default() };
         let answer = self.search(&request, shares, &mut cost);
-        cost.search = start.elapsed() - cost.parse;
+        cost.search = cpu_time() - start - cost.parse;
         let envelope =
             Envelope { index: table::NAME, shards: 1, took: Duration::ZERO, pit_id: None };
         let response = answer.to_json(&request, self.mapping, &envelope);
-        cost.print = start.elapsed() - cost.search - cost.parse;
+        cost.print = cpu_time() - start - cost.search - cost.parse;
         response.hash(&mut self.digest);
         Cost { matches: answer.total(), ..cost }
     }
@@ -212,6 +205,11 @@ impl Cost {
     }
 }
 
+/// The time that this thread has run for. Unlike the wall clock, it stops while others run.
+fn cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("a clock for the thread").into()
+}
+
 fn micros(time: Duration) -> f64 {
     time.as_secs_f64() * 1e6
 }
@@ -224,7 +222,7 @@ fn report(name: &str, mut costs: Vec<&Cost>) {
     let count = costs.len();
     let mean = |of: fn(&Cost) -> f64| costs.iter().map(|cost| of(cost)).sum::<f64>() / count as f64;
     println!(
-        "{name:15} {count:6} {:8.0} {:9.1} {:9.1} {:9.1} {:6.1} {:6.1} {:6.2} {:6.0}",
+        "{name:16}{count:6} {:8.0} {:9.1} {:9.1} {:9.1} {:6.1} {:6.1} {:6.2} {:6.0}",
         mean(|cost| cost.matches as f64),
         mean(Cost::micros),
         costs[count / 2].micros(),
