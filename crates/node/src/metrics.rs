@@ -210,8 +210,8 @@ fn register_caches(registry: &mut Registry, caches: CacheReport) {
     registry.register("cache_misses", "Aggregations counted in full, and then kept", misses);
     let size = |size_bytes| ConstGauge::new(size_bytes as i64);
     registry.register("cache_bytes", "Size of what searches have kept", size(caches.note_bytes));
-    let glossaries = "Size of the tables that number keywords across segments";
-    registry.register("glossary_bytes", glossaries, size(caches.glossary_bytes));
+    let ordinals = "Size of the tables that number keywords across segments";
+    registry.register("global_ordinal_bytes", ordinals, size(caches.ordinal_bytes));
 }
 
 fn register_peers(registry: &mut Registry) {

@@ -12,12 +12,13 @@ use crate::label::number_of_double;
 use crate::sum::{DOUBLE_SHIFT, nearest_double};
 
 /// What is known of a field's values in some rows.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Figures {
     pub count: u64,
-    /// The least and the greatest, as a column's numbers.
+    /// The least and the greatest, as a column's numbers. Of these figures, only those that the
+    /// metric needs are true. For a sum of doubles, that is any extreme that is not finite.
     pub extremes: Option<(i128, i128)>,
-    /// In the field's own units, or for doubles those of [`Sum`](crate::sum::Sum).
+    /// In the field's own units, or for doubles those of [`Sums`](crate::sum::Sums).
     pub sum: BigInt,
 }
 

@@ -90,11 +90,6 @@ impl Label {
         self.0.extend_from_slice(&other.0);
     }
 
-    /// Goes back to when the label had this many [`bytes`](Self::bytes).
-    pub fn truncate(&mut self, size_bytes: usize) {
-        self.0.truncate(size_bytes);
-    }
-
     #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.0

@@ -7,7 +7,7 @@
 //!
 //! ```text
 //!   Gather ─── Round ───► each Share                 matching ─► scoring ─► hits
-//!     ▲                      │                          └──────► counting
+//!     ▲                      │                          └──────► aggregation
 //!     └────── Partials ──────┘
 //!     └─► merging ─► Answer ─► json
 //! ```
@@ -19,11 +19,10 @@
 // A new kind of query, aggregation or field must be considered wherever the kinds are told apart.
 #![warn(clippy::wildcard_enum_match_arm)]
 
+mod aggregation;
 mod bitmap;
 mod cache;
 mod column;
-#[allow(clippy::wildcard_enum_match_arm)]
-mod counting;
 mod deadline;
 mod docs;
 mod figures;
@@ -32,7 +31,6 @@ mod hits;
 mod json;
 mod label;
 mod matching;
-#[allow(clippy::wildcard_enum_match_arm)]
 mod merging;
 mod round;
 mod scoring;

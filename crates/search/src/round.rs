@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use snapdex_query::Values;
+use snapdex_query::{Aggregation, AggregationKind, Metric, MetricKind, Values};
 use snapdex_schema::{Error, ErrorKind, FieldType, Mapping};
 
 use crate::figures::Figures;
@@ -118,6 +118,8 @@ pub(crate) enum Reply {
     Top(Box<Top>),
     Page(Page),
     Numbers(NumberPage),
+    /// In place of a top or a count of distinct values: the groups must be read in pages.
+    TooManyGroups,
 }
 
 /// The rows that have one key. It becomes a bucket if it is chosen.
@@ -125,6 +127,8 @@ pub(crate) enum Reply {
 pub(crate) struct Group {
     pub label: Label,
     pub count: u64,
+    /// Its aggregation's [`inline_metrics`]. There are none if it has no rows, or was only counted.
+    pub metrics: Vec<Figures>,
 }
 
 /// A share's largest groups.
@@ -153,6 +157,43 @@ pub(crate) struct NumberPage {
     pub has_more: bool,
 }
 
+/// The metrics directly below an aggregation that are sent with each of its groups, each after its
+/// place among the sub-aggregations. They then need no round, and no pass, of their own.
+pub(crate) fn inline_metrics(of: &Aggregation) -> impl Iterator<Item = (usize, &Metric)> {
+    /// This bounds what a group can take.
+    const MAX_INLINE_METRICS: usize = 6;
+    let metrics = of.subs.iter().enumerate().filter_map(|(place, sub)| {
+        let AggregationKind::Metric(metric) = &sub.kind else { return None };
+        (metric.kind != MetricKind::Cardinality).then_some((place, metric))
+    });
+    metrics.take(MAX_INLINE_METRICS)
+}
+
+/// Sorts groups by label, and adds up those that have the same. Runs that are in order are merged.
+pub(crate) fn add_up_groups(groups: &mut Vec<Group>) {
+    groups.sort_by(|a, b| a.label.cmp(&b.label));
+    groups.dedup_by(|later, first| {
+        let is_same = later.label == first.label;
+        if is_same {
+            first.add(later.count, std::mem::take(&mut later.metrics));
+        }
+        is_same
+    });
+}
+
+/// How many of the first groups are within a reply's allowance. One always is.
+pub(crate) fn groups_that_fit(groups: &[Group], allowance: usize) -> usize {
+    /// What a label may take on average, and what all may take beyond that.
+    const BYTES_PER_LABEL: usize = 16;
+    const SPARE_BYTES: usize = 256;
+    let mut room = allowance.saturating_mul(BYTES_PER_LABEL).saturating_add(SPARE_BYTES);
+    let fits = |group: &&Group| {
+        room = room.saturating_sub(group.label.bytes().len());
+        room > 0
+    };
+    groups.iter().take(allowance).take_while(fits).count().max(1)
+}
+
 /// Whether a `cardinality` of these values can be told in [`NumberPage`]s.
 pub(crate) fn are_plain_numbers(values: &Values, mapping: &Mapping) -> bool {
     let kind = mapping.field(values.field).kind;
@@ -177,6 +218,20 @@ impl Partial {
 }
 
 impl Group {
+    pub fn new(label: Label, count: u64) -> Self {
+        Group { label, count, metrics: Vec::new() }
+    }
+
+    /// Adds other rows of the same group.
+    pub fn add(&mut self, count: u64, metrics: Vec<Figures>) {
+        self.count = self.count.saturating_add(count);
+        if self.metrics.is_empty() {
+            self.metrics = metrics;
+        } else {
+            self.metrics.iter_mut().zip(metrics).for_each(|(ours, theirs)| ours.add(theirs));
+        }
+    }
+
     /// Orders groups by count, descending, and then by label.
     pub fn rank(&self) -> (Reverse<u64>, &Label) {
         (Reverse(self.count), &self.label)

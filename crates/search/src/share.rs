@@ -13,8 +13,8 @@ use snapdex_query::{Query, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Reader, View};
 
+use crate::aggregation::{Context, Matches};
 use crate::cache::{Cache, Recall};
-use crate::counting::{Ground, Matches};
 use crate::deadline::{Deadline, Pace};
 use crate::docs::{DocSet, Rows};
 use crate::hits::{Collector, PartMatches, ProvisionalCollector, ProvisionalHits, wanted};
@@ -256,7 +256,7 @@ impl<'a> Share<'a> {
         self.matches.insert(matches).reply_to(
             asks,
             cache,
-            Ground { mapping, views, cache, deadline },
+            Context { mapping, views, cache, deadline },
         )
     }
 

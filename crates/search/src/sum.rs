@@ -6,40 +6,103 @@
 //! sum becomes a big integer, to be shipped and added to those of other shares.
 
 use num_bigint::{BigInt, Sign};
+use serde::{Deserialize, Serialize};
+
+use crate::label::number_of_double;
 
 const LIMB_BITS: usize = 32;
 const FRACTION_BITS: u32 = 52;
 /// The smallest double is 2 to the minus this.
 pub(crate) const DOUBLE_SHIFT: u64 = 1074;
 
-/// A sum in progress, of integers or else of doubles.
-pub(crate) struct Sum([i128; 64]);
+/// The limbs after those of finite numbers count the −∞s, the +∞s and the NaNs.
+const FINITE_LIMBS: usize = 64;
 
-impl Sum {
-    pub fn new() -> Self {
-        Sum([0; 64])
+/// A sum in progress for each of many buckets, of integers or else of doubles.
+///
+/// It is indexed by limb and then by bucket, and both grow as needed. Real values use only a few limbs.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Sums(Vec<Vec<i128>>);
+
+impl Sums {
+    /// Where integers of 64 bits are added, for the first `buckets` buckets.
+    pub fn integers(&mut self, buckets: usize) -> &mut [i128] {
+        self.limb(0, buckets)
     }
 
+    /// Adds any integer if `sign` is 1, and takes it away if that is −1.
     #[inline]
-    pub fn add_integer(&mut self, integer: i128) {
-        self.0[0] += i128::from(integer as u64);
-        self.0[64 / LIMB_BITS] += integer >> 64;
+    pub fn add_wide_integer(&mut self, bucket: usize, integer: i128, sign: i64) {
+        self.add(0, bucket, i128::from(integer as u64), sign);
+        self.add(64 / LIMB_BITS, bucket, integer >> 64, sign);
     }
 
-    /// Adds a double in units of 2^−1074. One that is not finite makes the total meaningless.
+    /// The same for a double, in units of 2^−1074.
     #[inline]
-    pub fn add_double(&mut self, double: f64) {
+    pub fn add_double(&mut self, bucket: usize, double: f64, sign: i64) {
+        if !double.is_finite() {
+            let kind = if double.is_nan() { 2 } else { usize::from(double > 0.0) };
+            return self.add(FINITE_LIMBS + kind, bucket, 1, sign);
+        }
         let exponent = (double.abs().to_bits() >> FRACTION_BITS) as usize;
         let fraction = double.to_bits() & ((1 << FRACTION_BITS) - 1);
-        let significand = i128::from(fraction | u64::from(exponent > 0) << FRACTION_BITS);
+        let significand = (fraction | u64::from(exponent > 0) << FRACTION_BITS) as i64;
+        let signed = if double < 0.0 { -significand } else { significand };
         let shift = exponent.saturating_sub(1);
-        let units = significand << (shift % LIMB_BITS);
-        self.0[shift / LIMB_BITS] += if double < 0.0 { -units } else { units };
+        let units = i128::from(signed * sign) * i128::from(1i64 << (shift % LIMB_BITS));
+        self.add(shift / LIMB_BITS, bucket, units, 1);
     }
 
-    pub fn total(&self) -> BigInt {
-        let limbs = self.0.iter().enumerate().filter(|&(_, &limb)| limb != 0);
-        limbs.map(|(place, &limb)| BigInt::from(limb) << (place * LIMB_BITS)).sum()
+    #[inline]
+    fn add(&mut self, limb: usize, bucket: usize, units: i128, sign: i64) {
+        let units = units * i128::from(sign);
+        match self.0.get_mut(limb).and_then(|sums| sums.get_mut(bucket)) {
+            Some(sum) => *sum += units,
+            None => self.limb(limb, bucket + 1)[bucket] += units,
+        }
+    }
+
+    fn limb(&mut self, limb: usize, buckets: usize) -> &mut [i128] {
+        self.0.resize(self.0.len().max(limb + 1), Vec::new());
+        let sums = &mut self.0[limb];
+        sums.resize(sums.len().max(buckets), 0);
+        sums
+    }
+
+    fn get(&self, limb: usize, bucket: usize) -> i128 {
+        self.0.get(limb).and_then(|sums| sums.get(bucket)).copied().unwrap_or(0)
+    }
+
+    /// The sum of a bucket's finite numbers.
+    pub fn total(&self, bucket: usize) -> BigInt {
+        let limbs = (1..self.0.len().min(FINITE_LIMBS)).map(|limb| (limb, self.get(limb, bucket)));
+        let limbs = limbs.filter(|&(_, units)| units != 0);
+        limbs.fold(self.get(0, bucket).into(), |sum: BigInt, (limb, units)| {
+            sum + (BigInt::from(units) << (limb * LIMB_BITS))
+        })
+    }
+
+    /// The least and the greatest of a bucket's doubles that are not finite, as a column's numbers.
+    pub fn non_finite_extremes(&self, bucket: usize) -> Option<(i128, i128)> {
+        let kinds = [f64::NEG_INFINITY, f64::INFINITY, f64::NAN]
+            .into_iter()
+            .zip(FINITE_LIMBS..FINITE_LIMBS + 3);
+        let present = kinds.filter(|&(_, limb)| self.get(limb, bucket) > 0);
+        let mut numbers = present.map(|(double, _)| number_of_double(double));
+        let least = numbers.next()?;
+        Some((least, numbers.next_back().unwrap_or(least)))
+    }
+
+    /// The sums of some buckets, which are in ascending order.
+    pub fn selected(&self, buckets: &[u32]) -> Sums {
+        let select = |sums: &Vec<i128>| {
+            buckets.iter().map_while(|&bucket| sums.get(bucket as usize).copied()).collect()
+        };
+        Sums(self.0.iter().map(select).collect())
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.iter().map(|sums| size_of_val(&sums[..])).sum()
     }
 }
 
@@ -69,9 +132,9 @@ mod tests {
     use super::*;
 
     fn sum_of(doubles: &[f64]) -> f64 {
-        let mut sum = Sum::new();
-        doubles.iter().for_each(|&double| sum.add_double(double));
-        nearest_double(&sum.total(), DOUBLE_SHIFT)
+        let mut sum = Sums::default();
+        doubles.iter().for_each(|&double| sum.add_double(1, double, 1));
+        nearest_double(&sum.total(1), DOUBLE_SHIFT)
     }
 
     #[test]
@@ -97,12 +160,12 @@ mod tests {
 
         #[test]
         fn integers_outgrow_128_bits(integers: Vec<i128>) {
-            let mut sum = Sum::new();
+            let mut sum = Sums::default();
             for &integer in &integers {
-                sum.add_integer(integer);
+                sum.add_wide_integer(1, integer, 1);
                 prop_assert_eq!(nearest_double(&integer.into(), 0), integer as f64);
             }
-            prop_assert_eq!(sum.total(), integers.into_iter().map(BigInt::from).sum::<BigInt>());
+            prop_assert_eq!(sum.total(1), integers.into_iter().map(BigInt::from).sum::<BigInt>());
         }
     }
 }

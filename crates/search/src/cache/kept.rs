@@ -60,9 +60,8 @@ impl Kept {
         }
     }
 
-    /// Those that a view shows.
-    pub fn visible(&self, view: &View) -> DocSet {
-        let mut set = match self {
+    pub fn docs(&self) -> DocSet {
+        match self {
             Kept::Listed { runs, rest } => {
                 let mut docs = Vec::with_capacity(runs.len() + rest.len());
                 each_run(runs, rest, |run| {
@@ -72,9 +71,14 @@ impl Kept {
                 DocSet::Listed { most: docs.len(), docs }
             }
             Kept::Bits(bits) => DocSet::Bits(bits.clone()),
-        };
-        set.keep_visible(view);
-        set
+        }
+    }
+
+    /// Those that a view shows.
+    pub fn visible(&self, view: &View) -> DocSet {
+        let mut docs = self.docs();
+        docs.keep_visible(view);
+        docs
     }
 
     /// What turns these docs into `now`, unless that is over `most` docs, or a bitmap became a list.

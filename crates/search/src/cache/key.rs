@@ -1,10 +1,10 @@
-//! Which queries share their counts.
+//! The keys of cached results, and which queries share their counts.
 //!
 //! Counts depend on what matches and not on how it scores, so boosts, constant scores and the order
-//! of clauses are left out. The key is only a hash. Queries that collide get right answers still,
+//! of clauses are left out. That key is only a hash. Queries that collide get right answers still,
 //! since counts are corrected by comparing the matches themselves.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
 use snapdex_query::Query;
@@ -38,6 +38,54 @@ fn at_least(least: usize, queries: &[Query]) -> u64 {
     }
 }
 
-pub(super) fn hash(value: impl std::hash::Hash) -> u64 {
+pub(super) fn hash(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
+}
+
+/// All that a cached result depends on, as bytes. Anything that can be hashed can be written to it.
+#[derive(Default, PartialEq, Eq, Hash)]
+pub(crate) struct CacheKey(pub(super) Vec<u8>);
+
+impl CacheKey {
+    pub fn add_len(&mut self, len: usize) {
+        len.hash(self);
+    }
+
+    /// Adds all that decides what a query matches.
+    pub fn add_query(&mut self, query: &Query) {
+        std::mem::discriminant(query).hash(self);
+        match query {
+            Query::All | Query::None => {}
+            Query::Terms { field, values } => (field, values).hash(self),
+            Query::Range { field, range } => (field, &range.from, &range.to).hash(self),
+            Query::Exists(field) => field.hash(self),
+            Query::Ids(keys) => keys.hash(self),
+            Query::Word { field, word, .. } => (field, word).hash(self),
+            Query::Phrase { field, words, .. } => (field, words).hash(self),
+            Query::Constant { filter, .. } => self.add_query(filter),
+            Query::DisMax { queries, .. } => self.add_queries(queries),
+            Query::Bool(bool) => {
+                bool.minimum_should_match.hash(self);
+                for queries in [&bool.must, &bool.filter, &bool.should, &bool.must_not] {
+                    self.add_queries(queries);
+                }
+            }
+        }
+    }
+
+    pub fn add_queries(&mut self, queries: &[Query]) {
+        queries.len().hash(self);
+        queries.iter().for_each(|query| self.add_query(query));
+    }
+}
+
+/// What [`Hash`] writes for one value is never the start of what it writes for another.
+impl Hasher for CacheKey {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        hash(&self.0)
+    }
 }

@@ -1,23 +1,23 @@
 //! What a node remembers from one search to the next.
 //!
-//! A [`Glossary`] gives a keyword one number in all of an index's parts, so that nothing is added up
-//! by its text. All else is a *note*, which saves a later search some work:
+//! [`GlobalOrdinals`] give a keyword one number in all of an index's parts, so that nothing is added
+//! up by its text. All else is a *note*, which saves a later search some work:
 //!
 //! | note | keeps | and a search then only |
 //! |---|---|---|
-//! | [`Memo`] | what was counted for a query | counts the matches that have come or gone |
+//! | [`CountCache`] | the states of a query's aggregations | collects the matches that have come or gone |
 //! | [`Recall`] | what a query matches in a segment | strikes out the hidden |
 //! | `scoring::census` | how many visible docs have a word | looks up the docs that have changed |
 //! | `scoring::champions` | the docs that score best for a word | scores those |
 //!
-//! Glossaries and notes are each bounded in bytes. Nothing here is ever invalidated. It all describes
+//! Global ordinals and notes are each bounded in bytes. Nothing here is ever invalidated. It all describes
 //! docs, which never change, and none of it knows what a snapshot is.
 
-mod glossary;
+mod counts;
 mod kept;
 mod key;
-mod memo;
 mod notes;
+mod ordinals;
 mod recall;
 
 use std::any::Any;
@@ -29,12 +29,13 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use snapdex_query::Request;
 use snapdex_schema::FieldId;
 
-pub(crate) use self::glossary::{Glossary, place};
+pub(crate) use self::counts::{CountCache, SavedState};
+pub(crate) use self::key::CacheKey;
 pub use self::key::of_query as query_key;
-pub(crate) use self::memo::Memo;
+pub(crate) use self::ordinals::{GlobalOrdinals, NULL_ORDINAL};
 pub(crate) use self::recall::Recall;
 
-/// About what a glossary takes for each of its terms.
+/// About what global ordinals take for each term.
 const TERM_BYTES: usize = 64;
 /// About what a note takes.
 const NOTE_BYTES: usize = 2 << 10;
@@ -44,23 +45,26 @@ const LOCK_BYTES: usize = 32 << 20;
 /// The sizes at which the caches act. They change speed and memory, never an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct CacheLimits {
-    /// What all glossaries together may take.
-    pub glossary_bytes: usize,
+    /// What the global ordinals of all fields together may take.
+    pub ordinal_bytes: usize,
     /// What all notes together may take.
     pub note_bytes: usize,
     /// Fewer matches than this are dealt with sooner than a note of them is found and corrected.
     pub least_matches: u64,
     /// How many of a facet's groups are kept, beyond those that were asked for.
     pub spare_groups: usize,
+    /// What one search's groups may take in one share. Beyond that they are read in pages.
+    pub group_bytes: usize,
 }
 
 impl Default for CacheLimits {
     fn default() -> Self {
         CacheLimits {
-            glossary_bytes: 256 << 20,
+            ordinal_bytes: 256 << 20,
             note_bytes: 256 << 20,
             least_matches: 512,
             spare_groups: 128,
+            group_bytes: 1 << 30,
         }
     }
 }
@@ -68,7 +72,7 @@ impl Default for CacheLimits {
 /// One node's caches, for all its indexes.
 pub struct Caches {
     limits: CacheLimits,
-    glossaries: Arc<Glossaries>,
+    ordinals: Arc<OrdinalsByField>,
     notes: Table<u64, Weighed<dyn Any + Send + Sync>, ByBytes>,
     hits: AtomicU64,
     misses: AtomicU64,
@@ -83,8 +87,8 @@ pub struct CacheReport {
     pub misses: u64,
     /// What the notes take.
     pub note_bytes: u64,
-    /// What the glossaries take.
-    pub glossary_bytes: u64,
+    /// What the global ordinals take.
+    pub ordinal_bytes: u64,
 }
 
 /// The caches, as a search of one index sees them.
@@ -101,7 +105,7 @@ impl Caches {
     pub fn new(limits: CacheLimits) -> Self {
         Caches {
             limits,
-            glossaries: table(64, limits.glossary_bytes, 1).into(),
+            ordinals: table(64, limits.ordinal_bytes, 1).into(),
             notes: table(
                 limits.note_bytes / NOTE_BYTES,
                 limits.note_bytes,
@@ -123,7 +127,7 @@ impl Caches {
             hits: self.hits.load(Ordering::Relaxed),
             misses: self.misses.load(Ordering::Relaxed),
             note_bytes: self.notes.weight(),
-            glossary_bytes: self.glossaries.weight(),
+            ordinal_bytes: self.ordinals.weight(),
         }
     }
 }
@@ -134,46 +138,63 @@ impl Cache<'_> {
         Cache { keeps: self.keeps && request.uses_cache, ..self }
     }
 
-    /// Whether anything is to be counted in slots. With no room for glossaries nothing is, which gives
-    /// tests the general way to compare with.
-    pub(crate) fn has_slots(&self) -> bool {
-        self.caches.limits.glossary_bytes > 0
+    pub(crate) fn limits(&self) -> &CacheLimits {
+        &self.caches.limits
     }
 
-    /// A field's glossary, unless so many terms would not fit.
-    pub(crate) fn glossary(&self, field: FieldId, terms: usize) -> Option<Loan> {
-        let (glossaries, key) = (&self.caches.glossaries, (self.index, field));
-        (terms < self.caches.limits.glossary_bytes / TERM_BYTES).then(|| {
-            let (glossary, weighed_bytes) = glossaries.get(&key).unwrap_or_default();
-            Loan { glossary, weighed_bytes, key, glossaries: glossaries.clone() }
-        })
+    /// A field's global ordinals. If so many terms would not fit, they are private to the search.
+    pub(crate) fn global_ordinals(&self, field: FieldId, terms: usize) -> OrdinalsHandle {
+        if terms >= self.caches.limits.ordinal_bytes / TERM_BYTES {
+            return OrdinalsHandle::private();
+        }
+        let key = (self.index, field);
+        let (ordinals, weighed_bytes) =
+            self.caches.ordinals.get(&key).unwrap_or_else(|| (GlobalOrdinals::new(true).into(), 0));
+        OrdinalsHandle { ordinals, weighed_bytes, home: Some((self.caches.ordinals.clone(), key)) }
     }
 }
 
-type Glossaries = Table<(u64, FieldId), Weighed<Glossary>, ByBytes>;
+type OrdinalsByField = Table<(u64, FieldId), Weighed<GlobalOrdinals>, ByBytes>;
 
-/// A glossary in use. It grows meanwhile, so it is weighed again when it comes back. If it no longer
-/// fits, the next search begins a new one.
-pub(crate) struct Loan {
-    glossary: Arc<Glossary>,
+/// Global ordinals in use. They grow meanwhile, so they are weighed again when this is dropped. If
+/// they no longer fit, the next search starts new ones.
+pub(crate) struct OrdinalsHandle {
+    ordinals: Arc<GlobalOrdinals>,
     weighed_bytes: usize,
-    key: (u64, FieldId),
-    glossaries: Arc<Glossaries>,
+    home: Option<(Arc<OrdinalsByField>, (u64, FieldId))>,
 }
 
-impl std::ops::Deref for Loan {
-    type Target = Glossary;
+impl OrdinalsHandle {
+    /// Ordinals that no other search will see.
+    pub fn private() -> Self {
+        OrdinalsHandle { ordinals: GlobalOrdinals::new(false).into(), weighed_bytes: 0, home: None }
+    }
 
-    fn deref(&self) -> &Glossary {
-        &self.glossary
+    pub fn is_private(&self) -> bool {
+        self.home.is_none()
+    }
+
+    /// What tells them from all others that are shared.
+    pub fn serial(&self) -> Option<u64> {
+        self.home.as_ref().map(|_| self.ordinals.serial)
     }
 }
 
-impl Drop for Loan {
+impl std::ops::Deref for OrdinalsHandle {
+    type Target = GlobalOrdinals;
+
+    fn deref(&self) -> &GlobalOrdinals {
+        &self.ordinals
+    }
+}
+
+impl Drop for OrdinalsHandle {
     fn drop(&mut self) {
-        let size_bytes = self.glossary.size_bytes();
-        if size_bytes.abs_diff(self.weighed_bytes) > self.weighed_bytes / 16 {
-            self.glossaries.insert(self.key, (self.glossary.clone(), size_bytes));
+        let size_bytes = self.ordinals.size_bytes();
+        if let Some((home, key)) = &self.home
+            && size_bytes.abs_diff(self.weighed_bytes) > self.weighed_bytes / 16
+        {
+            home.insert(*key, (self.ordinals.clone(), size_bytes));
         }
     }
 }

@@ -37,6 +37,11 @@ impl<T: Any + Send + Sync> Place<'_, T> {
         note.downcast().ok().filter(|note| fits(note))
     }
 
+    /// Removes the note that is there.
+    pub fn clear(&self) {
+        self.cache.caches.notes.remove(&self.key);
+    }
+
     /// Puts a note there, which has so many bytes on the heap.
     pub fn keep(&self, note: impl Into<Arc<T>>, heap_bytes: usize) {
         let size_bytes = OVERHEAD_BYTES + size_of::<T>() + heap_bytes;

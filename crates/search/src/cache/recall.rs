@@ -5,7 +5,6 @@
 //!
 //! That is done only for queries that test docs. A term's postings are such a list already.
 
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use snapdex_query::Query;
@@ -13,7 +12,7 @@ use snapdex_schema::{FieldType, Mapping, Result};
 use snapdex_segment::{Part, PartId, View};
 
 use super::kept::Kept;
-use super::{Cache, key};
+use super::{Cache, CacheKey, key};
 use crate::docs::DocSet;
 use crate::matching::{Compiler, find, find_all};
 
@@ -37,8 +36,8 @@ struct Note {
 impl<'a> Recall<'a> {
     pub fn new(query: &'a Query, mapping: &Mapping, cache: Cache<'a>) -> Self {
         let spelling = (cache.keeps && !is_listed(query, mapping)).then(|| {
-            let mut spelling = Spelling::default();
-            spelling.add(query);
+            let mut spelling = CacheKey::default();
+            spelling.add_query(query);
             spelling.0
         });
         let spelling = spelling.filter(|bytes| bytes.len() <= LONGEST_QUERY_BYTES);
@@ -95,48 +94,5 @@ fn is_listed(query: &Query, mapping: &Mapping) -> bool {
                 _ => false,
             }
         }
-    }
-}
-
-/// All of a query that decides what it matches, as bytes. Queries with the same bytes match alike.
-#[derive(Default)]
-struct Spelling(Vec<u8>);
-
-impl Spelling {
-    fn add(&mut self, query: &Query) {
-        std::mem::discriminant(query).hash(self);
-        match query {
-            Query::All | Query::None => {}
-            Query::Terms { field, values } => (field, values).hash(self),
-            Query::Range { field, range } => (field, &range.from, &range.to).hash(self),
-            Query::Exists(field) => field.hash(self),
-            Query::Ids(keys) => keys.hash(self),
-            Query::Word { field, word, .. } => (field, word).hash(self),
-            Query::Phrase { field, words, .. } => (field, words).hash(self),
-            Query::Constant { filter, .. } => self.add(filter),
-            Query::DisMax { queries, .. } => self.add_all(queries),
-            Query::Bool(bool) => {
-                bool.minimum_should_match.hash(self);
-                for queries in [&bool.must, &bool.filter, &bool.should, &bool.must_not] {
-                    self.add_all(queries);
-                }
-            }
-        }
-    }
-
-    fn add_all(&mut self, queries: &[Query]) {
-        queries.len().hash(self);
-        queries.iter().for_each(|query| self.add(query));
-    }
-}
-
-/// What [`Hash`] writes for one value is never the start of what it writes for another.
-impl Hasher for Spelling {
-    fn write(&mut self, bytes: &[u8]) {
-        self.0.extend_from_slice(bytes);
-    }
-
-    fn finish(&self) -> u64 {
-        key::hash(&self.0)
     }
 }

@@ -28,15 +28,19 @@ impl Wanted {
             AggregationKind::Composite(it) => (it.size, 1, false, it.sources.len()),
             // All of a histogram's buckets are returned, so they can be ordered at the very end.
             AggregationKind::Histogram(it) => (usize::MAX, it.min_doc_count, false, 1),
-            _ => (0, 0, false, 0),
+            AggregationKind::Metric(_)
+            | AggregationKind::Filter(_)
+            | AggregationKind::Filters(_)
+            | AggregationKind::Ranges(_) => (0, 0, false, 0),
         };
         // One more than the limit is as bad as any number more.
         Wanted { size: size.min(MAX_BUCKETS + 1), min_count, is_ranked, values }
     }
 
-    /// The groups that are large enough, as buckets with no sub-aggregations yet.
-    pub fn buckets(&self, groups: Vec<Group>) -> Vec<Bucket> {
-        groups.into_iter().filter(|group| group.count >= self.min_count).map(Bucket::new).collect()
+    /// The groups that are large enough, as buckets.
+    pub fn buckets(&self, groups: Vec<Group>, of: &Aggregation) -> Vec<Bucket> {
+        let large = groups.into_iter().filter(|group| group.count >= self.min_count);
+        large.map(|group| Bucket::new(group, of)).collect()
     }
 
     /// How many groups a share's page need have.
@@ -48,14 +52,14 @@ impl Wanted {
 impl Choice {
     pub(super) fn new(aggregation: &Aggregation) -> Self {
         const LARGEST_FIRST: Order = Order { by: OrderBy::Count, descending: true };
-        let stage = match &aggregation.kind {
-            AggregationKind::Terms(terms)
-                if terms.min_doc_count > 0 && order::keys(aggregation) == [LARGEST_FIRST] =>
-            {
-                Stage::Top
-            }
-            AggregationKind::Composite(composite) => Stage::Page(Pager::After(after(composite))),
-            _ => Stage::Page(Pager::After(None)),
+        let stage = if let AggregationKind::Composite(composite) = &aggregation.kind {
+            Stage::Page(Pager::After(after(composite)))
+        } else if matches!(aggregation.kind, AggregationKind::Terms(_))
+            && order::keys(aggregation) == [LARGEST_FIRST]
+        {
+            Stage::Top
+        } else {
+            Stage::Page(Pager::After(None))
         };
         Choice { stage, best: Vec::new(), total: 0 }
     }

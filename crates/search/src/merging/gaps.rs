@@ -6,7 +6,6 @@ use snapdex_schema::Result;
 
 use super::tally::{Bucket, Budget};
 use crate::label::Label;
-use crate::round::Group;
 use crate::steps::{next_step, step_of_bound};
 
 /// Which step follows which, in each histogram. That takes a calendar, and a histogram inside a
@@ -42,7 +41,7 @@ impl Gaps {
         for step in steps.filter(|step| present.binary_search(step).is_err()) {
             budget.add_buckets(1)?;
             let label = Label::of_number(step, descending);
-            buckets.push(Bucket::new(Group { label, count: 0 }));
+            buckets.push(Bucket { label, count: 0, subs: Vec::new() });
         }
         Ok(())
     }

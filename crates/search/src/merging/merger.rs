@@ -16,7 +16,7 @@ use super::replies::Replies;
 use super::tally::{Bucket, Budget, Choice, Stage, Tally};
 use super::top::{Verdict, judge};
 use crate::label::Label;
-use crate::round::{Ask, Asks, Group, Reply, are_plain_numbers, malformed};
+use crate::round::{Ask, Asks, Group, Reply, are_plain_numbers, inline_metrics, malformed};
 
 /// About how many groups all shares together may send in one round.
 const ROUND_GROUPS: usize = 1 << 20;
@@ -94,13 +94,17 @@ impl Context<'_> {
 
     fn open(&mut self, aggregation: &Aggregation) -> Result<Tally> {
         let count = match &aggregation.kind {
-            AggregationKind::Metric(metric) => return Ok(open_metric(metric.kind)),
+            AggregationKind::Metric(metric) => return Ok(self.open_metric(metric.kind)),
             AggregationKind::Filter(_) => {
                 return Ok(fixed(vec![self.open_all(&aggregation.subs)?]));
             }
             AggregationKind::Filters(filters) => filters.queries.len(),
             AggregationKind::Ranges(ranges) => ranges.buckets.len(),
-            _ => return Ok(Tally::Choosing(Box::new(Choice::new(aggregation)))),
+            AggregationKind::Terms(_)
+            | AggregationKind::Histogram(_)
+            | AggregationKind::Composite(_) => {
+                return Ok(Tally::Choosing(Box::new(Choice::new(aggregation))));
+            }
         };
         self.budget.add_buckets(count)?;
         Ok(fixed((0..count).map(|_| self.open_all(&aggregation.subs)).collect::<Result<_>>()?))
@@ -116,7 +120,7 @@ impl Context<'_> {
         match tally {
             _ if tally.is_settled() => asking.list.push(Ask::Skip),
             Tally::Skipped | Tally::Figures(_) => asking.list.push(Ask::Figures),
-            Tally::Distinct(..) if self.shares == 1 => asking.list.push(Ask::Distinct),
+            Tally::OwnDistinct => asking.list.push(Ask::Distinct),
             Tally::Distinct(pager, _) if self.is_of_numbers(aggregation) => {
                 asking.portions += 1;
                 asking.list.push(Ask::Numbers { after: pager.last_number() });
@@ -145,7 +149,10 @@ impl Context<'_> {
             }
             Stage::Recount { unsure, .. } => asking.list.push(Ask::Count(unsure.clone())),
             Stage::Page(pager) => {
-                let is_weighed = wanted.is_ranked && !order::paths(aggregation).is_empty();
+                let is_inline =
+                    |path: &&[usize]| inline_metrics(aggregation).any(|it| *path == [it.0]);
+                let is_weighed =
+                    wanted.is_ranked && !order::paths(aggregation).iter().all(is_inline);
                 let weighed = if is_weighed { count_all(&aggregation.subs) } else { 0 };
                 asking.page(pager, wanted.page_limit(), 1 + WEIGHING_GROUPS * weighed);
             }
@@ -173,8 +180,11 @@ impl Context<'_> {
         match tally {
             Tally::Skipped => {}
             Tally::Figures(figures) => *figures = Some(replies.figures()?),
-            Tally::Distinct(..) if self.shares == 1 => {
-                *tally = Tally::Distinct(Pager::Finished, replies.count()?);
+            Tally::OwnDistinct => {
+                *tally = match replies.own_distinct()? {
+                    Some(count) => Tally::Distinct(Pager::Finished, count),
+                    None => Tally::Distinct(Pager::After(None), 0),
+                };
             }
             Tally::Distinct(pager, count) if self.is_of_numbers(of) => {
                 *count += pager.absorb_numbers(replies.number_pages()?)?;
@@ -215,12 +225,14 @@ impl Context<'_> {
         let wanted = Wanted::of(of);
         let (pager, found) = match mem::replace(&mut choice.stage, Stage::Top) {
             Stage::Top => {
-                let tops = replies.tops()?;
+                let Some(tops) = replies.tops()? else {
+                    return Ok(Some(Stage::Page(Pager::After(None))));
+                };
                 choice.total = tops.iter().map(|top| top.total).fold(0, u64::saturating_add);
                 match judge(tops, wanted.size, wanted.min_count) {
                     Verdict::Unproven => return Ok(Some(Stage::Page(Pager::After(None)))),
                     Verdict::Among { sure, unsure } if unsure.is_empty() => {
-                        (Pager::Finished, wanted.buckets(sure))
+                        (Pager::Finished, wanted.buckets(sure, of))
                     }
                     Verdict::Among { sure, unsure } => {
                         return Ok(Some(Stage::Recount { sure, unsure }));
@@ -229,18 +241,20 @@ impl Context<'_> {
             }
             Stage::Recount { mut sure, unsure } => {
                 for label in unsure {
-                    sure.push(Group { label, count: replies.count()? });
+                    sure.push(Group::new(label, replies.count()?));
                 }
-                (Pager::Finished, wanted.buckets(sure))
+                (Pager::Finished, wanted.buckets(sure, of))
             }
             Stage::Page(mut pager) => {
                 let pages = replies.pages()?;
                 choice.total = pages.iter().map(|page| page.total).fold(0, u64::saturating_add);
-                let mut found = wanted.buckets(pager.absorb(pages)?);
+                let mut found = wanted.buckets(pager.absorb(pages)?, of);
                 let paths = order::paths(of);
-                if wanted.is_ranked && !paths.is_empty() && !found.is_empty() {
-                    found.iter_mut().for_each(|bucket| bucket.subs = open_along(&paths, &of.subs));
-                    return Ok(Some(Stage::Weigh(pager, found)));
+                if wanted.is_ranked && !paths.is_empty() {
+                    found.iter_mut().for_each(|it| self.open_along(&paths, &of.subs, &mut it.subs));
+                    if !found.iter().all(Bucket::is_settled) {
+                        return Ok(Some(Stage::Weigh(pager, found)));
+                    }
                 }
                 (pager, found)
             }
@@ -285,12 +299,55 @@ impl Context<'_> {
         {
             self.gaps.fill(&mut buckets, histogram, &mut self.budget)?;
         }
-        for bucket in &mut buckets {
-            bucket.subs = self.open_all(&of.subs)?;
+        if !of.subs.is_empty() {
+            // The same groups are then asked about in the same words, whatever their counts are,
+            // which lets the shares answer from their caches.
+            buckets.sort_unstable_by(|a, b| a.label.cmp(&b.label));
+            buckets.iter_mut().try_for_each(|bucket| self.open_subs(bucket, of))?;
         }
         let others =
             buckets.iter().map(|bucket| bucket.count).fold(choice.total, u64::saturating_sub);
         Ok(Tally::Chosen { buckets, others })
+    }
+
+    /// Opens the sub-aggregations of a chosen bucket, except for the metrics that are known already.
+    fn open_subs(&mut self, bucket: &mut Bucket, of: &Aggregation) -> Result<()> {
+        self.budget.add_results(of.subs.len())?;
+        bucket.subs.resize_with(of.subs.len(), || Tally::Skipped);
+        for (tally, sub) in bucket.subs.iter_mut().zip(&of.subs) {
+            if !matches!(tally, Tally::Figures(Some(_))) {
+                *tally = self.open(sub)?;
+            }
+            if let (Tally::Figures(figures), 0) = (tally, bucket.count) {
+                figures.get_or_insert_default();
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens the sub-aggregations that lie on some paths, which go through filters to a metric.
+    fn open_along(&self, paths: &[&[usize]], aggregations: &[Aggregation], tallies: &mut [Tally]) {
+        for (place, (aggregation, tally)) in aggregations.iter().zip(tallies).enumerate() {
+            let rests = paths.iter().filter_map(|path| path.strip_prefix(&[place]));
+            if rests.clone().next().is_none() || !matches!(tally, Tally::Skipped) {
+                continue;
+            }
+            *tally = if let AggregationKind::Metric(metric) = &aggregation.kind {
+                self.open_metric(metric.kind)
+            } else {
+                let mut subs: Vec<_> = aggregation.subs.iter().map(|_| Tally::Skipped).collect();
+                self.open_along(&Vec::from_iter(rests), &aggregation.subs, &mut subs);
+                fixed(vec![subs])
+            };
+        }
+    }
+
+    fn open_metric(&self, kind: MetricKind) -> Tally {
+        match (kind, self.shares) {
+            (MetricKind::Cardinality, 1) => Tally::OwnDistinct,
+            (MetricKind::Cardinality, _) => Tally::Distinct(Pager::After(None), 0),
+            _ => Tally::Figures(None),
+        }
     }
 }
 
@@ -302,28 +359,8 @@ impl Asking {
     }
 }
 
-/// Opens only the sub-aggregations that lie on some paths, which go through filters to a metric.
-fn open_along(paths: &[&[usize]], aggregations: &[Aggregation]) -> Vec<Tally> {
-    let open = |(place, aggregation): (usize, &Aggregation)| {
-        let rests: Vec<_> = paths.iter().filter_map(|path| path.strip_prefix(&[place])).collect();
-        match &aggregation.kind {
-            _ if rests.is_empty() => Tally::Skipped,
-            AggregationKind::Metric(metric) => open_metric(metric.kind),
-            _ => fixed(vec![open_along(&rests, &aggregation.subs)]),
-        }
-    };
-    aggregations.iter().enumerate().map(open).collect()
-}
-
 fn count_all(aggregations: &[Aggregation]) -> usize {
     aggregations.iter().map(|aggregation| 1 + count_all(&aggregation.subs)).sum()
-}
-
-fn open_metric(kind: MetricKind) -> Tally {
-    match kind {
-        MetricKind::Cardinality => Tally::Distinct(Pager::After(None), 0),
-        _ => Tally::Figures(None),
-    }
 }
 
 fn fixed(subs: Vec<Vec<Tally>>) -> Tally {

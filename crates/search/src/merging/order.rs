@@ -13,7 +13,11 @@ pub(super) fn keys(aggregation: &Aggregation) -> &[Order] {
     let order = match &aggregation.kind {
         AggregationKind::Terms(terms) => &terms.order[..],
         AggregationKind::Histogram(histogram) => &histogram.order,
-        _ => &[],
+        AggregationKind::Metric(_)
+        | AggregationKind::Filter(_)
+        | AggregationKind::Filters(_)
+        | AggregationKind::Ranges(_)
+        | AggregationKind::Composite(_) => &[],
     };
     order.split_last().map_or(&[], |(_by_key, before)| before)
 }
@@ -22,7 +26,7 @@ pub(super) fn keys(aggregation: &Aggregation) -> &[Order] {
 pub(super) fn paths(aggregation: &Aggregation) -> Vec<&[usize]> {
     let paths = keys(aggregation).iter().filter_map(|key| match &key.by {
         OrderBy::Sub { path, .. } => Some(&path[..]),
-        _ => None,
+        OrderBy::Key | OrderBy::Count => None,
     });
     paths.collect()
 }
@@ -52,8 +56,17 @@ pub(super) fn sort(buckets: &mut Vec<Bucket>, aggregation: &Aggregation, mapping
 pub(super) fn sort_all(tallies: &mut [Tally], aggregations: &[Aggregation], mapping: &Mapping) {
     for (tally, aggregation) in tallies.iter_mut().zip(aggregations) {
         if let Tally::Fixed { buckets, .. } | Tally::Chosen { buckets, .. } = tally {
-            // The others were put in order as they were chosen, or by the request.
-            if matches!(aggregation.kind, AggregationKind::Histogram(_)) {
+            let is_sorted_last = match aggregation.kind {
+                AggregationKind::Histogram(_) => true,
+                // While they were gone into, they were in the order of their labels.
+                AggregationKind::Terms(_) => !aggregation.subs.is_empty(),
+                AggregationKind::Metric(_)
+                | AggregationKind::Filter(_)
+                | AggregationKind::Filters(_)
+                | AggregationKind::Ranges(_)
+                | AggregationKind::Composite(_) => false,
+            };
+            if is_sorted_last {
                 sort(buckets, aggregation, mapping);
             }
             for bucket in buckets {
@@ -74,7 +87,7 @@ fn compare(a: &Option<Figure>, b: &Option<Figure>, key: &Order) -> Ordering {
 fn figure(bucket: &Bucket, by: &OrderBy, of: &Aggregation, mapping: &Mapping) -> Option<Figure> {
     match by {
         OrderBy::Sub { path, figure } => follow(bucket, path, *figure, of, mapping),
-        _ => Some(Figure::Count(bucket.count)),
+        OrderBy::Key | OrderBy::Count => Some(Figure::Count(bucket.count)),
     }
 }
 

@@ -7,7 +7,7 @@
 use snapdex_schema::Result;
 
 use crate::label::Label;
-use crate::round::{Group, NumberPage, Page, malformed};
+use crate::round::{Group, NumberPage, Page, add_up_groups, malformed};
 
 /// How far the groups have been read.
 #[derive(Debug)]
@@ -28,12 +28,7 @@ impl Pager {
         let end = ends.map(|group| &group.label).min().cloned();
         let mut groups: Vec<_> = pages.into_iter().flat_map(|page| page.groups).collect();
         groups.retain(|group| end.as_ref().is_none_or(|end| group.label <= *end));
-        groups.sort_by(|a, b| a.label.cmp(&b.label));
-        groups.dedup_by(|later, first| {
-            let is_same = later.label == first.label;
-            first.count = first.count.saturating_add(if is_same { later.count } else { 0 });
-            is_same
-        });
+        add_up_groups(&mut groups);
         *self = if end.is_some() { Pager::After(end) } else { Pager::Finished };
         Ok(groups)
     }

@@ -36,10 +36,24 @@ impl Replies {
         Ok(sum.unwrap_or_default())
     }
 
-    pub fn tops(&mut self) -> Result<Vec<Top>> {
-        let top =
-            |reply| if let Some(Reply::Top(top)) = reply { Ok(*top) } else { Err(malformed()) };
-        self.0.iter_mut().map(|share| top(share.next())).collect()
+    /// The next tops, unless some share has too many groups to find its own.
+    pub fn tops(&mut self) -> Result<Option<Vec<Top>>> {
+        let top = |reply| match reply {
+            Some(Reply::Top(top)) => Ok(Some(*top)),
+            Some(Reply::TooManyGroups) => Ok(None),
+            _ => Err(malformed()),
+        };
+        let tops = self.0.iter_mut().map(|share| top(share.next())).collect::<Result<Vec<_>>>()?;
+        Ok(tops.into_iter().collect())
+    }
+
+    /// The only share's count of distinct values, unless they are too many for it.
+    pub fn own_distinct(&mut self) -> Result<Option<u64>> {
+        match self.0.first_mut().and_then(Iterator::next) {
+            Some(Reply::Count(count)) => Ok(Some(count)),
+            Some(Reply::TooManyGroups) => Ok(None),
+            _ => Err(malformed()),
+        }
     }
 
     pub fn pages(&mut self) -> Result<Vec<Page>> {

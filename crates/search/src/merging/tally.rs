@@ -7,15 +7,17 @@ use snapdex_schema::{ErrorKind, Mapping, Result};
 use super::pages::Pager;
 use crate::figures::{Figure, Figures};
 use crate::label::Label;
-use crate::round::Group;
+use crate::round::{Group, inline_metrics};
 
 /// One aggregation in one bucket.
 #[derive(Debug)]
 pub(crate) enum Tally {
-    /// It is not needed to put a group in its place.
+    /// It has not been opened, since it is not needed to put a group in its place.
     Skipped,
     /// A metric, before and after the shares have replied.
     Figures(Option<Figures>),
+    /// A `cardinality` that the only share is to count by itself.
+    OwnDistinct,
     /// A `cardinality`, with the values counted so far.
     Distinct(Pager, u64),
     /// Buckets that the request spells out.
@@ -63,14 +65,22 @@ impl Tally {
             Tally::Fixed { buckets, counted: true } | Tally::Chosen { buckets, .. } => {
                 buckets.iter().all(Bucket::is_settled)
             }
-            _ => false,
+            Tally::Figures(None)
+            | Tally::OwnDistinct
+            | Tally::Distinct(Pager::After(_), _)
+            | Tally::Fixed { counted: false, .. }
+            | Tally::Choosing(_) => false,
         }
     }
 
     pub fn buckets(&self) -> &[Bucket] {
         match self {
             Tally::Fixed { buckets, .. } | Tally::Chosen { buckets, .. } => buckets,
-            _ => &[],
+            Tally::Skipped
+            | Tally::Figures(_)
+            | Tally::OwnDistinct
+            | Tally::Distinct(..)
+            | Tally::Choosing(_) => &[],
         }
     }
 
@@ -92,8 +102,13 @@ impl Tally {
 }
 
 impl Bucket {
-    pub(super) fn new(Group { label, count }: Group) -> Self {
-        Bucket { label, count, subs: Vec::new() }
+    /// A group's bucket, in which only the metrics that came with it are open.
+    pub(super) fn new(Group { label, count, metrics }: Group, of: &Aggregation) -> Self {
+        let mut subs: Vec<_> = of.subs.iter().map(|_| Tally::Skipped).collect();
+        for ((place, _), figures) in inline_metrics(of).zip(metrics) {
+            subs[place] = Tally::Figures(Some(figures));
+        }
+        Bucket { label, count, subs }
     }
 
     pub(super) fn is_settled(&self) -> bool {

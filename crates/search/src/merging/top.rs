@@ -12,6 +12,7 @@
 //! ```
 //!
 //! If even a group that nobody named could be in, nothing is proved, and all groups must be read.
+//! This is the threshold algorithm of Fagin, Lotem and Naor, in the fixed phases of Cao and Wang's TPUT.
 
 use std::cmp::Reverse;
 
@@ -31,9 +32,9 @@ pub(super) enum Verdict {
 }
 
 /// What is known of a group that some share named.
-#[derive(Default)]
 struct Seen {
-    least: u64,
+    /// The sum over the shares that named it. Its label is the key that it is found by.
+    group: Group,
     /// Which of the shares that left something out did name it.
     named_by: SmallVec<[u32; 4]>,
 }
@@ -50,8 +51,10 @@ pub(super) fn judge(mut tops: Vec<Top>, size: usize, min_count: u64) -> Verdict 
     let mut rests = Vec::new();
     for top in tops {
         for group in top.groups {
-            let seen = seen.entry(group.label).or_default();
-            seen.least = seen.least.saturating_add(group.count);
+            let unseen =
+                || Seen { group: Group::new(Label::default(), 0), named_by: SmallVec::new() };
+            let seen = seen.entry(group.label).or_insert_with(unseen);
+            seen.group.add(group.count, group.metrics);
             seen.named_by.extend(top.best_of_rest.is_some().then_some(rests.len() as u32));
         }
         rests.extend(top.best_of_rest);
@@ -69,11 +72,12 @@ pub(super) fn judge(mut tops: Vec<Top>, size: usize, min_count: u64) -> Verdict 
     }
 
     let (mut sure, mut unsure) = (Vec::new(), Vec::new());
-    for (label, Seen { least, named_by }) in seen {
+    for (label, Seen { group, named_by }) in seen {
+        let least = group.count;
         let silent = rests.iter().zip(0..).filter(|(_, share)| !named_by.contains(share));
         let most = silent.fold(least, |sum, (rest, _)| sum.saturating_add(bound(&label, rest)));
         match may_be_in(most, &label) {
-            true if most == least => sure.push(Group { label, count: least }),
+            true if most == least => sure.push(Group { label, ..group }),
             true => unsure.push(label),
             false => {}
         }
@@ -83,11 +87,12 @@ pub(super) fn judge(mut tops: Vec<Top>, size: usize, min_count: u64) -> Verdict 
 
 /// The last of the top by least counts, if there are enough to fill it. Whatever ranks below is out.
 fn last_sure_place(seen: &HashMap<Label, Seen>, size: usize, min_count: u64) -> Option<Group> {
-    let enough = seen.iter().filter(|(_, seen)| seen.least >= min_count);
-    let mut ranks: Vec<_> = enough.map(|(label, seen)| (Reverse(seen.least), label)).collect();
+    let enough = seen.iter().filter(|(_, seen)| seen.group.count >= min_count);
+    let mut ranks: Vec<_> =
+        enough.map(|(label, seen)| (Reverse(seen.group.count), label)).collect();
     let place = size.checked_sub(1).filter(|&place| place < ranks.len())?;
     let &mut (Reverse(count), label) = ranks.select_nth_unstable(place).1;
-    Some(Group { label: label.clone(), count })
+    Some(Group::new(label.clone(), count))
 }
 
 /// The most rows that a group can have on a share that left it out.
@@ -100,7 +105,7 @@ mod tests {
     use super::*;
 
     fn group(&(name, count): &(&str, u64)) -> Group {
-        Group { label: label(name), count }
+        Group::new(label(name), count)
     }
 
     fn label(name: &str) -> Label {

@@ -8,7 +8,7 @@ use snapdex_query::Request;
 use snapdex_schema::{KeyType, Row, Value};
 use snapdex_search::Caches;
 
-use crate::layout::{Layout, NO_SLOTS};
+use crate::layout::{Layout, NO_CACHES};
 use crate::requests::Requests;
 use crate::rows::{Table, edge, long_text, mapping, pick, words};
 
@@ -40,7 +40,7 @@ impl World {
         change(&mut rows, random);
         change(&mut hidden, random);
         let spread = Layout::random(&mapping, &rows, &hidden, random);
-        let clean = Layout { caches: Caches::new(NO_SLOTS), ..Layout::plain(&mapping, &[&rows]) };
+        let clean = Layout { caches: Caches::new(NO_CACHES), ..Layout::plain(&mapping, &[&rows]) };
         World { clean, spread, rows }
     }
 

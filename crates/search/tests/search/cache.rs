@@ -9,13 +9,13 @@ use snapdex_schema::KeyType;
 use snapdex_search::{CacheLimits, Caches};
 use snapdex_segment::{Doc, Part, View};
 
-use crate::layout::{EAGER, Layout, NO_SLOTS};
+use crate::layout::{EAGER, Layout, NO_CACHES};
 use crate::requests::Requests;
 use crate::rows::{Table, mapping, pick};
 
 const TAME: Table = Table { key_type: KeyType::Int, null_percent: 0, extreme_percent: 0 };
 
-/// One aggregation of each shape that the cache keeps.
+/// Some usual shapes of aggregation.
 fn kept_shapes() -> Value {
     let months = json!({"field": "at", "calendar_interval": "week", "time_zone": "Europe/London"});
     json!({
@@ -39,7 +39,12 @@ fn layout(table: &Table, size: i64, random: &mut Random) -> Layout {
 }
 
 /// Another snapshot of the same parts, in which some docs have begun or ended, and tails have grown.
-fn changed(shares: &[Vec<View>], table: &Table, most: u64, random: &mut Random) -> Vec<Vec<View>> {
+pub fn changed(
+    shares: &[Vec<View>],
+    table: &Table,
+    most: u64,
+    random: &mut Random,
+) -> Vec<Vec<View>> {
     let mut shares = shares.to_vec();
     // A snapshot may see nothing of a part.
     shares.iter_mut().for_each(|views| views.retain(|_| most < 50 || random.percent(90)));
@@ -57,7 +62,7 @@ fn changed(shares: &[Vec<View>], table: &Table, most: u64, random: &mut Random) 
 }
 
 fn plainly(layout: &Layout) -> Layout {
-    let caches = Caches::new(NO_SLOTS);
+    let caches = Caches::new(NO_CACHES);
     Layout { mapping: layout.mapping.clone(), shares: layout.shares.clone(), caches }
 }
 
@@ -71,8 +76,9 @@ proptest! {
         let table = Table { null_percent, extreme_percent, ..TAME };
         let mut layout = layout(&table, pick(random, &[200, 1500, 5000]), random);
         layout.caches = Caches::new(CacheLimits {
-            glossary_bytes: pick(random, &[EAGER.glossary_bytes, EAGER.glossary_bytes, 5000]),
+            ordinal_bytes: pick(random, &[EAGER.ordinal_bytes, EAGER.ordinal_bytes, 5000]),
             note_bytes: pick(random, &[EAGER.note_bytes, EAGER.note_bytes, 20_000]),
+            group_bytes: pick(&mut random.fork(1), &[EAGER.group_bytes, EAGER.group_bytes, 3000]),
             ..EAGER
         });
         let mut requests = Requests(random.fork(0));
@@ -90,6 +96,8 @@ proptest! {
             for body in &bodies {
                 let Ok(request) = layout.request(&body.to_string()) else { continue };
                 let plain = plainly(&layout).answer(&request);
+                let scanned = layout.scan(&request).map_err(|it| it.kind);
+                assert_eq!(plain.clone().map_err(|it| it.kind), scanned, "scan: {body}");
                 assert_eq!(layout.answer(&request), plain, "in one share: {body}");
                 assert_eq!(layout.gather(&request).map(|it| it.json), plain, "in rounds: {body}");
             }
@@ -117,11 +125,11 @@ fn counts_outlive_writes_and_are_shared_by_queries_that_match_alike() {
         body["aggs"] = kept_shapes();
         layout.shares = changed(&layout.shares, &TAME, 10, random);
         let request = layout.request(&body.to_string()).unwrap();
-        assert_eq!(layout.answer(&request), plainly(&layout).answer(&request));
+        assert_eq!(layout.answer(&request), layout.scan(&request));
         let report = layout.caches.report();
         (report.hits, report.misses)
     };
-    // Five facets, and the two levels of one cube. The other has extremes, and is not kept.
+    // Six aggregations in the first round, and the weeks of the top names in the second.
     assert_eq!(search(json!({"query": {"bool": {"must": [word], "filter": [small]}}})), (0, 7));
     let alike = json!({"bool": {"filter": [small, word]}});
     assert_eq!(search(json!({"query": alike, "sort": "at", "from": 5})), (7, 7));
@@ -138,7 +146,7 @@ fn counts_outlive_a_new_segment_but_not_one_of_their_own() {
     let mut search = |others: &[&[View]]| {
         layout.shares = vec![[largest.clone(), others.concat()].concat()];
         let request = layout.request(&body.to_string()).unwrap();
-        assert_eq!(layout.answer(&request), plainly(&layout).answer(&request));
+        assert_eq!(layout.answer(&request), layout.scan(&request));
         layout.caches.report().hits
     };
     assert_eq!([&[&old[..]][..], &[&old, &new], &[&new], &[&new]].map(&mut search), [0, 1, 1, 2]);
@@ -147,12 +155,12 @@ fn counts_outlive_a_new_segment_but_not_one_of_their_own() {
 #[test]
 fn the_caches_stay_within_their_limits() {
     let mut layout = sealed(3000, &mut Random::new(1));
-    layout.caches = Caches::new(CacheLimits { glossary_bytes: 4200, note_bytes: 50_000, ..EAGER });
+    layout.caches = Caches::new(CacheLimits { ordinal_bytes: 4200, note_bytes: 50_000, ..EAGER });
     for below in -10..20 {
         let body = json!({"query": {"range": {"count": {"lt": below}}}, "aggs": kept_shapes()});
         layout.answer(&layout.request(&body.to_string()).unwrap()).unwrap();
         let report = layout.caches.report();
         assert!((1..=50_000).contains(&report.note_bytes), "{report:?}");
-        assert!((1..=4200).contains(&report.glossary_bytes), "{report:?}");
+        assert!((1..=4200).contains(&report.ordinal_bytes), "{report:?}");
     }
 }

@@ -16,11 +16,16 @@ use snapdex_segment::{Doc, Part, Tail, View, write};
 
 use crate::rows::skewed;
 
-/// With these, everything is counted the general way.
-pub const NO_SLOTS: CacheLimits = CacheLimits { glossary_bytes: 0, note_bytes: 0, ..EAGER };
+/// With these, nothing is kept from one search to the next.
+pub const NO_CACHES: CacheLimits = CacheLimits { ordinal_bytes: 0, note_bytes: 0, ..EAGER };
 /// With these, every query's counts are kept, and so few of them that they often fall short.
-pub const EAGER: CacheLimits =
-    CacheLimits { glossary_bytes: 1 << 24, note_bytes: 1 << 24, least_matches: 1, spare_groups: 2 };
+pub const EAGER: CacheLimits = CacheLimits {
+    ordinal_bytes: 1 << 24,
+    note_bytes: 1 << 24,
+    least_matches: 1,
+    spare_groups: 2,
+    group_bytes: 1 << 30,
+};
 
 /// An index's views, share by share.
 pub struct Layout {
@@ -98,6 +103,11 @@ impl Layout {
         Ok(self.print(&answer, request))
     }
 
+    /// What the oracle makes of the visible rows.
+    pub fn scan(&self, request: &Request) -> Result<String> {
+        snapdex_scan::scan(request, &self.mapping, "things", self)
+    }
+
     pub fn gather(&self, request: &Request) -> Result<Outcome> {
         self.gather_with(request, |_, partial| Some(over_the_wire(&partial)))
     }
@@ -146,6 +156,18 @@ impl Layout {
     fn print(&self, answer: &Answer, request: &Request) -> String {
         let envelope = Envelope { index: "things", shards: 1, took: Duration::ZERO, pit_id: None };
         answer.to_json(request, &self.mapping, &envelope)
+    }
+}
+
+impl snapdex_scan::Rows for Layout {
+    fn chunks(&self) -> usize {
+        1
+    }
+
+    fn visit(&self, _: usize, each: &mut dyn FnMut(Row)) {
+        for view in self.shares.iter().flatten() {
+            view.docs().for_each(|doc| each(view.part().row(doc)));
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! One snapshot has one answer, however its rows are laid out.
 
+mod aggregation;
 mod agreement;
 mod bounds;
 mod cache;

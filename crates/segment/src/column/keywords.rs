@@ -81,12 +81,17 @@ impl Keywords<'_> {
     }
 
     /// Replaces `ordinals` with the distinct values of each doc in turn, among which there may be
-    /// any number of [`Ordinal::NULL`]s.
-    pub fn gather_all(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>) {
-        let Some(spans) = &self.spans else { return self.gather(docs, ordinals) };
-        let Some(places) = spans.places(cast_slice(docs)) else {
+    /// any number of [`Ordinal::NULL`]s, and `owners` with the place in `docs` that each came from.
+    pub fn gather_all(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>, owners: &mut Vec<u32>) {
+        let places = self.spans.as_ref().and_then(|spans| spans.places(cast_slice(docs), owners));
+        let Some(places) = places else {
             ordinals.clear();
-            return docs.iter().for_each(|&doc| self.each(doc, |ordinal| ordinals.push(ordinal)));
+            owners.clear();
+            for (&doc, owner) in docs.iter().zip(0..) {
+                self.each(doc, |ordinal| ordinals.push(ordinal));
+                owners.resize(ordinals.len(), owner);
+            }
+            return;
         };
         ordinals.resize(places.len(), Ordinal::NULL);
         self.codes.gather_low(&places, cast_slice_mut(ordinals));

@@ -78,11 +78,17 @@ impl<'a> Numbers<'a> {
         self.low.gather(cast_slice(docs), numbers);
     }
 
-    /// The same for the lowest 32 bits of how far each is above `from`, which is quicker.
-    pub fn gather_distances(&self, docs: &[Doc], from: i64, distances: &mut Vec<u32>) {
-        distances.resize(docs.len(), 0);
-        let lane = Lane { base: self.low.base.wrapping_sub(from), ..self.low };
-        lane.gather_low(cast_slice(docs), distances);
+    /// Replaces `flags` with 1 for each doc that [`has`](Self::has) a number, and 0 for each NULL.
+    pub fn gather_present(&self, docs: &[Doc], flags: &mut Vec<u32>) {
+        flags.resize(docs.len(), 0);
+        self.present.gather_low(cast_slice(docs), flags);
+    }
+
+    /// Replaces `highs` with what each doc's number has beyond [`narrow`](Self::narrow), in units of
+    /// 2^64. It is 0 for any number that fits 64 bits.
+    pub fn gather_highs(&self, docs: &[Doc], highs: &mut Vec<i64>) {
+        highs.resize(docs.len(), 0);
+        self.high.gather(cast_slice(docs), highs);
     }
 
     /// Keeps the docs whose number is in `range`.

@@ -40,8 +40,9 @@ impl<'a> Spans<'a> {
         self.bases.get(index / Self::BLOCK).wrapping_add(self.ends.get(index)) as usize
     }
 
-    /// All that lies in some spans, one after another, unless 32 bits cannot number it.
-    pub fn places(&self, spans: &[u32]) -> Option<Vec<u32>> {
+    /// All that lies in some spans, one after another, unless 32 bits cannot number it. `owners`
+    /// is replaced with the place in `spans` that each came from.
+    pub fn places(&self, spans: &[u32], owners: &mut Vec<u32>) -> Option<Vec<u32>> {
         // Most spans are no longer than this. Writing so many places for each, and stepping back
         // over those too many, saves a branch that cannot be predicted.
         const SHORT: usize = 8;
@@ -53,13 +54,19 @@ impl<'a> Spans<'a> {
             || starts.iter().zip(&ends).map(|(&start, &end)| (start, end.saturating_sub(start)));
         let mut places = vec![0; runs().map(|(_, len)| len as usize).sum::<usize>() + SHORT];
         let mut filled = 0;
-        for (start, len) in runs() {
+        owners.resize(places.len(), 0);
+        for ((start, len), owner) in runs().zip(0..) {
             let first: [u32; SHORT] = std::array::from_fn(|at| start.wrapping_add(at as u32));
             places[filled..][..SHORT].copy_from_slice(&first);
-            (SHORT as u32..len).for_each(|at| places[filled + at as usize] = start + at);
+            owners[filled..][..SHORT].fill(owner);
+            for at in SHORT as u32..len {
+                places[filled + at as usize] = start + at;
+                owners[filled + at as usize] = owner;
+            }
             filled += len as usize;
         }
         places.truncate(filled);
+        owners.truncate(filled);
         Some(places)
     }
 

@@ -156,10 +156,11 @@ fn check_keywords(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: 
     let (keywords, terms) = (reader.keywords(field), reader.terms(field));
     let (docs, mut gathered) = (docs(values.len()), Vec::new());
     let mut all = Vec::new();
-    docs.iter().for_each(|&doc| keywords.each(doc, |ordinal| all.push(ordinal)));
-    keywords.gather_all(&docs, &mut gathered);
-    gathered.retain(|&ordinal| ordinal != Ordinal::NULL);
-    assert_eq!(gathered, all);
+    docs.iter().for_each(|&doc| keywords.each(doc, |ordinal| all.push((doc.0, ordinal))));
+    let mut owners = Vec::new();
+    keywords.gather_all(&docs, &mut gathered, &mut owners);
+    let owned = owners.into_iter().zip(gathered.iter().copied());
+    assert_eq!(Vec::from_iter(owned.filter(|&(_, ordinal)| ordinal != Ordinal::NULL)), all);
     keywords.gather(&docs, &mut gathered);
     for (&doc, value) in docs.iter().zip(values) {
         let mut found = Vec::new();

@@ -1,19 +1,18 @@
 //! One number for a keyword, in whichever part it turns up.
 //!
 //! An ordinal means nothing outside its part, and finding its text costs several times what counting
-//! it does. So each text that has been counted gets a *slot*, and each part a table from its ordinals
-//! to their slots:
+//! it does. So each text that has been counted gets a global ordinal, and each part a table from its
+//! own ordinals to those:
 //!
 //! ```text
 //!   a segment   acme bolt crux        the tail   crux dart
-//!                 2    ?    1                      1    3        slots: 1 crux, 2 acme, 3 dart
+//!                 2    ?    1                      1    3        global: 1 crux, 2 acme, 3 dart
 //! ```
 //!
-//! The tables are filled as ordinals turn up, so a new segment, or a new term in the tail, costs no
-//! search more than reading those texts once. Slots are never reused or reordered, and can be kept
-//! for as long as the glossary is. Common terms turn up first, so their slots lie together.
+//! Unlike Lucene's, the tables are filled as terms turn up, so a new segment, or a new term in the
+//! tail, costs no search more than reading those texts once. The price is that global ordinals are
+//! not in the order of their texts. They are never reused, so cached states can be keyed by them.
 
-use std::cmp::Ordering;
 use std::hash::BuildHasher;
 use std::sync::atomic::{self, AtomicU64, AtomicUsize};
 
@@ -26,10 +25,15 @@ use snapdex_segment::{Ordinal, Part, PartId, Terms, vectorised};
 /// What a part's table has for an ordinal that has not turned up yet.
 const UNKNOWN: u32 = u32::MAX;
 
-/// The slots of one keyword field. Slot 0 stands for NULL.
-pub(crate) struct Glossary {
-    /// No other glossary has this.
-    pub serial: u64,
+/// The global ordinal that stands for NULL.
+pub(crate) const NULL_ORDINAL: u32 = 0;
+
+/// The global ordinals of one keyword field.
+pub(crate) struct GlobalOrdinals {
+    /// No others have this.
+    pub(super) serial: u64,
+    /// Whether parts get tables, which pay only if other searches will use them.
+    has_tables: bool,
     contents: RwLock<Contents>,
     size_bytes: AtomicUsize,
 }
@@ -38,71 +42,87 @@ pub(crate) struct Glossary {
 struct Contents {
     texts: Texts,
     hasher: RandomState,
-    slots: HashTable<u32>,
-    /// For each part, the slot of NULL and then of each ordinal, and last an [`UNKNOWN`].
+    globals: HashTable<u32>,
+    /// For each part, the global ordinal of NULL and then of each ordinal, and last an [`UNKNOWN`].
     tables: HashMap<PartId, Vec<u32>>,
     table_bytes: usize,
 }
 
-/// The text of each slot.
+/// The text of each global ordinal.
 pub(crate) struct Texts {
     /// A text's first eight bytes, which settle most comparisons, and where it ends.
     entries: Vec<(u64, usize)>,
     bytes: Vec<u8>,
 }
 
-impl Default for Glossary {
-    fn default() -> Self {
+impl GlobalOrdinals {
+    pub(super) fn new(has_tables: bool) -> Self {
         static SERIALS: AtomicU64 = AtomicU64::new(0);
-        Glossary {
+        GlobalOrdinals {
             serial: SERIALS.fetch_add(1, atomic::Ordering::Relaxed),
+            has_tables,
             contents: RwLock::default(),
-            size_bytes: AtomicUsize::new(size_of::<Glossary>()),
+            size_bytes: AtomicUsize::new(size_of::<GlobalOrdinals>()),
         }
     }
-}
 
-impl Glossary {
-    /// Replaces `slots` with those of some ordinals of a part, which has these terms.
-    pub fn slots<'a>(
+    /// The global ordinal of a text, which no row need have.
+    pub fn intern(&self, text: &str) -> u32 {
+        let known = self.contents.read().find(text.as_bytes());
+        known.unwrap_or_else(|| {
+            let mut contents = self.contents.write();
+            let global = contents.intern(text.as_bytes());
+            self.size_bytes.store(contents.size_bytes(), atomic::Ordering::Relaxed);
+            global
+        })
+    }
+
+    /// Replaces `globals` with the global ordinals of some ordinals of a part, which has these terms.
+    pub fn translate<'a>(
         &self,
         part: &Part,
         terms: impl FnOnce() -> Terms<'a>,
         ordinals: &[Ordinal],
-        slots: &mut Vec<u32>,
+        globals: &mut Vec<u32>,
     ) {
-        slots.resize(ordinals.len(), UNKNOWN);
+        globals.resize(ordinals.len(), UNKNOWN);
         let contents = self.contents.read();
         let table = contents.tables.get(&part.address()).map_or(&[UNKNOWN][..], Vec::as_slice);
         let highest = vectorised(
             #[inline(always)]
-            || look_up(table, ordinals, slots),
+            || look_up(table, ordinals, globals),
         );
         drop(contents);
         if highest == UNKNOWN {
-            self.learn(part, &terms(), ordinals, slots);
+            self.learn(part, &terms(), ordinals, globals);
         }
     }
 
     #[cold]
-    fn learn(&self, part: &Part, terms: &Terms, ordinals: &[Ordinal], slots: &mut [u32]) {
+    fn learn(&self, part: &Part, terms: &Terms, ordinals: &[Ordinal], globals: &mut [u32]) {
         // A text is seldom in the processor's cache, and nobody should wait while it is fetched.
-        let new = ordinals.iter().zip(slots).filter(|(_, slot)| **slot == UNKNOWN);
+        let new = ordinals.iter().zip(globals).filter(|(_, global)| **global == UNKNOWN);
         let text = |at| if at == Ordinal::NULL { &[][..] } else { terms.bytes(at) };
-        let new: Vec<_> = new.map(|(&at, slot)| (place(at), text(at), slot)).collect();
+        let new: Vec<_> = new.map(|(&at, global)| (place(at), text(at), global)).collect();
         std::hint::black_box(new.iter().fold(0, |all, new| all | new.1.first().unwrap_or(&0)));
 
         let mut contents = self.contents.write();
+        if !self.has_tables {
+            for (place, text, global) in new {
+                *global = if place == 0 { NULL_ORDINAL } else { contents.intern(text) };
+            }
+            return self.size_bytes.store(contents.size_bytes(), atomic::Ordering::Relaxed);
+        }
         let mut table = contents.take_table(part, terms.len() as usize + 2);
-        for (place, text, slot) in new {
+        for (place, text, global) in new {
             let Some(known) = table[..=terms.len() as usize].get_mut(place) else {
-                *slot = 0;
+                *global = NULL_ORDINAL;
                 continue;
             };
             if *known == UNKNOWN {
                 *known = contents.intern(text);
             }
-            *slot = *known;
+            *global = *known;
         }
         contents.table_bytes += size_of::<u32>() * table.capacity();
         contents.tables.insert(part.id(), table);
@@ -114,7 +134,7 @@ impl Glossary {
         RwLockReadGuard::map(self.contents.read(), |contents| &contents.texts)
     }
 
-    pub(super) fn size_bytes(&self) -> usize {
+    pub fn size_bytes(&self) -> usize {
         self.size_bytes.load(atomic::Ordering::Relaxed)
     }
 }
@@ -130,21 +150,27 @@ impl Contents {
         });
         self.table_bytes -= size_of::<u32>() * table.capacity();
         table.resize(places.max(table.len()), UNKNOWN);
-        table[0] = 0;
+        table[0] = NULL_ORDINAL;
         table
     }
 
+    fn find(&self, text: &[u8]) -> Option<u32> {
+        self.globals
+            .find(self.hasher.hash_one(text), |&global| self.texts.get(global) == text)
+            .copied()
+    }
+
     fn intern(&mut self, text: &[u8]) -> u32 {
-        let Contents { texts, hasher, slots, .. } = self;
-        let hash = |&slot: &u32| hasher.hash_one(texts.get(slot));
-        let entry = slots.entry(hasher.hash_one(text), |&slot| texts.get(slot) == text, hash);
+        let Contents { texts, hasher, globals, .. } = self;
+        let hash = |&global: &u32| hasher.hash_one(texts.get(global));
+        let entry = globals.entry(hasher.hash_one(text), |&global| texts.get(global) == text, hash);
         *entry.or_insert_with(|| texts.push(text)).get()
     }
 
     fn size_bytes(&self) -> usize {
         let entries = size_of::<(u64, usize)>() * self.texts.entries.capacity();
         let texts = entries + self.texts.bytes.capacity();
-        size_of::<Glossary>() + texts + self.slots.allocation_size() + self.table_bytes
+        size_of::<GlobalOrdinals>() + texts + self.globals.allocation_size() + self.table_bytes
     }
 }
 
@@ -155,27 +181,16 @@ impl Default for Texts {
 }
 
 impl Texts {
-    /// How many slots there are.
-    pub fn len(&self) -> usize {
-        self.entries.len()
+    #[inline]
+    pub fn get(&self, global: u32) -> &[u8] {
+        let start = self.entries[global.saturating_sub(1) as usize].1;
+        &self.bytes[start..self.entries[global as usize].1]
     }
 
+    /// A number that orders as the text does, but for ties.
     #[inline]
-    pub fn get(&self, slot: u32) -> &[u8] {
-        let start = self.entries[slot.saturating_sub(1) as usize].1;
-        &self.bytes[start..self.entries[slot as usize].1]
-    }
-
-    /// A number that orders as the slot's text does, but for ties.
-    #[inline]
-    pub fn head(&self, slot: u32) -> u64 {
-        self.entries[slot as usize].0
-    }
-
-    /// Orders two slots, which come after their [`head`](Self::head)s.
-    #[inline]
-    pub fn compare(&self, a: &(u64, u32), b: &(u64, u32)) -> Ordering {
-        a.0.cmp(&b.0).then_with(|| self.get(a.1).cmp(self.get(b.1)))
+    pub fn head(&self, global: u32) -> u64 {
+        self.entries[global as usize].0
     }
 
     fn push(&mut self, text: &[u8]) -> u32 {
@@ -186,20 +201,20 @@ impl Texts {
     }
 }
 
-/// Fills `slots` from a table whose last place stands for all later ones, and gives the highest.
+/// Fills `globals` from a table whose last place stands for all later ones, and gives the highest.
 #[inline(always)]
-fn look_up(table: &[u32], ordinals: &[Ordinal], slots: &mut [u32]) -> u32 {
+fn look_up(table: &[u32], ordinals: &[Ordinal], globals: &mut [u32]) -> u32 {
     let Some(last) = table.len().checked_sub(1) else { return UNKNOWN };
     let mut highest = 0;
-    for (slot, &ordinal) in slots.iter_mut().zip(ordinals) {
-        *slot = table[place(ordinal).min(last)];
-        highest = highest.max(*slot);
+    for (global, &ordinal) in globals.iter_mut().zip(ordinals) {
+        *global = table[place(ordinal).min(last)];
+        highest = highest.max(*global);
     }
     highest
 }
 
 /// Where an ordinal is in a table. [`Ordinal::NULL`] comes first.
 #[inline]
-pub(crate) fn place(ordinal: Ordinal) -> usize {
+fn place(ordinal: Ordinal) -> usize {
     ordinal.0.wrapping_add(1) as usize
 }

@@ -1,4 +1,4 @@
-//! Counts that outlive writes.
+//! The states of aggregations, which outlive writes.
 //!
 //! An entry holds some docs of the large segments, the *base*, and what was counted over exactly
 //! those docs. A search finds its matches as it always does, which is the cheap part, and compares:
@@ -14,8 +14,6 @@
 //!
 //! By the same rule, a query for any of several words may borrow the entry of its commonest.
 
-use std::any::Any;
-use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -24,7 +22,7 @@ use snapdex_segment::{Part, PartId, View};
 
 use super::kept::Kept;
 use super::notes::Place;
-use super::{Cache, Caches, key};
+use super::{Cache, CacheKey, Caches, key};
 use crate::docs::{DocSet, Rows};
 
 /// A segment is large if the largest is no more than so many times its size.
@@ -33,31 +31,42 @@ const LARGE_RATIO: u32 = 32;
 const DRIFT_RATIO: u64 = 8;
 /// An entry is borrowed from one of at most so many alternatives, if it has half of the matches.
 const MOST_LENDERS: usize = 8;
-/// The most aggregations that an entry has counts for. The oldest gives way.
-const ENTRY_COUNTS: usize = 24;
+/// The most aggregations that an entry has states for. The oldest gives way.
+const MAX_STATES: usize = 24;
 
 /// What is kept for one query.
 #[derive(Clone)]
 struct Entry {
     base: Arc<[(PartId, Kept)]>,
     base_docs: u64,
-    /// Each with its size in bytes. What they are is the business of whoever counted them.
-    counts: Vec<(Arc<dyn Any + Send + Sync>, usize)>,
+    /// The newest first.
+    states: Vec<Arc<(CacheKey, SavedState)>>,
+}
+
+/// What is known of one aggregation over the base.
+pub(crate) enum SavedState {
+    /// What the bytes mean is the business of the collectors that wrote them.
+    Bytes(Box<[u8]>),
+    /// Its state could not be saved, so it is not worth trying again.
+    Uncacheable,
 }
 
 /// A query's entry, and how one search's matches differ from its base.
-pub(crate) struct Memo<'a> {
+pub(crate) struct CountCache<'a> {
     caches: &'a Caches,
     /// `None` if the entry is borrowed.
     place: Option<Place<'a, Entry>>,
-    entry: RefCell<Entry>,
+    entry: Arc<Entry>,
+    /// The view of each part of the base.
+    views: Vec<&'a View>,
+    has_changed: bool,
     /// The matches that are not in the base.
     pub added: Rows<'a>,
     /// The docs of the base that are not matches. They may not be visible, but can be read.
     pub removed: Rows<'a>,
 }
 
-impl<'a> Memo<'a> {
+impl<'a> CountCache<'a> {
     /// Finds or begins an entry, if counts are kept and these are worth keeping.
     pub fn open(cache: Cache<'a>, query: &Query, matches: &Rows<'a>) -> Option<Self> {
         let Cache { caches, keeps: true, .. } = cache else { return None };
@@ -77,58 +86,72 @@ impl<'a> Memo<'a> {
         let share = at_least(2).fold(0, |key, (view, _)| key::hash((key, view.part().address())));
         let place_of = |query| cache.place::<Entry>((key::of_query(query), share), in_large);
         let recall = |entry: Arc<Entry>, drift| {
-            Some((entry.changes(matches, (in_small + drift) as usize)?, Entry::clone(&entry)))
+            Some((entry.changes(matches, (in_small + drift) as usize)?, entry))
         };
-        let memo = |place, ((added, removed), entry)| {
-            Some(Memo { caches, place, entry: RefCell::new(entry), added, removed })
+        let opened = |place, ((added, removed), entry): (_, Arc<Entry>)| {
+            let mut views = matches.parts().map(|(view, _)| view);
+            let mut view_of =
+                |part: &PartId| views.find(|it| it.part().address() == part.address());
+            let views = entry.base.iter().map(|(part, _)| view_of(part)).collect::<Option<_>>()?;
+            Some(CountCache { caches, place, entry, views, has_changed: false, added, removed })
         };
         let place = place_of(query)?;
         if let Some(own) = place.find(|_| true).and_then(|it| recall(it, in_large / DRIFT_RATIO)) {
-            return memo(Some(place), own);
+            return opened(Some(place), own);
         }
         let has_half = |entry: &Entry| 2 * entry.base_docs >= in_large;
         let lenders = alternatives(query).iter().filter_map(|it| place_of(it)?.find(has_half));
         let lender = lenders.max_by_key(|entry| entry.base_docs);
         if let Some(borrowed) = lender.and_then(|it| recall(it, in_large / 2)) {
-            return memo(None, borrowed);
+            return opened(None, borrowed);
         }
         let small = matches.parts().filter(|it| segment_docs(it.0) <= largest / LARGE_RATIO);
         let mut added = Rows::default();
         small.for_each(|(view, docs)| added.add(view, docs.clone()));
-        memo(Some(place), ((added, Rows::default()), Entry::new(at_least(LARGE_RATIO), in_large)))
+        let entry = Entry::new(at_least(LARGE_RATIO), in_large);
+        opened(Some(place), ((added, Rows::default()), entry.into()))
     }
 
-    /// How many groups to keep, beyond those that are asked for.
-    pub fn spare_groups(&self) -> usize {
-        self.caches.limits.spare_groups
+    /// The docs of the base. Some may not be visible, but they can be read.
+    pub fn base(&self) -> Rows<'a> {
+        let mut rows = Rows::default();
+        self.views
+            .iter()
+            .zip(&*self.entry.base)
+            .for_each(|(view, (_, docs))| rows.add(view, docs.docs()));
+        rows
     }
 
-    /// Counts of the base that `fits` accepts.
-    pub fn find<T: Any + Send + Sync>(&self, fits: impl Fn(&T) -> bool) -> Option<Arc<T>> {
-        let entry = self.entry.borrow();
-        let (found, _) = entry.counts.iter().find(|it| it.0.downcast_ref().is_some_and(&fits))?;
-        found.clone().downcast().ok()
+    pub fn find(&self, key: &CacheKey) -> Option<&SavedState> {
+        self.entry.states.iter().find(|state| state.0 == *key).map(|state| &state.1)
     }
 
-    /// Notes that what was found has saved some counting.
+    /// Notes that what was found has saved a pass.
     pub fn note_hit(&self) {
         self.caches.hits.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Keeps counts of the base, in the place of any that `fits` accepts.
-    pub fn keep<T: Any + Send + Sync>(
-        &self,
-        counts: T,
-        size_bytes: usize,
-        fits: impl Fn(&T) -> bool,
-    ) {
+    /// Keeps a state over the base. Other searches see it once it is [published](Self::publish).
+    pub fn keep(&mut self, mut key: CacheKey, state: SavedState) {
         self.caches.misses.fetch_add(1, Ordering::Relaxed);
-        let Some(place) = &self.place else { return };
-        let mut entry = self.entry.borrow_mut();
-        entry.counts.retain(|it| !it.0.downcast_ref().is_some_and(&fits));
-        entry.counts.truncate(ENTRY_COUNTS - 1);
-        entry.counts.insert(0, (Arc::new(counts), size_of::<T>() + size_bytes));
-        place.keep(entry.clone(), entry.size_bytes());
+        key.0.shrink_to_fit();
+        let states = &mut Arc::make_mut(&mut self.entry).states;
+        states.retain(|state| state.0 != key);
+        states.truncate(MAX_STATES - 1);
+        states.insert(0, Arc::new((key, state)));
+        self.has_changed = true;
+    }
+
+    pub fn publish(&mut self) {
+        if let Some(place) = self.place.as_ref().filter(|_| self.has_changed) {
+            place.keep(self.entry.clone(), self.entry.size_bytes());
+        }
+        self.has_changed = false;
+    }
+
+    /// Makes the next search begin a new entry.
+    pub fn discard(&mut self) {
+        self.place.take().inspect(Place::clear);
     }
 }
 
@@ -158,7 +181,7 @@ fn alternatives(query: &Query) -> &[Query] {
 impl Entry {
     fn new<'a>(parts: impl Iterator<Item = (&'a View, &'a DocSet)>, base_docs: u64) -> Self {
         let base = parts.map(|(view, docs)| (view.part().id(), Kept::new(docs)));
-        Entry { base: base.collect(), base_docs, counts: Vec::new() }
+        Entry { base: base.collect(), base_docs, states: Vec::new() }
     }
 
     /// The added and the removed, unless they are over `most`, or a part of the base is gone.
@@ -184,7 +207,12 @@ impl Entry {
 
     fn size_bytes(&self) -> usize {
         const PART_BYTES: usize = 256;
+        const STATE_BYTES: usize = 96;
         let base = self.base.iter().map(|(_, kept)| PART_BYTES + kept.size_bytes());
-        base.chain(self.counts.iter().map(|&(_, size_bytes)| size_bytes)).sum()
+        let states = self.states.iter().map(|it| match &it.1 {
+            SavedState::Bytes(state) => STATE_BYTES + it.0.0.len() + state.len(),
+            SavedState::Uncacheable => STATE_BYTES + it.0.0.len(),
+        });
+        base.chain(states).sum()
     }
 }

@@ -1,0 +1,167 @@
+//! The rows that flow from one collector to the next, and the loops that every collector needs.
+
+use bytemuck::cast_slice;
+use snapdex_segment::{Doc, push_bits, vectorised};
+
+/// A bucket's place among those of one collector. They are numbered from 0, without gaps.
+pub(super) type BucketOrdinal = u32;
+
+/// Stands in for the ordinal of a row that is in no bucket.
+pub(super) const NO_BUCKET: BucketOrdinal = u32::MAX;
+
+/// Up to this many buckets, a vector pass for each bucket is quicker than a step for each row.
+pub(super) const FEW_BUCKETS: usize = 8;
+/// This many neighbours are handled together if they are in one bucket, as sorted rows often are.
+pub(super) const RUN_ROWS: usize = 16;
+
+/// Some docs of one part, in ascending order. A doc is repeated if it is in several buckets.
+#[derive(Clone, Copy)]
+pub(super) struct Block<'a> {
+    pub docs: &'a [Doc],
+    /// Each doc's bucket. When a collector is given it, it is `None` if that has just one.
+    pub buckets: Option<&'a [BucketOrdinal]>,
+}
+
+impl<'a> Block<'a> {
+    #[inline]
+    pub fn bucket(&self, row: usize) -> BucketOrdinal {
+        self.buckets.map_or(0, |buckets| buckets[row])
+    }
+
+    /// The same rows, at most `rows` at a time.
+    pub fn chunks(self, rows: usize) -> impl Iterator<Item = Block<'a>> {
+        (0..self.docs.len()).step_by(rows).map(move |start| {
+            let range = start..self.docs.len().min(start.saturating_add(rows));
+            Block { docs: &self.docs[range.clone()], buckets: self.buckets.map(|it| &it[range]) }
+        })
+    }
+}
+
+/// A selection vector: the positions of some of a block's rows, and room for a copy of those rows.
+#[derive(Default)]
+pub(super) struct Selection {
+    /// They are typed as docs only because [`push_bits`] makes them.
+    positions: Vec<Doc>,
+    mask: Vec<u64>,
+    docs: Vec<Doc>,
+    buckets: Vec<BucketOrdinal>,
+}
+
+impl Selection {
+    /// Selects the positions of the values that pass a test, with no branch on the outcome.
+    #[inline]
+    pub fn select<T: Copy>(&mut self, values: &[T], test: impl Fn(T) -> bool) {
+        self.mask.clear();
+        self.mask.resize(values.len().div_ceil(64), 0);
+        vectorised(
+            #[inline(always)]
+            || {
+                for (word, values) in self.mask.iter_mut().zip(values.chunks(64)) {
+                    let mut bits = 0;
+                    for (bit, &value) in values.iter().enumerate() {
+                        bits |= u64::from(test(value)) << bit;
+                    }
+                    *word = bits;
+                }
+            },
+        );
+        self.positions.clear();
+        push_bits(&mut self.positions, Doc(0), &self.mask);
+    }
+
+    pub fn positions(&self) -> &[u32] {
+        cast_slice(&self.positions)
+    }
+
+    /// Keeps only the selected values.
+    pub fn compact<T: Copy>(&self, values: &mut Vec<T>) {
+        if self.positions.len() < values.len() {
+            let all = &mut values[..];
+            for (to, from) in self.positions.iter().enumerate() {
+                all[to] = all[from.index()];
+            }
+            values.truncate(self.positions.len());
+        }
+    }
+
+    /// The selected rows of a block.
+    pub fn rows<'a>(&'a mut self, block: Block<'a>) -> Block<'a> {
+        if self.positions.len() == block.docs.len() {
+            return block;
+        }
+        gather(block.docs, cast_slice(&self.positions), &mut self.docs);
+        if let Some(buckets) = block.buckets {
+            gather(buckets, cast_slice(&self.positions), &mut self.buckets);
+        }
+        Block { docs: &self.docs, buckets: block.buckets.and(Some(&self.buckets)) }
+    }
+
+    /// A block of docs that are all in a collector's only bucket.
+    pub fn copy_of(&mut self, docs: &[Doc]) -> Block<'_> {
+        docs.clone_into(&mut self.docs);
+        Block { docs: &self.docs, buckets: None }
+    }
+
+    /// The rows that are not in [`NO_BUCKET`].
+    pub fn rows_in_buckets<'a>(&'a mut self, block: Block<'a>) -> Block<'a> {
+        let Some(buckets) = block.buckets else { return block };
+        self.select(buckets, |bucket| bucket != NO_BUCKET);
+        self.rows(block)
+    }
+}
+
+/// Replaces `to` with the table's entry for each index. The last entry stands for all later ones.
+#[inline]
+pub(super) fn gather<T: Copy>(table: &[T], indexes: &[u32], to: &mut Vec<T>) {
+    let Some(&filler) = table.first() else { return to.clear() };
+    to.resize(indexes.len(), filler);
+    vectorised(
+        #[inline(always)]
+        || gather_into(table, indexes, to),
+    );
+}
+
+/// As a function of its own, this tells the compiler that the slices do not overlap.
+#[inline(always)]
+fn gather_into<T: Copy>(table: &[T], indexes: &[u32], to: &mut [T]) {
+    let Some(last) = table.len().checked_sub(1) else { return };
+    for (value, &index) in to.iter_mut().zip(indexes) {
+        *value = table[(index as usize).min(last)];
+    }
+}
+
+/// How many values pass a test.
+#[inline]
+pub(super) fn count_where<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> u32 {
+    vectorised(
+        #[inline(always)]
+        || values.iter().map(|&value| u32::from(test(value))).sum(),
+    )
+}
+
+/// Adds `sign` to the count of each row's bucket.
+pub(super) fn count_rows(counts: &mut [i64], block: Block, sign: i64) {
+    let Some(buckets) = block.buckets else {
+        return counts[0] += sign * block.docs.len() as i64;
+    };
+    if counts.len() <= FEW_BUCKETS && buckets.len() >= 4 * RUN_ROWS {
+        for (count, bucket) in counts.iter_mut().zip(0..) {
+            *count += sign * i64::from(count_where(buckets, |it| it == bucket));
+        }
+        return;
+    }
+    let (runs, rest) = buckets.as_chunks::<RUN_ROWS>();
+    for run in runs {
+        if is_one_bucket(run) {
+            counts[run[0] as usize] += sign * RUN_ROWS as i64;
+        } else {
+            run.iter().for_each(|&bucket| counts[bucket as usize] += sign);
+        }
+    }
+    rest.iter().for_each(|&bucket| counts[bucket as usize] += sign);
+}
+
+#[inline(always)]
+pub(super) fn is_one_bucket(run: &[BucketOrdinal; RUN_ROWS]) -> bool {
+    run.iter().fold(0, |differences, &bucket| differences | bucket ^ run[0]) == 0
+}

@@ -1,0 +1,144 @@
+//! Reading a field's values for a block of rows.
+//!
+//! What comes back has one row for each value: a row with no value is left out unless it is to get
+//! a stand-in, and a row with several is repeated.
+
+use snapdex_schema::{FieldId, FieldType};
+use snapdex_segment::{Doc, Ordinal};
+
+use super::block::{Block, BucketOrdinal, Selection, count_where, gather};
+use super::scan::Scan;
+
+/// What a column holds for −0.
+const NEGATIVE_ZERO: i64 = -1;
+
+/// The numbers of a block.
+#[derive(Default)]
+pub(super) struct NumberValues {
+    /// One for each row. Where a row is among the `wide`, this has any number.
+    pub narrow: Vec<i64>,
+    /// The rows whose numbers do not fit 64 bits, in order. Only decimals and stand-ins can be so.
+    pub wide: Vec<(usize, i128)>,
+}
+
+impl NumberValues {
+    /// Each row's number, the slow way.
+    pub fn iter(&self) -> impl Iterator<Item = i128> {
+        let mut wide = self.wide.iter().peekable();
+        self.narrow.iter().enumerate().map(move |(row, &narrow)| {
+            wide.next_if(|it| it.0 == row).map_or(narrow.into(), |it| it.1)
+        })
+    }
+}
+
+/// Reads any field that is not text.
+#[derive(Default)]
+pub(super) struct NumberReader {
+    values: NumberValues,
+    selection: Selection,
+    present: Vec<u32>,
+    highs: Vec<i64>,
+}
+
+impl NumberReader {
+    /// The rows and their numbers, with `missing` in place of NULL and 0 in place of −0.
+    pub fn read<'a>(
+        &'a mut self,
+        field: FieldId,
+        missing: Option<i128>,
+        mut block: Block<'a>,
+        scan: &Scan,
+    ) -> (Block<'a>, &'a mut NumberValues) {
+        let NumberReader { values, selection, present, highs } = self;
+        let column = scan.reader.numbers(field);
+        let mut stand_in = None;
+        if !column.is_full() {
+            column.gather_present(block.docs, present);
+            if missing.is_some() {
+                stand_in = missing;
+            } else {
+                selection.select(present, |flag| flag != 0);
+                block = selection.rows(block);
+            }
+        }
+        column.gather(block.docs, &mut values.narrow);
+        if scan.context.mapping.field(field).kind == FieldType::Double {
+            values.narrow.iter_mut().for_each(|it| *it += i64::from(*it == NEGATIVE_ZERO));
+        }
+        if let Some(stand_in) = stand_in {
+            for (number, &flag) in values.narrow.iter_mut().zip(&*present) {
+                *number = if flag == 0 { stand_in as i64 } else { *number };
+            }
+        }
+
+        values.wide.clear();
+        let has_wide_values = !column.is_narrow() && {
+            column.gather_highs(block.docs, highs);
+            count_where(highs, |high| high != 0) > 0
+        };
+        if has_wide_values || stand_in.is_some_and(|it| i64::try_from(it).is_err()) {
+            let numbers = block.docs.iter().map(|&doc| column.get(doc).or(missing).unwrap_or(0));
+            values.wide.extend(numbers.enumerate().filter(|it| i64::try_from(it.1).is_err()));
+        }
+        (block, values)
+    }
+}
+
+/// Reads a keyword field.
+#[derive(Default)]
+pub(super) struct KeywordReader {
+    ordinals: Vec<Ordinal>,
+    selection: Selection,
+    /// For an array, the position in the block of the row that each ordinal came from.
+    owners: Vec<u32>,
+    docs: Vec<Doc>,
+    buckets: Vec<BucketOrdinal>,
+}
+
+impl KeywordReader {
+    /// The rows and their ordinals. If it `keeps_nulls`, a row with no value has [`Ordinal::NULL`].
+    pub fn read<'a>(
+        &'a mut self,
+        field: FieldId,
+        keeps_nulls: bool,
+        block: Block<'a>,
+        scan: &Scan,
+    ) -> (Block<'a>, &'a mut Vec<Ordinal>) {
+        let KeywordReader { ordinals, selection, owners, docs, buckets } = self;
+        let column = scan.reader.keywords(field);
+        if !column.is_array() {
+            column.gather(block.docs, ordinals);
+            if keeps_nulls || count_where(ordinals, |it| it == Ordinal::NULL) == 0 {
+                return (block, ordinals);
+            }
+            selection.select(ordinals, |it| it != Ordinal::NULL);
+            selection.compact(ordinals);
+            return (selection.rows(block), ordinals);
+        }
+
+        column.gather_all(block.docs, ordinals, owners);
+        selection.select(ordinals, |it| it != Ordinal::NULL);
+        selection.compact(ordinals);
+        selection.compact(owners);
+        if keeps_nulls {
+            add_nulls(block.docs.len(), ordinals, owners);
+        }
+        gather(block.docs, owners, docs);
+        if let Some(parents) = block.buckets {
+            gather(parents, owners, buckets);
+        }
+        (Block { docs, buckets: block.buckets.and(Some(buckets)) }, ordinals)
+    }
+}
+
+/// Gives a NULL to each of `rows` rows that owns no ordinal.
+fn add_nulls(rows: usize, ordinals: &mut Vec<Ordinal>, owners: &mut Vec<u32>) {
+    let values = std::mem::take(owners).into_iter().zip(std::mem::take(ordinals));
+    let mut values = values.peekable();
+    for row in 0..rows as u32 {
+        let mut next = || values.next_if(|&(owner, _)| owner == row).map(|it| it.1);
+        ordinals.push(next().unwrap_or(Ordinal::NULL));
+        ordinals.extend(std::iter::from_fn(next));
+        owners.resize(ordinals.len(), row);
+    }
+}

@@ -1,0 +1,440 @@
+//! Finding each row's group, for `terms`, histograms, `composite` and `cardinality`.
+//!
+//! There is a level for each source of the label. The groups of one level are the parent buckets of
+//! the next, so a key of any number of values still ends as one dense ordinal:
+//!
+//! ```text
+//!   (bucket, origin) ──► 0 1 2 …      (that, brand) ──► 0 1 2 3 4 …
+//! ```
+
+use foldhash::HashMap;
+use snapdex_query::Aggregation;
+use snapdex_schema::{FieldType, Result};
+use snapdex_segment::Ordinal;
+
+use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, count_where, gather};
+use super::columns::{KeywordReader, NumberReader};
+use super::metric::Metrics;
+use super::page::Window;
+use super::plan::{Context, StateReader, StateWriter};
+use super::scan::Scan;
+use super::source::{FIRST_PLAIN_KEY, Keys, NO_KEY, Source, TermKeys};
+use super::table::GroupTable;
+use crate::cache::CacheKey;
+use crate::label::Label;
+use crate::round::{Group, inline_metrics, malformed};
+
+/// Marks a term of the part whose group has not been looked up yet.
+const UNSEEN: BucketOrdinal = NO_BUCKET - 1;
+/// A table from a part's terms to their groups pays if the part has this many rows for each term.
+const ROWS_PER_TERM: u64 = 4;
+/// With fewer rows in a part, it is not worth finding out how many terms it has.
+const MIN_ROWS_FOR_TERM_TABLE: u64 = 64;
+
+/// The groups of one aggregation, in all its parent buckets.
+pub(super) struct GroupBy<'a> {
+    levels: Vec<Level<'a>>,
+    /// With several arrays a row has very many combinations of values, so rows go one at a time.
+    has_several_arrays: bool,
+}
+
+struct Level<'a> {
+    source: Source<'a>,
+    table: GroupTable,
+    buffers: Buffers,
+    /// What each group stands for, if there is a later level and labels will be wanted.
+    prefixes: Vec<Prefix>,
+    next_rows: Selection,
+}
+
+/// The first values of some labels.
+struct Prefix {
+    label: Label,
+    /// The bucket that the whole aggregation is in.
+    parent: BucketOrdinal,
+    is_in_window: bool,
+}
+
+#[derive(Default)]
+struct Buffers {
+    keywords: KeywordReader,
+    numbers: NumberReader,
+    selection: Selection,
+    in_window: Vec<bool>,
+    keys: Vec<i64>,
+    groups: Vec<BucketOrdinal>,
+    term_groups: TermGroups,
+}
+
+/// The group of each of one part's terms, which saves translating and looking up every row.
+#[derive(Default)]
+struct TermGroups {
+    /// The [`Scan::id`] that it is for.
+    scan: Option<usize>,
+    /// For each ordinal and then for NULL. It is empty if it would not pay.
+    groups: Vec<BucketOrdinal>,
+    unseen: Selection,
+    found: Vec<BucketOrdinal>,
+}
+
+impl<'a> GroupBy<'a> {
+    pub fn new(of: &'a Aggregation, context: Context) -> Result<Self> {
+        let sources = Source::all(&of.kind, context)?;
+        let is_array = |source: &&Source| {
+            context.mapping.field(source.values.field).kind == FieldType::Keyword { array: true }
+        };
+        let has_several_arrays = sources.iter().filter(is_array).count() > 1;
+        let level = |source| Level {
+            source,
+            table: GroupTable::default(),
+            buffers: Buffers::default(),
+            prefixes: Vec::new(),
+            next_rows: Selection::default(),
+        };
+        Ok(GroupBy { levels: sources.into_iter().map(level).collect(), has_several_arrays })
+    }
+
+    /// The most rows that [`assign`](Self::assign) should be given at once.
+    pub fn max_block_rows(&self) -> usize {
+        if self.has_several_arrays { 1 } else { usize::MAX }
+    }
+
+    /// Makes the groups of some labels the only ones, numbered in that order.
+    pub fn restrict_to<'l>(
+        &mut self,
+        labels: impl Iterator<Item = (BucketOrdinal, &'l Label)>,
+    ) -> Result<()> {
+        let mut known = HashMap::default();
+        for (number, (mut group, label)) in labels.enumerate() {
+            let mut values = label.values();
+            for (depth, level) in self.levels.iter_mut().enumerate() {
+                let key = level.source.key_of(&values.next().ok_or_else(malformed)?)?;
+                let entry = known.entry((depth, group, key));
+                group = *entry.or_insert_with(|| level.table.push(group, key));
+            }
+            if group as usize != number {
+                return Err(malformed());
+            }
+        }
+        for level in &mut self.levels {
+            level.table.is_closed = true;
+            level.source.close();
+        }
+        Ok(())
+    }
+
+    /// The rows with their groups as buckets, and how many groups there now are. If there are
+    /// `windows`, one for each parent bucket, then rows that are outside may be left out.
+    pub fn assign<'b>(
+        &'b mut self,
+        mut block: Block<'b>,
+        windows: &mut [Window],
+        scan: &Scan,
+    ) -> Result<(Block<'b>, usize)> {
+        let last_depth = self.levels.len() - 1;
+        let mut outer: Option<&[Prefix]> = None;
+        for (depth, level) in self.levels.iter_mut().enumerate() {
+            scan.context.deadline.spend(block.docs.len())?;
+            let Level { source, table, buffers, prefixes, next_rows } = level;
+            let own_windows = if depth == 0 { &mut *windows } else { &mut [] };
+            block = buffers.assign(source, table, block, own_windows, scan);
+            if table.is_closed {
+                block = next_rows.rows_in_buckets(block);
+            } else if depth < last_depth {
+                add_prefixes(prefixes, source, table, outer, windows);
+                let groups = block.buckets.unwrap_or_default();
+                let last = self.has_several_arrays.then(|| last_useful(groups, prefixes, windows));
+                next_rows.select(groups, |group| {
+                    let prefix = &prefixes[group as usize];
+                    prefix.is_in_window && last.flatten().is_none_or(|last| prefix.label <= *last)
+                });
+                block = next_rows.rows(block);
+                outer = Some(prefixes);
+            }
+            if depth == last_depth {
+                return Ok((block, table.len()));
+            }
+        }
+        unreachable!("there is at least one level")
+    }
+
+    /// The source and the table of the label's last value.
+    pub fn last(&self) -> (&Source<'a>, &GroupTable) {
+        let last = self.levels.last().expect("at least one level");
+        (&last.source, &last.table)
+    }
+
+    pub fn first_source(&self) -> &Source<'a> {
+        &self.levels[0].source
+    }
+
+    fn last_prefixes(&self) -> Option<&[Prefix]> {
+        self.levels.iter().rev().nth(1).map(|level| &level.prefixes[..])
+    }
+
+    /// How many groups there are at all levels.
+    pub fn total_len(&self) -> usize {
+        self.levels.iter().map(|level| level.table.len()).sum()
+    }
+
+    pub fn labels(&self, groups: &[BucketOrdinal]) -> Vec<Label> {
+        let (source, table) = self.last();
+        labels_of(groups.iter().map(|&it| it as usize), source, table, self.last_prefixes())
+    }
+
+    pub fn describe(&self, key: &mut CacheKey) {
+        key.add_len(self.levels.len());
+        self.levels.iter().for_each(|level| level.source.describe(key));
+    }
+}
+
+fn labels_of(
+    groups: impl Iterator<Item = usize> + Clone,
+    source: &Source,
+    table: &GroupTable,
+    outer: Option<&[Prefix]>,
+) -> Vec<Label> {
+    let start = |group: usize| match outer {
+        Some(outer) => outer[table.parents[group] as usize].label.clone(),
+        None => Label::default(),
+    };
+    let mut labels: Vec<_> = groups.clone().map(start).collect();
+    source.extend_labels(&mut labels, groups.map(|group| table.keys[group]));
+    labels
+}
+
+/// Gives a prefix to each group of a level that has none yet.
+fn add_prefixes(
+    prefixes: &mut Vec<Prefix>,
+    source: &Source,
+    table: &GroupTable,
+    outer: Option<&[Prefix]>,
+    windows: &[Window],
+) {
+    let new = prefixes.len()..table.len();
+    for (label, group) in labels_of(new.clone(), source, table, outer).into_iter().zip(new) {
+        let parent = table.parents[group];
+        let parent = outer.map_or(parent, |outer| outer[parent as usize].parent);
+        let is_in_window = windows.get(parent as usize).is_none_or(|it| !it.excludes(&label));
+        prefixes.push(Prefix { label, parent, is_in_window });
+    }
+}
+
+/// The last of one row's prefixes that could have a group on the page, if any come after it.
+///
+/// All of a row's prefixes go on in the same ways. Only the first can lose some of those to the
+/// start of the window, and one more than the page holds shows that it is not the last page.
+fn last_useful<'p>(
+    groups: &[BucketOrdinal],
+    prefixes: &'p [Prefix],
+    windows: &[Window],
+) -> Option<&'p Label> {
+    let prefixes = groups.iter().map(|&group| &prefixes[group as usize]);
+    let place = windows.get(prefixes.clone().next()?.parent as usize)?.limit.saturating_add(1);
+    let mut labels: Vec<_> = prefixes.filter(|it| it.is_in_window).map(|it| &it.label).collect();
+    (place < labels.len()).then(|| *labels.select_nth_unstable(place).1)
+}
+
+impl Buffers {
+    /// One level's part of [`GroupBy::assign`]. A closed table may give [`NO_BUCKET`].
+    fn assign<'b>(
+        &'b mut self,
+        source: &mut Source,
+        table: &mut GroupTable,
+        block: Block<'b>,
+        windows: &mut [Window],
+        scan: &Scan,
+    ) -> Block<'b> {
+        let Buffers { keywords, numbers, selection, in_window, keys, groups, term_groups } = self;
+        let values = source.values;
+        let keeps_nulls = source.keeps_nulls();
+        let missing = source.missing_number();
+        let docs = match &mut source.keys {
+            Keys::Terms(terms) => {
+                let (block, ordinals) = keywords.read(values.field, keeps_nulls, block, scan);
+                let mut look_up = |terms: &mut TermKeys, ordinals: &[Ordinal], groups: &mut _| {
+                    terms.encode(values, ordinals, keys, scan);
+                    table.look_up(keys, block.buckets, groups, scan);
+                };
+                if block.buckets.is_none() && term_groups.prepare(values.field, scan) {
+                    term_groups.look_up(ordinals, groups, |it, found| look_up(terms, it, found));
+                } else {
+                    look_up(terms, ordinals, groups);
+                }
+                block.docs
+            }
+            Keys::Numbers(encoder) => {
+                let (mut block, numbers) = numbers.read(values.field, missing, block, scan);
+                encoder.encode(numbers, values.missing.is_none(), scan);
+                let keys = &mut numbers.narrow;
+                let is_narrowed = match windows {
+                    [only] => only.is_bounded(),
+                    _ => block.buckets.is_some_and(|parents| {
+                        !windows.is_empty()
+                            && parents.iter().any(|&parent| windows[parent as usize].is_bounded())
+                    }),
+                };
+                if is_narrowed {
+                    // Rows outside the window take no room in the table. They are only counted.
+                    in_window.clear();
+                    in_window.extend(keys.iter().enumerate().map(|(row, &key)| {
+                        let window = &mut windows[block.bucket(row) as usize];
+                        let is_outside = (key >= FIRST_PLAIN_KEY) & !window.may_hold(key);
+                        window.total += scan.sign * i64::from(is_outside);
+                        !is_outside & (key != NO_KEY)
+                    }));
+                    selection.select(in_window, |it| it);
+                    selection.compact(keys);
+                    block = selection.rows(block);
+                } else if count_where(keys, |key| key == NO_KEY) > 0 {
+                    selection.select(keys, |key| key != NO_KEY);
+                    selection.compact(keys);
+                    block = selection.rows(block);
+                }
+                table.look_up(keys, block.buckets, groups, scan);
+                block.docs
+            }
+        };
+        Block { docs, buckets: Some(groups) }
+    }
+}
+
+impl TermGroups {
+    /// Gets ready for the part that is being scanned, and says whether to use the table there.
+    fn prepare(&mut self, field: snapdex_schema::FieldId, scan: &Scan) -> bool {
+        if self.scan.replace(scan.id) != Some(scan.id) {
+            self.groups.clear();
+            if scan.part_rows >= MIN_ROWS_FOR_TERM_TABLE {
+                let terms = scan.reader.terms(field).len();
+                if u64::from(terms) * ROWS_PER_TERM <= scan.part_rows {
+                    self.groups.resize(terms as usize + 1, UNSEEN);
+                }
+            }
+        }
+        !self.groups.is_empty()
+    }
+
+    /// Replaces `groups` with those of `ordinals`, using `find` for the terms that are new.
+    fn look_up(
+        &mut self,
+        ordinals: &mut Vec<Ordinal>,
+        groups: &mut Vec<BucketOrdinal>,
+        find: impl FnOnce(&[Ordinal], &mut Vec<BucketOrdinal>),
+    ) {
+        gather(&self.groups, bytemuck::cast_slice(ordinals), groups);
+        if count_where(groups, |group| group == UNSEEN) == 0 {
+            return;
+        }
+        self.unseen.select(groups, |group| group == UNSEEN);
+        self.unseen.compact(ordinals);
+        find(ordinals, &mut self.found);
+        let null_place = self.groups.len() - 1;
+        for ((&row, ordinal), &group) in
+            self.unseen.positions().iter().zip(&*ordinals).zip(&self.found)
+        {
+            groups[row as usize] = group;
+            self.groups[ordinal.index().min(null_place)] = group;
+        }
+    }
+}
+
+/// Groups as they turn up, with their counts and the metrics that are sent with them.
+pub(super) struct Groups<'a> {
+    pub by: GroupBy<'a>,
+    /// A count can be zero, or for a while negative, once rows have been taken out.
+    pub counts: Vec<i64>,
+    metrics: Vec<Metrics>,
+}
+
+impl<'a> Groups<'a> {
+    pub fn new(of: &'a Aggregation, context: Context) -> Result<Self> {
+        let metrics = inline_metrics(of).map(|(_, metric)| Metrics::new(metric, context)).collect();
+        Ok(Groups { by: GroupBy::new(of, context)?, counts: Vec::new(), metrics })
+    }
+
+    pub fn collect(&mut self, block: Block, windows: &mut [Window], scan: &Scan) -> Result<()> {
+        let (block, len) = self.by.assign(block, windows, scan)?;
+        self.counts.resize(len, 0);
+        count_rows(&mut self.counts, block, scan.sign);
+        self.metrics.iter_mut().try_for_each(|metrics| metrics.collect(block, len, scan))
+    }
+
+    /// The groups of each of so many parent buckets.
+    pub fn by_parent(&self, parents: usize) -> Vec<Vec<BucketOrdinal>> {
+        if parents == 1 {
+            return vec![(0..self.counts.len() as BucketOrdinal).collect()];
+        }
+        let mut lists = vec![Vec::new(); parents];
+        let outer = self.by.last_prefixes();
+        for (&parent, group) in self.by.last().1.parents.iter().zip(0..) {
+            let parent = outer.map_or(parent, |outer| outer[parent as usize].parent);
+            lists[parent as usize].push(group);
+        }
+        lists
+    }
+
+    /// A group as it is sent, unless one of its metrics is no longer known.
+    pub fn group(&self, group: BucketOrdinal, label: Label) -> Option<Group> {
+        let metrics = self.metrics.iter().map(|it| it.figures(group)).collect::<Option<_>>()?;
+        let count = u64::try_from(self.counts[group as usize]);
+        Some(Group { label, count: count.expect("only rows that were added are removed"), metrics })
+    }
+
+    /// Forgets all groups, and gives their memory back.
+    pub fn clear(&mut self) {
+        for level in &mut self.by.levels {
+            level.source.clear();
+            level.table = GroupTable::default();
+            level.prefixes = Vec::new();
+            level.buffers.term_groups.scan = None;
+        }
+        self.counts = Vec::new();
+        self.metrics.iter_mut().for_each(Metrics::clear);
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let levels = self.by.levels.iter().map(|it| it.table.size_bytes() + it.source.size_bytes());
+        let metrics = self.metrics.iter().map(Metrics::size_bytes);
+        size_of_val(&self.counts[..]) + levels.chain(metrics).sum::<usize>()
+    }
+
+    pub fn describe(&self, key: &mut CacheKey) {
+        self.by.describe(key);
+        key.add_len(self.metrics.len());
+        self.metrics.iter().for_each(|metrics| metrics.describe(key));
+    }
+
+    /// Saves some of the groups, unless they are too many to be worth keeping.
+    pub fn save(&self, groups: &[BucketOrdinal], state: &mut StateWriter) -> Option<()> {
+        const MAX_SAVED_GROUPS: usize = 1 << 19;
+        let (last, earlier) = self.by.levels.split_last()?;
+        if groups.len() > MAX_SAVED_GROUPS {
+            return None;
+        }
+        for level in earlier {
+            level.source.save(state)?;
+            level.table.save(&Vec::from_iter(0..level.table.len() as BucketOrdinal), state);
+        }
+        last.source.save(state)?;
+        last.table.save(groups, state);
+        state.put_selected(&self.counts, groups);
+        self.metrics.iter().for_each(|metrics| metrics.save(groups, state));
+        Some(())
+    }
+
+    pub fn load(&mut self, windows: &[Window], state: &mut StateReader) -> Result<()> {
+        let last_depth = self.by.levels.len() - 1;
+        let mut outer: Option<&[Prefix]> = None;
+        for (depth, Level { source, table, prefixes, .. }) in self.by.levels.iter_mut().enumerate()
+        {
+            source.load(state)?;
+            table.load(state)?;
+            if depth < last_depth {
+                add_prefixes(prefixes, source, table, outer, windows);
+                outer = Some(prefixes);
+            }
+        }
+        self.counts = state.take()?;
+        self.metrics.iter_mut().try_for_each(|metrics| metrics.load(state))
+    }
+}

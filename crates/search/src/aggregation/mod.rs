@@ -1,0 +1,52 @@
+//! One share's side of the aggregations: a vectorised `GROUP BY` for any tree of buckets and metrics.
+//!
+//! A round's asks are turned into a tree of [collectors](plan::Collector), with one collector for
+//! all the buckets in which an aggregation is asked the same kind of question. The matches then flow
+//! down the tree in [blocks](block::Block), in one pass. Each row of a block is a doc and the
+//! ordinal of the bucket that it is in:
+//!
+//! ```text
+//!   docs     3  8  9 14         terms on tags,        docs     3  3  9          sum of price
+//!   buckets  0  0  0  0   ──►   "red" and "old"  ──►  buckets  0  1  1   ──►    sums[bucket] += price
+//! ```
+//!
+//! | collector | for | finds a row's bucket |
+//! |---|---|---|
+//! | [`top`] | the largest groups; the number of groups | by [`group_by`], adding groups as they turn up |
+//! | [`page`] | groups in the order of their keys | the same |
+//! | [`within`] | what is inside the groups that the gatherer has chosen | by [`group_by`], among those groups only |
+//! | [`range`], [`filter`] | buckets that the request spells out | by comparing; by the query |
+//! | [`metric`] | counts, sums and extremes | it is the parent's |
+//!
+//! Buckets are nested breadth-first: a sub-aggregation is collected only for the groups that were
+//! chosen in an earlier round, so memory never follows the product of the numbers of groups. Metrics
+//! directly below a group are the exception. They are cheap, and are sent with the group.
+//!
+//! Every choice of layout or algorithm depends only on the values of the rows that are collected,
+//! never on a column's bounds, which include rows that nobody can see.
+//!
+//! All state can be saved, and rows can be taken out of it again. That is what lets one
+//! [cache](crate::cache::CountCache) serve every aggregation: see [`execute`].
+//!
+//! To add an aggregation, write its collector and name it in [`plan`]. One that only groups rows by
+//! a new kind of key needs just a [`source`].
+
+mod block;
+mod columns;
+mod dates;
+mod execute;
+mod filter;
+mod group_by;
+mod metric;
+mod page;
+mod plan;
+mod range;
+mod scan;
+mod source;
+mod table;
+mod top;
+mod values;
+mod within;
+
+pub(crate) use execute::Matches;
+pub(crate) use plan::Context;

@@ -1,0 +1,274 @@
+//! The first groups after some label, in bounded memory.
+//!
+//! Groups are collected as for any other ask. When they grow many, they are *flushed*: the first
+//! few are merged into the page so far, and the rest are forgotten. Once the page is full, its last
+//! label closes the [`Window`], and most later rows are dropped before they reach a table.
+
+use snapdex_query::Aggregation;
+use snapdex_schema::Result;
+
+use super::block::{Block, BucketOrdinal};
+use super::group_by::Groups;
+use super::plan::{Collector, Context, Planner, Replies, ReplySlot, StateReader, StateWriter};
+use super::scan::Scan;
+use super::source::Keys;
+use super::values::VisibleValues;
+use crate::cache::CacheKey;
+use crate::label::{Label, numbers_between};
+use crate::round::{
+    Ask, Group, NumberPage, Page, Reply, add_up_groups, groups_that_fit, malformed,
+};
+
+/// Groups are flushed once there is one for each so many bytes of the share's budget, and they are
+/// also twice as many as the pages can hold.
+const BUDGET_BYTES_PER_GROUP: usize = 16 << 10;
+
+/// Answers [`Ask::Page`] and [`Ask::Numbers`].
+pub(super) struct PageCollector<'a> {
+    groups: Groups<'a>,
+    /// These two have an element for each parent bucket.
+    windows: Vec<Window>,
+    pages: Vec<PartialPage>,
+    /// How many groups all the pages can hold.
+    capacity: usize,
+    has_flushed: bool,
+    /// If it is a `terms` that wants empty buckets.
+    visible_values: Option<VisibleValues<'a>>,
+}
+
+/// The labels that can still be on a page.
+pub(super) struct Window {
+    after: Option<Label>,
+    /// It is `None` until some group has been pushed off the page.
+    last: Option<Label>,
+    /// If the labels start with a number, it is from the first of these to the second.
+    numbers: (i64, i64),
+    /// The most groups on the page.
+    pub limit: usize,
+    /// The rows that are no longer in any table, inside the window or not.
+    pub total: i64,
+}
+
+/// What has been flushed, in ascending order.
+struct PartialPage {
+    slot: Option<ReplySlot>,
+    groups: Vec<Group>,
+    /// In place of the groups, if only distinct numbers are wanted.
+    numbers: Option<Vec<i64>>,
+}
+
+impl Window {
+    /// Whether no label that starts with `prefix` is inside.
+    pub fn excludes(&self, prefix: &Label) -> bool {
+        let is_before =
+            |after: &Label| prefix < after && !after.bytes().starts_with(prefix.bytes());
+        self.last.as_ref().is_some_and(|last| prefix > last)
+            || self.after.as_ref().is_some_and(is_before)
+    }
+
+    fn holds(&self, label: &Label) -> bool {
+        Some(label) > self.after.as_ref() && self.last.as_ref().is_none_or(|last| label <= last)
+    }
+
+    /// Whether [`may_hold`](Self::may_hold) rules out any number.
+    pub fn is_bounded(&self) -> bool {
+        self.numbers != (i64::MIN, i64::MAX)
+    }
+
+    /// Whether a label that starts with this number may be inside.
+    #[inline]
+    pub fn may_hold(&self, number: i64) -> bool {
+        (self.numbers.0 <= number) & (number <= self.numbers.1)
+    }
+
+    fn update_numbers(&mut self, descending: bool) {
+        let numbers = numbers_between(self.after.as_ref(), self.last.as_ref(), descending);
+        let clamp = |number: &i128| (*number).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+        self.numbers = (clamp(numbers.start()), clamp(numbers.end()));
+    }
+}
+
+impl<'a> PageCollector<'a> {
+    pub fn new(of: &'a Aggregation, context: Context) -> Result<Self> {
+        Ok(PageCollector {
+            groups: Groups::new(of, context)?,
+            windows: Vec::new(),
+            pages: Vec::new(),
+            capacity: 0,
+            has_flushed: false,
+            visible_values: VisibleValues::if_wanted(of),
+        })
+    }
+
+    /// A collector of the first labels after one, for a caller that is no part of a plan.
+    pub fn of_labels(
+        of: &'a Aggregation,
+        after: Option<Label>,
+        limit: usize,
+        context: Context,
+    ) -> Result<Self> {
+        let mut collector = PageCollector::new(of, context)?;
+        collector.add_page(
+            after,
+            limit,
+            PartialPage { slot: None, groups: Vec::new(), numbers: None },
+        );
+        Ok(collector)
+    }
+
+    pub fn into_labels(mut self, context: Context) -> Result<Vec<Label>> {
+        self.flush(context)?;
+        Ok(self.pages.into_iter().flat_map(|page| page.groups).map(|it| it.label).collect())
+    }
+
+    fn add_page(&mut self, after: Option<Label>, limit: usize, page: PartialPage) {
+        let mut window = Window { after, last: None, numbers: (0, 0), limit, total: 0 };
+        window.update_numbers(self.groups.by.first_source().descending);
+        self.capacity = self.capacity.saturating_add(limit);
+        self.windows.push(window);
+        self.pages.push(page);
+    }
+
+    /// Moves the groups to the pages, and says whether all their metrics were known.
+    fn flush(&mut self, context: Context) -> Result<bool> {
+        let lists = self.groups.by_parent(self.pages.len());
+        let counts = &self.groups.counts;
+        for ((mut groups, window), page) in
+            lists.into_iter().zip(&mut self.windows).zip(&mut self.pages)
+        {
+            context.deadline.spend(8 * groups.len())?;
+            window.total += groups.iter().map(|&group| counts[group as usize]).sum::<i64>();
+            groups.retain(|&group| counts[group as usize] > 0);
+            let (source, table) = self.groups.by.last();
+            if let (Some(numbers), Keys::Numbers(keys)) = (&mut page.numbers, &source.keys) {
+                let new = groups.iter().map(|&it| keys.number_of(table.keys[it as usize]) as i64);
+                add_numbers(numbers, new, window);
+            } else {
+                let labels = self.groups.by.labels(&groups).into_iter();
+                let mut inside: Vec<_> =
+                    labels.zip(groups).filter(|it| window.holds(&it.0)).collect();
+                // One more than fits shows that this is not the last page.
+                if inside.len() > window.limit {
+                    inside.select_nth_unstable(window.limit);
+                    inside.truncate(window.limit + 1);
+                }
+                inside.sort_unstable();
+                let new = inside.into_iter().map(|(label, group)| self.groups.group(group, label));
+                let Some(new) = new.collect() else { return Ok(false) };
+                add_groups(&mut page.groups, new, window);
+            }
+            window.update_numbers(self.groups.by.first_source().descending);
+        }
+        self.groups.clear();
+        self.has_flushed = true;
+        Ok(true)
+    }
+}
+
+/// Merges groups that are in order and inside the window into a page.
+fn add_groups(page: &mut Vec<Group>, new: Vec<Group>, window: &mut Window) {
+    if page.is_empty() {
+        *page = new;
+    } else {
+        page.extend(new);
+        add_up_groups(page);
+    }
+    if page.len() > window.limit {
+        page.truncate(window.limit);
+        window.last = page.last().map(|group| group.label.clone());
+    }
+}
+
+fn add_numbers(page: &mut Vec<i64>, new: impl Iterator<Item = i64>, window: &mut Window) {
+    let after = window.after.as_ref().and_then(Label::first_number);
+    let mut new: Vec<_> =
+        new.filter(|&it| window.may_hold(it) && Some(it.into()) > after).collect();
+    if new.len() > window.limit {
+        new.select_nth_unstable(window.limit);
+        new.truncate(window.limit + 1);
+    }
+    new.sort_unstable();
+    page.extend(new);
+    // The stable sort merges the two runs.
+    page.sort();
+    page.dedup();
+    if page.len() > window.limit {
+        page.truncate(window.limit);
+        window.last = page.last().map(|&last| Label::of_number(last.into(), false));
+    }
+}
+
+impl<'a> Collector<'a> for PageCollector<'a> {
+    fn add_bucket(&mut self, ask: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()> {
+        let mut page =
+            PartialPage { slot: Some(planner.next_reply()), groups: Vec::new(), numbers: None };
+        if let Ask::Page { after, limit } = ask {
+            self.add_page(after.clone(), (*limit).clamp(1, planner.allowance), page);
+        } else if let (Ask::Numbers { after }, Keys::Numbers(_)) =
+            (ask, &self.groups.by.last().0.keys)
+        {
+            page.numbers = Some(Vec::new());
+            let after = after.map(|after| Label::of_number(after.into(), false));
+            self.add_page(after, planner.allowance, page);
+        } else {
+            return Err(malformed());
+        }
+        Ok(())
+    }
+
+    fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
+        let always_kept = scan.context.cache.limits().group_bytes / BUDGET_BYTES_PER_GROUP;
+        let max_groups = self.capacity.saturating_mul(2).max(always_kept);
+        for block in block.chunks(self.groups.by.max_block_rows()) {
+            self.groups.collect(block, &mut self.windows, scan)?;
+            // Rows cannot be taken out of what has been flushed.
+            if !scan.is_correction && self.groups.by.total_len() > max_groups {
+                self.flush(scan.context)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn reply(&mut self, replies: &mut Replies) -> Result<()> {
+        let is_known = self.flush(replies.context)?;
+        for (page, window) in self.pages.drain(..).zip(&mut self.windows) {
+            let PartialPage { slot: Some(slot), mut groups, numbers } = page else { continue };
+            if let Some(visible) = &mut self.visible_values {
+                let labels =
+                    visible.first(window.after.as_ref(), window.limit + 1, replies.context)?;
+                let inside = labels.iter().filter(|label| window.holds(label));
+                let empty = inside.map(|label| Group::new(label.clone(), 0)).collect();
+                add_groups(&mut groups, empty, window);
+            }
+            let sent = groups_that_fit(&groups, replies.allowance);
+            let has_more = window.last.is_some() || sent < groups.len();
+            groups.truncate(sent);
+            let reply = match numbers {
+                Some(numbers) => Reply::Numbers(NumberPage { numbers, has_more }),
+                None => Reply::Page(Page { groups, has_more, total: window.total as u64 }),
+            };
+            replies.set_if_known(slot, is_known.then_some(reply))?;
+        }
+        Ok(())
+    }
+
+    fn describe(&self, key: &mut CacheKey) {
+        self.groups.describe(key);
+        self.windows.iter().for_each(|window| key.add_len(window.limit));
+    }
+
+    fn save(&self, state: &mut StateWriter) -> Option<()> {
+        if self.has_flushed {
+            return None;
+        }
+        state.put(&Vec::from_iter(self.windows.iter().map(|window| window.total)));
+        self.groups.save(&Vec::from_iter(0..self.groups.counts.len() as BucketOrdinal), state)
+    }
+
+    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+        for (window, total) in self.windows.iter_mut().zip(state.take::<Vec<i64>>()?) {
+            window.total = total;
+        }
+        self.groups.load(&self.windows, state)
+    }
+}

@@ -1,0 +1,354 @@
+//! Turning a round's asks into a tree of collectors.
+//!
+//! The asks come as a flat list, with one for each aggregation in each bucket. Here they are turned
+//! round: an aggregation gets one collector for each kind of ask, and the buckets in which it is
+//! asked become that collector's parent buckets, numbered from 0.
+
+use std::hash::Hash;
+use std::mem::{Discriminant, discriminant};
+use std::slice;
+
+use foldhash::HashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use snapdex_query::{Aggregation, AggregationKind, Query};
+use snapdex_schema::{Mapping, Result};
+use snapdex_segment::{Doc, View};
+
+use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, gather};
+use super::filter::FilterCollector;
+use super::metric::MetricCollector;
+use super::page::PageCollector;
+use super::range::RangeCollector;
+use super::scan::{FilterId, Scan};
+use super::top::TopCollector;
+use super::within::WithinCollector;
+use crate::cache::{Cache, CacheKey};
+use crate::deadline::Deadline;
+use crate::docs::BLOCK_DOCS;
+use crate::round::{Ask, Reply, malformed};
+
+/// What a share aggregates over, and with.
+#[derive(Clone, Copy)]
+pub(crate) struct Context<'a> {
+    pub mapping: &'a Mapping,
+    pub views: &'a [View],
+    pub cache: Cache<'a>,
+    pub deadline: &'a Deadline,
+}
+
+/// Answers one kind of ask about one aggregation, in any number of parent buckets.
+pub(super) trait Collector<'a> {
+    /// Takes the ask in its next parent bucket, and reads those that the ask announces.
+    fn add_bucket(&mut self, ask: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()>;
+
+    /// Adds rows, or takes them out if the scan's `sign` is negative.
+    fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()>;
+
+    /// Gives its replies. Nothing is collected after this.
+    fn reply(&mut self, replies: &mut Replies) -> Result<()>;
+
+    /// Writes all that its state depends on, apart from the asks and the rows.
+    fn describe(&self, key: &mut CacheKey);
+
+    /// Writes its state for the cache, or gives `None` if rows could not be taken out of that.
+    fn save(&self, state: &mut StateWriter) -> Option<()>;
+
+    /// Reads what a collector with the same description and asks has saved.
+    fn load(&mut self, state: &mut StateReader) -> Result<()>;
+}
+
+fn new_collector<'a>(
+    of: &'a Aggregation,
+    ask: &Ask,
+    planner: &mut Planner<'a, '_>,
+) -> Result<Box<dyn Collector<'a> + 'a>> {
+    use AggregationKind::{Filter, Filters, Metric, Ranges, Terms};
+    let context = planner.context;
+    Ok(match (ask, &of.kind) {
+        (Ask::Figures, Metric(metric)) => Box::new(MetricCollector::new(metric, context)),
+        (Ask::Top { .. }, Terms(_)) | (Ask::Distinct, Metric(_)) => {
+            Box::new(TopCollector::new(of, context)?)
+        }
+        (Ask::Page { .. } | Ask::Numbers { .. }, _) => Box::new(PageCollector::new(of, context)?),
+        (Ask::Within(_) | Ask::Count(_), _) => Box::new(WithinCollector::new(of, context)?),
+        (Ask::Each, Ranges(ranges)) => Box::new(RangeCollector::new(of, ranges)),
+        (Ask::Each, Filter(query)) => {
+            Box::new(FilterCollector::new(of, slice::from_ref(query), planner))
+        }
+        (Ask::Each, Filters(it)) => Box::new(FilterCollector::new(of, &it.queries, planner)),
+        _ => return Err(malformed()),
+    })
+}
+
+/// Reads a round's asks.
+pub(super) struct Planner<'a, 'c> {
+    pub context: Context<'c>,
+    /// The most groups that any one reply may list.
+    pub allowance: usize,
+    /// Those that have not been read yet.
+    pub asks: &'a [Ask],
+    /// How many replies the asks so far call for.
+    pub replies: usize,
+    pub collectors: usize,
+    /// The distinct queries of `filter` and `filters`.
+    pub filters: Vec<&'a Query>,
+    filter_ids: HashMap<CacheKey, FilterId>,
+}
+
+/// A reply's place among those of a round.
+pub(super) type ReplySlot = usize;
+
+impl<'a, 'c> Planner<'a, 'c> {
+    pub fn new(context: Context<'c>, allowance: usize) -> Self {
+        let filter_ids = HashMap::default();
+        Planner {
+            context,
+            allowance,
+            asks: &[],
+            replies: 0,
+            collectors: 0,
+            filters: Vec::new(),
+            filter_ids,
+        }
+    }
+
+    pub fn next_reply(&mut self) -> ReplySlot {
+        self.replies += 1;
+        self.replies - 1
+    }
+
+    pub fn filter(&mut self, query: &'a Query) -> FilterId {
+        let mut key = CacheKey::default();
+        key.add_query(query);
+        *self.filter_ids.entry(key).or_insert_with(|| {
+            self.filters.push(query);
+            self.filters.len() - 1
+        })
+    }
+}
+
+/// One aggregation, in all the buckets of its parent.
+pub(super) struct Node<'a> {
+    of: &'a Aggregation,
+    parents: usize,
+    branches: Vec<Branch<'a>>,
+    row_buckets: Vec<BucketOrdinal>,
+    selection: Selection,
+}
+
+/// The parent buckets in which an aggregation is asked one kind of question. Nearly always that is
+/// all of them.
+struct Branch<'a> {
+    kind: Discriminant<Ask>,
+    collector: Box<dyn Collector<'a> + 'a>,
+    /// The collector's own ordinal for each parent bucket, and last a [`NO_BUCKET`] for later ones.
+    ordinals: Vec<BucketOrdinal>,
+    len: usize,
+}
+
+impl<'a> Node<'a> {
+    pub fn new(of: &'a Aggregation) -> Self {
+        Node {
+            of,
+            parents: 0,
+            branches: Vec::new(),
+            row_buckets: Vec::new(),
+            selection: Selection::default(),
+        }
+    }
+
+    /// Whether nothing is asked of it.
+    pub fn is_idle(&self) -> bool {
+        self.branches.is_empty()
+    }
+
+    /// Reads the ask in its next parent bucket.
+    pub fn read_ask(&mut self, planner: &mut Planner<'a, '_>) -> Result<()> {
+        let ask = planner.asks.split_off_first().ok_or_else(malformed)?;
+        self.add_bucket(ask, planner)
+    }
+}
+
+impl<'a> Collector<'a> for Node<'a> {
+    fn add_bucket(&mut self, ask: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()> {
+        planner.context.deadline.spend(16)?;
+        self.parents += 1;
+        if let Ask::Skip = ask {
+            return Ok(());
+        }
+        let kind = discriminant(ask);
+        let place = self.branches.iter().position(|branch| branch.kind == kind);
+        if place.is_none() {
+            planner.collectors += 1;
+            let collector = new_collector(self.of, ask, planner)?;
+            self.branches.push(Branch { kind, collector, ordinals: Vec::new(), len: 0 });
+        }
+        let place = place.unwrap_or(self.branches.len() - 1);
+        let branch = &mut self.branches[place];
+        branch.ordinals.resize(self.parents + 1, NO_BUCKET);
+        branch.ordinals[self.parents - 1] = branch.len as BucketOrdinal;
+        branch.len += 1;
+        branch.collector.add_bucket(ask, planner)
+    }
+
+    fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
+        for branch in &mut self.branches {
+            let mut rows = block;
+            if let Some(parents) = block.buckets.filter(|_| branch.len < self.parents) {
+                gather(&branch.ordinals, parents, &mut self.row_buckets);
+                rows.buckets = Some(&self.row_buckets);
+                rows = self.selection.rows_in_buckets(rows);
+            }
+            rows.buckets = rows.buckets.filter(|_| branch.len > 1);
+            // Arrays make blocks longer at every level, unless they are cut again.
+            for rows in rows.chunks(2 * BLOCK_DOCS) {
+                branch.collector.collect(rows, scan)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn reply(&mut self, replies: &mut Replies) -> Result<()> {
+        self.branches.iter_mut().try_for_each(|branch| branch.collector.reply(replies))
+    }
+
+    fn describe(&self, key: &mut CacheKey) {
+        (discriminant(&self.of.kind), self.of.subs.len()).hash(key);
+        self.branches.iter().for_each(|branch| branch.collector.describe(key));
+    }
+
+    fn save(&self, state: &mut StateWriter) -> Option<()> {
+        self.branches.iter().try_for_each(|branch| branch.collector.save(state))
+    }
+
+    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+        self.branches.iter_mut().try_for_each(|branch| branch.collector.load(state))
+    }
+}
+
+/// Buckets that are known before any row is read. All of them are counted or none is, and likewise
+/// for their sub-aggregations.
+pub(super) struct Buckets<'a> {
+    counts: Vec<i64>,
+    slots: Vec<ReplySlot>,
+    subs: Vec<Node<'a>>,
+    row_buckets: Vec<BucketOrdinal>,
+}
+
+impl<'a> Buckets<'a> {
+    pub fn new(of: &'a Aggregation) -> Self {
+        let subs = of.subs.iter().map(Node::new).collect();
+        Buckets { counts: Vec::new(), slots: Vec::new(), subs, row_buckets: Vec::new() }
+    }
+
+    /// Adds a bucket whose count is the next reply.
+    pub fn add_count(&mut self, planner: &mut Planner) -> Result<()> {
+        self.counts.push(0);
+        self.slots.push(planner.next_reply());
+        planner.context.deadline.spend(1)
+    }
+
+    /// Adds a bucket whose sub-aggregations have the next asks.
+    pub fn add_subs(&mut self, planner: &mut Planner<'a, '_>) -> Result<()> {
+        self.subs.iter_mut().try_for_each(|sub| sub.read_ask(planner))
+    }
+
+    pub fn add_count_and_subs(&mut self, planner: &mut Planner<'a, '_>) -> Result<()> {
+        self.add_count(planner)?;
+        self.add_subs(planner)
+    }
+
+    pub fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
+        if !self.counts.is_empty() {
+            count_rows(&mut self.counts, block, scan.sign);
+        }
+        self.subs.iter_mut().try_for_each(|sub| sub.collect(block, scan))
+    }
+
+    /// Collects docs that are all in one bucket, which is counted.
+    pub fn collect_into(
+        &mut self,
+        bucket: BucketOrdinal,
+        docs: &[Doc],
+        scan: &mut Scan,
+    ) -> Result<()> {
+        self.counts[bucket as usize] += scan.sign * docs.len() as i64;
+        for sub in &mut self.subs {
+            self.row_buckets.clear();
+            self.row_buckets.resize(docs.len(), bucket);
+            sub.collect(Block { docs, buckets: Some(&self.row_buckets) }, scan)?;
+        }
+        Ok(())
+    }
+
+    pub fn reply(&mut self, replies: &mut Replies) -> Result<()> {
+        for (&slot, &count) in self.slots.iter().zip(&self.counts) {
+            replies.set_if_known(slot, Some(Reply::Count(count as u64)))?;
+        }
+        self.subs.iter_mut().try_for_each(|sub| sub.reply(replies))
+    }
+
+    pub fn describe(&self, key: &mut CacheKey) {
+        self.subs.iter().for_each(|sub| sub.describe(key));
+    }
+
+    pub fn save(&self, state: &mut StateWriter) -> Option<()> {
+        state.put(&self.counts);
+        self.subs.iter().try_for_each(|sub| sub.save(state))
+    }
+
+    pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
+        self.counts = state.take()?;
+        self.subs.iter_mut().try_for_each(|sub| sub.load(state))
+    }
+}
+
+/// A round's replies, while they are being filled in.
+pub(super) struct Replies<'a> {
+    pub context: Context<'a>,
+    pub allowance: usize,
+    pub list: Vec<Reply>,
+    /// Whether a collector lacked something, which only a corrected state can.
+    pub is_incomplete: bool,
+}
+
+impl Replies<'_> {
+    pub fn set_if_known(&mut self, slot: ReplySlot, reply: Option<Reply>) -> Result<()> {
+        match reply {
+            Some(reply) => self.list[slot] = reply,
+            None => self.is_incomplete = true,
+        }
+        self.context.deadline.spend(16)
+    }
+}
+
+/// Collectors' states as bytes. Most of their numbers are small, and take a byte or two.
+#[derive(Default)]
+pub(super) struct StateWriter(pub Vec<u8>);
+
+impl StateWriter {
+    pub fn put<T: Serialize + ?Sized>(&mut self, value: &T) {
+        let bytes = std::mem::take(&mut self.0);
+        self.0 = postcard::to_extend(value, bytes).expect("a vector takes any bytes");
+    }
+
+    /// Writes a list of the values at some ascending places, as far as there are values.
+    pub fn put_selected<T: Serialize>(&mut self, values: &[T], places: &[BucketOrdinal]) {
+        self.put(&Vec::from_iter(places.iter().map_while(|&place| values.get(place as usize))));
+    }
+}
+
+pub(super) struct StateReader<'a>(pub &'a [u8]);
+
+impl StateReader<'_> {
+    pub fn take<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let (value, rest) = postcard::take_from_bytes(self.0).map_err(|_| malformed())?;
+        self.0 = rest;
+        Ok(value)
+    }
+
+    pub fn take_into<T: DeserializeOwned>(&mut self, value: &mut T) -> Result<()> {
+        self.take().map(|taken| *value = taken)
+    }
+}

@@ -1,0 +1,224 @@
+//! `range` and `date_range`.
+//!
+//! Ranges may overlap, so the numbers are cut into slices at all their edges. Rows are counted by
+//! slice, and a range's count is the sum over the slices that it covers.
+
+use std::hash::Hash;
+use std::ops::Range;
+
+use snapdex_query::{Aggregation, Ranges};
+use snapdex_schema::Result;
+use snapdex_segment::vectorised;
+
+use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, count_where, gather};
+use super::columns::{NumberReader, NumberValues};
+use super::plan::{Buckets, Collector, Planner, Replies, ReplySlot, StateReader, StateWriter};
+use super::scan::Scan;
+use crate::cache::CacheKey;
+use crate::column::numbers_in;
+use crate::label::number_of;
+use crate::round::{Ask, Reply};
+
+/// Up to this many edges, a vector pass for each is quicker than a binary search for each row.
+const FEW_EDGES: usize = 32;
+
+/// Answers [`Ask::Each`] for ranges.
+pub(super) struct RangeCollector<'a> {
+    ranges: &'a Ranges,
+    edges: Edges,
+    /// The slices that each range covers.
+    covered: Vec<Range<u32>>,
+    /// Each slice's range. It is `None` if ranges overlap.
+    range_of_slice: Option<Vec<BucketOrdinal>>,
+    /// For each slice of each parent bucket.
+    counts: Vec<i64>,
+    /// For each range of each parent bucket.
+    slots: Vec<ReplySlot>,
+    /// It is `None` if there are no sub-aggregations.
+    buckets: Option<Buckets<'a>>,
+    numbers: NumberReader,
+    row_slices: Vec<u32>,
+    row_buckets: Vec<BucketOrdinal>,
+    selection: Selection,
+}
+
+/// A number's slice is the number of edges at or below it.
+struct Edges {
+    /// Ascending.
+    all: Vec<i128>,
+    /// Those that divide the numbers of 64 bits, and how many come before them.
+    narrow: Vec<i64>,
+    before_narrow: u32,
+}
+
+impl<'a> RangeCollector<'a> {
+    pub fn new(of: &'a Aggregation, ranges: &'a Ranges) -> Self {
+        let numbers: Vec<_> = ranges.buckets.iter().map(|it| numbers_in(&it.range)).collect();
+        let ends = numbers.iter().flat_map(|it| [Some(*it.start()), it.end().checked_add(1)]);
+        let edges = Edges::new(ends.flatten().filter(|&edge| edge > i128::MIN).collect());
+        let covered: Vec<_> = (numbers.iter())
+            .map(|it| match it.is_empty() {
+                true => 0..0,
+                false => edges.slice_of(*it.start())..edges.slice_of(*it.end()) + 1,
+            })
+            .collect();
+        let has_subs = !of.subs.is_empty();
+        RangeCollector {
+            ranges,
+            range_of_slice: has_subs.then(|| range_of_slice(&covered, edges.slices())).flatten(),
+            edges,
+            covered,
+            counts: Vec::new(),
+            slots: Vec::new(),
+            buckets: has_subs.then(|| Buckets::new(of)),
+            numbers: NumberReader::default(),
+            row_slices: Vec::new(),
+            row_buckets: Vec::new(),
+            selection: Selection::default(),
+        }
+    }
+}
+
+fn range_of_slice(covered: &[Range<u32>], slices: usize) -> Option<Vec<BucketOrdinal>> {
+    let mut ranges = vec![NO_BUCKET; slices];
+    for (covered, range) in covered.iter().zip(0..) {
+        for slice in covered.clone() {
+            if std::mem::replace(&mut ranges[slice as usize], range) != NO_BUCKET {
+                return None;
+            }
+        }
+    }
+    Some(ranges)
+}
+
+impl<'a> Collector<'a> for RangeCollector<'a> {
+    fn add_bucket(&mut self, _: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()> {
+        self.counts.resize(self.counts.len() + self.edges.slices(), 0);
+        for _ in &self.covered {
+            self.slots.push(planner.next_reply());
+            self.buckets.iter_mut().try_for_each(|buckets| buckets.add_subs(planner))?;
+        }
+        Ok(())
+    }
+
+    fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
+        let RangeCollector { edges, counts, row_slices, row_buckets, selection, .. } = self;
+        let missing = self.ranges.values.missing.as_ref().map(number_of);
+        let (block, values) = self.numbers.read(self.ranges.values.field, missing, block, scan);
+        let counts_by_edge =
+            block.buckets.is_none() && values.wide.is_empty() && edges.narrow.len() <= FEW_EDGES;
+        if !counts_by_edge || self.buckets.is_some() {
+            edges.slices_of(values, row_slices);
+        }
+        if counts_by_edge {
+            edges.count(&values.narrow, counts, scan.sign);
+        } else {
+            let slices = edges.slices() as u32;
+            row_buckets.clear();
+            row_buckets.extend(
+                row_slices.iter().enumerate().map(|(row, it)| block.bucket(row) * slices + it),
+            );
+            count_rows(counts, Block { docs: block.docs, buckets: Some(row_buckets) }, scan.sign);
+        }
+
+        let Some(buckets) = &mut self.buckets else { return Ok(()) };
+        let per_parent = self.covered.len() as BucketOrdinal;
+        if let Some(range_of_slice) = &self.range_of_slice {
+            gather(range_of_slice, row_slices, row_buckets);
+            for (bucket, parent) in row_buckets.iter_mut().zip(block.buckets.unwrap_or_default()) {
+                // Saturating keeps `NO_BUCKET` as it is.
+                *bucket = bucket.saturating_add(parent * per_parent);
+            }
+            let rows = Block { docs: block.docs, buckets: Some(row_buckets) };
+            return buckets.collect(selection.rows_in_buckets(rows), scan);
+        }
+        for (covered, range) in self.covered.iter().zip(0..) {
+            scan.context.deadline.spend(block.docs.len())?;
+            selection.select(row_slices, |slice| (covered.start <= slice) & (slice < covered.end));
+            let rows = selection.rows(block);
+            row_buckets.clear();
+            row_buckets
+                .extend((0..rows.docs.len()).map(|row| rows.bucket(row) * per_parent + range));
+            buckets.collect(Block { docs: rows.docs, buckets: Some(row_buckets) }, scan)?;
+        }
+        Ok(())
+    }
+
+    fn reply(&mut self, replies: &mut Replies) -> Result<()> {
+        let mut slots = self.slots.iter();
+        for counts in self.counts.chunks(self.edges.slices()) {
+            let mut before = vec![0; counts.len() + 1];
+            (0..counts.len()).for_each(|slice| before[slice + 1] = before[slice] + counts[slice]);
+            for (covered, &slot) in self.covered.iter().zip(&mut slots) {
+                let count = before[covered.end as usize] - before[covered.start as usize];
+                replies.set_if_known(slot, Some(Reply::Count(count as u64)))?;
+            }
+        }
+        self.buckets.iter_mut().try_for_each(|buckets| buckets.reply(replies))
+    }
+
+    fn describe(&self, key: &mut CacheKey) {
+        let values = &self.ranges.values;
+        (values.field, &values.missing, &self.edges.all, &self.covered).hash(key);
+        self.buckets.iter().for_each(|buckets| buckets.describe(key));
+    }
+
+    fn save(&self, state: &mut StateWriter) -> Option<()> {
+        state.put(&self.counts);
+        self.buckets.iter().try_for_each(|buckets| buckets.save(state))
+    }
+
+    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+        self.counts = state.take()?;
+        self.buckets.iter_mut().try_for_each(|buckets| buckets.load(state))
+    }
+}
+
+impl Edges {
+    fn new(mut all: Vec<i128>) -> Self {
+        all.sort_unstable();
+        all.dedup();
+        let before_narrow = all.partition_point(|&edge| edge < i64::MIN.into()) as u32;
+        let narrow = all.iter().filter_map(|&edge| i64::try_from(edge).ok()).collect();
+        Edges { all, narrow, before_narrow }
+    }
+
+    fn slices(&self) -> usize {
+        self.all.len() + 1
+    }
+
+    fn slice_of(&self, number: i128) -> u32 {
+        self.all.partition_point(|&edge| edge <= number) as u32
+    }
+
+    /// Replaces `slices` with that of each row.
+    fn slices_of(&self, values: &NumberValues, slices: &mut Vec<u32>) {
+        slices.clear();
+        slices.resize(values.narrow.len(), self.before_narrow);
+        if self.narrow.len() <= FEW_EDGES {
+            for &edge in &self.narrow {
+                let rows = slices.iter_mut().zip(&values.narrow);
+                vectorised(
+                    #[inline(always)]
+                    || rows.for_each(|(slice, &number)| *slice += u32::from(edge <= number)),
+                );
+            }
+        } else {
+            for (slice, &number) in slices.iter_mut().zip(&values.narrow) {
+                *slice += self.narrow.partition_point(|&edge| edge <= number) as u32;
+            }
+        }
+        values.wide.iter().for_each(|&(row, number)| slices[row] = self.slice_of(number));
+    }
+
+    /// Adds `sign` to the count of each number's slice, with a pass for each edge.
+    fn count(&self, numbers: &[i64], counts: &mut [i64], sign: i64) {
+        let below = self.narrow.iter().map(|&edge| count_where(numbers, |number| number < edge));
+        let below = below.chain([numbers.len() as u32]);
+        let mut counted = 0;
+        for (count, below) in counts[self.before_narrow as usize..].iter_mut().zip(below) {
+            *count += sign * i64::from(below - counted);
+            counted = below;
+        }
+    }
+}

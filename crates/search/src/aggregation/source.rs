@@ -1,0 +1,363 @@
+//! Turning a field's values into keys, and keys into labels.
+//!
+//! A group is known across shares by its [`Label`], which is expensive to make for each row. Within
+//! a share, a key of 64 bits serves as well, and means the same in every part:
+//!
+//! | value | key |
+//! |---|---|
+//! | a keyword | its [global ordinal](crate::cache::GlobalOrdinals) |
+//! | a number, or a step of numbers | itself |
+//! | a step of dates, a number too wide for a key, or NULL | its place in a [`Dictionary`] |
+
+use std::cmp::Ordering;
+use std::hash::Hash;
+
+use foldhash::HashMap;
+use snapdex_query::{AggregationKind, CompositeSource, Nulls, Order, Scalar, Steps, Values};
+use snapdex_schema::{FieldType, Result};
+use snapdex_segment::{Ordinal, double_to_number, number_to_double, vectorised};
+
+use super::block::BucketOrdinal;
+use super::columns::NumberValues;
+use super::dates::DateRounding;
+use super::plan::{Context, StateReader, StateWriter};
+use super::scan::Scan;
+use crate::cache::{CacheKey, NULL_ORDINAL, OrdinalsHandle};
+use crate::figures::units_in_one;
+use crate::label::{Datum, Label, number_of};
+use crate::round::malformed;
+use crate::steps::{key_of, step_of};
+
+/// The key of a value that is in no group.
+pub(super) const NO_KEY: i64 = i64::MIN;
+/// Keys from this one up are the numbers themselves. Those below are places in the dictionary.
+pub(super) const FIRST_PLAIN_KEY: i64 = i64::MIN + (1 << 32);
+/// Stands for NULL among numbers. No column can hold it.
+const NULL_NUMBER: i128 = i128::MIN;
+
+/// Where one value of a group's label comes from.
+pub(super) struct Source<'a> {
+    pub values: &'a Values,
+    pub descending: bool,
+    /// Where rows with no value go, if they have a group of their own.
+    nulls: Option<Nulls>,
+    pub keys: Keys<'a>,
+}
+
+pub(super) enum Keys<'a> {
+    Terms(TermKeys),
+    Numbers(Box<NumberKeys<'a>>),
+}
+
+pub(super) struct TermKeys {
+    ordinals: OrdinalsHandle,
+    /// The key of a row with no value.
+    missing: u32,
+    buffer: Vec<u32>,
+}
+
+pub(super) struct NumberKeys<'a> {
+    field: FieldType,
+    steps: Option<&'a Steps>,
+    /// Whether a step is labelled with its key, as in a `composite`, and not with its number.
+    labels_by_key: bool,
+    dates: Option<DateRounding<'a>>,
+    dictionary: Dictionary,
+}
+
+/// Gives small keys to numbers that cannot be their own, or that would be needlessly sparse.
+#[derive(Default)]
+struct Dictionary {
+    numbers: Vec<i128>,
+    keys: HashMap<i128, i64>,
+    /// Whether a number that is not in it gets [`NO_KEY`].
+    is_closed: bool,
+}
+
+impl<'a> Source<'a> {
+    /// The sources of an aggregation's labels, of which there is at least one.
+    pub fn all(kind: &'a AggregationKind, context: Context) -> Result<Vec<Self>> {
+        let only = |values, steps, order: &[Order]| {
+            let descending = order.last().is_some_and(|by_key| by_key.descending);
+            let keys = Keys::new(values, steps, false, context);
+            vec![Source { values, descending, nulls: None, keys }]
+        };
+        let of_composite = |source: &'a CompositeSource| Source {
+            values: &source.values,
+            descending: source.descending,
+            nulls: source.missing_bucket.filter(|_| source.values.missing.is_none()),
+            keys: Keys::new(&source.values, source.steps.as_ref(), true, context),
+        };
+        Ok(match kind {
+            AggregationKind::Metric(metric) => only(&metric.values, None, &[]),
+            AggregationKind::Terms(terms) => only(&terms.values, None, &terms.order),
+            AggregationKind::Histogram(it) => only(&it.values, Some(&it.steps), &it.order),
+            AggregationKind::Composite(it) => it.sources.iter().map(of_composite).collect(),
+            AggregationKind::Filter(_)
+            | AggregationKind::Filters(_)
+            | AggregationKind::Ranges(_) => return Err(malformed()),
+        })
+    }
+
+    /// Whether a row with no value is in a group.
+    pub fn keeps_nulls(&self) -> bool {
+        self.values.missing.is_some() || self.nulls.is_some()
+    }
+
+    /// The number that stands in for NULL, if a row with no value is in a group.
+    pub fn missing_number(&self) -> Option<i128> {
+        self.values.missing.as_ref().map(number_of).or(self.nulls.map(|_| NULL_NUMBER))
+    }
+
+    /// The key of one value of a label.
+    pub fn key_of(&mut self, value: &Datum) -> Result<i64> {
+        match (&mut self.keys, value) {
+            (Keys::Terms(_), Datum::Null) => Ok(NULL_ORDINAL.into()),
+            (Keys::Terms(keys), Datum::Text(text)) => Ok(keys.ordinals.intern(text).into()),
+            (Keys::Numbers(keys), Datum::Null) => Ok(keys.key_of(NULL_NUMBER)),
+            (Keys::Numbers(keys), &Datum::Number(number)) => Ok(keys.key_of(number)),
+            (Keys::Terms(_), Datum::Number(_)) | (Keys::Numbers(_), Datum::Text(_)) => {
+                Err(malformed())
+            }
+        }
+    }
+
+    /// From now on, only the values that [`key_of`](Self::key_of) has been given need keys.
+    pub fn close(&mut self) {
+        if let Keys::Numbers(keys) = &mut self.keys {
+            keys.dictionary.is_closed = true;
+        }
+    }
+
+    /// Appends the value of a key to each label.
+    pub fn extend_labels(&self, labels: &mut [Label], keys: impl Iterator<Item = i64>) {
+        let rows = labels.iter_mut().zip(keys);
+        match &self.keys {
+            Keys::Terms(terms) => {
+                let texts = terms.ordinals.texts();
+                rows.for_each(|(label, key)| match self.nulls {
+                    Some(nulls) if key == i64::from(NULL_ORDINAL) => label.push_null(nulls),
+                    _ => label.push_text(texts.get(key as u32), self.descending),
+                });
+            }
+            Keys::Numbers(numbers) => {
+                rows.for_each(|(label, key)| match (self.nulls, numbers.number_of(key)) {
+                    (Some(nulls), NULL_NUMBER) => label.push_null(nulls),
+                    (_, number) => label.push_number(number, self.descending),
+                });
+            }
+        }
+    }
+
+    /// Keeps the `wanted` groups whose labels come first, and puts the last of those last. It makes
+    /// no labels, and is not for a source with a group of NULLs.
+    pub fn keep_first(&self, groups: &mut Vec<BucketOrdinal>, keys: &[i64], wanted: usize) {
+        let Some(last) = wanted.min(groups.len()).checked_sub(1) else { return groups.clear() };
+        let turn = |order: Ordering| if self.descending { order.reverse() } else { order };
+        let key = |group: &BucketOrdinal| keys[*group as usize];
+        match &self.keys {
+            Keys::Terms(terms) => {
+                let texts = terms.ordinals.texts();
+                let text = |group| texts.get(key(&group) as u32);
+                let head = |&group| (texts.head(key(&group) as u32), group);
+                let mut heads: Vec<_> = groups.iter().map(head).collect();
+                heads.select_nth_unstable_by(last, |a, b| {
+                    turn(a.0.cmp(&b.0).then_with(|| text(a.1).cmp(text(b.1))))
+                });
+                groups.iter_mut().zip(heads).for_each(|(group, head)| *group = head.1);
+            }
+            Keys::Numbers(numbers) => {
+                let number = |group: &BucketOrdinal| numbers.number_of(key(group));
+                groups.select_nth_unstable_by(last, |a, b| turn(number(a).cmp(&number(b))));
+            }
+        }
+        groups.truncate(wanted);
+    }
+
+    /// Forgets the keys that it has given out, as far as that frees memory.
+    pub fn clear(&mut self) {
+        match &mut self.keys {
+            Keys::Terms(keys) if keys.ordinals.is_private() => {
+                *keys = TermKeys::new(self.values, OrdinalsHandle::private());
+            }
+            Keys::Terms(_) => {}
+            Keys::Numbers(keys) => {
+                keys.dictionary = Dictionary::default();
+                keys.dates.iter_mut().for_each(DateRounding::clear);
+            }
+        }
+    }
+
+    /// The memory that [`clear`](Self::clear) would free, roughly.
+    pub fn size_bytes(&self) -> usize {
+        match &self.keys {
+            Keys::Terms(keys) if keys.ordinals.is_private() => keys.ordinals.size_bytes(),
+            Keys::Terms(_) => 0,
+            Keys::Numbers(keys) => 4 * size_of_val(&keys.dictionary.numbers[..]),
+        }
+    }
+
+    pub fn describe(&self, key: &mut CacheKey) {
+        let nulls = self.nulls.map(|nulls| nulls == Nulls::First);
+        (self.values.field, &self.values.missing, self.descending, nulls).hash(key);
+        match &self.keys {
+            Keys::Terms(keys) => keys.ordinals.serial().hash(key),
+            // A time zone has no other way to say which it is.
+            Keys::Numbers(keys) => {
+                (keys.labels_by_key, keys.steps.map(|steps| format!("{steps:?}"))).hash(key);
+            }
+        }
+    }
+
+    /// Saves what the keys mean, unless no later search could use them.
+    pub fn save(&self, state: &mut StateWriter) -> Option<()> {
+        match &self.keys {
+            Keys::Terms(keys) if keys.ordinals.is_private() => return None,
+            Keys::Terms(_) => {}
+            Keys::Numbers(keys) => state.put(&keys.dictionary.numbers),
+        }
+        Some(())
+    }
+
+    pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
+        if let Keys::Numbers(keys) = &mut self.keys {
+            for number in state.take::<Vec<i128>>()? {
+                keys.dictionary.key_of(number);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Keys<'a> {
+    fn new(
+        values: &Values,
+        steps: Option<&'a Steps>,
+        labels_by_key: bool,
+        context: Context,
+    ) -> Self {
+        let field = context.mapping.field(values.field).kind;
+        if let FieldType::Keyword { .. } = field {
+            let largest = context.views.iter().map(|view| view.part()).max_by_key(|it| it.len());
+            let terms = largest.map_or(0, |part| part.reader().terms(values.field).len());
+            let ordinals = context.cache.global_ordinals(values.field, terms as usize);
+            return Keys::Terms(TermKeys::new(values, ordinals));
+        }
+        let dates = if let Some(Steps::Dates(dates)) = steps {
+            Some(DateRounding::new(dates))
+        } else {
+            None
+        };
+        let dictionary = Dictionary::default();
+        Keys::Numbers(Box::new(NumberKeys { field, steps, labels_by_key, dates, dictionary }))
+    }
+}
+
+impl TermKeys {
+    fn new(values: &Values, ordinals: OrdinalsHandle) -> Self {
+        let missing = match &values.missing {
+            Some(Scalar::Text(text)) => ordinals.intern(text),
+            _ => NULL_ORDINAL,
+        };
+        TermKeys { ordinals, missing, buffer: Vec::new() }
+    }
+
+    /// Replaces `keys` with those of some ordinals of the part that is being scanned.
+    pub fn encode(
+        &mut self,
+        values: &Values,
+        ordinals: &[Ordinal],
+        keys: &mut Vec<i64>,
+        scan: &Scan,
+    ) {
+        let terms = || scan.reader.terms(values.field);
+        self.ordinals.translate(scan.view.part(), terms, ordinals, &mut self.buffer);
+        let missing = self.missing;
+        keys.resize(ordinals.len(), 0);
+        vectorised(
+            #[inline(always)]
+            || {
+                for (key, &global) in keys.iter_mut().zip(&self.buffer) {
+                    *key = if global == NULL_ORDINAL { missing } else { global }.into();
+                }
+            },
+        );
+    }
+}
+
+impl NumberKeys<'_> {
+    /// Replaces each of the `narrow` numbers with its key, which may be [`NO_KEY`].
+    pub fn encode(&mut self, values: &mut NumberValues, has_null_group: bool, scan: &Scan) {
+        let NumberValues { narrow, wide } = values;
+        match (self.steps, &mut self.dates) {
+            (_, Some(dates)) => dates.round(narrow, |it| self.dictionary.key_of(it.into()), scan),
+            (Some(&Steps::Numbers { interval, offset }), _) => {
+                self.round_numbers(narrow, interval, offset);
+            }
+            _ => {
+                if super::block::count_where(narrow, |number| number < FIRST_PLAIN_KEY) > 0 {
+                    narrow.iter_mut().for_each(|number| *number = self.key_of((*number).into()));
+                }
+            }
+        }
+        for &(row, number) in &*wide {
+            let rounded = match self.steps {
+                Some(steps) if !(has_null_group && number == NULL_NUMBER) => {
+                    let step = step_of(steps, self.field, number);
+                    step.map(|step| if self.labels_by_key { key_of(steps, step) } else { step })
+                }
+                _ => Some(number),
+            };
+            narrow[row] = rounded.map_or(NO_KEY, |number| self.key_of(number));
+        }
+    }
+
+    /// The same as [`step_of`] and [`key_of`], for a block. Every finite double is a plain key.
+    fn round_numbers(&self, numbers: &mut [i64], interval: f64, offset: f64) {
+        let is_double = self.field == FieldType::Double;
+        let units_in_one = units_in_one(self.field);
+        let labels_by_key = self.labels_by_key;
+        vectorised(
+            #[inline(always)]
+            || {
+                for number in numbers {
+                    let value = match is_double {
+                        true => number_to_double(*number),
+                        false => *number as f64 / units_in_one,
+                    };
+                    let step = ((value - offset) / interval).floor() + 0.0;
+                    let start = step * interval + offset + 0.0;
+                    let key = double_to_number(if labels_by_key { start } else { step });
+                    *number = if start.is_finite() { key } else { NO_KEY };
+                }
+            },
+        );
+    }
+
+    fn key_of(&mut self, number: i128) -> i64 {
+        match i64::try_from(number) {
+            Ok(key) if key >= FIRST_PLAIN_KEY && self.dates.is_none() => key,
+            _ => self.dictionary.key_of(number),
+        }
+    }
+
+    #[inline]
+    pub fn number_of(&self, key: i64) -> i128 {
+        match key {
+            FIRST_PLAIN_KEY.. => key.into(),
+            _ => self.dictionary.numbers[key.abs_diff(NO_KEY + 1) as usize],
+        }
+    }
+}
+
+impl Dictionary {
+    fn key_of(&mut self, number: i128) -> i64 {
+        if self.is_closed {
+            return self.keys.get(&number).copied().unwrap_or(NO_KEY);
+        }
+        *self.keys.entry(number).or_insert_with(|| {
+            self.numbers.push(number);
+            NO_KEY + self.numbers.len() as i64
+        })
+    }
+}

@@ -1,0 +1,243 @@
+//! The largest groups of a `terms`, and the number of groups of a `cardinality`.
+//!
+//! For a top, the cache keeps only the largest groups and a bound on the rest. As rows come and go,
+//! those groups stay exact, and the bound rises by the most that any other group has gained. The top
+//! can be read off while all of it is above the bound.
+
+use std::cmp::Reverse;
+
+use snapdex_query::Aggregation;
+use snapdex_schema::Result;
+
+use super::block::{Block, BucketOrdinal};
+use super::group_by::Groups;
+use super::plan::{Collector, Context, Planner, Replies, ReplySlot, StateReader, StateWriter};
+use super::scan::Scan;
+use super::values::VisibleValues;
+use crate::cache::CacheKey;
+use crate::round::{Ask, Group, Reply, Top, groups_that_fit};
+
+/// Answers [`Ask::Top`] and [`Ask::Distinct`].
+pub(super) struct TopCollector<'a> {
+    groups: Groups<'a>,
+    asks: Vec<(&'a Ask, ReplySlot)>,
+    /// For each parent bucket, if the state came from the cache.
+    omitted: Vec<Omitted>,
+    /// How many groups came from the cache.
+    loaded_groups: usize,
+    /// What it has charged to the share's budget, or `None` once that was too little.
+    charged_bytes: Option<usize>,
+    /// If the `terms` wants empty buckets.
+    visible_values: Option<VisibleValues<'a>>,
+    spare_groups: usize,
+}
+
+/// The groups that the cache did not keep.
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+struct Omitted {
+    max_count: i64,
+    total: i64,
+}
+
+/// The groups of one parent bucket.
+struct Ranking {
+    /// Those whose counts are exact and above `bound`, each after its count.
+    known: Vec<(i64, BucketOrdinal)>,
+    /// No other group has more rows than this.
+    bound: i64,
+    total: i64,
+}
+
+impl<'a> TopCollector<'a> {
+    pub fn new(of: &'a Aggregation, context: Context) -> Result<Self> {
+        Ok(TopCollector {
+            groups: Groups::new(of, context)?,
+            asks: Vec::new(),
+            omitted: Vec::new(),
+            loaded_groups: 0,
+            charged_bytes: Some(0),
+            visible_values: VisibleValues::if_wanted(of),
+            spare_groups: context.cache.limits().spare_groups,
+        })
+    }
+
+    fn ranking(&self, parent: usize, groups: &[BucketOrdinal]) -> Ranking {
+        let omitted = self.omitted.get(parent).copied().unwrap_or_default();
+        let count = |&group: &BucketOrdinal| self.groups.counts[group as usize];
+        // A group that turned up after loading may be one that was omitted, so its count is only
+        // what it has gained.
+        let (exact, gained) = match omitted.max_count {
+            0 => (groups, &[][..]),
+            _ => groups.split_at(groups.partition_point(|&it| (it as usize) < self.loaded_groups)),
+        };
+        let bound = omitted.max_count + gained.iter().map(count).fold(0, i64::max);
+        let mut known: Vec<_> = exact.iter().map(|group| (count(group), *group)).collect();
+        known.retain(|&(count, _)| count > bound);
+        Ranking { known, bound, total: omitted.total + groups.iter().map(count).sum::<i64>() }
+    }
+
+    /// The first `wanted` groups by rank, if they are known. If there are so many, the last is last.
+    fn largest(&self, ranking: &Ranking, wanted: usize) -> Option<Vec<Group>> {
+        if ranking.bound > 0 && ranking.known.len() < wanted {
+            return None;
+        }
+        let floor = ranking.nth_largest(wanted);
+        let mut chosen = Vec::new();
+        let mut tied = Vec::new();
+        for &(count, group) in ranking.known.iter().filter(|it| it.0 >= floor) {
+            if count > floor { chosen.push(group) } else { tied.push(group) }
+        }
+        let (source, table) = self.groups.by.last();
+        source.keep_first(&mut tied, &table.keys, wanted - chosen.len());
+        chosen.extend(tied);
+        let labels = self.groups.by.labels(&chosen);
+        chosen.into_iter().zip(labels).map(|(it, label)| self.groups.group(it, label)).collect()
+    }
+
+    fn top(
+        &mut self,
+        ranking: &Ranking,
+        size: usize,
+        spare: usize,
+        replies: &Replies,
+    ) -> Result<Option<Reply>> {
+        let allowance = replies.allowance;
+        let mut sent = ranking.worth_sending(size.clamp(1, allowance), spare);
+        let Some(mut groups) = self.largest(ranking, sent + 1) else { return Ok(None) };
+        if let Some(visible) =
+            self.visible_values.as_mut().filter(|_| groups.len() < size.min(sent + 1))
+        {
+            // All the groups with rows are here. The first of the others fill the top.
+            let labels = visible.first(None, size.min(allowance + 1), replies.context)?;
+            groups.sort_unstable_by(|a, b| a.label.cmp(&b.label));
+            let is_new = |label: &&_| groups.binary_search_by(|it| it.label.cmp(label)).is_err();
+            let empty = labels.iter().filter(is_new).take(size - groups.len());
+            let empty: Vec<_> = empty.map(|label| Group::new(label.clone(), 0)).collect();
+            groups.extend(empty);
+            if groups_that_fit(&groups, allowance) < groups.len() {
+                return Ok(Some(Reply::TooManyGroups));
+            }
+            sent = groups.len();
+        }
+        if groups_that_fit(&groups, allowance) < groups.len() {
+            groups.sort_unstable_by(|a, b| a.rank().cmp(&b.rank()));
+            sent = sent.min(groups_that_fit(&groups, allowance));
+            groups.truncate(sent + 1);
+        }
+        let best_of_rest = if sent < groups.len() { groups.pop() } else { None };
+        Ok(Some(Reply::Top(Top { groups, best_of_rest, total: ranking.total as u64 }.into())))
+    }
+}
+
+impl<'a> Collector<'a> for TopCollector<'a> {
+    fn add_bucket(&mut self, ask: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()> {
+        self.asks.push((ask, planner.next_reply()));
+        Ok(())
+    }
+
+    fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
+        let Some(charged_bytes) = self.charged_bytes else { return Ok(()) };
+        self.groups.collect(block, &mut [], scan)?;
+        *scan.group_bytes -= charged_bytes;
+        let size_bytes = self.groups.size_bytes();
+        if *scan.group_bytes + size_bytes <= scan.context.cache.limits().group_bytes {
+            *scan.group_bytes += size_bytes;
+            self.charged_bytes = Some(size_bytes);
+        } else {
+            self.groups.clear();
+            self.charged_bytes = None;
+        }
+        Ok(())
+    }
+
+    fn reply(&mut self, replies: &mut Replies) -> Result<()> {
+        for (parent, groups) in self.groups.by_parent(self.asks.len()).iter().enumerate() {
+            replies.context.deadline.spend(groups.len())?;
+            let (ask, slot) = self.asks[parent];
+            let reply = if self.charged_bytes.is_none() {
+                Some(Reply::TooManyGroups)
+            } else if let &Ask::Top { size, spare } = ask {
+                self.top(&self.ranking(parent, groups), size, spare, replies)?
+            } else {
+                let has_rows = |&&group: &&BucketOrdinal| self.groups.counts[group as usize] > 0;
+                Some(Reply::Count(groups.iter().filter(has_rows).count() as u64))
+            };
+            replies.set_if_known(slot, reply)?;
+        }
+        Ok(())
+    }
+
+    fn describe(&self, key: &mut CacheKey) {
+        self.groups.describe(key);
+    }
+
+    fn save(&self, state: &mut StateWriter) -> Option<()> {
+        self.charged_bytes?;
+        let mut kept = Vec::new();
+        let mut omitted = vec![Omitted::default(); self.asks.len()];
+        for (parent, groups) in self.groups.by_parent(self.asks.len()).iter().enumerate() {
+            let &Ask::Top { size, spare } = self.asks[parent].0 else {
+                kept.extend(groups);
+                continue;
+            };
+            let ranking = self.ranking(parent, groups);
+            let sent = ranking.worth_sending(size.clamp(1, u32::MAX as usize), spare);
+            let max_count = ranking.nth_largest(2 * sent + self.spare_groups + 1);
+            let large = ranking.known.iter().filter(|it| it.0 > max_count);
+            let total = ranking.total - large.clone().map(|it| it.0).sum::<i64>();
+            omitted[parent] = Omitted { max_count, total };
+            kept.extend(large.map(|it| it.1));
+        }
+        kept.sort_unstable();
+        state.put(&omitted);
+        self.groups.save(&kept, state)
+    }
+
+    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+        self.omitted = state.take()?;
+        self.groups.load(&[], state)?;
+        self.loaded_groups = self.groups.counts.len();
+        Ok(())
+    }
+}
+
+impl Ranking {
+    /// The `n`-th largest known count, from 1, or 0 if there are fewer.
+    fn nth_largest(&self, n: usize) -> i64 {
+        if n > self.known.len() {
+            return 0;
+        }
+        // Once some large counts have been seen, few others get past them.
+        let capacity = 2 * n + 32;
+        let mut large = Vec::with_capacity(capacity);
+        let mut floor = 0;
+        for &(count, _) in &self.known {
+            if count > floor {
+                large.push(Reverse(count));
+                if large.len() == capacity {
+                    floor = large.select_nth_unstable(n - 1).1.0;
+                    large.truncate(n);
+                }
+            }
+        }
+        large.select_nth_unstable(n - 1).1.0
+    }
+
+    /// How many groups to send: `size`, and up to `spare` more that might overtake those elsewhere.
+    ///
+    /// If rows are spread over shares by chance, a group's counts differ between shares by about
+    /// their square root.
+    fn worth_sending(&self, size: usize, spare: usize) -> usize {
+        if spare == 0 {
+            return size;
+        }
+        let last = self.nth_largest(size);
+        let close = (last - 4 * last.isqrt()).min(last / 2);
+        let mut close = self.known.iter().filter(|it| it.0 >= close).count();
+        if self.bound > 0 {
+            // One known group must be left over, since a top names the best of the rest.
+            close = close.min(self.known.len().saturating_sub(1));
+        }
+        size + close.saturating_sub(size).min(spare)
+    }
+}

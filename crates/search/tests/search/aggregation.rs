@@ -1,0 +1,160 @@
+//! The aggregation engine against the oracle, under pressure of every kind, and what its work depends on.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use serde_json::{Value as Json, json};
+use snapdex_larkspur::Random;
+use snapdex_schema::{Key, KeyType, Result, Row, Value};
+use snapdex_search::{CacheLimits, Caches, Pace};
+
+use crate::cache::changed;
+use crate::layout::{EAGER, Layout, NO_CACHES};
+use crate::requests::Requests;
+use crate::rows::{SPRING_MILLIS, Table, mapping, pick, row_with};
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 60, max_shrink_iters: 0, ..Default::default() })]
+
+    /// With little memory for groups, tops give way to pages, and pages are flushed after each block.
+    #[test]
+    fn any_tree_gives_the_oracle_s_answer_with_any_memory_and_after_any_changes(seed: u64) {
+        let random = &mut Random::new(seed);
+        let table = Table {
+            key_type: KeyType::Int,
+            null_percent: pick(random, &[0, 15, 90]),
+            extreme_percent: pick(random, &[0, 1, 20]),
+        };
+        let mapping = Arc::new(mapping(table.key_type, pick(random, &[None, Some(2), Some(10)])));
+        let size = pick(random, &[30, 300, 300, 2500]);
+        let rows: Vec<_> = (0..size + size / 10).map(|id| table.row(id, random)).collect();
+        let (rows, hidden) = rows.split_at(size as usize);
+        let mut layout = Layout::random(&mapping, rows, hidden, random);
+        layout.caches = Caches::new(CacheLimits {
+            ordinal_bytes: pick(random, &[EAGER.ordinal_bytes, EAGER.ordinal_bytes, 0]),
+            group_bytes: pick(random, &[EAGER.group_bytes, 0, 2000]),
+            ..EAGER
+        });
+        let mut requests = Requests(random.fork(0));
+        let body = |number| {
+            let query = if number % 2 == 0 { json!({"match_all": {}}) } else { requests.body()["query"].take() };
+            json!({"size": 0, "query": query, "aggs": requests.aggregations(3, true)}).to_string()
+        };
+        let bodies: Vec<_> = (0..12).map(body).collect();
+        for _ in 0..3 {
+            for body in &bodies {
+                let Ok(request) = layout.request(body) else { continue };
+                let scanned = layout.scan(&request).map_err(|it| it.kind);
+                assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "in one share: {body}");
+                let gathered = layout.gather(&request).map(|it| it.json).map_err(|it| it.kind);
+                assert_eq!(gathered, scanned, "in rounds: {body}");
+            }
+            layout.shares = changed(&layout.shares, &table, 3, random);
+        }
+    }
+}
+
+fn sealed(rows: &[Row]) -> Layout {
+    Layout::sealed(&Arc::new(mapping(KeyType::Int, None)), rows)
+}
+
+fn hide(layout: &mut Layout, id: i64) {
+    layout.each_view(|view| view.part().clone().find(&Key::Int(id), |doc| view.hide(doc)));
+}
+
+#[test]
+fn a_cached_extreme_serves_until_the_last_row_that_has_it_is_gone() {
+    let row = |id: i64| row_with(id, "count", Value::Int(id.min(998)));
+    let mut layout = sealed(&Vec::from_iter((0..1000).map(row)));
+    let request = layout.request(r#"{"size":0,"aggs":{"a":{"max":{"field":"count"}}}}"#).unwrap();
+    let mut hits_after_hiding = |id| {
+        hide(&mut layout, id);
+        assert_eq!(layout.answer(&request), layout.scan(&request));
+        layout.caches.report().hits
+    };
+    // Rows 998 and 999 have the greatest. Once both are gone, the next search begins a new entry.
+    assert_eq!([1, 2, 999, 998, 3, 4].map(&mut hits_after_hiding), [0, 1, 2, 2, 2, 3]);
+}
+
+#[test]
+fn sparse_numbers_and_distinct_values_are_cached_like_any_others() {
+    let row = |id: i64| row_with(id, "count", Value::Int((id % 40).min(id % 7) << 50));
+    let mut layout = sealed(&Vec::from_iter((0..1000).map(row)));
+    let field = json!({"field": "count"});
+    let body = json!({"size": 0, "aggs": {"a": {"terms": field}, "b": {"cardinality": field}}});
+    let request = layout.request(&body.to_string()).unwrap();
+    for searches in 0..3 {
+        hide(&mut layout, searches as i64);
+        assert_eq!(layout.answer(&request), layout.scan(&request));
+        assert_eq!(layout.caches.report().hits, 2 * searches);
+    }
+}
+
+/// A search checks its deadline once for each fixed amount of work.
+struct CountChecks(Rc<Cell<usize>>);
+
+impl Pace for CountChecks {
+    fn check(&self) -> Result<()> {
+        self.0.set(self.0.get() + 1);
+        Ok(())
+    }
+}
+
+fn work(layout: &mut Layout, aggregations: &Json) -> usize {
+    layout.caches = Caches::new(NO_CACHES);
+    let request = layout.request(&json!({"size": 0, "aggs": aggregations}).to_string()).unwrap();
+    let checks = Rc::new(Cell::new(0));
+    layout.answer_by(&request, CountChecks(checks.clone())).unwrap();
+    checks.get()
+}
+
+fn many_rows() -> Vec<Row> {
+    let table = Table { key_type: KeyType::Int, null_percent: 0, extreme_percent: 0 };
+    let random = &mut Random::new(1);
+    (0..30_000).map(|id| table.row(id, random)).collect()
+}
+
+#[test]
+fn a_filter_in_many_buckets_is_no_more_work_than_in_a_few() {
+    let mut layout = sealed(&many_rows());
+    let [few, many] = [2, 60].map(|size| {
+        let filter = json!({"f": {"filter": {"prefix": {"body": "r"}}}});
+        work(&mut layout, &json!({"a": {"terms": {"field": "code", "size": size}, "aggs": filter}}))
+    });
+    assert!(few > 4 && many <= 2 * few, "{few} checks, and then {many}");
+}
+
+#[test]
+fn hidden_outliers_add_no_work() {
+    let months = json!({"date_histogram": {"field": "at", "calendar_interval": "month"},
+        "aggs": {"sum": {"sum": {"field": "price"}}}});
+    let report =
+        json!({"a": {"terms": {"field": "count", "size": 50}, "aggs": {"months": months}}});
+    let mut rows = many_rows();
+    let plain = work(&mut sealed(&rows), &report);
+    rows.push(row_with(-100, "at", Value::Date(140 * SPRING_MILLIS * 1000)));
+    rows.push(row_with(-101, "price", Value::Decimal(10i128.pow(30))));
+    rows.push(row_with(-102, "count", Value::Int(i64::MIN)));
+    let mut layout = sealed(&rows);
+    (-102..=-100).for_each(|id| hide(&mut layout, id));
+    assert_eq!(work(&mut layout, &report), plain);
+}
+
+#[test]
+fn metrics_come_with_their_groups_in_the_same_round() {
+    let rows = many_rows();
+    let layout =
+        Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &[&rows[..500], &rows[500..999]]);
+    let rounds = |aggregation: Json| {
+        let request = layout.request(&json!({"size": 0, "aggs": {"a": aggregation}}).to_string());
+        layout.gather(&request.unwrap()).unwrap().rounds
+    };
+    let sum = json!({"s": {"sum": {"field": "price"}}});
+    let days = json!({"date_histogram": {"field": "at", "calendar_interval": "day"}, "aggs": sum});
+    assert_eq!(rounds(json!({"terms": {"field": "name"}, "aggs": sum})), 1);
+    assert_eq!(rounds(json!({"terms": {"field": "name", "order": {"s": "desc"}}, "aggs": sum})), 1);
+    assert_eq!(rounds(json!({"terms": {"field": "name", "min_doc_count": 0}})), 1);
+    assert_eq!(rounds(json!({"terms": {"field": "name"}, "aggs": {"days": days}})), 2);
+}
