@@ -204,6 +204,10 @@ fn fit(id: TableId, check: impl Fn(&Table)) -> Table {
     let table = Table::open(id, Lock::Manage).unwrap_or_else(|| {
         refuse!(UNDEFINED_TABLE, "the table has just been dropped");
     });
+    if is_replaced(&table) {
+        // Its columns may already have their new types, while its rows are still the old ones.
+        refuse!(NOT_SUPPORTED, "cannot build an index while a command rewrites its table");
+    }
     check(&table);
     triggers::fit(&table);
     table

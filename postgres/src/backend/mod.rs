@@ -25,7 +25,8 @@ use self::session::Session;
 use crate::error::{OrRaise, refuse};
 use crate::pg::shared::{self, Editing, Fence};
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{Cid, Ending, Storage, TableId};
+use crate::pg::triggers::{self, Fitting};
+use crate::pg::{Cid, Ending, Lock, Storage, Table, TableId};
 use crate::{catalogue, spool};
 
 thread_local! {
@@ -101,7 +102,10 @@ pub fn note_moved(table: TableId, from: Storage, to: Storage) {
 
 /// Notes that the running command truncates or rewrites a table.
 pub fn note_replaced(table: TableId) {
-    if catalogue::find(table).is_some() {
+    // Without the triggers there is no index to follow, and nothing would take the note back.
+    let has_triggers = |table: Table| triggers::fitting(&table) != Fitting::Absent;
+    if Table::open(table, Lock::Held).is_some_and(has_triggers) && catalogue::find(table).is_some()
+    {
         with_session(|session| session.transaction.edits.note_replaced(table));
     }
 }

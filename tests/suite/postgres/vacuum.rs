@@ -1,4 +1,7 @@
-//! What a transaction's token keeps `VACUUM` away from.
+//! `VACUUM` beside an index: what a token keeps it away from, and what `VACUUM FULL` must not disturb.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 
 use anyhow::Result;
 use snapdex_tests::{Sql, wait_for};
@@ -34,4 +37,46 @@ fn a_token_holds_vacuum_back_in_its_own_database_only() -> Result<()> {
     stranger.run("VACUUM items")?;
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
     Ok(())
+}
+
+/// The relay compares the table with its descriptor while both keep changing. If it ever read the
+/// two at different moments, it would call the index stale.
+#[test]
+fn an_index_stays_exact_and_in_service_while_its_table_is_moved_under_load() -> Result<()> {
+    let (cluster, mut sql) = with_items(200)?;
+    create_index(&mut sql)?;
+    let is_done = AtomicBool::new(false);
+    let is_running = || !is_done.load(Ordering::Relaxed);
+    let write_and_search = |id: u64| -> Result<()> {
+        let mut sql = cluster.sql()?;
+        while is_running() {
+            sql.run(&format!("UPDATE items SET price = price + 1 WHERE id = {id}"))?;
+            sql.checked_search("items", r#"{"sort": ["_id"]}"#)?;
+        }
+        Ok(())
+    };
+    let count = || -> Result<()> {
+        while is_running() {
+            assert_eq!(cluster.http(0).get("/items/_count")?.ok()?["count"], 200);
+        }
+        Ok(())
+    };
+    let commands = [
+        "VACUUM FULL items",
+        "CLUSTER items USING items_pkey",
+        "ALTER TABLE items ALTER name TYPE varchar",
+        "VACUUM FULL snapdex.indexes",
+        "ALTER TABLE items ALTER name TYPE text",
+        "ANALYZE items",
+    ];
+    thread::scope(|scope| {
+        let writers = [1, 1, 2].map(|id| scope.spawn(move || write_and_search(id)));
+        let reader = scope.spawn(count);
+        let mut commands = commands.into_iter().cycle().take(120).chain(["VACUUM FULL"]);
+        let moved = commands.try_for_each(|command| sql.run(command).map(drop));
+        is_done.store(true, Ordering::Relaxed);
+        let mut clients = writers.into_iter().chain([reader]);
+        clients.try_for_each(|client| client.join().expect("a client panicked")).and(moved)
+    })?;
+    cluster.verify("items")
 }
