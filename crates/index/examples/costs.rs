@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use snapdex_index::{Job, Replica, State};
 use snapdex_larkspur::{Catalogue, Random, table};
 use snapdex_mvcc::{
-    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Generation, Incarnation, Marks,
-    Own, Position, Serial, ShardId, Snapshot, Stamp, Writer,
+    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Generation, Horizon, Incarnation,
+    Marks, Own, Position, Serial, ShardId, Snapshot, Stamp, Writer,
 };
 use snapdex_schema::Key;
 
@@ -64,6 +64,9 @@ fn main() {
     bench.commit(seller);
     bench.report("committing that edit", 1);
 
+    bench.bulk_edit(rows / 6);
+    bench.many_pins(rows / 2);
+
     bench.checkpoint();
     let started = Instant::now();
     let stats = open().state().stats();
@@ -98,6 +101,58 @@ impl Bench {
         self.checkpoint();
     }
 
+    /// A seller edits many rows in one transaction and searches, while others commit.
+    fn bulk_edit(&mut self, rows: u64) {
+        let first = self.catalogue.rows() as i64 + 1;
+        let ids = first..first + rows as i64;
+        let inserter = self.begin();
+        let inserter = self.edit(inserter, ids.clone(), false);
+        self.commit(inserter);
+        self.checkpoint();
+        let seller = self.begin();
+        let mut seller = self.edit(seller, ids.clone(), true);
+        self.checkpoint();
+        let search = |bench: &Bench, what: &str, own: &Own| {
+            let snapshot = Snapshot { own: Some(own.clone()), ..bench.now() };
+            println!("a seller's views, {what}: {:.1?}", bench.time_views(&snapshot));
+        };
+        search(self, &format!("after editing {rows} rows"), &seller);
+        search(self, "again", &seller);
+        self.commit_short(2000);
+        search(self, "2,000 commits later", &seller);
+        let savepoint = seller.command;
+        seller = self.edit(seller, ids.step_by(100).take(1000), true);
+        search(self, "after editing 1,000 more", &seller);
+        seller.rolled_back.add(savepoint..seller.command);
+        search(self, "after rolling those back", &seller);
+        self.checkpoint();
+        search(self, "after a seal", &seller);
+        self.commit(seller);
+    }
+
+    /// Opens 1,000 pins with commits between them, updates many rows, and searches at the pins.
+    fn many_pins(&mut self, rows: u64) {
+        for commits in [1, 100] {
+            let pins: Vec<_> =
+                (0..1000).map(|_| (self.commit_short(commits), self.now()).1).collect();
+            let update = self.update(1..rows as i64);
+            self.commit(update);
+            self.checkpoint();
+            let after = self.replica.received();
+            let horizon = Horizon::new(after, pins.iter().map(Snapshot::span));
+            self.record(Event::Horizon(horizon));
+            println!("views at the first pin: {:.1?}", self.time_views(&pins[0]));
+            for pass in ["first", "second", "third"] {
+                let picks: Vec<_> =
+                    (0..1000).map(|_| &pins[self.random.below(1000) as usize]).collect();
+                let mean = picks.iter().map(|pin| self.time_views(pin)).sum::<Duration>() / 1000;
+                println!(
+                    "views at 1,000 random pins, {commits} commits apart, {pass} time: {mean:.1?}"
+                );
+            }
+        }
+    }
+
     fn commit_short(&mut self, commits: u32) {
         for _ in 0..commits {
             let id = 1 + self.random.below(self.catalogue.rows() - RESERVED as u64);
@@ -107,23 +162,40 @@ impl Bench {
     }
 
     fn update(&mut self, ids: impl IntoIterator<Item = i64>) -> Own {
+        let own = self.begin();
+        self.edit(own, ids, true)
+    }
+
+    fn begin(&mut self) -> Own {
         self.writers += 1;
         let writer = Writer { incarnation: Incarnation(1), id: self.writers };
-        let stamp = Stamp { writer, command: Command(0) };
+        Own {
+            writer,
+            command: Command(0),
+            rolled_back: Default::default(),
+            marks: Marks::default(),
+        }
+    }
+
+    /// Runs one statement, which updates the rows if they exist, and otherwise inserts them.
+    fn edit(&mut self, mut own: Own, ids: impl IntoIterator<Item = i64>, exist: bool) -> Own {
+        let stamp = Stamp { writer: own.writer, command: own.command };
         let changes = |id| {
-            let row = self.catalogue.listing(id).to_row();
-            [Change::SideRecord(stamp, Key::Int(id)), Change::Version(stamp, row)]
+            let version = Change::Version(stamp, self.catalogue.listing(id).to_row());
+            exist.then_some(Change::SideRecord(stamp, Key::Int(id))).into_iter().chain([version])
         };
         self.send(ids.into_iter().flat_map(changes).collect());
-        let mut marks = Marks::default();
-        marks.advance(SHARD, self.replica.stream().1);
-        Own { writer, command: Command(1), rolled_back: Default::default(), marks }
+        own.marks.advance(SHARD, self.replica.stream().1);
+        Own { command: Command(own.command.0 + 1), ..own }
     }
 
     fn commit(&mut self, Own { writer, rolled_back, marks, .. }: Own) {
+        self.record(Event::Commit(Commit { writer, rolled_back, marks }));
+    }
+
+    fn record(&mut self, event: Event) {
         let after = self.replica.received();
-        let (position, event) =
-            (Position(after.0 + 1), Event::Commit(Commit { writer, rolled_back, marks }));
+        let position = Position(after.0 + 1);
         let records = vec![Arc::new(FeedRecord { position, event })];
         self.timed(|replica| {
             replica.feed(&FeedBatch { after, through: position, records }).unwrap()
@@ -165,13 +237,15 @@ impl Bench {
     }
 
     fn view(&self, what: &str, snapshot: &Snapshot) {
-        let mut times = [(); 21].map(|()| {
-            let started = Instant::now();
-            black_box(self.published.views(snapshot).unwrap());
-            started.elapsed()
-        });
+        let mut times = [(); 21].map(|()| self.time_views(snapshot));
         times.sort();
         println!("views, {what}: {:.1?}", times[10]);
+    }
+
+    fn time_views(&self, snapshot: &Snapshot) -> Duration {
+        let started = Instant::now();
+        black_box(self.published.views(snapshot).unwrap());
+        started.elapsed()
     }
 
     fn report(&mut self, what: &str, count: u32) {

@@ -73,6 +73,7 @@ impl Manifest {
         let load = |saved: &SavedLedger| saved.load(folder, mapping, &self.progress.horizon);
         let ledgers = self.ledgers.iter().map(|saved| load(saved).map(Arc::new));
         Ok(State {
+            overlays: Default::default(),
             shard: self.shard,
             limits: Limits::default(),
             progress: self.progress.clone(),

@@ -7,7 +7,6 @@
 use serde::{Deserialize, Serialize};
 use snapdex_segment::{Doc, View};
 
-use crate::doc_set::DocSet;
 use crate::docs::Docs;
 
 /// Up to this many docs, adding them one by one beats going through both bitmaps.
@@ -59,12 +58,6 @@ impl Delta {
     pub fn undo(&self, view: &mut View) {
         view.set(self.ended.iter(), true);
         view.set(self.began.iter(), false);
-    }
-
-    /// As [`undo`](Self::undo), for a caller that will make one view at the end.
-    pub fn undo_in(&self, visible: &mut DocSet) {
-        visible.extend(self.ended.iter());
-        visible.remove(self.began.iter());
     }
 
     /// Whether a part of `docs` docs has all that it names.

@@ -62,7 +62,8 @@ impl History {
         after: Position,
         through: Position,
     ) -> impl Iterator<Item = &Arc<Effect>> {
-        self.after(after).skip_while(move |effect| effect.position > through)
+        let effects = self.effects.iter_back_from(move |effect| effect.position <= through);
+        effects.take_while(move |effect| effect.position > after)
     }
 
     /// The versions that have ended, and that a kept snapshot may see.

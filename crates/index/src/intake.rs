@@ -157,6 +157,7 @@ impl State {
         for ledger in self.ledgers.iter_mut().filter(|ledger| ledger.unresolved.contains(writer)) {
             Arc::make_mut(ledger).unresolved.forget(writer);
         }
+        self.overlays.forget(writer);
     }
 
     fn begin_incarnation(&mut self, succession: &Succession) {
@@ -178,6 +179,7 @@ impl State {
         let horizon = Arc::new(self.progress.horizon.intersection(horizon));
         self.ledgers.iter_mut().for_each(|ledger| Arc::make_mut(ledger).trim(&horizon));
         self.progress.horizon = horizon;
+        self.overlays.trim(&self.ledgers);
     }
 
     fn fail_on(&mut self, result: Result<(), Fault>) {

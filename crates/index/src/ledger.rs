@@ -23,8 +23,8 @@ use snapdex_segment::{Part, View};
 use crate::folder::FileId;
 use crate::history::{Effect, History};
 use crate::list::List;
-use crate::policy::Census;
-use crate::rewind::PastViews;
+use crate::policy::{Census, Limits};
+use crate::rewind::{PastViews, Present};
 use crate::unresolved::Unresolved;
 
 /// A part and its bookkeeping. A clone costs a few reference counts, whatever the part's size.
@@ -101,9 +101,10 @@ impl Ledger {
     }
 
     /// The committed versions that `snapshot` sees, which must be kept and must have been reached.
-    pub fn view_at(&self, snapshot: &Snapshot, undone_versions: u64) -> View {
-        let mut view = self.past.rewind(&self.newest, &self.history, snapshot, undone_versions);
-        // A view that was remembered may be of a tail that does not yet have the caller's own versions.
+    pub fn view_at(&self, snapshot: &Snapshot, horizon: &Horizon, limits: &Limits) -> View {
+        let present = Present { newest: &self.newest, history: &self.history, horizon };
+        let mut view = self.past.rewind(present, snapshot, limits);
+        // A view that was cached may be of a tail that does not yet have the caller's own versions.
         view.catch_up(self.part());
         view
     }

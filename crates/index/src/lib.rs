@@ -19,7 +19,7 @@
 //! | how changes and commits arrive, once each and in order | `streams`, `outcomes`, `intake` |
 //! | what is known of a part's versions | `ledger`, `unresolved` |
 //! | which dead versions must stay, and how old snapshots see them | `history`, `delta`, `rewind` |
-//! | what a writer's changes add up to | `replay` |
+//! | what a writer's changes add up to, when it commits and when it searches | `replay`, `overlay` |
 //! | when a replica may answer, and with what | `state` |
 //! | how parts are sealed, merged and cleaned meanwhile | `replica`, `job`, `rewrite`, `policy`, `tables` |
 //! | what is on disk | `checkpoint`, `saved`, `folder` |
@@ -40,6 +40,7 @@ mod ledger;
 mod lineage;
 mod list;
 mod outcomes;
+mod overlay;
 mod policy;
 mod replay;
 mod replica;

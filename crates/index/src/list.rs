@@ -51,6 +51,20 @@ impl<T: Clone> List<T> {
         self.iter().rev()
     }
 
+    /// The items that `is_early` accepts, last first. They must come before all the others, since
+    /// the last is found by binary search.
+    pub fn iter_back_from(&self, is_early: impl Fn(&T) -> bool) -> impl Iterator<Item = &T> {
+        let begins_early = |run: &&Run<T>| run.items().next().is_some_and(&is_early);
+        let earlier = self
+            .earlier
+            .as_ref()
+            .map(|runs| runs.range(..runs.partition_point(|run| begins_early(&run))));
+        let mut runs = earlier.into_iter().flatten().chain(self.last.as_ref().filter(begins_early));
+        let slots = runs.next_back().map_or(&[][..], Run::own_slots);
+        let early = &slots[..slots.partition_point(|slot| slot.get().is_some_and(&is_early))];
+        runs.flat_map(Run::items).chain(early.iter().filter_map(OnceLock::get)).rev()
+    }
+
     pub fn push_back(&mut self, item: T) {
         let unplaced = match &mut self.last {
             Some(last) => last.push(item).err(),
@@ -94,7 +108,11 @@ impl<T> Run<T> {
     }
 
     fn items(&self) -> impl DoubleEndedIterator<Item = &T> {
-        self.slots[self.start as usize..self.end as usize].iter().filter_map(OnceLock::get)
+        self.own_slots().iter().filter_map(OnceLock::get)
+    }
+
+    fn own_slots(&self) -> &[OnceLock<T>] {
+        &self.slots[self.start as usize..self.end as usize]
     }
 
     /// Gives the item back if there is no next slot, or a clone has filled it.
@@ -164,6 +182,10 @@ mod tests {
             for (list, plain) in clones {
                 prop_assert!(list.iter_back().eq(plain.iter().rev()) && list.len() == plain.len());
                 prop_assert!(list.iter().eq(&plain));
+                for count in [0, plain.len() / 3, plain.len()] {
+                    let early = Vec::from_iter(plain.iter().take(count));
+                    prop_assert!(list.iter_back_from(|it| early.contains(&it)).eq(early.iter().rev().copied()));
+                }
                 prop_assert_eq!(Vec::from(list), Vec::from(plain));
             }
         }

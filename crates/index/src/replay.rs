@@ -1,9 +1,8 @@
-//! What a writer's changes add up to.
+//! What a writer's changes add up to when it commits.
 //!
-//! A commit and a writer's view of itself ask the same question: starting from these views, and
-//! counting these commands, which versions begin and which end? They differ only in the views (the
-//! newest, or the snapshot's) and the commands (all that were not rolled back, or only the
-//! earlier).
+//! Starting from the newest views, and counting the commands that were not rolled back, which
+//! versions begin and which end? A writer that searches asks the same question again and again, so
+//! [`overlay`](crate::overlay) answers that one incrementally.
 //!
 //! A side record ends the writer's own latest version of its key if there is one, and otherwise the
 //! committed one. Reading the changes backwards makes that simple, because each side record is then
@@ -67,8 +66,7 @@ pub fn replay<'a>(
 
     let mut unmatched = None;
     for (key, guess) in ending {
-        let guessed = guess.and_then(|guess| confirm(ledgers, &view_of, guess));
-        match guessed.or_else(|| find(ledgers.len(), &view_of, key)) {
+        match find_guessed(ledgers, &view_of, key, guess) {
             Some((place, doc)) => deltas[place].ended.insert(doc),
             None => unmatched = Some(key.clone()),
         }
@@ -96,13 +94,17 @@ pub fn find<'a>(
     })
 }
 
-/// A guess is a version of the right key, so if it is visible then it is the one that [`find`]
-/// would find.
-fn confirm<'a>(
+/// The same with a guess. A guess is a version of the right key, so if it is visible then it is the
+/// one that [`find`] would find.
+pub fn find_guessed<'a>(
     ledgers: &[Arc<Ledger>],
     view_of: impl Fn(usize) -> &'a View,
-    guess: Address,
+    key: &Key,
+    guess: Option<Address>,
 ) -> Option<(usize, Doc)> {
-    let place = ledgers.iter().position(|ledger| ledger.id == guess.part)?;
-    view_of(place).contains(guess.doc).then_some((place, guess.doc))
+    let confirmed = guess.and_then(|guess| {
+        let place = ledgers.iter().position(|ledger| ledger.id == guess.part)?;
+        view_of(place).contains(guess.doc).then_some((place, guess.doc))
+    });
+    confirmed.or_else(|| find(ledgers.len(), view_of, key))
 }

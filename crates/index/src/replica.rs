@@ -331,6 +331,7 @@ impl Replica {
             }
             Report::Discarded => {}
         }
+        self.state.overlays.trim(&self.state.ledgers);
         Ok(())
     }
 

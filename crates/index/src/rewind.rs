@@ -2,8 +2,19 @@
 //!
 //! A fresh snapshot undoes a handful of commits, or none. A pin that is twenty minutes old may have
 //! millions of versions to undo, but what a part shows at a past position never changes. So the
-//! first search there does the work, and leaves the view for those that follow. The last view that
-//! was made is left too, since fresh searches that arrive together share a snapshot.
+//! first search there does the work, and caches the view for those that follow.
+//!
+//! A view is made from the nearest one that is known, by undoing or redoing the commits between
+//! the two. So a large update is undone once, however many pins are older than it:
+//!
+//! ```text
+//!   positions   ───●─●──●────●───────── a large update ─────────────●──►
+//!                  cached ─► wanted                               newest
+//! ```
+//!
+//! Neighbouring views share the pages in which they do not differ, so the cache is limited by its
+//! bytes, and holds thousands of pins that are close together. When it is full it evicts by
+//! GreedyDual (Young, 1994), which keeps the views that were used lately or were costly to make.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -12,38 +23,56 @@ use snapdex_mvcc::{Horizon, Position, Snapshot};
 use snapdex_segment::View;
 
 use crate::doc_set::DocSet;
-use crate::history::History;
+use crate::docs::Docs;
+use crate::history::{Effect, History};
+use crate::policy::Limits;
 
 /// Once one doc in this many changes, counting a view's totals afresh beats correcting them.
-const BULK_SHARE: u64 = 16;
-
-/// The most views that a part remembers. Each takes up to a bit a doc.
-const VIEWS: usize = 16;
+const BULK_RATIO: u64 = 16;
 
 /// What one part shows at some past positions. Clones share it, since it holds for them all.
 #[derive(Clone, Default)]
-pub struct PastViews(Arc<Mutex<Views>>);
+pub struct PastViews(Arc<Mutex<ViewCache>>);
 
 #[derive(Default)]
-struct Views {
-    /// Those that took much undoing.
-    far: BTreeMap<Position, View>,
-    /// The one that was made last, however little that took.
+struct ViewCache {
+    views: BTreeMap<Position, CachedView>,
+    /// The sum of their sizes.
+    size_bytes: usize,
+    /// The priority of the last view that was evicted. It rises, so views that are not used age.
+    clock: u64,
+    /// The last view that was not worth caching. Fresh searches that arrive together share it.
     last: Option<(Position, View)>,
+}
+
+struct CachedView {
+    view: View,
+    /// The memory that it does not share with the next later view. The sum of these is never less
+    /// than what all the views take together.
+    size_bytes: usize,
+    /// How many versions were undone or redone to make it.
+    cost: u64,
+    priority: u64,
+}
+
+/// A part's newest view, and its history as far as `horizon` keeps it.
+#[derive(Clone, Copy)]
+pub struct Present<'a> {
+    pub newest: &'a View,
+    pub history: &'a History,
+    pub horizon: &'a Horizon,
 }
 
 impl PastViews {
     /// The committed versions that `snapshot` sees. The history must have reached its position.
-    /// A view that differs from the newest by only a `few` versions is remembered only until the next.
     ///
     /// With running writers the commits left out are not a suffix, so each is asked about. They are
     /// undone newest first: a version that both began and ended outside the snapshot is shown and
     /// then hidden, and stays hidden.
-    pub fn rewind(&self, newest: &View, history: &History, snapshot: &Snapshot, few: u64) -> View {
-        let mut view = self.at(newest, history, snapshot.position, few);
+    pub fn rewind(&self, present: Present, snapshot: &Snapshot, limits: &Limits) -> View {
+        let mut view = self.at(present, snapshot.position, limits);
         if snapshot.running.is_some() {
-            history
-                .between(snapshot.settled(), snapshot.position)
+            (present.history.between(snapshot.settled(), snapshot.position))
                 .filter(|effect| !snapshot.includes(effect.writer, effect.position))
                 .for_each(|effect| effect.delta.undo(&mut view));
         }
@@ -52,54 +81,158 @@ impl PastViews {
 
     /// Forgets the views that no search will ask for again.
     pub fn trim(&self, horizon: &Horizon) {
-        let (mut views, is_kept) = (self.lock(), |at| horizon.keeps(&Snapshot::at(at)));
-        views.far.retain(|&position, _| is_kept(position));
-        views.last.take_if(|(position, _)| !is_kept(*position));
+        let is_closed = |position: &Position| !horizon.keeps(&Snapshot::at(*position));
+        let mut cache = self.lock();
+        let closed: Vec<Position> = cache.views.keys().copied().filter(is_closed).collect();
+        closed.into_iter().for_each(|position| cache.remove(position));
+        cache.last.take_if(|(position, _)| is_closed(position));
     }
 
-    fn at(&self, newest: &View, history: &History, position: Position, few: u64) -> View {
+    fn at(&self, present: Present, position: Position, limits: &Limits) -> View {
+        let Present { newest, history, horizon } = present;
         if history.after(position).next().is_none() {
             return newest.clone();
         }
-        if let Some(view) = self.lock().get(position) {
-            return view.clone();
+        let (earlier, later) = {
+            let mut cache = self.lock();
+            if let Some(view) = cache.get(position) {
+                return view;
+            }
+            // Older and newer states of the replica share the cache. A view can be a starting point
+            // only if this state's history has reached its position, and has not joined the commits
+            // on either side of it into one effect.
+            let is_usable = |&(&at, _): &(&Position, &CachedView)| {
+                horizon.keeps(&Snapshot::at(at)) && history.after(at).next().is_some()
+            };
+            let start = |(&at, cached): (&Position, &CachedView)| (at, cached.view.clone());
+            let earlier = cache.views.range(..position).rev().find(is_usable).map(start);
+            (earlier, cache.views.range(position..).next().filter(is_usable).map(start))
+        };
+
+        let is_near_cached = later.is_some();
+        let (end, later) = later.unwrap_or_else(|| (Position(u64::MAX), newest.clone()));
+        let to_undo = || history.between(position, end);
+        let redo =
+            earlier.filter(|(start, _)| is_shorter(history.between(*start, position), to_undo()));
+        let is_near_cached = is_near_cached || redo.is_some();
+        let (view, cost) = match redo {
+            Some((start, mut earlier)) => {
+                earlier.catch_up(newest.part());
+                let mut effects: Vec<_> = history.between(start, position).collect();
+                effects.reverse();
+                flip(earlier, effects.iter().map(|it| (&it.delta.began, &it.delta.ended)), limits)
+            }
+            None => {
+                let effects: Vec<_> = to_undo().collect();
+                flip(later, effects.iter().map(|it| (&it.delta.ended, &it.delta.began)), limits)
+            }
+        };
+
+        // Only an open snapshot, such as a pin, can be behind the horizon.
+        let mut cache = self.lock();
+        if is_near_cached || position < horizon.position() || cost > limits.undone_versions {
+            cache.insert(
+                position,
+                view.clone(),
+                cost,
+                limits.cached_views * newest.max_size_bytes(),
+            );
+        } else {
+            cache.last = Some((position, view.clone()));
         }
-        let versions: u64 = history.after(position).map(|effect| effect.delta.len()).sum();
-        let is_bulk = versions > few && versions * BULK_SHARE >= newest.part().len().into();
-        let view = undo(newest, history, position, is_bulk);
-        let mut views = self.lock();
-        if versions > few {
-            views.far.insert(position, view.clone());
-        }
-        if views.far.len() > VIEWS {
-            // The latest is the cheapest to make again.
-            views.far.pop_last();
-        }
-        views.last = Some((position, view.clone()));
         view
     }
 
-    fn lock(&self) -> MutexGuard<'_, Views> {
+    fn lock(&self) -> MutexGuard<'_, ViewCache> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl Views {
-    fn get(&self, position: Position) -> Option<&View> {
-        let last = self.last.as_ref().filter(|(at, _)| *at == position);
-        last.map(|(_, view)| view).or_else(|| self.far.get(&position))
+impl ViewCache {
+    fn get(&mut self, position: Position) -> Option<View> {
+        if let Some((_, view)) = self.last.as_ref().filter(|(at, _)| *at == position) {
+            return Some(view.clone());
+        }
+        let cached = self.views.get_mut(&position)?;
+        cached.priority = self.clock + cached.cost;
+        Some(cached.view.clone())
+    }
+
+    fn insert(&mut self, position: Position, view: View, cost: u64, max_bytes: usize) {
+        if self.views.contains_key(&position) {
+            return;
+        }
+        // Room is made first, so that the view outlasts at least the search that made it.
+        while self.size_bytes + view.max_size_bytes() > max_bytes
+            && let Some((&at, cached)) = self.views.iter().min_by_key(|(_, it)| it.priority)
+        {
+            self.clock = cached.priority;
+            self.remove(at);
+        }
+        let priority = self.clock + cost;
+        self.views.insert(position, CachedView { view, size_bytes: 0, cost, priority });
+        self.measure_around(position);
+    }
+
+    fn remove(&mut self, position: Position) {
+        self.size_bytes -= self.views.remove(&position).map_or(0, |cached| cached.size_bytes);
+        self.measure_around(position);
+    }
+
+    /// Corrects the sizes that change when a view comes or goes at `position`.
+    fn measure_around(&mut self, position: Position) {
+        let next = self.views.range(position..).find(|(at, _)| **at > position);
+        let mut later = next.map(|(_, cached)| cached.view.clone());
+        for (_, cached) in self.views.range_mut(..=position).rev().take(2) {
+            self.size_bytes -= cached.size_bytes;
+            cached.size_bytes = match &later {
+                Some(later) => cached.view.unshared_bytes(later),
+                None => cached.view.max_size_bytes(),
+            };
+            self.size_bytes += cached.size_bytes;
+            later = Some(cached.view.clone());
+        }
     }
 }
 
-fn undo(newest: &View, history: &History, position: Position, is_bulk: bool) -> View {
-    let deltas = || history.after(position).map(|effect| &effect.delta);
-    if is_bulk {
-        let mut visible = DocSet::of(newest);
-        deltas().for_each(|delta| delta.undo_in(&mut visible));
-        visible.into_view(newest.part().clone())
-    } else {
-        let mut view = newest.clone();
-        deltas().for_each(|delta| delta.undo(&mut view));
-        view
+/// Whether the first effects name fewer versions than the second. It reads about as much of the
+/// longer list as of the shorter.
+fn is_shorter<'a>(
+    mut first: impl Iterator<Item = &'a Arc<Effect>>,
+    mut second: impl Iterator<Item = &'a Arc<Effect>>,
+) -> bool {
+    // How many more versions have been counted in the first than in the second.
+    let mut lead = 0;
+    loop {
+        if lead < 0 {
+            let Some(effect) = first.next() else { return true };
+            lead += effect.delta.len() as i64;
+        } else {
+            let Some(effect) = second.next() else { return false };
+            lead -= effect.delta.len() as i64;
+        }
     }
+}
+
+/// Shows the first docs of each step and hides the second. Returns the view, and how many docs the
+/// steps name.
+fn flip<'a>(
+    mut view: View,
+    steps: impl Iterator<Item = (&'a Docs, &'a Docs)> + Clone,
+    limits: &Limits,
+) -> (View, u64) {
+    let versions = steps.clone().map(|(shown, hidden)| shown.len() + hidden.len()).sum();
+    if versions <= limits.undone_versions || versions * BULK_RATIO < view.part().len().into() {
+        for (shown, hidden) in steps {
+            view.set(shown.iter(), true);
+            view.set(hidden.iter(), false);
+        }
+        return (view, versions);
+    }
+    let mut visible = DocSet::of(&view);
+    for (shown, hidden) in steps {
+        visible.extend(shown.iter());
+        visible.remove(hidden.iter());
+    }
+    (visible.into_view(view.part().clone()), versions)
 }

@@ -26,8 +26,8 @@ use snapdex_segment::{Part, Segment, View, are_sound};
 use crate::error::Unproven;
 use crate::ledger::Ledger;
 use crate::lineage::Lineage;
+use crate::overlay::Overlays;
 use crate::policy::{Kind, Limits};
-use crate::replay::replay;
 use crate::streams::Streams;
 
 /// Why a replica's history is not the database's.
@@ -43,6 +43,7 @@ pub struct State {
     pub(crate) position: Position,
     /// Segments, any tails that are being sealed, and the tail.
     pub(crate) ledgers: Vec<Arc<Ledger>>,
+    pub(crate) overlays: Overlays,
 }
 
 /// What the stream and the feed have said of the shard as a whole.
@@ -137,13 +138,10 @@ impl State {
         let mut views: Vec<View> = self
             .ledgers
             .iter()
-            .map(|ledger| ledger.view_at(snapshot, self.limits.undone_versions))
+            .map(|ledger| ledger.view_at(snapshot, &self.progress.horizon, &self.limits))
             .collect();
         if let Some((own, _)) = self.own(snapshot) {
-            // A side record that matches nothing ends a version that is newer than the snapshot.
-            let counts = |command| own.includes(command);
-            let deltas = replay(&self.ledgers, |place| &views[place], own.writer, counts).deltas;
-            deltas.iter().zip(&mut views).for_each(|(delta, view)| delta.apply(view));
+            views = self.overlays.views(&self.ledgers, views, own, &self.limits);
         }
         views.retain(|view| view.count() > 0);
         Ok(views)

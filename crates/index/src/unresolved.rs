@@ -67,6 +67,16 @@ impl Unresolved {
         self.0.get(&writer).into_iter().flat_map(|changes| changes.list.iter_back())
     }
 
+    /// The same, oldest first.
+    pub fn oldest_first(&self, writer: Writer) -> impl Iterator<Item = &(Command, Pending)> {
+        self.0.get(&writer).into_iter().flat_map(|changes| changes.list.iter())
+    }
+
+    /// How many changes `writer` has.
+    pub fn count_of(&self, writer: Writer) -> usize {
+        self.0.get(&writer).map_or(0, |changes| changes.list.len())
+    }
+
     /// Every change, each writer's oldest first.
     pub fn iter(&self) -> impl Iterator<Item = (Stamp, &Pending)> {
         self.0.iter().flat_map(|(&writer, changes)| {

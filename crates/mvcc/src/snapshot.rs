@@ -131,6 +131,22 @@ impl Own {
     pub fn includes(&self, command: Command) -> bool {
         command < self.command && !self.rolled_back.contains(command)
     }
+
+    /// A command before which the two [include](Self::includes) the same commands, unless they
+    /// agree on all.
+    pub fn first_difference(&self, other: &Own) -> Option<Command> {
+        // A list of ranges is a list of the commands at which `contains` changes its answer.
+        let [mut ours, mut theirs] = [self, other]
+            .map(|own| own.rolled_back.0.iter().flat_map(|range| [range.start, range.end]));
+        let in_rolled_back = loop {
+            match (ours.next(), theirs.next()) {
+                (Some(a), Some(b)) if a == b => {}
+                (a, b) => break a.into_iter().chain(b).min(),
+            }
+        };
+        let in_command = (self.command != other.command).then(|| self.command.min(other.command));
+        in_rolled_back.into_iter().chain(in_command).min()
+    }
 }
 
 impl RolledBack {

@@ -57,6 +57,28 @@ impl Pages {
         pages.flat_map(|(at, page)| (at * PAGE_WORDS..).zip(page.iter().copied()))
     }
 
+    /// The pages that the two do not share, each with its number.
+    pub fn unshared<'a>(
+        &'a self,
+        other: &'a Pages,
+    ) -> impl Iterator<Item = (usize, [Option<&'a Page>; 2])> {
+        let is_shared =
+            |shelf| self.0.get(shelf).map(Arc::as_ptr) == other.0.get(shelf).map(Arc::as_ptr);
+        let shelves = (0..self.0.len().max(other.0.len())).filter(move |&shelf| !is_shared(shelf));
+        let pages = shelves.flat_map(|shelf| shelf * SHELF_PAGES..(shelf + 1) * SHELF_PAGES);
+        pages.map(|at| (at, [self.get(at), other.get(at)])).filter(|(_, [ours, theirs])| {
+            ours.map(std::ptr::from_ref) != theirs.map(std::ptr::from_ref)
+        })
+    }
+
+    /// About how much memory so many pages take, with the pointers to those of `docs` docs.
+    pub fn size_bytes(pages: usize, docs: u32) -> usize {
+        let shelves = (docs as usize).div_ceil(PAGE_DOCS * SHELF_PAGES);
+        pages * size_of::<Page>()
+            + shelves.min(pages) * size_of::<Shelf>()
+            + shelves * size_of::<Arc<Shelf>>()
+    }
+
     fn page_mut(&mut self, page: usize) -> &mut Page {
         let shelf = page / SHELF_PAGES;
         if self.0.len() <= shelf {

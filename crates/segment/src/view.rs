@@ -16,7 +16,7 @@ use snapdex_schema::{FieldId, Row};
 use crate::bitmap;
 use crate::ids::Doc;
 use crate::lineage::{Lineage, Moment};
-use crate::pages::Pages;
+use crate::pages::{PAGE_DOCS, PAGE_WORDS, Pages};
 use crate::part::Part;
 use crate::terms::{Piece, Postings};
 
@@ -133,6 +133,45 @@ impl View {
     /// known and they are about `most` or fewer. The moment may also be later, or on another branch.
     pub fn changes_since(&self, then: Moment, most: usize) -> Option<Vec<Doc>> {
         self.visible.lineage.as_ref()?.changes_since(then, most)
+    }
+
+    /// The docs that only one of two views of a part shows, ascending, unless they are more than
+    /// `most`. It reads only the pages of the bitmaps that the two do not share.
+    pub fn difference(&self, other: &View, most: usize) -> Option<Vec<Doc>> {
+        const LINE_WORDS: usize = 8;
+        assert_eq!(self.part.address(), other.part.address(), "the views are of different parts");
+        let mut docs = Vec::new();
+        for (page, both) in self.visible.pages.unshared(&other.visible.pages) {
+            let [ours, theirs] =
+                both.map(|page| page.unwrap_or(&[0; PAGE_WORDS]).as_chunks::<LINE_WORDS>().0);
+            for (line, (ours, theirs)) in ours.iter().zip(theirs).enumerate() {
+                let words: [u64; LINE_WORDS] = std::array::from_fn(|at| ours[at] ^ theirs[at]);
+                if words.iter().fold(0, |any, word| any | word) != 0 {
+                    let first = page * PAGE_DOCS + line * LINE_WORDS * 64;
+                    bitmap::push_bits(&mut docs, Doc(first as u32), &words);
+                }
+            }
+            if docs.len() > most {
+                return None;
+            }
+        }
+        Some(docs)
+    }
+
+    /// About how much memory this view takes beyond what it shares with `other`.
+    pub fn unshared_bytes(&self, other: &View) -> usize {
+        let unshared = self.visible.pages.unshared(&other.visible.pages);
+        self.size_bytes_with(unshared.filter(|(_, [ours, _])| ours.is_some()).count())
+    }
+
+    /// About how much memory a view of this part takes if it shares nothing.
+    pub fn max_size_bytes(&self) -> usize {
+        self.size_bytes_with((self.part.len() as usize).div_ceil(PAGE_DOCS))
+    }
+
+    fn size_bytes_with(&self, pages: usize) -> usize {
+        let totals = size_of_val(&self.visible.totals[..]);
+        size_of::<Visible>() + totals + Pages::size_bytes(pages, self.part.len())
     }
 
     /// Whether `doc` is visible.

@@ -41,8 +41,12 @@ pub struct Limits {
     pub segment_docs: u32,
     /// A part's latest history stays in the manifest until it names more docs than this.
     pub manifest_docs: usize,
-    /// A part remembers an old snapshot's view if making it undoes more versions than this.
+    /// A snapshot's views are cached if making them undoes or applies more changes than this.
     pub undone_versions: u64,
+    /// A part's cached views may take as much memory as this many that share nothing.
+    pub cached_views: usize,
+    /// The most writers whose views of their own changes are cached.
+    pub cached_writers: usize,
     /// With this many outcomes waiting for the stream, the replica takes no more of the feed.
     pub queued_outcomes: usize,
 }
@@ -63,6 +67,8 @@ impl Default for Limits {
             segment_docs: 10_000_000,
             manifest_docs: 4096,
             undone_versions: 64,
+            cached_views: 64,
+            cached_writers: 32,
             queued_outcomes: 1 << 20,
         }
     }

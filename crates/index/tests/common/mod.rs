@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use snapdex_index::{IndexError, Limits, Replica, State, Unproven};
 use snapdex_mvcc::{Generation, Marks, Position, Serial, ShardId, Snapshot};
-use snapdex_schema::{Field, FieldType, Key, KeyType, Mapping, Row, Value};
+use snapdex_schema::{Field, FieldId, FieldType, Key, KeyType, Mapping, Row, Value};
 
 pub const SHARD: ShardId = ShardId { generation: Generation(1), number: 0 };
 
@@ -33,7 +33,14 @@ pub fn marks(mark: Option<Serial>) -> Marks {
 
 /// Limits so low that a few rows reach them.
 pub fn limits() -> Limits {
-    Limits { manifest_docs: 3, undone_versions: 4, queued_outcomes: 16, ..Limits::default() }
+    Limits {
+        manifest_docs: 3,
+        undone_versions: 4,
+        cached_views: 4,
+        cached_writers: 3,
+        queued_outcomes: 16,
+        ..Limits::default()
+    }
 }
 
 pub fn open(dir: &Path, start: Position) -> Result<Replica, IndexError> {
@@ -53,6 +60,9 @@ pub fn settle(replica: &mut Replica) {
 pub fn read(state: &State, snapshot: &Snapshot) -> Result<Vec<(i64, String)>, Unproven> {
     let mut rows = Vec::new();
     for view in state.views(snapshot)? {
+        // Every row has one label, so the totals for scoring must agree with the bitmap.
+        let docs = view.docs().count() as u64;
+        assert_eq!((view.count(), view.totals(FieldId(0)).length), (docs, docs));
         for Row { key, values } in view.docs().map(|doc| view.part().row(doc)) {
             let (Key::Int(key), [Value::Text(label)]) = (key, &values[..]) else {
                 panic!("no test wrote {values:?}");

@@ -28,6 +28,7 @@ pub struct Database {
     /// The last that it put in the feed.
     horizon: Horizon,
     keys: i64,
+    workload: Workload,
     /// A version's label is its place here.
     versions: Vec<Version>,
     commits: HashMap<Writer, (Position, RolledBack)>,
@@ -35,6 +36,15 @@ pub struct Database {
     next_writer: Writer,
     /// The first writer to begin after the build took its snapshot.
     first_after_base: Option<Writer>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Workload {
+    /// Transactions make a few changes each.
+    Short,
+    /// Some go on for hundreds of changes, so that their cached views meet commits, seals and merges.
+    /// They also have triggers and cursors, whose commands are out of order.
+    Long,
 }
 
 pub enum Build {
@@ -70,7 +80,7 @@ struct Transaction {
 }
 
 impl Database {
-    pub fn new(keys: i64) -> Self {
+    pub fn new(keys: i64, workload: Workload) -> Self {
         Database {
             log: Log::new(),
             feed: Vec::new(),
@@ -78,6 +88,7 @@ impl Database {
             build: Build::NotBegun,
             horizon: Horizon::default(),
             keys,
+            workload,
             versions: Vec::new(),
             commits: HashMap::new(),
             open: Vec::new(),
@@ -122,7 +133,14 @@ impl Database {
                 let snapshot = open.repeatable.clone().unwrap_or_else(|| self.fresh());
                 let scanned =
                     scanned && (open.repeatable.is_none() || self.follows_base(open.writer));
-                (open.within(snapshot), scanned)
+                let mut snapshot = open.within(snapshot);
+                if let Some(own) =
+                    snapshot.own.as_mut().filter(|_| self.is_long(open) && rng.random_bool(0.2))
+                {
+                    // A cursor sees the commands before the one that opened it.
+                    own.command.0 = rng.random_range(0..=own.command.0);
+                }
+                (snapshot, scanned)
             }
             _ => (self.fresh(), scanned),
         }
@@ -131,7 +149,7 @@ impl Database {
     /// Does one thing at random.
     pub fn step(&mut self, rng: &mut StdRng) {
         match rng.random_range(0..200) {
-            0 => self.restart(),
+            0 if self.workload == Workload::Short || rng.random_bool(0.3) => self.restart(),
             1..30 if self.open.len() < 6 => self.begin(rng),
             30..45 => (0..rng.random_range(1..6)).for_each(|_| self.scan()),
             45..85 => self.log.send_at_random(rng),
@@ -199,6 +217,10 @@ impl Database {
         })
     }
 
+    fn is_long(&self, open: &Transaction) -> bool {
+        self.workload == Workload::Long && open.captured && open.writer.id.is_multiple_of(3)
+    }
+
     fn follows_base(&self, writer: Writer) -> bool {
         self.first_after_base.is_some_and(|first| writer >= first)
     }
@@ -239,6 +261,9 @@ impl Database {
             }
             return;
         }
+        if self.is_long(&self.open[at]) && rng.random_bool(0.97) {
+            return self.advance_long(at, rng);
+        }
         let open = &mut self.open[at];
         match rng.random_range(0..20) {
             0 => self.abort(at),
@@ -251,6 +276,23 @@ impl Database {
                     .take(rng.random_range(1..4))
                     .for_each(|key| self.write(at, key, rng));
                 self.open[at].command.0 += 1;
+            }
+        }
+    }
+
+    fn advance_long(&mut self, at: usize, rng: &mut StdRng) {
+        let command = self.open[at].command;
+        match rng.random_range(0..10) {
+            0 => self.open[at].savepoints = vec![command],
+            1 => self.open[at].roll_back(rng),
+            _ => {
+                // A trigger has a later command than its statement, but may write before it.
+                let first = rng.random_range(0..self.keys);
+                for key in (first..self.keys).take(rng.random_range(1..6)) {
+                    self.open[at].command.0 = command.0 + rng.random_range(0..2);
+                    self.write(at, key, rng);
+                }
+                self.open[at].command.0 = command.0 + 2;
             }
         }
     }

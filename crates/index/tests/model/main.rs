@@ -30,7 +30,7 @@ use snapdex_mvcc::Snapshot;
 use snapdex_planted::Bug;
 
 use crate::common::{SHARD, read};
-use crate::database::{Build, Database};
+use crate::database::{Build, Database, Workload};
 use crate::node::Node;
 
 const SEEDS: u64 = 96;
@@ -83,20 +83,29 @@ struct Question {
 
 #[test]
 fn every_view_is_the_models() {
+    check_seeds(Workload::Short, &CORNERS);
+}
+
+#[test]
+fn every_view_of_a_long_transaction_is_the_models() {
+    check_seeds(Workload::Long, &["answers after many own commands", "merges and discards"]);
+}
+
+fn check_seeds(workload: Workload, corners: &[&str]) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     if let Some(seed) = number("SEED") {
-        return run(seed, &mut Tally::default());
+        return run(seed, workload, &mut Tally::default());
     }
     let seeds: Vec<u64> = (0..number("SEEDS").unwrap_or(SEEDS)).collect();
     let mut total = Tally::default();
     for seeds in seeds.chunks(8) {
-        let runs: Vec<_> = seeds.iter().map(|&seed| spawn_run(seed, None)).collect();
+        let runs: Vec<_> = seeds.iter().map(|&seed| spawn_run(seed, workload, None)).collect();
         for (corner, count) in runs.into_iter().flat_map(|run| run.join().unwrap().0) {
             *total.0.entry(corner).or_default() += count;
         }
     }
     println!("{total:#?}");
-    for corner in CORNERS {
+    for corner in corners {
         assert!(total.0.get(corner) >= Some(&(seeds.len() as u64)), "too few {corner}");
     }
     for crash in CRASHES {
@@ -125,7 +134,7 @@ fn a_lost_batch_that_is_taken_as_applied_is_caught() {
 /// The bug must show in an answer, within the seeds of an ordinary run. No lesser failure counts.
 fn assert_gives_a_wrong_answer(bug: Bug) {
     let caught = (0..SEEDS).find(|&seed| {
-        let panic = spawn_run(seed, Some(bug)).join().err();
+        let panic = spawn_run(seed, Workload::Short, Some(bug)).join().err();
         panic.is_some_and(|panic| {
             panic.downcast_ref::<String>().is_some_and(|text| text.contains(WRONG_ANSWER))
         })
@@ -134,19 +143,20 @@ fn assert_gives_a_wrong_answer(bug: Bug) {
 }
 
 /// The thread is named after the seed, so that any panic says how to replay it.
-fn spawn_run(seed: u64, bug: Option<Bug>) -> thread::JoinHandle<Tally> {
+fn spawn_run(seed: u64, workload: Workload, bug: Option<Bug>) -> thread::JoinHandle<Tally> {
     let work = move || {
         bug.into_iter().for_each(Bug::plant_in_thread);
         let mut tally = Tally::default();
-        run(seed, &mut tally);
+        run(seed, workload, &mut tally);
         tally
     };
     thread::Builder::new().name(format!("SEED={seed}")).spawn(work).unwrap()
 }
 
-fn run(seed: u64, tally: &mut Tally) {
+fn run(seed: u64, workload: Workload, tally: &mut Tally) {
     let rng = &mut StdRng::seed_from_u64(seed);
-    let mut database = Database::new(rng.random_range(3..30));
+    let keys = rng.random_range(3..30) * if workload == Workload::Long { 3 } else { 1 };
+    let mut database = Database::new(keys, workload);
     (0..rng.random_range(0..300)).for_each(|_| database.step(rng));
     database.build = Build::Capturing;
     let (mut node, mut peer) = (Node::new(database.position), Node::new(database.position));
@@ -246,6 +256,8 @@ fn check(
             tally.count_if("answers after closing", !is_open);
             tally.count_if("answers behind the horizon", snapshot.position < state.stats().horizon);
             tally.count_if("answers with own changes", own.is_some());
+            let commands = snapshot.own.as_ref().map_or(0, |own| own.command.0);
+            tally.count_if("answers after many own commands", own.is_some() && commands > 20);
             tally.count_if(
                 "answers with a key twice",
                 rows.windows(2).any(|two| two[0].0 == two[1].0),

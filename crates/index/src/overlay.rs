@@ -1,0 +1,395 @@
+//! A writer's own changes, laid over the committed versions that its snapshot sees.
+//!
+//! A writer sees the committed versions whose keys it has not ended, and the versions of its own
+//! that it has not ended. Among the changes that count, for each key:
+//!
+//! - the committed version is ended if the first change is a side record;
+//! - one of the writer's own versions is ended if the next change is a side record.
+//!
+//! This is the rule by which [`replay`](crate::replay) commits, read forwards. It depends only on
+//! the changes, and not on the snapshot or on how versions are spread over parts. So an [`Overlay`]
+//! is kept between a writer's searches, and each search pays only for what is different:
+//!
+//! | what is different | what it costs |
+//! |---|---|
+//! | the snapshot, whether it is newer or older | a step for each committed version that came or went |
+//! | a part, after a seal or a merge | a step for each of its docs or each ended key, whichever are fewer |
+//! | the commands that count, after a rollback to a savepoint | undoing the changes from the first such command on |
+//! | further changes | applying them |
+//!
+//! Nothing here assumes that searches come in any order, or use the newest state of the replica.
+//! The one thing that all states agree on is the writer's list of changes, of which each has a prefix.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use indexmap::IndexMap;
+use indexmap::map::Entry;
+use snapdex_mvcc::{Command, Own, Writer};
+use snapdex_schema::Key;
+use snapdex_segment::{Doc, View};
+
+use crate::folder::FileId;
+use crate::ledger::Ledger;
+use crate::policy::Limits;
+use crate::replay::find_guessed;
+use crate::unresolved::{Address, Pending};
+
+/// The overlays of the writers that have the most changes. All states of a replica share them.
+#[derive(Clone, Default)]
+pub struct Overlays(Arc<Mutex<BTreeMap<Writer, CachedOverlay>>>);
+
+#[derive(Default)]
+struct CachedOverlay {
+    /// How many changes the writer had at its last search.
+    changes: usize,
+    overlay: Arc<Mutex<Overlay>>,
+}
+
+/// The result of a writer's first changes.
+#[derive(Default)]
+struct Overlay {
+    /// What decided which of those changes count.
+    own: Option<Own>,
+    /// One for each change, in the order of the stream.
+    steps: Vec<Step>,
+    /// The keys of the changes that count, in the order of their first changes.
+    keys: IndexMap<Key, KeyState, foldhash::fast::RandomState>,
+    /// One for each part of the state that was last searched, in the same order.
+    parts: Vec<PartViews>,
+}
+
+/// What one change did, and what it takes to undo it.
+#[derive(Clone, Copy)]
+struct Step {
+    /// The highest command so far. Commands need not ascend: a trigger's may come before those of
+    /// the statement that fired it.
+    max_command: Command,
+    /// Its key's place in `keys`, if the change counts.
+    key: Option<u32>,
+    /// The step of that key before this one.
+    previous: Option<u32>,
+    /// Where the version is, if the change is one and counts.
+    version: Option<Address>,
+    is_ended: bool,
+}
+
+struct KeyState {
+    ends_committed: bool,
+    last_step: u32,
+}
+
+struct PartViews {
+    id: FileId,
+    committed: View,
+    /// The same with the writer's changes. It is `None` while they make no difference.
+    own: Option<View>,
+}
+
+/// Docs to show, and then docs to hide, in each part.
+struct Flips(Vec<(Vec<Doc>, Vec<Doc>)>);
+
+impl Overlays {
+    /// What a writer sees, given the committed versions that its snapshot sees in each of `ledgers`.
+    pub fn views(
+        &self,
+        ledgers: &[Arc<Ledger>],
+        committed: Vec<View>,
+        own: &Own,
+        limits: &Limits,
+    ) -> Vec<View> {
+        let changes = ledgers.iter().map(|ledger| ledger.unresolved.count_of(own.writer)).sum();
+        let Some(cached) = self.find(own.writer, changes, limits) else {
+            return Overlay::default().views(ledgers, committed, own, changes);
+        };
+        let mut cached = lock(&cached);
+        if cached.steps.len() > changes {
+            // This state is older than the overlay, and cannot say where its last versions are.
+            drop(cached);
+            return Overlay::default().views(ledgers, committed, own, changes);
+        }
+        // The overlay is taken out while it changes, so that a panic cannot leave half of a change.
+        let mut overlay = std::mem::take(&mut *cached);
+        let views = overlay.views(ledgers, committed, own, changes);
+        *cached = overlay;
+        views
+    }
+
+    /// Forgets a writer that has committed or aborted.
+    pub fn forget(&self, writer: Writer) {
+        lock(&self.0).remove(&writer);
+    }
+
+    /// Forgets the writers and the parts that are not in `ledgers`, which are the replica's newest.
+    /// A search of an older state may have brought them back.
+    pub fn trim(&self, ledgers: &[Arc<Ledger>]) {
+        lock(&self.0).retain(|&writer, cached| {
+            // An overlay that is in use is left for the next time, since a search may hold it long.
+            if let Ok(mut overlay) = cached.overlay.try_lock() {
+                overlay.parts.retain(|part| ledgers.iter().any(|ledger| ledger.id == part.id));
+            }
+            ledgers.iter().any(|ledger| ledger.unresolved.contains(writer))
+        });
+    }
+
+    /// The writer's overlay, if it has enough changes to be worth keeping one.
+    fn find(&self, writer: Writer, changes: usize, limits: &Limits) -> Option<Arc<Mutex<Overlay>>> {
+        if changes as u64 <= limits.undone_versions {
+            return None;
+        }
+        let mut writers = lock(&self.0);
+        let cached = writers.entry(writer).or_default();
+        cached.changes = cached.changes.max(changes);
+        let overlay = cached.overlay.clone();
+        if writers.len() > limits.cached_writers {
+            // The writer with the fewest changes is the cheapest to work out again.
+            let (&smallest, _) = writers.iter().min_by_key(|(_, cached)| cached.changes)?;
+            writers.remove(&smallest);
+        }
+        Some(overlay)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Overlay {
+    /// Brings the overlay up to date. The writer has so many `changes` in `ledgers`.
+    fn views(
+        &mut self,
+        ledgers: &[Arc<Ledger>],
+        committed: Vec<View>,
+        own: &Own,
+        changes: usize,
+    ) -> Vec<View> {
+        assert!(self.steps.len() <= changes, "the state must have all that has been applied");
+        self.rebase(ledgers, committed, own.writer);
+        if let Some(command) = self.own.as_ref().and_then(|before| before.first_difference(own)) {
+            self.undo_from(ledgers, command);
+        }
+        self.own = Some(own.clone());
+        self.apply(ledgers, own, changes);
+        self.parts.iter().map(|part| part.own.as_ref().unwrap_or(&part.committed).clone()).collect()
+    }
+
+    /// Lays the same steps over other committed views, which may be of other parts.
+    fn rebase(&mut self, ledgers: &[Arc<Ledger>], committed: Vec<View>, writer: Writer) {
+        let mut old_parts = std::mem::take(&mut self.parts);
+        let mut first_step = 0;
+        for (ledger, committed) in ledgers.iter().zip(committed) {
+            let old = old_parts.extract_if(.., |part| part.id == ledger.id).next();
+            let part = old.and_then(|old| self.moved(old, &committed));
+            let part =
+                part.unwrap_or_else(|| self.laid_over(ledger, committed, writer, first_step));
+            self.parts.push(part);
+            first_step += ledger.unresolved.count_of(writer);
+        }
+    }
+
+    /// A part's views at another snapshot, unless it would be cheaper to start again.
+    fn moved(&self, old: PartViews, committed: &View) -> Option<PartViews> {
+        // The writer's own versions are in neither committed view, so they stay as they are.
+        let changed = committed.difference(&old.committed, self.steps.len())?;
+        let (mut shown, hidden): (Vec<_>, Vec<_>) =
+            changed.into_iter().partition(|&doc| committed.contains(doc));
+        let ended: Vec<_> =
+            shown.extract_if(.., |doc| self.ends_committed(&committed.part().key(*doc))).collect();
+        let mut part = PartViews { id: old.id, committed: committed.clone(), own: old.own };
+        match &mut part.own {
+            Some(own) => {
+                own.catch_up(committed.part());
+                part.flip(shown, hidden);
+            }
+            None => part.flip(Vec::new(), ended),
+        }
+        Some(part)
+    }
+
+    /// A part's views from nothing. The writer's changes in it begin with `first_step`.
+    fn laid_over(
+        &mut self,
+        ledger: &Ledger,
+        committed: View,
+        writer: Writer,
+        first_step: usize,
+    ) -> PartViews {
+        let mut shown = Vec::new();
+        let steps = self.steps.iter_mut().skip(first_step);
+        for (step, (_, change)) in steps.zip(ledger.unresolved.oldest_first(writer)) {
+            if let Some(address) = &mut step.version {
+                let &Pending::Version(doc) = change else {
+                    panic!("a writer's changes were reordered")
+                };
+                *address = Address { part: ledger.id, doc };
+                shown.extend((!step.is_ended).then_some(doc));
+            }
+        }
+        let mut hidden = Vec::new();
+        if committed.count() < self.keys.len() as u64 {
+            let reader = committed.part().reader();
+            let keys = reader.keys();
+            hidden.extend(
+                committed.docs().filter(|&doc| self.ends_committed(&keys.get(doc).to_key())),
+            );
+        } else {
+            for (key, _) in self.keys.iter().filter(|(_, state)| state.ends_committed) {
+                committed
+                    .part()
+                    .find(key, |doc| hidden.extend(committed.contains(doc).then_some(doc)));
+            }
+        }
+        let mut part = PartViews { id: ledger.id, committed, own: None };
+        part.flip(shown, hidden);
+        part
+    }
+
+    fn ends_committed(&self, key: &Key) -> bool {
+        self.keys.get(key).is_some_and(|state| state.ends_committed)
+    }
+
+    /// Undoes every step from the first whose command is `command` or later, newest first.
+    fn undo_from(&mut self, ledgers: &[Arc<Ledger>], command: Command) {
+        let mut flips = Flips::new(ledgers);
+        while let Some(step) = self.steps.pop_if(|step| step.max_command >= command) {
+            let Some(place) = step.key else { continue };
+            step.version.into_iter().for_each(|version| flips.hide(ledgers, version));
+            if let Some(previous) = step.previous {
+                self.keys[place as usize].last_step = previous;
+                let previous = &mut self.steps[previous as usize];
+                if std::mem::take(&mut previous.is_ended) {
+                    flips.show(ledgers, previous.version.expect("only a version can be ended"));
+                }
+                continue;
+            }
+            let (key, state) = self.keys.pop().expect("each first step added a key");
+            assert_eq!(
+                self.keys.len(),
+                place as usize,
+                "keys go in the opposite order to which they came"
+            );
+            if state.ends_committed {
+                let committed = self.find_committed(ledgers, &key, None);
+                committed.into_iter().for_each(|version| flips.show(ledgers, version));
+            }
+        }
+        flips.apply(&mut self.parts);
+    }
+
+    /// Applies the changes that have no step yet, as far as the last that `own` may count.
+    fn apply(&mut self, ledgers: &[Arc<Ledger>], own: &Own, changes: usize) {
+        let newest_first = ledgers.iter().rev().flat_map(|ledger| {
+            ledger.unresolved.of(own.writer).map(|(command, change)| (&**ledger, *command, change))
+        });
+        let new = newest_first.take(changes - self.steps.len());
+        let new: Vec<_> = new.skip_while(|&(_, command, _)| command >= own.command).collect();
+        self.steps.reserve(new.len());
+        self.keys.reserve(new.len() / 2);
+
+        let mut flips = Flips::new(ledgers);
+        let mut ended_keys = Vec::new();
+        for (ledger, command, change) in new.into_iter().rev() {
+            let max_command =
+                self.steps.last().map_or(command, |last| last.max_command.max(command));
+            let mut step =
+                Step { max_command, key: None, previous: None, version: None, is_ended: false };
+            match change {
+                _ if !own.includes(command) => {}
+                &Pending::Version(doc) => {
+                    let version = Address { part: ledger.id, doc };
+                    self.link(&mut step, ledger.part().key(doc), false);
+                    step.version = Some(version);
+                    flips.show(ledgers, version);
+                }
+                Pending::SideRecord { key, guess } => {
+                    self.link(&mut step, key.clone(), true);
+                    match step.previous {
+                        None => ended_keys.push((key, *guess)),
+                        Some(previous) => {
+                            let previous = &mut self.steps[previous as usize];
+                            previous.is_ended = previous.version.is_some();
+                            previous
+                                .version
+                                .into_iter()
+                                .for_each(|version| flips.hide(ledgers, version));
+                        }
+                    }
+                }
+            }
+            self.steps.push(step);
+        }
+
+        // A key that is not found has a version that is newer than the snapshot.
+        for (key, guess) in ended_keys {
+            let committed = self.find_committed(ledgers, key, guess);
+            committed.into_iter().for_each(|version| flips.hide(ledgers, version));
+        }
+        flips.apply(&mut self.parts);
+    }
+
+    /// Makes `step`, which is about to be pushed, the last of its key.
+    fn link(&mut self, step: &mut Step, key: Key, is_side_record: bool) {
+        let last_step =
+            u32::try_from(self.steps.len()).expect("memory cannot hold so many changes");
+        let entry = self.keys.entry(key);
+        step.key = Some(entry.index() as u32);
+        match entry {
+            Entry::Vacant(new) => {
+                _ = new.insert(KeyState { ends_committed: is_side_record, last_step })
+            }
+            Entry::Occupied(mut known) => {
+                step.previous = Some(std::mem::replace(&mut known.get_mut().last_step, last_step));
+            }
+        }
+    }
+
+    fn find_committed(
+        &self,
+        ledgers: &[Arc<Ledger>],
+        key: &Key,
+        guess: Option<Address>,
+    ) -> Option<Address> {
+        let (place, doc) = find_guessed(ledgers, |place| &self.parts[place].committed, key, guess)?;
+        Some(Address { part: ledgers[place].id, doc })
+    }
+}
+
+impl PartViews {
+    fn flip(&mut self, mut shown: Vec<Doc>, mut hidden: Vec<Doc>) {
+        if self.own.is_none() && shown.is_empty() && hidden.is_empty() {
+            return;
+        }
+        // In order, the bitmap and the columns behind its totals are read from front to back.
+        shown.sort_unstable();
+        hidden.sort_unstable();
+        let own = self.own.get_or_insert_with(|| self.committed.clone());
+        own.set(shown, true);
+        own.set(hidden, false);
+    }
+}
+
+impl Flips {
+    fn new(ledgers: &[Arc<Ledger>]) -> Self {
+        Flips(vec![Default::default(); ledgers.len()])
+    }
+
+    fn show(&mut self, ledgers: &[Arc<Ledger>], version: Address) {
+        self.of(ledgers, version).0.push(version.doc);
+    }
+
+    fn hide(&mut self, ledgers: &[Arc<Ledger>], version: Address) {
+        self.of(ledgers, version).1.push(version.doc);
+    }
+
+    fn of(&mut self, ledgers: &[Arc<Ledger>], version: Address) -> &mut (Vec<Doc>, Vec<Doc>) {
+        let place = ledgers.iter().position(|ledger| ledger.id == version.part);
+        &mut self.0[place.expect("rebasing gave every version an address in this state")]
+    }
+
+    /// Hiding comes last, because applying or undoing steps never shows a doc after it has hidden it.
+    fn apply(self, parts: &mut [PartViews]) {
+        for (part, (shown, hidden)) in parts.iter_mut().zip(self.0) {
+            part.flip(shown, hidden);
+        }
+    }
+}
