@@ -41,8 +41,8 @@ pub struct NodeArguments {
     /// How many cores to make threads for [default: all that it may run on]
     #[arg(long, value_name = "N", env = "SNAPDEX_CORES")]
     cores: Option<NonZeroUsize>,
-    /// The memory for what searches leave for later ones [default: 128 a core, and at most a 32nd of
-    /// the machine's]
+    /// The size of the search caches [default: 512 per core, and at most an eighth of the machine's
+    /// memory]
     #[arg(long, value_name = "MIB", env = "SNAPDEX_CACHE")]
     cache: Option<u32>,
     /// The memory for searches in progress, with their requests and unread responses. Beyond it,
@@ -131,9 +131,9 @@ impl NodeArguments {
 
     /// More cores serve more searches, and nodes that share a machine have fewer each.
     fn cache_bytes(&self) -> usize {
-        const BYTES_A_CORE: u64 = 128 << 20;
-        const MEMORY_SHARE: u64 = 32;
-        let by_cores = BYTES_A_CORE.saturating_mul(self.cores() as u64);
+        const BYTES_PER_CORE: u64 = 512 << 20;
+        const MEMORY_SHARE: u64 = 8;
+        let by_cores = BYTES_PER_CORE.saturating_mul(self.cores() as u64);
         let usual = by_cores.min(snapdex_memory::machine_bytes() / MEMORY_SHARE);
         self.cache.map_or(usual, |mebibytes| u64::from(mebibytes) << 20) as usize
     }

@@ -7,6 +7,9 @@
 //!
 //! So every lasting thread must [`release`] now and then. Those with a loop of their own call it
 //! there, and the workers of a [`runtime`] are woken for it.
+//!
+//! A quiet process returns released pages to the system at once. A busy one would need them again
+//! within milliseconds, and the kernel would have to clear each one, so it keeps them for longer.
 
 mod allocator;
 mod budget;
@@ -15,6 +18,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nix::time::{ClockId, clock_gettime};
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -25,6 +29,10 @@ pub use self::budget::{BudgetExceeded, MemoryBudget, Reservation};
 pub const PERIOD: Duration = Duration::from_secs(2);
 /// A runtime is idle if all its workers together were busy for less than this in half a period.
 const IDLE_WORK: Duration = Duration::from_millis(100);
+/// A process is quiet if it used less CPU time than this in half a period.
+const QUIET_CPU_TIME: Duration = Duration::from_millis(500);
+/// How long a process that is not quiet keeps its free pages.
+const BUSY_PURGE_DELAY_MILLIS: std::ffi::c_long = 30_000;
 /// The longest that a worker is kept from its work while the others are woken.
 const ROLL_CALL: Duration = Duration::from_millis(10);
 
@@ -35,7 +43,7 @@ pub fn machine_bytes() -> u64 {
     container.trim().parse().map_or(machine, |limit| machine.min(limit))
 }
 
-/// Gives up this thread's empty pages. They go back to the system within a period.
+/// Gives up this thread's empty pages. If the process is quiet, they go back to the system within a period.
 pub fn release() {
     mimalloc::collect(false);
 }
@@ -52,19 +60,27 @@ pub fn runtime(builder: &mut Builder) -> io::Result<Runtime> {
 fn keep_releasing(runtime: Handle) -> io::Result<()> {
     const HUGE_PAGES_MAY_BE_SPLIT: std::ffi::c_long = 1;
     mimalloc::option_set(mimalloc::sys::mi_option_allow_thp, HUGE_PAGES_MAY_BE_SPLIT);
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, BUSY_PURGE_DELAY_MILLIS);
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
     let releasing = move || {
         loop {
             // The last roll call is work too, and must not be counted.
             std::thread::sleep(PERIOD / 2);
             let earlier = time_worked(&runtime);
+            let earlier_cpu = process_cpu_time();
             std::thread::sleep(PERIOD / 2);
+            let is_quiet = process_cpu_time().saturating_sub(earlier_cpu) < QUIET_CPU_TIME;
             if time_worked(&runtime).saturating_sub(earlier) < IDLE_WORK {
-                on_each_worker(&runtime, || mimalloc::collect(true), ROLL_CALL);
+                on_each_worker(&runtime, move || mimalloc::collect(is_quiet), ROLL_CALL);
             }
-            mimalloc::collect(true);
+            mimalloc::collect(is_quiet);
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(releasing).map(drop)
+}
+
+fn process_cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
 }
 
 fn time_worked(runtime: &Handle) -> Duration {
