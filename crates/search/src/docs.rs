@@ -4,7 +4,9 @@
 //! once a block, and the loads of scattered docs overlap. A set is a list while it is sparse and a
 //! bitmap after that, so none takes much more than a bit for each doc of its part.
 
-use std::ops::Range;
+use std::cell::OnceCell;
+use std::ops::{Deref, Range};
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 use snapdex_schema::Result;
@@ -12,6 +14,7 @@ use snapdex_segment::{Doc, Piece, Postings, View, push_bits};
 
 use crate::bitmap::Bitmap;
 use crate::deadline::Deadline;
+use crate::matching::Census;
 
 /// About how many docs a block has.
 pub(crate) const BLOCK_DOCS: usize = 1024;
@@ -87,6 +90,26 @@ impl DocSet {
 
     pub fn add_postings(&mut self, postings: Postings, deadline: &Deadline) -> Result<()> {
         deadline.spend(postings.len() as usize)?;
+        self.add_all(postings);
+        Ok(())
+    }
+
+    /// The docs of one term, visible or not.
+    pub fn of_postings(part_docs: u32, postings: Postings) -> Self {
+        let mut set = DocSet::new(part_docs);
+        match &mut set {
+            DocSet::Listed { docs, most } if postings.len() as usize <= *most => {
+                docs.reserve(postings.len() as usize);
+            }
+            DocSet::Listed { .. } | DocSet::Bits(_) => {
+                set = DocSet::Bits(Bitmap::with_room(part_docs));
+            }
+        }
+        set.add_all(postings);
+        set
+    }
+
+    fn add_all(&mut self, postings: Postings) {
         let mut spelt = Vec::new();
         postings.each_piece(|piece| match (piece, &mut *self) {
             (Piece::Docs(docs @ &[first, .., last]), DocSet::Bits(bits)) => {
@@ -101,7 +124,6 @@ impl DocSet {
                 self.extend(&spelt);
             }
         });
-        Ok(())
     }
 
     /// Takes out the docs that a view does not show.
@@ -252,29 +274,82 @@ fn sort_runs(docs: &mut Vec<Doc>) {
 
 /// How many of some ascending docs are before `target`, where that is expected to be few.
 #[inline]
-fn count_before(docs: &[Doc], target: Doc) -> usize {
+pub(crate) fn count_before(docs: &[Doc], target: Doc) -> usize {
     const STEP: usize = 16;
     let steps = docs.as_chunks::<STEP>().0.iter().take_while(|it| it[STEP - 1] < target).count();
     let rest = docs[STEP * steps..].iter().take(STEP);
     STEP * steps + rest.filter(|&&doc| doc < target).count()
 }
 
+/// A [`DocSet`] whose size is known, and which may not have been listed yet. It is listed when it is
+/// first dereferenced. A search for a common word can often take its hits and its aggregations from the
+/// caches, and then never visits its matches.
+pub(crate) struct LazyDocSet {
+    len: u64,
+    /// If the set is all the visible docs that have some word.
+    census: Option<(Arc<Census>, View)>,
+    docs: OnceCell<DocSet>,
+}
+
+impl LazyDocSet {
+    pub fn of_word(census: Arc<Census>, view: &View) -> Self {
+        let len = census.visible();
+        LazyDocSet { len, census: Some((census, view.clone())), docs: OnceCell::new() }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    pub fn census(&self) -> Option<&Arc<Census>> {
+        self.census.as_ref().map(|(census, _)| census)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.docs.get().map_or(0, DocSet::size_bytes)
+    }
+
+    /// Adds docs to a set that has been listed.
+    fn extend(&mut self, more: &[Doc]) {
+        assert!(self.census.is_none(), "the matches of a word were added to");
+        self.docs.get_mut().expect("a set without a census is listed").extend(more);
+        self.len += more.len() as u64;
+    }
+}
+
+impl From<DocSet> for LazyDocSet {
+    fn from(docs: DocSet) -> Self {
+        LazyDocSet { len: docs.len(), census: None, docs: docs.into() }
+    }
+}
+
+impl Deref for LazyDocSet {
+    type Target = DocSet;
+
+    fn deref(&self) -> &DocSet {
+        self.docs.get_or_init(|| {
+            let (census, view) = self.census.as_ref().expect("a set without a census is listed");
+            census.list(view)
+        })
+    }
+}
+
 /// Some visible docs of a share: the matches of a query, or the contents of a bucket.
 #[derive(Default)]
 pub(crate) struct Rows<'a> {
-    parts: Vec<(&'a View, DocSet)>,
+    parts: Vec<(&'a View, LazyDocSet)>,
 }
 
 impl<'a> Rows<'a> {
     /// Adds all that a view shows.
     pub fn add_visible(&mut self, view: &'a View) {
-        self.parts
-            .push((view, DocSet::Bits(Bitmap::visible(view, Doc(0)..Doc(view.part().len())))));
+        self.add(view, DocSet::Bits(Bitmap::visible(view, Doc(0)..Doc(view.part().len()))));
     }
 
     /// Adds some docs of another part.
-    pub fn add(&mut self, view: &'a View, docs: DocSet) {
-        if !docs.reach().is_empty() {
+    pub fn add(&mut self, view: &'a View, docs: impl Into<LazyDocSet>) {
+        let docs = docs.into();
+        if docs.len() > 0 {
             self.parts.push((view, docs));
         }
     }
@@ -288,7 +363,7 @@ impl<'a> Rows<'a> {
             _ => {
                 let mut set = DocSet::new(view.part().len());
                 set.extend(docs);
-                self.parts.push((view, set));
+                self.parts.push((view, set.into()));
             }
         }
     }
@@ -297,11 +372,11 @@ impl<'a> Rows<'a> {
         self.parts.iter().map(|(_, docs)| docs.len()).sum()
     }
 
-    pub fn into_parts(self) -> impl Iterator<Item = (&'a View, DocSet)> {
+    pub fn into_parts(self) -> impl Iterator<Item = (&'a View, LazyDocSet)> {
         self.parts.into_iter()
     }
 
-    pub fn parts(&self) -> impl Iterator<Item = (&'a View, &DocSet)> {
+    pub fn parts(&self) -> impl Iterator<Item = (&'a View, &LazyDocSet)> {
         self.parts.iter().map(|(view, docs)| (*view, docs))
     }
 }

@@ -16,7 +16,7 @@ use snapdex_segment::{Reader, View};
 use crate::aggregation::{Context, Matches};
 use crate::cache::{Cache, Recall};
 use crate::deadline::{Deadline, Pace};
-use crate::docs::{DocSet, Rows};
+use crate::docs::{DocSet, LazyDocSet, Rows};
 use crate::hits::{Collector, PartMatches, ProvisionalCollector, ProvisionalHits, wanted};
 use crate::matching::{Compiler, Filter, Ordinals};
 use crate::round::{Asks, Hits, Partial, Reply, Round, Scoring, Task, WordStatistics};
@@ -39,14 +39,14 @@ pub struct Share<'a> {
 struct Candidates {
     ordinals: Ordinals,
     /// Which they are, if `post_filter` leaves any out.
-    narrowed: Option<DocSet>,
+    narrowed: Option<LazyDocSet>,
     count: u64,
 }
 
 /// What a share has found, to be kept until its next round.
 pub struct Findings {
     /// Each with the place of its view.
-    matches: Vec<(usize, DocSet)>,
+    matches: Vec<(usize, LazyDocSet)>,
     candidates: Vec<Candidates>,
 }
 
@@ -55,7 +55,7 @@ impl Findings {
     pub fn size_bytes(&self) -> usize {
         let narrowed = self.candidates.iter().flat_map(|part| &part.narrowed);
         let sets = self.matches.iter().map(|(_, docs)| docs).chain(narrowed);
-        size_of_val(&self.candidates[..]) + sets.map(DocSet::size_bytes).sum::<usize>()
+        size_of_val(&self.candidates[..]) + sets.map(LazyDocSet::size_bytes).sum::<usize>()
     }
 }
 
@@ -138,8 +138,8 @@ impl<'a> Share<'a> {
                 words.count(part, view, known, self.cache, &mut statistics)?;
             }
             if count > 0 {
-                let narrowed = self.narrow(part, &matches)?;
-                let count = narrowed.as_ref().map_or(count, DocSet::len);
+                let narrowed = self.narrow(part, &matches)?.map(LazyDocSet::from);
+                let count = narrowed.as_ref().map_or(count, LazyDocSet::len);
                 candidates.push(Candidates { ordinals: lexicon.ordinals, narrowed, count });
                 rows.add(view, matches);
             }
@@ -187,7 +187,7 @@ impl<'a> Share<'a> {
     }
 
     /// The parts in which matches have been found that can be hits.
-    fn found(&self) -> impl Iterator<Item = ((&View, &DocSet), &Candidates)> {
+    fn found(&self) -> impl Iterator<Item = ((&View, &LazyDocSet), &Candidates)> {
         let matches = self.matches.iter().flat_map(|matches| matches.rows().parts());
         matches.zip(self.candidates.iter().flatten()).filter(|(_, part)| part.count > 0)
     }
@@ -227,7 +227,7 @@ impl<'a> Share<'a> {
     }
 
     /// The matches that pass `post_filter`, unless that is all of them.
-    fn narrow(&self, part: Compiler, matches: &DocSet) -> Result<Option<DocSet>> {
+    fn narrow(&self, part: Compiler, matches: &LazyDocSet) -> Result<Option<DocSet>> {
         match self.request.post_filter.as_ref().map(|query| part.filter(query)).transpose()? {
             None | Some(Filter::All) => Ok(None),
             Some(mut filter) => {

@@ -208,6 +208,31 @@ impl View {
         count
     }
 
+    /// Those of a term's docs that are not visible.
+    pub fn hidden_among(&self, postings: Postings) -> Vec<Doc> {
+        let mut hidden = Vec::new();
+        let mut buffer = [Doc(0); Postings::BLOCK_DOCS];
+        postings.each_piece(|piece| match piece {
+            Piece::Docs(docs) => {
+                buffer[..docs.len()].copy_from_slice(docs);
+                let kept = bitmap::sift(&self.visible.pages, &mut buffer[..docs.len()]);
+                if kept < docs.len() {
+                    let mut visible = buffer[..kept].iter().peekable();
+                    hidden.extend(docs.iter().filter(|doc| visible.next_if_eq(doc).is_none()));
+                }
+            }
+            Piece::Bits { first, words } => {
+                for (&word, at) in words.iter().zip(first.index() / 64..) {
+                    let word = u64::from_le_bytes(word) & !self.word(at);
+                    if word != 0 {
+                        bitmap::push_bits(&mut hidden, Doc(64 * at as u32), &[word]);
+                    }
+                }
+            }
+        });
+        hidden
+    }
+
     /// One word of the bitmap, which goes on for ever with zeros.
     #[inline]
     pub fn word(&self, index: usize) -> u64 {

@@ -1,7 +1,7 @@
 //! The states of aggregations, which outlive writes.
 //!
 //! An entry holds some docs of the large segments, the *base*, and what was counted over exactly
-//! those docs. A search finds its matches as it always does, which is the cheap part, and compares:
+//! those docs. A search compares its matches with the base:
 //!
 //! ```text
 //!   counts of the matches = counts of the base + counts of the added − counts of the removed
@@ -12,6 +12,9 @@
 //! parts are always among the added, since those parts will soon be merged away. So are those in
 //! segments newer than the entry. When too much has come and gone, the entry is made anew.
 //!
+//! If both sets are the matches of one word, only their hidden docs are compared (see [`Census`]), so
+//! neither has to be listed.
+//!
 //! By the same rule, a query for any of several words may borrow the entry of its commonest.
 
 use std::sync::Arc;
@@ -20,10 +23,11 @@ use std::sync::atomic::Ordering;
 use snapdex_query::{Bool, Query};
 use snapdex_segment::{Part, PartId, View};
 
-use super::kept::Kept;
+use super::kept::{Difference, Kept};
 use super::notes::Place;
 use super::{Cache, CacheKey, Caches, key};
-use crate::docs::{DocSet, Rows};
+use crate::docs::{DocSet, LazyDocSet, Rows};
+use crate::matching::Census;
 
 /// A segment is large if the largest is no more than so many times its size.
 const LARGE_RATIO: u32 = 32;
@@ -37,10 +41,18 @@ const MAX_STATES: usize = 24;
 /// What is kept for one query.
 #[derive(Clone)]
 struct Entry {
-    base: Arc<[(PartId, Kept)]>,
+    base: Arc<[BasePart]>,
     base_docs: u64,
     /// The newest first.
     states: Vec<Arc<(CacheKey, SavedState)>>,
+}
+
+/// The docs of the base that are in one segment.
+struct BasePart {
+    id: PartId,
+    docs: Kept,
+    /// If they were all the visible docs that have some word.
+    census: Option<Arc<Census>>,
 }
 
 /// What is known of one aggregation over the base.
@@ -92,7 +104,7 @@ impl<'a> CountCache<'a> {
             let mut views = matches.parts().map(|(view, _)| view);
             let mut view_of =
                 |part: &PartId| views.find(|it| it.part().address() == part.address());
-            let views = entry.base.iter().map(|(part, _)| view_of(part)).collect::<Option<_>>()?;
+            let views = entry.base.iter().map(|part| view_of(&part.id)).collect::<Option<_>>()?;
             Some(CountCache { caches, place, entry, views, has_changed: false, added, removed })
         };
         let place = place_of(query)?;
@@ -107,7 +119,7 @@ impl<'a> CountCache<'a> {
         }
         let small = matches.parts().filter(|it| segment_docs(it.0) <= largest / LARGE_RATIO);
         let mut added = Rows::default();
-        small.for_each(|(view, docs)| added.add(view, docs.clone()));
+        small.for_each(|(view, docs)| added.add(view, DocSet::clone(docs)));
         let entry = Entry::new(at_least(LARGE_RATIO), in_large);
         opened(Some(place), ((added, Rows::default()), entry.into()))
     }
@@ -118,7 +130,7 @@ impl<'a> CountCache<'a> {
         self.views
             .iter()
             .zip(&*self.entry.base)
-            .for_each(|(view, (_, docs))| rows.add(view, docs.docs()));
+            .for_each(|(view, part)| rows.add(view, part.docs.docs()));
         rows
     }
 
@@ -178,9 +190,28 @@ fn alternatives(query: &Query) -> &[Query] {
     if all.len() <= MOST_LENDERS { all } else { &[] }
 }
 
+impl BasePart {
+    /// What turns these docs into `now`. It may give up if that is over `most` docs.
+    fn difference(&self, now: &LazyDocSet, most: usize) -> Option<Difference> {
+        let both = now.census().zip(self.census.as_ref());
+        match both.and_then(|(now, before)| now.changes_since(before)) {
+            Some((added, removed)) => Some(Difference { added, removed }),
+            None => self.docs.difference(now, most),
+        }
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.docs.size_bytes() + self.census.as_ref().map_or(0, |census| census.size_bytes())
+    }
+}
+
 impl Entry {
-    fn new<'a>(parts: impl Iterator<Item = (&'a View, &'a DocSet)>, base_docs: u64) -> Self {
-        let base = parts.map(|(view, docs)| (view.part().id(), Kept::new(docs)));
+    fn new<'a>(parts: impl Iterator<Item = (&'a View, &'a LazyDocSet)>, base_docs: u64) -> Self {
+        let base = parts.map(|(view, docs)| BasePart {
+            id: view.part().id(),
+            docs: Kept::new(docs),
+            census: docs.census().cloned(),
+        });
         Entry { base: base.collect(), base_docs, states: Vec::new() }
     }
 
@@ -189,16 +220,16 @@ impl Entry {
         let (mut added, mut removed) = (Rows::default(), Rows::default());
         let mut base = self.base.iter().peekable();
         for (view, docs) in matches.parts() {
-            match base.next_if(|(part, _)| part.address() == view.part().address()) {
-                Some((_, kept)) => {
-                    let difference = kept.difference(docs, most)?;
-                    most -= difference.added.len() + difference.removed.len();
+            match base.next_if(|part| part.id.address() == view.part().address()) {
+                Some(part) => {
+                    let difference = part.difference(docs, most)?;
+                    most = most.checked_sub(difference.added.len() + difference.removed.len())?;
                     added.extend(view, &difference.added);
                     removed.extend(view, &difference.removed);
                 }
                 None => {
                     most = most.checked_sub(docs.len() as usize)?;
-                    added.add(view, docs.clone());
+                    added.add(view, DocSet::clone(docs));
                 }
             }
         }
@@ -208,7 +239,7 @@ impl Entry {
     fn size_bytes(&self) -> usize {
         const PART_BYTES: usize = 256;
         const STATE_BYTES: usize = 96;
-        let base = self.base.iter().map(|(_, kept)| PART_BYTES + kept.size_bytes());
+        let base = self.base.iter().map(|part| PART_BYTES + part.size_bytes());
         let states = self.states.iter().map(|it| match &it.1 {
             SavedState::Bytes(state) => STATE_BYTES + it.0.0.len() + state.len(),
             SavedState::Uncacheable => STATE_BYTES + it.0.0.len(),

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | [`CountCache`] | the states of a query's aggregations | collects the matches that have come or gone |
 //! | [`Recall`] | what a query matches in a segment | strikes out the hidden |
-//! | `scoring::census` | how many visible docs have a word | looks up the docs that have changed |
+//! | `matching::census` | the hidden docs of a common word | looks up the docs that have changed |
 //! | `scoring::champions` | the docs that score best for a word | scores those |
 //!
 //! Global ordinals and notes are each bounded in bytes. Nothing here is ever invalidated. It all describes

@@ -13,8 +13,8 @@ use snapdex_segment::{Part, PartId, View};
 
 use super::kept::Kept;
 use super::{Cache, CacheKey, key};
-use crate::docs::DocSet;
-use crate::matching::{Compiler, find, find_all};
+use crate::docs::{DocSet, LazyDocSet};
+use crate::matching::{Census, Compiler, find, find_all};
 
 /// A longer query is seldom asked twice, and would be most of its note.
 const LONGEST_QUERY_BYTES: usize = 1024;
@@ -46,7 +46,17 @@ impl<'a> Recall<'a> {
     }
 
     /// The visible matches of a part.
-    pub fn find(&self, part: Compiler, view: &View) -> Result<DocSet> {
+    pub fn find(&self, part: Compiler, view: &View) -> Result<LazyDocSet> {
+        if let Query::Word { field, word, .. } = self.query
+            && let Some(postings) = part.postings(*field, word)
+            && let Some(census) = Census::take(part, (*field, word), &postings, view, self.cache)?
+        {
+            return Ok(LazyDocSet::of_word(census, view));
+        }
+        self.list(part, view).map(LazyDocSet::from)
+    }
+
+    fn list(&self, part: Compiler, view: &View) -> Result<DocSet> {
         let (address, docs) = (view.part().address(), u64::from(part.reader.len()));
         // Where most docs are hidden, it is cheaper not to test them.
         let is_fit = matches!(view.part(), Part::Segment(_)) && 2 * view.count() >= docs;

@@ -11,7 +11,7 @@ use snapdex_segment::{Doc, Numbers, View};
 use super::sort_column::Scores;
 use super::top_k::TopK;
 use crate::cache::Cache;
-use crate::docs::{BLOCK_DOCS, DocSet};
+use crate::docs::{BLOCK_DOCS, LazyDocSet};
 use crate::matching::Compiler;
 use crate::scoring::{Prospects, Weights};
 
@@ -25,7 +25,7 @@ const MIN_MATCHES_PER_ZONE: u64 = 4;
 pub(crate) struct PartMatches<'a, 'p> {
     pub view: &'a View,
     pub part: Compiler<'p>,
-    pub docs: &'p DocSet,
+    pub docs: &'p LazyDocSet,
     /// How many `docs` there are: at least one.
     pub count: u64,
 }

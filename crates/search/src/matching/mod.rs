@@ -9,6 +9,7 @@
 //!
 //! Scores are not worked out here, so that a candidate which fails costs no more than it must.
 
+mod census;
 mod compile;
 mod filter;
 mod lead;
@@ -16,6 +17,7 @@ mod lexicon;
 mod phrase;
 mod postings;
 
+pub(crate) use census::{Census, visible_docs};
 pub(crate) use compile::Compiler;
 pub(crate) use filter::Filter;
 pub(crate) use lead::{find, find_all};

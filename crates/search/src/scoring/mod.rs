@@ -4,7 +4,6 @@
 //! them up, and only then is a doc's true score known.
 
 mod bm25;
-mod census;
 mod champions;
 mod prospects;
 mod rescoring;

@@ -1,17 +1,16 @@
 //! Counting what scores depend on, over visible docs only.
 //!
 //! A view keeps each field's totals. How many visible docs have a word cannot be kept for every
-//! word and snapshot, so it is [counted](super::census).
+//! word and snapshot, so it is [counted](visible_docs).
 
 use snapdex_query::{Query, Request, SortBy};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::View;
 
 use super::bm25::Bm25;
-use super::census::visible_docs;
 use super::champions::Contest;
 use crate::cache::Cache;
-use crate::matching::{Compiler, Lexicon, Ordinals};
+use crate::matching::{Compiler, Lexicon, Ordinals, visible_docs};
 use crate::round::{WordStatistics, malformed};
 
 /// Whether the hits' order or their printing depends on scores.
