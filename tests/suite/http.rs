@@ -37,7 +37,8 @@ fn every_node_serves_every_endpoint() -> Result<()> {
         assert_eq!(http.get("/_cluster/health")?.ok()?["active_shards"], 3);
         assert!(http.get("/_console")?.text.contains("<title>"));
         assert!(http.get("/metrics")?.text.contains(r#"snapdex_searches_total{outcome="ok"} 7"#));
-        let stage = |name| format!(r#"snapdex_commit_stage_seconds_count{{stage="{name}""#);
+        let stage =
+            |name| format!(r#"snapdex_commit_stage_seconds_bucket{{le="+Inf",stage="{name}""#);
         assert!(http.get("/metrics")?.text.contains(&stage("append")));
         assert!(http.get("/metrics/stores")?.text.contains(&stage("log_apply")));
     }

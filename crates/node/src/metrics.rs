@@ -190,12 +190,10 @@ impl Collector for CommitStages {
             for (stage, histogram) in latencies.stages() {
                 let mut labels = vec![("stage", stage.name())];
                 labels.extend(store.as_deref().map(|store| ("store", store)));
-                // The library writes `f64::MAX` as "+Inf".
-                let buckets = histogram.buckets().map(|(end, count)| (end.min(f64::MAX), count));
                 encoder.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
                     histogram.sum_seconds(),
                     histogram.count(),
-                    &buckets.collect::<Vec<_>>(),
+                    &histogram.buckets().collect::<Vec<_>>(),
                     None,
                 )?;
             }
