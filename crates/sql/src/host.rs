@@ -77,10 +77,11 @@ pub trait Escort: Send {
 pub enum Purpose {
     /// Anything that shows the client what the snapshot holds before the transaction commits.
     Read,
-    /// A write outside any transaction block, whose result the client hears only after
-    /// [`Escort::commit`] has succeeded. A host whose commits, even the empty ones, prove that it
-    /// was current need not confirm this.
-    LoneWrite,
+    /// A write that returns no rows, and whose snapshot no later statement will use. Until
+    /// [`Escort::commit`] has succeeded, the client can learn only how many rows it would change.
+    /// A host whose commits, even the empty ones, prove that it was current need not confirm this.
+    /// If the write fails or changes nothing, a confirmation for [`Purpose::Read`] follows.
+    Write,
 }
 
 /// A call of a `snapdex.*` function. One with a NULL argument is NULL, and is never made.

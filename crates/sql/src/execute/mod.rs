@@ -70,7 +70,8 @@ impl Results {
 
 impl Execution<'_> {
     /// Starts a statement. `is_alone` says that it is all of its transaction.
-    pub async fn begin(&mut self, plan: &Plan, is_alone: bool) -> Result<()> {
+    /// Returns the purpose for which it took a new snapshot, if it took one.
+    pub async fn begin(&mut self, plan: &Plan, is_alone: bool) -> Result<Option<Purpose>> {
         let Work { escort, transaction, is_read_only, .. } = self.work;
         if *is_read_only && !plan.only_reads() {
             return Err(SqlState::READ_ONLY_SQL_TRANSACTION.because(format!(
@@ -78,16 +79,22 @@ impl Execution<'_> {
                 plan.verb()
             )));
         }
-        let ignores_snapshot = transaction.isolation() == Isolation::ReadCommitted
+        let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
+        let ignores_snapshot = is_read_committed
             && matches!(plan.action, Action::Query(_))
             && plan.tables.is_empty()
             && plan.hoisted.is_empty();
-        if transaction.needs_snapshot() && !ignores_snapshot {
-            let is_silent = plan.fields().is_none() && plan.hoisted.is_empty();
-            let purpose = if is_alone && is_silent { Purpose::LoneWrite } else { Purpose::Read };
+        let purpose = (transaction.needs_snapshot() && !ignores_snapshot).then(|| {
+            let returns_nothing = plan.fields().is_none() && plan.hoisted.is_empty();
+            // Under REPEATABLE READ, the statements that follow read at this snapshot too.
+            let is_last_use =
+                is_alone || is_read_committed && matches!(plan.action, Action::Write(_));
+            if returns_nothing && is_last_use { Purpose::Write } else { Purpose::Read }
+        });
+        if let Some(purpose) = purpose {
             escort.confirm(purpose).await?;
         }
-        transaction.begin_statement()
+        transaction.begin_statement().map(|()| purpose)
     }
 
     /// Locks the plan's tables, unless one is no longer the table that the plan was bound to.

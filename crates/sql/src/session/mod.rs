@@ -155,7 +155,7 @@ impl<'a> Session<'a> {
         self.client.check()?;
         let depth = self.block.fail();
         self.portals.retain(|_, portal| portal.depth < depth);
-        // These classes tell of rows and tables, which a lone write or the binder saw unconfirmed.
+        // These classes tell of rows and tables, which a write or the binder saw unconfirmed.
         if ["21", "22", "23", "42"].iter().any(|class| error.state.0.starts_with(class)) {
             self.tenure.escort().confirm(Purpose::Read).await?;
         }

@@ -9,6 +9,7 @@ use pgwire::messages::copy::CopyInResponse;
 
 use super::Session;
 use super::command::Answer;
+use crate::Purpose;
 use crate::bind::{Parameters, bind};
 use crate::error::{Result, SqlState};
 use crate::execute::{Execution, Loader, Outcome, Results};
@@ -176,10 +177,15 @@ impl<'a> Session<'a> {
         let (mut execution, client) = self.execution()?;
         let mut plan = cached.lock().clone();
         let running = async {
-            execution.begin(&plan, is_alone).await?;
+            let purpose = execution.begin(&plan, is_alone).await?;
             loop {
                 if let Some(tables) = execution.open(&plan).await? {
-                    return Ok((execution.run(&plan, &tables, parameters).await?, plan.verb()));
+                    let outcome = execution.run(&plan, &tables, parameters).await?;
+                    // A client that hears "no such row" may act on that, and never commit.
+                    if purpose == Some(Purpose::Write) && matches!(outcome, Outcome::Changed(0)) {
+                        execution.work.escort.confirm(Purpose::Read).await?;
+                    }
+                    return Ok((outcome, plan.verb()));
                 }
                 plan = Arc::new(bind_again(statement, &plan, &execution)?);
                 *cached.lock() = plan.clone();

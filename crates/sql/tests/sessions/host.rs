@@ -11,7 +11,7 @@ async fn each_new_snapshot_is_confirmed_and_each_write_is_reported() {
     let server = Server::start().await;
     let session = server.session().await;
     session.run("BEGIN; SELECT * FROM t; DELETE FROM t WHERE id = 1; COMMIT").await;
-    let expected = ["confirm Read", "confirm Read", "advance to 1", "commit", "end"];
+    let expected = ["confirm Read", "confirm Write", "advance to 1", "commit", "end"];
     assert_eq!(server.take_events(), expected);
 
     session.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; DELETE FROM t; ROLLBACK").await;
@@ -19,16 +19,25 @@ async fn each_new_snapshot_is_confirmed_and_each_write_is_reported() {
 }
 
 #[tokio::test]
-async fn only_a_write_that_shows_nothing_before_its_commit_is_lone() {
+async fn only_a_write_that_shows_no_rows_may_leave_confirmation_to_its_commit() {
     let server = Server::start().await;
     let session = server.session().await;
+    let confirmations = || {
+        let events = server.take_events();
+        Vec::from_iter(events.iter().filter_map(|it| it.strip_prefix("confirm "))).join(", ")
+    };
     session.0.execute("DELETE FROM t WHERE id = $1", &[&1_i64]).await.unwrap();
-    assert!(server.take_events().contains(&"confirm LoneWrite".into()));
-    for sql in
-        ["DELETE FROM t RETURNING id", "DELETE FROM t; DELETE FROM t", "BEGIN", "DELETE FROM t"]
-    {
+    assert_eq!(confirmations(), "Write");
+    for (sql, expected) in [
+        ("BEGIN; INSERT INTO t VALUES (1); DELETE FROM t WHERE id = 1; COMMIT", "Write, Write"),
+        ("BEGIN; DELETE FROM t WHERE id = 1; ROLLBACK", "Write, Read"),
+        ("BEGIN; INSERT INTO t VALUES (1); SELECT * FROM t; ROLLBACK", "Write, Read"),
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO t VALUES (1); ROLLBACK", "Read"),
+        ("BEGIN; DROP TABLE t; ROLLBACK", "Read"),
+        ("DELETE FROM t RETURNING id", "Read"),
+    ] {
         session.run(sql).await;
-        assert!(!server.take_events().contains(&"confirm LoneWrite".into()), "{sql}");
+        assert_eq!(confirmations(), expected, "{sql}");
     }
 }
 

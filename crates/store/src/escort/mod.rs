@@ -45,7 +45,7 @@ impl Escort {
 impl snapdex_sql::Escort for Escort {
     async fn confirm(&mut self, purpose: Purpose) -> Result<()> {
         // A commit that reaches the log in our term proves as much as a round would.
-        self.is_unconfirmed = purpose == Purpose::LoneWrite;
+        self.is_unconfirmed = purpose == Purpose::Write;
         if !self.is_unconfirmed {
             self.leader.confirm().await?;
         }
