@@ -14,6 +14,8 @@ fn every_node_serves_every_endpoint() -> Result<()> {
     let cluster = Cluster::options().nodes(4).start()?;
     let scan = shop::create(&cluster, 0)?.scan("shop", RED)?;
     cluster.wait_for_green()?;
+    let stage = |name| format!(r#"snapdex_commit_stage_seconds_bucket{{le="+Inf",stage="{name}""#);
+    let mut all_metrics = String::new();
     for http in (0..4).map(|node| cluster.http(node)) {
         for method in ["GET", "POST"] {
             let search = http.request(method, "/shop/_search", RED)?.ok()?;
@@ -37,11 +39,11 @@ fn every_node_serves_every_endpoint() -> Result<()> {
         assert_eq!(http.get("/_cluster/health")?.ok()?["active_shards"], 3);
         assert!(http.get("/_console")?.text.contains("<title>"));
         assert!(http.get("/metrics")?.text.contains(r#"snapdex_searches_total{outcome="ok"} 7"#));
-        let stage =
-            |name| format!(r#"snapdex_commit_stage_seconds_bucket{{le="+Inf",stage="{name}""#);
-        assert!(http.get("/metrics")?.text.contains(&stage("append")));
         assert!(http.get("/metrics/stores")?.text.contains(&stage("log_apply")));
+        all_metrics += &http.get("/metrics")?.text;
     }
+    // Only a node that leads a shard has this stage.
+    assert!(all_metrics.contains(&stage("append")));
     Ok(())
 }
 
