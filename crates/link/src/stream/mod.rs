@@ -23,8 +23,8 @@ use snapdex_protocol::latency::Stage;
 use snapdex_protocol::map::Subject;
 use snapdex_protocol::to_node::{Append, Appended, Committed, Logged};
 use snapdex_schema::{ErrorKind, Result};
-use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub use self::queue::{Due, Queue};
 pub use self::run::Run;
@@ -52,6 +52,10 @@ pub struct Stream {
     /// The last change that a search waits for, at a replica that may not lead.
     sought: watch::Sender<Serial>,
     state: watch::Sender<State>,
+    /// Who waits for which change to be durable. Several batches are in flight at once, so if all
+    /// watched `state`, most would be woken in vain.
+    waiters: Mutex<Vec<(Serial, oneshot::Sender<()>)>>,
+    advanced_at: Mutex<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,6 +80,8 @@ impl Stream {
             stirred: Notify::new(),
             sought: watch::Sender::default(),
             state: watch::Sender::new(State::Durable(Serial(0))),
+            waiters: Mutex::default(),
+            advanced_at: Mutex::new(Instant::now()),
         }
     }
 
@@ -98,7 +104,7 @@ impl Stream {
 
     async fn room(&self) -> Result<()> {
         let has_room = || self.queue.lock().has_room();
-        if has_room() { Ok(()) } else { self.wait_until(|_| has_room()).await }
+        if has_room() { Ok(()) } else { self.wait_until(Serial(0), |_| has_room()).await }
     }
 
     /// Queues a change, room or not.
@@ -129,27 +135,48 @@ impl Stream {
 
     /// Waits until a majority of the shard's replicas has the changes up to `serial` on disk.
     pub async fn durable(&self, serial: Serial) -> Result<()> {
-        self.wait_until(|durable| durable >= serial).await
+        self.wait_until(serial, |durable| durable >= serial).await
     }
 
-    async fn wait_until(&self, is_done: impl Fn(Serial) -> bool) -> Result<()> {
-        let mut state = self.state.subscribe();
+    /// Tries `is_done` now, and after each advance that reaches `least`.
+    async fn wait_until(&self, least: Serial, is_done: impl Fn(Serial) -> bool) -> Result<()> {
         let problem = loop {
-            let now = *state.borrow_and_update();
-            match now {
-                State::Durable(serial) if is_done(serial) => return Ok(()),
-                State::Durable(_) => {}
-                State::Dropped => return Ok(()),
-                State::Fenced => break "no longer hears this database, which has a new leader",
-                State::Lost => {
-                    break "has lost step with the database; run `snapdex rebuild`";
+            let woken = {
+                // The state is read under this lock, so `advance` cannot miss the new waiter.
+                let mut waiters = self.waiters.lock();
+                let now = *self.state.borrow();
+                match now {
+                    State::Durable(serial) if is_done(serial) => return Ok(()),
+                    State::Durable(_) => {}
+                    State::Dropped => return Ok(()),
+                    State::Fenced => break "no longer hears this database, which has a new leader",
+                    State::Lost => break "has lost step with the database; run `snapdex rebuild`",
                 }
-            }
-            if timeout(PATIENCE, state.changed()).await.is_err() {
+                // Those who gave up on a stuck shard must not pile up.
+                if waiters.len() == waiters.capacity() {
+                    waiters.retain(|(_, waiter)| !waiter.is_closed());
+                }
+                let (waiter, woken) = oneshot::channel();
+                waiters.push((least, waiter));
+                woken
+            };
+            if !self.wait_while_advancing(woken).await {
                 break "cannot make changes durable; run `snapdex status` to see which nodes are down";
             }
         };
         Err(ErrorKind::Unavailable.because(format!("{} {problem}", self.label)))
+    }
+
+    /// Waits to be `woken`. Returns false if the shard has made no progress for a whole timeout.
+    async fn wait_while_advancing(&self, mut woken: oneshot::Receiver<()>) -> bool {
+        let mut deadline = Instant::now() + PATIENCE;
+        while timeout_at(deadline, &mut woken).await.is_err() {
+            deadline = *self.advanced_at.lock() + PATIENCE;
+            if deadline <= Instant::now() {
+                return false;
+            }
+        }
+        true
     }
 
     /// Ends the stream because its generation is being dropped.
@@ -169,13 +196,20 @@ impl Stream {
 
     /// Moves to `next`, unless the stream has ended. Only progress renews a waiter's patience.
     fn advance(&self, next: State) {
-        self.state.send_if_modified(|state| {
+        let has_moved = self.state.send_if_modified(|state| {
             let moves = matches!(state, State::Durable(_)) && *state != next;
             if moves {
                 *state = next;
             }
             moves
         });
+        if has_moved {
+            *self.advanced_at.lock() = Instant::now();
+            let is_due = |least: Serial| !matches!(next, State::Durable(serial) if serial < least);
+            let due: Vec<_> =
+                self.waiters.lock().extract_if(.., |(least, _)| is_due(*least)).collect();
+            due.into_iter().for_each(|(_, waiter)| _ = waiter.send(()));
+        }
     }
 
     /// Sends the queue to the shard until the stream ends.
