@@ -24,6 +24,8 @@ use super::wire::{Body, Standing};
 use super::{HEARTBEAT_TICKS, Member};
 use crate::types::{Confirmed, MemberProgress, NotLeader, ProposeError};
 
+/// On a congested network, more rounds would only make each of them slower.
+const MAX_ROUNDS_IN_FLIGHT: usize = 4;
 /// The window is narrower if the messages are likely to be large.
 const NARROW_WINDOW_MESSAGES: usize = 4;
 const NARROW_WINDOW_FROM_BYTES: u64 = 4 << 20;
@@ -166,7 +168,8 @@ impl Leadership {
     /// Starts a round for those who have asked since the last. Until a leader has committed an
     /// entry of its own, it does not know how much its predecessors committed.
     fn start_round(&mut self, raft: &Raft<Log>) -> bool {
-        let due = !self.unpolled.is_empty() && raft.commit_to_current_term();
+        let has_room = self.rounds.len() < MAX_ROUNDS_IN_FLIGHT;
+        let due = has_room && !self.unpolled.is_empty() && raft.commit_to_current_term();
         if due {
             self.last_round += 1;
             let waiting = std::mem::take(&mut self.unpolled);
@@ -289,8 +292,11 @@ impl Member {
         for follower in &mut leadership.followers {
             send_entries(&mut self.raft, follower.id);
         }
+        let membership = in_force(self.raft.store().memberships(), &self.given);
+        // Finishing a round makes room for the next, which a lone member finishes at once.
+        leadership.finish_rounds(membership);
         let is_new_round = leadership.start_round(&self.raft);
-        leadership.finish_rounds(in_force(self.raft.store().memberships(), &self.given));
+        leadership.finish_rounds(membership);
         if is_new_round {
             self.poll();
         }

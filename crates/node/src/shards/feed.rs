@@ -20,6 +20,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -31,6 +32,12 @@ use crate::database::Database;
 use crate::metrics::{Metrics, Stopwatch};
 
 const INBOX_BATCHES: usize = 1024;
+
+/// Every node reads the feed from one store, which is at its busiest when there are many commits. So
+/// a batch that shows a high rate is followed by a pause. A still larger one shows that the node is
+/// behind, and is not.
+const LARGE_BATCH_RECORDS: Range<usize> = 48..2048;
+const PAUSE_AFTER_LARGE_BATCH: Duration = Duration::from_millis(3);
 
 /// The subscription.
 #[derive(Default)]
@@ -87,6 +94,9 @@ impl Feed {
                 FeedReply::Trimmed(at) => FeedBatch { after: at, through: at, records: Vec::new() },
             };
             metrics.count_feed(&batch, self.time.time(|| self.deal(&batch)));
+            if LARGE_BATCH_RECORDS.contains(&batch.records.len()) {
+                tokio::time::sleep(PAUSE_AFTER_LARGE_BATCH).await;
+            }
             reply = database.read_feed(batch.through, None).await;
         }
     }
