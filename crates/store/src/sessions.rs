@@ -22,16 +22,26 @@ struct Threads(Option<Runtime>);
 
 /// How many workers the runtime that is given to [`run`](crate::run) needs. Sessions have others.
 pub fn workers() -> usize {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (cores / CORES_A_WORKER).clamp(2, 4)
+    (cores() / CORES_A_WORKER).clamp(2, 4)
 }
 
-/// Serves SQL on a thread for each core, until the future is dropped.
+/// Statements come in bursts. If sessions had every core, the threads that they are about to wait for
+/// would have none during a burst: the network's, Raft's and the one that applies commits.
+fn session_workers() -> usize {
+    cores().saturating_sub(workers() + 1).max(cores().min(3))
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Serves SQL until the future is dropped.
 pub fn serve(
     listener: TcpListener,
     host: Arc<dyn Host>,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
     let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(session_workers());
     builder.on_thread_start(|| Priority::Ordinary.adopt());
     let runtime = snapdex_memory::runtime(builder.thread_name("session").enable_all())?;
     let serving = runtime.spawn(snapdex_sql::serve(listener, host));
