@@ -1,20 +1,15 @@
 //! The state that all transactions share, and the one way to change it.
-//!
-//! A commit's versions are stamped with a position that no snapshot has yet, and that position is
-//! published last. So a large commit can be applied a little at a time, between readers, and still
-//! appear all at once.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
-use crate::catalogue::{Catalogue, Definition};
+use crate::catalogue::Catalogue;
 use crate::locks::{LockTable, Locks, Owner};
-use crate::record::Step;
 use crate::snapshot::{Reach, Register};
 use crate::{
-    Census, Kept, OpenSnapshot, Position, Record, Result, Row, Snapshot, SqlState, Table, TableId,
+    Census, Kept, OpenSnapshot, PendingCommit, Position, Record, Result, Snapshot, Table, TableId,
 };
 
 /// The most that cleanup does under one hold of a table's lock.
@@ -125,36 +120,15 @@ impl Database {
     pub fn apply(&self, record: &Record) -> Result<Position> {
         let _applying = self.0.applying.lock();
         let position = Position(self.position().0 + 1);
-        let before = self.0.catalogue.read().clone();
-        let mut catalogue = before.clone();
-        let mut table = None;
-        for step in record.steps() {
-            match (step?, &table) {
-                (Step::Define(name, definition), _) => {
-                    define(Arc::make_mut(&mut catalogue), name, &definition, position);
-                }
-                (Step::Table(name), _) => table = catalogue.get(name).cloned(),
-                (Step::Remove { key, moved_to }, Some(table)) => {
-                    table.heap.read().warm(&key);
-                    table.heap.write().remove(key, moved_to, position);
-                }
-                (Step::Put(bytes), Some(table)) => {
-                    let row = Row::from_bytes(bytes);
-                    let key = row.key(table.schema().key);
-                    table.heap.read().warm(&key);
-                    table.heap.write().put(key, row, position);
-                }
-                (_, None) => {
-                    return Err(SqlState::DATA_CORRUPTED.because("a commit names an unknown table"));
-                }
-            }
-        }
-        if Arc::ptr_eq(&catalogue, &before) {
-            self.0.register.publish(position);
-        } else {
-            self.install(catalogue, position);
-        }
-        Ok(position)
+        PendingCommit::begin(self, record.clone(), position).publish()
+    }
+
+    pub(crate) fn catalogue(&self) -> Arc<Catalogue> {
+        self.0.catalogue.read().clone()
+    }
+
+    pub(crate) fn publish(&self, position: Position) {
+        self.0.register.publish(position);
     }
 
     /// Publishes a catalogue and a position, so that whoever sees either sees both.
@@ -186,11 +160,5 @@ impl Database {
 
     pub(crate) fn new_table_id(&self) -> TableId {
         TableId(self.0.last_table.fetch_add(1, Ordering::Relaxed) + 1)
-    }
-}
-
-fn define(catalogue: &mut Catalogue, name: &str, definition: &Definition, position: Position) {
-    if let Some(table) = definition.apply(catalogue.remove(name), position) {
-        catalogue.insert(name.into(), table);
     }
 }

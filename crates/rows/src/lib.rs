@@ -18,6 +18,7 @@
 
 mod catalogue;
 mod checkpoint;
+mod commit;
 mod database;
 mod datum;
 mod error;
@@ -36,6 +37,7 @@ mod view;
 pub use bigdecimal::{self, BigDecimal};
 pub use catalogue::{Attachment, Index, Table, TableId};
 pub use checkpoint::Checkpoint;
+pub use commit::PendingCommit;
 pub use database::Database;
 pub use datum::{ColumnType, Datum, Digits};
 pub use error::{Error, Result, SqlState};

@@ -9,10 +9,10 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use snapdex_schema::Key;
 
+use crate::Schema;
 use crate::catalogue::Definition;
 use crate::overlay::Overlay;
 use crate::row::{append, whole};
-use crate::{Result, Schema, SqlState};
 
 /// A piece ends with the step that takes it past this size.
 const PIECE_BYTES: usize = 512 << 10;
@@ -40,24 +40,6 @@ pub(crate) enum Step<'a> {
 pub(crate) struct Recorder {
     record: Record,
     piece: Vec<u8>,
-}
-
-impl Record {
-    pub(crate) fn steps(&self) -> impl Iterator<Item = Result<Step<'_>>> {
-        self.pieces.iter().flat_map(|piece| {
-            let mut rest = &piece[..];
-            std::iter::from_fn(move || {
-                let bytes = Some(std::mem::take(&mut rest)).filter(|bytes| !bytes.is_empty())?;
-                let step = postcard::take_from_bytes(bytes).map(|(step, after)| {
-                    rest = after;
-                    step
-                });
-                Some(step.map_err(|error| {
-                    SqlState::DATA_CORRUPTED.because(format!("a commit is unreadable: {error}"))
-                }))
-            })
-        })
-    }
 }
 
 impl Recorder {

@@ -66,6 +66,8 @@ impl Build {
         leader.captures.start(capture.clone(), Keeper::Builder);
         let claim = Claim { leader: leader.clone(), capture };
 
+        // A large commit that is logged and not yet visible has sent us nothing, so the base needs it.
+        leader.queue.push(Operation::Publish(snapdex_mvcc::Position(u64::MAX))).await?;
         let (writer, last_piece) = (leader.new_writer(), Default::default());
         leader.queue.push(Operation::Commit { writer, last_piece, for_feed: None }).await?;
         let base = leader.database.snapshot(format!("the build of [{}]", table.schema().name));

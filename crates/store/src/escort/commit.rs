@@ -6,6 +6,8 @@
 //!                                       └── a capture has begun ──┘
 //! ```
 //!
+//! A large commit is applied between later ones, and is then published by a second operation.
+//!
 //! Until the commit is queued, any failure is an abort. From then on the outcome is the log's: we
 //! either see the commit applied, or end the incarnation and say that we do not know.
 
@@ -24,14 +26,17 @@ const PIECES_IN_FLIGHT: usize = 2;
 /// Going through more changes than this would hold up the other sessions of our thread.
 const MAX_INLINE_CHANGES: usize = 2000;
 
+/// Applying more changes than this in one go would hold up other commits for milliseconds. An update
+/// counts twice.
+const MAX_CHANGES_APPLIED_AT_ONCE: usize = 500;
+
 /// Commits `transaction`, which has changes.
 pub async fn commit(leader: &Leader, relay: Relay, transaction: Transaction) -> Result<()> {
     if leader.is_cramped() && transaction.makes_rows() {
         return Err(SqlState("53100")
             .because("the stores' disks are nearly full; make room, or delete rows or tables"));
     }
-    let count = transaction.written_tables().map(|table| transaction.change_count(table.id()));
-    let is_large = count.sum::<usize>() > MAX_INLINE_CHANGES;
+    let is_large = change_count(&transaction) > MAX_INLINE_CHANGES;
     let mut pieces = labour(is_large, || transaction.record()).pieces;
     let last_piece = pieces.pop().unwrap_or_default();
     let (writer, is_staged) = (relay.writer(), !pieces.is_empty());
@@ -59,26 +64,42 @@ async fn decide(
     transaction: &Transaction,
     last_piece: bytes::Bytes,
 ) -> Result<()> {
+    let writer = relay.writer();
+    // The gap leaves room for more small commits than can be applied in the time that this one takes.
+    let changes = change_count(transaction);
+    let gap = (changes > MAX_CHANGES_APPLIED_AT_ONCE && !transaction.has_definitions())
+        .then(|| u32::try_from(changes).unwrap_or(u32::MAX));
     let applied = loop {
         relay.catch_up(leader, transaction).await?;
         let for_feed = relay.prepare().await?;
         if leader.has_ended() {
             return Err(Deposed.into());
         }
-        let commit =
-            Operation::Commit { writer: relay.writer(), last_piece: last_piece.clone(), for_feed };
+        let last_piece = last_piece.clone();
+        let commit = match gap {
+            Some(gap) => Operation::CommitLater { writer, last_piece, for_feed, gap },
+            None => Operation::Commit { writer, last_piece, for_feed },
+        };
         let owed = |capture: &_| relay.owes(transaction, capture);
         if let Some(applied) = leader.captures.unless_owed(owed, || leader.queue.push(commit)) {
             break applied;
         }
     };
     relay.hand_over();
-    Stage::Log.time(applied).await.map_err(|Deposed| {
+    let visible = async {
+        applied.await?;
+        if gap.is_some() { leader.publish(writer).await } else { Ok(()) }
+    };
+    Stage::Log.time(visible).await.map_err(|Deposed| {
         leader.end();
         SqlState::TRANSACTION_RESOLUTION_UNKNOWN.because(
             "this store lost the lead during the commit; connect again to see whether it took effect",
         )
     })
+}
+
+fn change_count(transaction: &Transaction) -> usize {
+    transaction.written_tables().map(|table| transaction.change_count(table.id())).sum()
 }
 
 fn labour<T>(is_large: bool, work: impl FnOnce() -> T) -> T {

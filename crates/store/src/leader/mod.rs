@@ -142,6 +142,13 @@ impl Leader {
         }
     }
 
+    /// Makes the large commit of `writer` take effect, once this store has written its rows.
+    pub async fn publish(&self, writer: u64) -> Result<(), Deposed> {
+        let position = self.replica.state.has_written(writer).await;
+        // Even if it was published meanwhile, this waits until that has been applied.
+        self.queue.push(Operation::Publish(position)).await
+    }
+
     /// Whether the stores are so short of room that no row may be added.
     pub fn is_cramped(&self) -> bool {
         self.replica.is_cramped.load(Ordering::Relaxed)
@@ -176,10 +183,13 @@ impl Leader {
 
     /// Leave to search at the present.
     pub async fn fresh(&self) -> Result<Grant, Deposed> {
+        // As in Raft's ReadIndex, the position is read first. It is recent enough, and during the
+        // round the feed has time to bring it to the nodes.
+        let present = self.present();
         if !Bug::DeposedLeaderGrants.is_planted() {
             self.confirm().await?;
         }
-        Ok(self.present())
+        Ok(present)
     }
 
     /// The present as this store has it, which nothing has shown to be current.

@@ -1,11 +1,12 @@
 //! What every store does, leader or not: apply the log, keep a checkpoint, and clean its rows.
 //!
-//! One thread does the applying, since a large commit or a new index can take seconds. It also
+//! One thread does the applying, since a new index can take seconds. It also
 //! decides which file is the checkpoint, so a peer is never offered one that is being replaced.
 
 mod checkpoints;
 mod cleaner;
 mod paced;
+mod reserved;
 mod state;
 
 use std::path::Path;
@@ -20,7 +21,7 @@ use snapdex_priority::Priority;
 use snapdex_protocol::{Cluster, Member};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::{JoinSet, block_in_place};
+use tokio::task::{JoinSet, block_in_place, yield_now};
 use tokio::time::sleep;
 
 use self::checkpoints::{Checkpoints, Draft, Written};
@@ -31,6 +32,9 @@ const GROUP: GroupId = GroupId(0);
 
 /// What an entry costs in the log, beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
+
+/// This much of a large commit is written at a time, which takes a fraction of a millisecond.
+const ROWS_BETWEEN_ENTRIES: usize = 64;
 
 /// A store is at rest if it has logged less than this in such a period.
 const REST_BYTES: usize = 16 << 10;
@@ -147,6 +151,8 @@ impl Applier {
                         self.start_checkpoint();
                     }
                 }
+                // While a large commit has rows left to write, the loop does not wait.
+                () = yield_now(), if self.replica.state.has_rows_to_write() => {}
                 event = events.next() => match event {
                     Some(Event::Committed(entries)) => self.apply(&entries)?,
                     // The peer has lost state for which its log was cut. It will ask again.
@@ -162,6 +168,7 @@ impl Applier {
                     None => bail!("the store's Raft group has stopped"),
                 },
             }
+            self.replica.state.write_rows(ROWS_BETWEEN_ENTRIES).context("cannot apply a commit")?;
             if self.checkpoints.is_due() {
                 self.start_checkpoint();
             }

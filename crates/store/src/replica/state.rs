@@ -1,9 +1,10 @@
 //! What the log says, and the state that every store builds from it.
 //!
 //! An entry of the log is a list of [`Operation`]s. Each commit, incarnation and horizon takes the
-//! next position, which is the same number in the tables and in the feed.
+//! next position, which is the same number in the tables and in the feed. A large commit takes a
+//! [later one](super::reserved).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -16,8 +17,10 @@ use snapdex_link::{Feed, FeedImage, Token, Trim};
 use snapdex_mvcc::{
     Commit, Event, FeedRecord, Horizon, Incarnation, Position, Signature, Succession,
 };
-use snapdex_rows::{self as rows, Census, Checkpoint, Database, Record, Snapshot};
+use snapdex_rows::{self as rows, Census, Checkpoint, Database, PendingCommit, Record, Snapshot};
 use tokio::sync::watch;
+
+use super::reserved::{Reservation, Reservations};
 
 /// One change to the replicated state. Writers are named by their ids within the incarnation.
 #[derive(Serialize, Deserialize)]
@@ -41,6 +44,15 @@ pub enum Operation {
         last_piece: Bytes,
         for_feed: Option<Commit>,
     },
+    /// The commit point of a large commit, which takes effect up to `gap` positions later.
+    CommitLater {
+        writer: u64,
+        last_piece: Bytes,
+        for_feed: Option<Commit>,
+        gap: u32,
+    },
+    /// Makes the large commits take effect that have reserved this position or an earlier one.
+    Publish(Position),
     /// Pins the position at which it is applied.
     Pin {
         token: Token,
@@ -60,6 +72,13 @@ pub enum Operation {
     SetCleanup {
         automatic: bool,
     },
+}
+
+/// What is left to do for an entry, once its positions have been given out and the feed extended.
+enum Action {
+    Perform(Operation),
+    BeginLargeCommit { writer: u64, last_piece: Bytes, position: Position },
+    PublishLargeCommit { writer: u64 },
 }
 
 /// A snapshot that is held open on every store.
@@ -102,6 +121,11 @@ pub struct State {
     cleanup: Mutex<CleanupState>,
     succession: Mutex<Succession>,
     staged: Mutex<BTreeMap<u64, Vec<Bytes>>>,
+    reservations: Mutex<Reservations>,
+    /// The rows of each reserved commit, in the same order, as far as this store has written them.
+    pending: Mutex<VecDeque<PendingCommit>>,
+    /// Changes whenever a large commit may have had its last row written.
+    rows_written: watch::Sender<()>,
     applied: watch::Sender<u64>,
 }
 
@@ -132,6 +156,7 @@ struct Rest {
     last_pin: u64,
     cleanup: CleanupState,
     writers_of_pieces: Vec<u64>,
+    reservations: Reservations,
 }
 
 impl Operation {
@@ -139,7 +164,9 @@ impl Operation {
     pub fn size_bytes(&self) -> usize {
         64 + match self {
             Operation::Stage { piece, .. } => piece.len(),
-            Operation::Commit { last_piece, .. } => last_piece.len(),
+            Operation::Commit { last_piece, .. } | Operation::CommitLater { last_piece, .. } => {
+                last_piece.len()
+            }
             Operation::Unpin(tokens) => size_of_val(&tokens[..]),
             Operation::Horizon(horizon) => size_of_val(horizon.open()),
             _ => 0,
@@ -185,42 +212,119 @@ impl State {
 
     /// Applies the next entry of the committed log. Raft's own entries are empty.
     pub fn apply(&self, log_index: u64, entry: &[u8]) -> Result<()> {
-        let mut operations: Vec<Operation> = match entry {
+        let operations: Vec<Operation> = match entry {
             [] => Vec::new(),
             _ => postcard::from_bytes(entry).context("it is not a list of operations")?,
         };
         let database = self.database();
         // The feed goes first, so that it has reached any snapshot that the tables can give.
-        self.extend_feed(&mut operations);
-        for operation in operations {
-            self.perform(&database, operation)?;
+        for action in self.extend_feed(operations) {
+            match action {
+                Action::Perform(operation) => self.perform(&database, operation)?,
+                Action::BeginLargeCommit { writer, last_piece, position } => {
+                    let mut staged = self.staged.lock();
+                    let pieces = staged.entry(writer).or_default();
+                    pieces.push(last_piece);
+                    let record = Record { pieces: pieces.clone() };
+                    let commit =
+                        PendingCommit::begin(&database, record, rows::Position(position.0));
+                    self.pending.lock().push_back(commit);
+                }
+                Action::PublishLargeCommit { writer } => {
+                    let commit = self.pending.lock().pop_front();
+                    commit.expect("each reservation has its commit").publish()?;
+                    self.staged.lock().remove(&writer);
+                    self.rows_written.send_replace(());
+                }
+            }
         }
+        assert_eq!(database.position().0, self.feed.head().0, "the tables and the feed disagree");
         self.applied.send_replace(log_index);
         Ok(())
     }
 
-    fn extend_feed(&self, operations: &mut [Operation]) {
-        let (mut position, mut records) = (self.feed.head(), Vec::new());
-        for operation in operations {
+    /// Whether some large commit has rows that are not yet in the tables.
+    pub fn has_rows_to_write(&self) -> bool {
+        self.pending.lock().iter().any(|commit| !commit.is_written())
+    }
+
+    /// Writes up to `limit` of those rows. Only the thread that applies entries may call it.
+    pub fn write_rows(&self, limit: usize) -> Result<()> {
+        if let Some(commit) = self.pending.lock().iter_mut().find(|commit| !commit.is_written()) {
+            commit.write(limit)?;
+            if commit.is_written() {
+                self.rows_written.send_replace(());
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until this store has written the rows of `writer`'s large commit, whose entry it has
+    /// applied, and returns the position to publish.
+    pub async fn has_written(&self, writer: u64) -> Position {
+        let mut changes = self.rows_written.subscribe();
+        let reserved = self.reservations.lock().iter().find(|it| it.writer == writer).cloned();
+        // If the reservation is gone, the commit is in an entry that is being applied, or was.
+        let position = reserved.map_or(Position(0), |reserved| reserved.position);
+        let is_unwritten =
+            |commit: &PendingCommit| commit.position().0 == position.0 && !commit.is_written();
+        while self.pending.lock().iter().any(is_unwritten) {
+            let _ = changes.changed().await;
+        }
+        position
+    }
+
+    /// Gives out the positions of an entry, and adds its records to the feed.
+    fn extend_feed(&self, operations: Vec<Operation>) -> Vec<Action> {
+        let mut reservations = self.reservations.lock();
+        let mut head = self.feed.head();
+        let mut records = Vec::with_capacity(operations.len());
+        let mut actions = Vec::with_capacity(operations.len());
+        for mut operation in operations {
+            // First the large commits that must take effect before this operation does.
+            let due_through = |head: Position| match &operation {
+                Operation::Publish(position) => *position,
+                Operation::Incarnation { .. } => Position(u64::MAX),
+                _ => Position(head.0 + 1),
+            };
+            while let Some(reserved) = reservations.pop_through(due_through(head)) {
+                head = reserved.position;
+                let event = reserved.for_feed.map(Event::Commit);
+                records.extend(event.map(|event| FeedRecord { position: head, event }));
+                actions.push(Action::PublishLargeCommit { writer: reserved.writer });
+            }
+
+            let next = Position(head.0 + 1);
             let event = match operation {
-                Operation::Commit { for_feed, .. } => for_feed.take().map(Event::Commit),
+                Operation::Commit { ref mut for_feed, .. } => for_feed.take().map(Event::Commit),
                 Operation::Incarnation { random } => {
-                    let signature = Signature { since: Position(position.0 + 1), random: *random };
-                    Some(Event::Incarnation(self.succeed(signature)))
+                    Some(Event::Incarnation(self.succeed(Signature { since: next, random })))
                 }
-                Operation::Horizon(horizon) => {
+                Operation::Horizon(ref horizon) => {
                     self.cleanup.lock().horizon = horizon.clone();
                     Some(Event::Horizon(Horizon::clone(horizon)))
                 }
-                _ => continue,
+                Operation::CommitLater { writer, last_piece, for_feed, gap } => {
+                    let position = reservations.reserve(head, gap, writer, for_feed);
+                    actions.push(Action::BeginLargeCommit { writer, last_piece, position });
+                    continue;
+                }
+                Operation::Publish(_) => continue,
+                _ => {
+                    actions.push(Action::Perform(operation));
+                    continue;
+                }
             };
-            position.0 += 1;
-            if matches!(event, Some(Event::Commit(_))) {
-                self.cleanup.lock().last_change = position;
-            }
-            records.extend(event.map(|event| FeedRecord { position, event }));
+            head = next;
+            records.extend(event.map(|event| FeedRecord { position: head, event }));
+            actions.push(Action::Perform(operation));
         }
-        self.feed.append(records, position);
+        if let Some(last) = records.iter().rfind(|record| matches!(record.event, Event::Commit(_)))
+        {
+            self.cleanup.lock().last_change = last.position;
+        }
+        self.feed.append(records, head);
+        actions
     }
 
     fn succeed(&self, signature: Signature) -> Succession {
@@ -244,6 +348,9 @@ impl State {
                 let mut pieces = self.staged.lock().remove(&writer).unwrap_or_default();
                 pieces.push(last_piece);
                 database.apply(&Record { pieces })?;
+            }
+            Operation::CommitLater { .. } | Operation::Publish(_) => {
+                unreachable!("these have actions of their own")
             }
             Operation::Pin { token, index, keep_alive, created } => {
                 *self.last_pin.lock() += 1;
@@ -282,6 +389,7 @@ impl State {
             last_pin: *self.last_pin.lock(),
             cleanup: self.cleanup(),
             writers_of_pieces,
+            reservations: self.reservations.lock().clone(),
         };
         let (database, owner) = (self.database(), Arc::<str>::from("checkpoint"));
         let hold = |pin: &Pin| database.snapshot_at(pin.snapshot.position(), owner.clone());
@@ -301,6 +409,14 @@ impl State {
             .into_iter()
             .map(|(token, position, details)| (token, Pin::new(&database, position, details)));
         *self.pins.lock() = pins.collect();
+        // A checkpoint has no version from after its position, so large commits start again.
+        let begin = |reserved: &Reservation| {
+            let pieces = staged.get(&reserved.writer).cloned().unwrap_or_default();
+            PendingCommit::begin(&database, Record { pieces }, rows::Position(reserved.position.0))
+        };
+        *self.pending.lock() = rest.reservations.iter().map(begin).collect();
+        *self.reservations.lock() = rest.reservations;
+        self.rows_written.send_replace(());
         *self.last_pin.lock() = rest.last_pin;
         *self.cleanup.lock() = rest.cleanup;
         *self.staged.lock() = staged;

@@ -95,3 +95,91 @@ fn a_new_incarnation_does_not_inherit_the_pieces_of_a_writer_with_the_same_id() 
     apply(&state, vec![Operation::Incarnation { random: 0 }, commit]);
     assert!(state.database().table("t").is_none());
 }
+
+/// A state with a table `t` of one text column, and no rows.
+fn with_table() -> State {
+    let state = State::default();
+    let columns = vec![Column::new("id", ColumnType::Text)];
+    let mut transaction = Transaction::begin(&state.database(), "a test");
+    let schema = Schema { name: "t".into(), columns, key: 0 };
+    transaction.create_table(schema).now_or_never().unwrap().unwrap();
+    let last_piece = transaction.record().pieces.remove(0);
+    apply(&state, vec![Operation::Commit { writer: 0, last_piece, for_feed: None }]);
+    state
+}
+
+/// Commits `rows` new rows, at once or with a `gap`.
+fn insert(state: &State, writer: u64, rows: usize, gap: Option<u32>) -> Operation {
+    let mut transaction = Transaction::begin(&state.database(), "a test");
+    let table = transaction.table("t").unwrap();
+    for id in 0..rows {
+        let row = table.schema().row(vec![Datum::Text(format!("{writer} {id}"))]).unwrap();
+        transaction.insert(&table, row, OnConflict::Fail).now_or_never().unwrap().unwrap();
+    }
+    let last_piece = transaction.record().pieces.remove(0);
+    let for_feed = Some(Commit {
+        writer: snapdex_mvcc::Writer { incarnation: Incarnation(1), id: writer },
+        rolled_back: Default::default(),
+        marks: Default::default(),
+    });
+    match gap {
+        Some(gap) => Operation::CommitLater { writer, last_piece, for_feed, gap },
+        None => Operation::Commit { writer, last_piece, for_feed },
+    }
+}
+
+/// The position, how many rows it sees, and how many records the feed has.
+fn present(state: &State) -> (u64, usize, usize) {
+    let snapshot = state.database().snapshot("a test");
+    (snapshot.position().0, count(state, &snapshot), state.feed.records_after(Position(0)))
+}
+
+#[test]
+fn small_commits_go_ahead_of_a_large_one_which_then_appears_all_at_once() {
+    let state = with_table();
+    apply(&state, vec![insert(&state, 1, 100, Some(10))]);
+    state.write_rows(50).unwrap();
+    apply(&state, vec![insert(&state, 2, 1, None)]);
+    assert_eq!(present(&state), (2, 1, 1));
+
+    let mut written = Box::pin(state.has_written(1));
+    assert_eq!(written.as_mut().now_or_never(), None);
+    state.write_rows(1000).unwrap();
+    assert_eq!(written.now_or_never(), Some(Position(11)));
+    assert_eq!(present(&state), (2, 1, 1));
+
+    let before = state.database().snapshot("a test");
+    apply(&state, vec![Operation::Publish(Position(11)), insert(&state, 3, 1, None)]);
+    assert_eq!(present(&state), (12, 102, 3));
+    assert_eq!(count(&state, &before), 1);
+    assert!(state.staged.lock().is_empty());
+}
+
+#[test]
+fn a_large_commit_takes_effect_when_its_gap_is_used_up_or_its_leader_is_gone() {
+    let state = with_table();
+    apply(&state, vec![insert(&state, 1, 100, Some(2)), insert(&state, 2, 200, Some(10))]);
+    apply(&state, vec![insert(&state, 3, 1, None), insert(&state, 4, 1, None)]);
+    assert_eq!(present(&state), (4, 102, 3));
+    apply(&state, vec![Operation::Publish(Position(3))]);
+    assert_eq!(present(&state), (4, 102, 3));
+
+    apply(&state, vec![Operation::Incarnation { random: 0 }]);
+    assert_eq!(present(&state), (14, 302, 5));
+    assert_eq!(state.cleanup().last_change, Position(13));
+}
+
+#[test]
+fn a_checkpoint_keeps_a_large_commit_however_much_of_it_was_written() {
+    for written in [0, 50, 1000] {
+        let state = with_table();
+        apply(&state, vec![insert(&state, 1, 100, Some(10)), insert(&state, 2, 1, None)]);
+        state.write_rows(written).unwrap();
+        state.database().clean(|| {});
+        let state = restarted(&state);
+        assert_eq!(present(&state), (2, 1, 1));
+        apply(&state, vec![Operation::Publish(Position(11))]);
+        assert_eq!(present(&state), (11, 101, 2));
+        assert_eq!(state.database().census().live, 101);
+    }
+}

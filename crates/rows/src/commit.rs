@@ -1,0 +1,153 @@
+//! Writing a commit's versions to the tables.
+//!
+//! The versions are stamped with a position that no snapshot has yet, and that position is published
+//! last. So a commit can be written a little at a time, between readers, and still appear all at once.
+//!
+//! A large commit can also be written between other *commits*, if its position is far enough ahead
+//! to leave them room. They cannot change its rows, because its transaction still holds the locks.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use snapdex_schema::Key;
+
+use crate::catalogue::{Catalogue, Definition};
+use crate::record::Step;
+use crate::{Database, Position, Record, Result, Row, SqlState, Table};
+
+/// Each hold of a table's write lock makes readers sleep and be woken, so it should do some work.
+/// But they all wait for it, so not much.
+const CHANGES_PER_LOCK: usize = 16;
+
+/// A commit that nobody can see yet. It must be published, or the database must not be used again.
+pub struct PendingCommit {
+    database: Database,
+    position: Position,
+    /// What is left of the record: the piece that is being read, and those after it.
+    piece: Bytes,
+    later_pieces: std::vec::IntoIter<Bytes>,
+    /// The tables as they were at `began_at`, with this commit's definitions.
+    catalogue: Arc<Catalogue>,
+    began_at: Position,
+    has_definitions: bool,
+    table: Option<Table>,
+    /// Changes to `table` that have been read and not yet written.
+    changes: Vec<(Key, Change)>,
+}
+
+enum Change {
+    Put(Row),
+    Remove { moved_to: Option<Key> },
+}
+
+impl PendingCommit {
+    /// Begins to commit `record` at a future `position`. Other commits may come in between only if
+    /// it creates, drops and alters no table.
+    pub fn begin(database: &Database, record: Record, position: Position) -> PendingCommit {
+        PendingCommit {
+            database: database.clone(),
+            position,
+            piece: Bytes::new(),
+            later_pieces: record.pieces.into_iter(),
+            catalogue: database.catalogue(),
+            has_definitions: false,
+            table: None,
+            changes: Vec::new(),
+            began_at: database.position(),
+        }
+    }
+
+    /// The position that it will have.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Whether all of its versions are in the tables, so that publishing it takes no time.
+    pub fn is_written(&self) -> bool {
+        self.piece.is_empty() && self.later_pieces.len() == 0
+    }
+
+    /// Writes up to `limit` more changes. It fails only if the record is corrupt.
+    pub fn write(&mut self, limit: usize) -> Result<()> {
+        for _ in 0..limit {
+            if !self.piece.is_empty() {
+                self.read_step()?;
+            } else if let Some(piece) = self.later_pieces.next() {
+                self.piece = piece;
+            } else {
+                break;
+            }
+            if self.changes.len() == CHANGES_PER_LOCK {
+                self.flush();
+            }
+        }
+        self.flush();
+        Ok(())
+    }
+
+    /// Writes whatever is left, and makes the commit the present.
+    pub fn publish(mut self) -> Result<Position> {
+        self.write(usize::MAX)?;
+        let present = self.database.position();
+        assert!(present < self.position, "a commit's position has been taken by another");
+        if self.has_definitions {
+            assert_eq!(present, self.began_at, "the catalogue may have changed meanwhile");
+            self.database.install(self.catalogue, self.position);
+        } else {
+            self.database.publish(self.position);
+        }
+        Ok(self.position)
+    }
+
+    fn read_step(&mut self) -> Result<()> {
+        let mut piece = std::mem::take(&mut self.piece);
+        let (step, rest) = postcard::take_from_bytes(&piece).map_err(|error| {
+            SqlState::DATA_CORRUPTED.because(format!("a commit is unreadable: {error}"))
+        })?;
+        match (step, &self.table) {
+            (Step::Define(name, definition), _) => self.define(name, &definition),
+            (Step::Table(name), _) => {
+                self.flush();
+                self.table = self.catalogue.get(name).cloned();
+            }
+            (Step::Remove { key, moved_to }, Some(_)) => {
+                self.changes.push((key, Change::Remove { moved_to }));
+            }
+            (Step::Put(bytes), Some(table)) => {
+                let row = Row::from_bytes(bytes);
+                self.changes.push((row.key(table.schema().key), Change::Put(row)));
+            }
+            (_, None) => {
+                return Err(SqlState::DATA_CORRUPTED.because("a commit names an unknown table"));
+            }
+        }
+        let read = piece.len() - rest.len();
+        piece.advance(read);
+        self.piece = piece;
+        Ok(())
+    }
+
+    fn define(&mut self, name: &str, definition: &Definition) {
+        self.has_definitions = true;
+        let catalogue = Arc::make_mut(&mut self.catalogue);
+        if let Some(table) = definition.apply(catalogue.remove(name), self.position) {
+            catalogue.insert(name.into(), table);
+        }
+    }
+
+    fn flush(&mut self) {
+        let Some(table) = self.table.as_ref().filter(|_| !self.changes.is_empty()) else { return };
+        // Nearly all of a change's time is cache misses, so those are taken under the read lock.
+        let heap = table.heap.read();
+        self.changes.iter().for_each(|(key, _)| heap.warm(key));
+        drop(heap);
+
+        let mut heap = table.heap.write();
+        for (key, change) in self.changes.drain(..) {
+            match change {
+                Change::Put(row) => heap.put(key, row, self.position),
+                Change::Remove { moved_to } => heap.remove(key, moved_to, self.position),
+            }
+        }
+    }
+}
