@@ -40,5 +40,5 @@ pub use types::{
 
 /// The rejoin rule by itself, so that a model checker can run the real thing.
 pub mod rule {
-    pub use crate::member::{Outlook, Point, Rejoin, Report, Role, outlook};
+    pub use crate::member::{Outlook, Pledge, Point, Rejoin, Report, Role, outlook};
 }

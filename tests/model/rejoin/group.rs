@@ -1,6 +1,8 @@
 //! The steps that a group can take, and what an observer knows that no member does.
 
-use super::member::{Entry, Log, MAX_MEMBERS, Member, Part, Set, changes};
+use snapdex_consensus::rule::{Pledge, Point};
+
+use super::member::{Entry, HeldPledge, Log, MAX_MEMBERS, Member, Part, Set, changes};
 use super::rule::Rule;
 use super::{Guard, Scope};
 
@@ -28,6 +30,7 @@ struct Used {
     restarts: u8,
     losses: u8,
     deletions: u8,
+    pledges: u8,
 }
 
 /// The first number is the member that acts, and the second its peer, or the entries that it keeps.
@@ -48,6 +51,8 @@ pub enum Action {
     Delete(usize),
     HearOfRestart(usize, usize),
     AskReport(usize, usize),
+    PledgeTo(usize, usize),
+    DropPledge(usize),
 }
 
 impl Action {
@@ -55,10 +60,10 @@ impl Action {
         use Action::*;
         match self {
             Stand(at) | Win(at) | Propose(at) | Commit(at) | Delete(at) => [at; 2],
-            Restart(at, _) | RollBack(at, _) => [at; 2],
+            Restart(at, _) | RollBack(at, _) | DropPledge(at) => [at; 2],
             AskVote(at, peer) | Recount(at, peer) | Replicate(at, peer) => [at, peer],
             AddLearner(at, peer) | Promote(at, peer) | Remove(at, peer) => [at, peer],
-            HearOfRestart(at, peer) | AskReport(at, peer) => [at, peer],
+            HearOfRestart(at, peer) | AskReport(at, peer) | PledgeTo(at, peer) => [at, peer],
         }
     }
 }
@@ -86,6 +91,8 @@ impl Group {
                 },
                 unheard: Set::default(),
                 rejoin: Rule::WHOLE,
+                partner: None,
+                held: None,
             }
         };
         Group {
@@ -126,6 +133,7 @@ impl Group {
         for member in &self.members {
             let at = member.me;
             self.faults(scope, member, actions);
+            self.pairing(scope, member, actions);
             actions.extend(member.unheard.iter().map(|peer| Action::HearOfRestart(at, peer)));
             match member.part {
                 Part::Leader { .. } => self.leading(scope, member, actions),
@@ -154,6 +162,26 @@ impl Group {
         })
     }
 
+    /// Those of them with whom it takes part in Raft.
+    fn raft_peers(&self, scope: &Scope, member: &Member) -> impl Iterator<Item = &Member> {
+        self.peers(member)
+            .filter(|peer| peer.talks_to(scope, member.me) && member.talks_to(scope, peer.me))
+    }
+
+    /// Giving a pledge is one step, and so is being released from it. In between the real messages,
+    /// the member is bound while its partner holds nothing, which only rules histories out.
+    fn pairing(&self, scope: &Scope, member: &Member, actions: &mut Vec<Action>) {
+        actions.extend(member.held.map(|_| Action::DropPledge(member.me)));
+        if self.used.pledges < scope.pledges && member.partner.is_none() && member.may_pair() {
+            let membership = |it: &Member| changes(&it.log).next_back();
+            let agrees = |peer: &&Member| {
+                peer.may_pair() && peer.held.is_none() && membership(peer) == membership(member)
+            };
+            let partners = self.peers(member).filter(agrees);
+            actions.extend(partners.map(|peer| Action::PledgeTo(member.me, peer.me)));
+        }
+    }
+
     fn standing(
         &self,
         scope: &Scope,
@@ -166,7 +194,7 @@ impl Group {
         if counted.is_majority_of(voters) {
             return actions.push(Action::Win(at));
         }
-        for peer in self.peers(member).filter(|peer| voters.has(peer.me)) {
+        for peer in self.raft_peers(scope, member).filter(|peer| voters.has(peer.me)) {
             if !granted.has(peer.me) && peer.may_vote(scope, member) {
                 actions.push(Action::AskVote(at, peer.me));
             }
@@ -183,8 +211,11 @@ impl Group {
         let follows = |peer: &&Member| {
             newest.includes(peer.me) && peer.rejoin.floor().is_some() && peer.term <= leader.term
         };
-        actions
-            .extend(self.peers(leader).filter(follows).map(|peer| Action::Replicate(at, peer.me)));
+        actions.extend(
+            self.raft_peers(scope, leader)
+                .filter(follows)
+                .map(|peer| Action::Replicate(at, peer.me)),
+        );
         if self.used.proposals < scope.proposals {
             actions.push(Action::Propose(at));
         }
@@ -292,6 +323,17 @@ impl Group {
                 let witness = self.members[peer].clone();
                 self.members[at].ask(scope, &witness);
             }
+            Action::PledgeTo(at, peer) => {
+                self.used.pledges += 1;
+                let member = &mut self.members[at];
+                member.partner = Some(peer as u8);
+                let pledge = match scope.has(Guard::PledgedBounds) {
+                    true => Pledge { id: 0, term: member.term.into(), last: member.last() },
+                    false => Pledge { id: 0, term: 0, last: Point::default() },
+                };
+                self.members[peer].held = Some(HeldPledge { from: at, pledge });
+            }
+            Action::DropPledge(at) => self.members[at].held = None,
         }
         if self.untouched < scope.voters.into() && action.members().contains(&self.untouched) {
             self.untouched += 1;
@@ -307,6 +349,18 @@ impl Group {
                 if !self.members[at].relies_on(peer) {
                     self.meet(at, peer);
                 }
+            }
+        }
+        for member in &mut self.members {
+            // Any change of membership ends a pledge, and a change begins as one that is pending.
+            if !member.may_pair() {
+                member.held = None;
+            }
+        }
+        for at in 0..self.members.len() {
+            let held = self.members[at].partner.and_then(|it| self.members[usize::from(it)].held);
+            if held.is_none_or(|held| held.from != at) {
+                self.members[at].partner = None;
             }
         }
         if self.damaged.iter().all(|at| self.members[at].rejoin.is_whole()) {

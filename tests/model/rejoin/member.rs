@@ -1,6 +1,6 @@
 //! One member of the model: its disk, its part in Raft, and the real rule.
 
-use snapdex_consensus::rule::{self, Outlook, Point, Rejoin, Report, Role};
+use snapdex_consensus::rule::{self, Outlook, Pledge, Point, Rejoin, Report, Role};
 use snapdex_protocol::{MemberId, Membership};
 
 use tinyvec::ArrayVec;
@@ -38,6 +38,16 @@ pub struct Member {
     /// The peers that have restarted without its having heard.
     pub unheard: Set,
     pub rejoin: Rule,
+    /// The partner that it has pledged itself to.
+    pub partner: Option<u8>,
+    pub held: Option<HeldPledge>,
+}
+
+/// A pledge that a member holds from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct HeldPledge {
+    pub from: usize,
+    pub pledge: Pledge,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -141,6 +151,21 @@ impl Member {
         }
     }
 
+    /// Whether it takes part in Raft with `peer`.
+    pub fn talks_to(&self, scope: &Scope, peer: usize) -> bool {
+        self.partner.is_none_or(|partner| usize::from(partner) == peer)
+            || !scope.has(Guard::KeepingPledge)
+    }
+
+    /// Whether it is whole, and in a group of three voters that is not changing.
+    pub fn may_pair(&self) -> bool {
+        let Entry { voters, learners, .. } = self.newest();
+        self.rejoin.is_whole()
+            && voters.has(self.me)
+            && (voters.len(), learners.len()) == (3, 0)
+            && changes(&self.log).all(|index| index <= self.commit)
+    }
+
     pub fn may_vote(&self, scope: &Scope, candidate: &Member) -> bool {
         let term = if scope.has(Guard::Floor) { candidate.term.into() } else { u64::MAX };
         let last =
@@ -175,6 +200,8 @@ impl Member {
 
     pub fn boot(&mut self, scope: &Scope) {
         self.follow();
+        self.partner = None;
+        self.held = None;
         self.rejoin = Rule::of(match scope.has(Guard::Suspicion) {
             true => Rejoin::suspect(id(self.me), self.outlook(scope)),
             false => Rejoin::whole(),
@@ -186,14 +213,21 @@ impl Member {
     }
 
     pub fn ask(&mut self, scope: &Scope, witness: &Member) {
-        let source = if scope.has(Guard::FollowingReports) { witness } else { &*self };
         let (term, last, role) = (witness.term.into(), witness.last(), witness.role());
         let is_voter = witness.newest().voters.has(witness.me);
+        let pledge = witness.held.filter(|held| held.from == self.me).map(|held| held.pledge);
+        if pledge.is_some() && scope.has(Guard::InheritingPledge) {
+            self.partner.get_or_insert(witness.me as u8);
+        }
+        let source = if scope.has(Guard::FollowingReports) { witness } else { &*self };
         let news =
             (witness.me, term, last, role, is_voter, source.log, source.commit, source.given);
-        self.rejoin = self.rejoin.after(news, |rejoin| {
+        self.rejoin = self.rejoin.after((news, pledge), |rejoin| {
             let (round, outlook) = (rejoin.round().unwrap_or(0), source.outlook(scope));
-            rejoin.reported(id(witness.me), Report { round, term, last, role, is_voter, outlook });
+            rejoin.reported(
+                id(witness.me),
+                Report { round, term, last, role, is_voter, outlook, pledge },
+            );
         });
         self.obey(scope);
     }

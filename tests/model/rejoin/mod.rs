@@ -37,6 +37,8 @@ pub struct Scope {
     /// Restarts with an older or an empty disk.
     losses: u8,
     deletions: u8,
+    /// Any of three voters may pledge itself to another, whether or not the third is down.
+    pledges: u8,
     /// The steps with which every history begins.
     opening: &'static [Action],
     without: Option<Guard>,
@@ -66,6 +68,12 @@ pub enum Guard {
     KnowingWhy,
     /// A leader commits an entry of its own before it changes the membership.
     OwnEntryFirst,
+    /// A member that has given a pledge takes part with its partner only.
+    KeepingPledge,
+    /// So does a later boot of it, once the partner has reported the pledge.
+    InheritingPledge,
+    /// The pledge's own term and log count towards the floor and the bar.
+    PledgedBounds,
 }
 
 impl Scope {

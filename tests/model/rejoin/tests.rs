@@ -99,6 +99,16 @@ fn a_learner_leads() -> Scope {
     )
 }
 
+fn three_that_pair() -> Scope {
+    Scope { pledges: 1, ..three() }
+}
+
+/// 1 pledges itself to 0, restarts, and rejoins on the word of 0 alone.
+fn a_pledge_outlives_a_boot() -> Scope {
+    const OPENING: &[Action] = &[PledgeTo(1, 0), Restart(1, 1), AskReport(1, 0)];
+    Scope { terms: 3, restarts: 1, opening: OPENING, ..three_that_pair() }
+}
+
 fn four_that_shrink() -> Scope {
     Scope { voters: 4, terms: 3, changes: 2, ..Scope::default() }
 }
@@ -116,6 +126,12 @@ fn nor_does_a_group_that_changes() {
 }
 
 #[test]
+fn nor_do_two_members_that_pair_up() {
+    holds(Scope { pledges: 2, ..three() });
+    holds(a_pledge_outlives_a_boot());
+}
+
+#[test]
 fn every_guard_is_needed() {
     for (scope, guard, promise) in [
         (three(), Suspicion, KEPT),
@@ -129,6 +145,9 @@ fn every_guard_is_needed() {
         (a_learner_leads(), FollowingPending, KEPT),
         (a_learner_leads(), AskingLearners, KEPT),
         (four_that_shrink(), OwnEntryFirst, KEPT),
+        (three_that_pair(), KeepingPledge, KEPT),
+        (a_pledge_outlives_a_boot(), InheritingPledge, KEPT),
+        (three_that_pair(), PledgedBounds, KEPT),
     ] {
         breaks(scope.without(guard), promise);
     }
@@ -154,4 +173,14 @@ fn larger_groups_and_longer_histories_lose_nothing() {
     holds(Scope { voters: 5, proposals: 0, ..three() });
     holds(Scope { changes: 2, ..three_and_a_learner() });
     holds(Scope { terms: 3, ..three_and_a_learner() });
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn longer_histories_with_pledges_lose_nothing() {
+    holds(Scope { terms: 3, ..three_that_pair() });
+    holds(Scope { restarts: 1, pledges: 2, ..three() });
+    holds(Scope { pledges: 1, ..three_and_a_spare(2, 2, &[]) });
+    holds(Scope { terms: 3, losses: 2, ..three_that_pair() });
+    holds(Scope { terms: 3, pledges: 2, ..three() });
 }

@@ -45,7 +45,7 @@ use self::session::{Session, Sessions};
 use self::steering::Aim;
 use self::succession::Probation;
 use self::wire::{Body, RaftMessage};
-pub use self::wire::{Envelope, Outlook, Point, Report, Role};
+pub use self::wire::{Envelope, Outlook, Pledge, Point, Report, Role};
 use crate::types::{Options, Origin, Progress, Status};
 
 /// How often [`Member::tick`] is to be called.

@@ -78,7 +78,8 @@ impl Member {
         };
         let last = self.point(self.raft.raft_log.last_index());
         let (is_voter, outlook) = (self.is_voter(self.me()), self.outlook());
-        let report = Report { round, term: self.raft.term, last, role, is_voter, outlook };
+        let report =
+            Report { round, term: self.raft.term, last, role, is_voter, outlook, pledge: None };
         self.send(to, Body::Report(report.into()));
     }
 

@@ -56,6 +56,12 @@
 //! With three members this needs the same answers as the first way. With five it lets a member
 //! rejoin while another is down, and it lets a newcomer in while the one that it replaces is dead.
 //!
+//! **Third way: a partner that holds a pledge.** While one of three voters is down, each of the other
+//! two pledges to take part in Raft with its partner only (see `pairing.rs`). What it promised before
+//! is bounded by the term and log in its pledge. What it promised afterwards it promised to the
+//! partner, which has not restarted since, or it would not have the pledge. So the later of the two
+//! terms is a floor, and the more advanced of the two logs a bar.
+//!
 //! **Vouching.** If a member is gone for good, the first way never ends. An operator may then
 //! declare that the survivors, a majority, have lost nothing, and silent members are left out.
 //!
@@ -216,7 +222,8 @@ impl Rejoin {
         for peer in inquiry.asked() {
             inquiry.witnesses.entry(peer).or_default();
         }
-        for (floor, bar) in [inquiry.by_all(), inquiry.by_leader()].into_iter().flatten() {
+        let ways = [inquiry.by_all(), inquiry.by_leader(), inquiry.by_partner()];
+        for (floor, bar) in ways.into_iter().flatten() {
             self.floor.get_or_insert(floor);
             inquiry.bar = Some(inquiry.bar.map_or(bar, |known| known.min(bar)));
         }
@@ -280,6 +287,14 @@ impl Inquiry {
             .has_majority(backs)
             .then_some((leader.term, leader.last))
     }
+
+    /// The floor and the bar by the third way.
+    fn by_partner(&self) -> Option<(u64, Point)> {
+        self.reports().find_map(|report| {
+            let pledge = report.pledge?;
+            Some((report.term.max(pledge.term), report.last.max(pledge.last)))
+        })
+    }
 }
 
 #[cfg(test)]
@@ -296,7 +311,15 @@ mod tests {
 
     fn report(round: u64, outlook: &Outlook) -> Report {
         let outlook = outlook.clone();
-        Report { round, term: 5, last: LAST, role: Role::Follower, is_voter: true, outlook }
+        Report {
+            round,
+            term: 5,
+            last: LAST,
+            role: Role::Follower,
+            is_voter: true,
+            outlook,
+            pledge: None,
+        }
     }
 
     /// Member 1, which has been heard by `peers`.

@@ -101,6 +101,19 @@ pub struct Report {
     pub is_voter: bool,
     /// Who it takes the members to be.
     pub outlook: Outlook,
+    /// The pledge that it holds from an earlier boot of the member that asks.
+    pub pledge: Option<Pledge>,
+}
+
+/// A member's word that from now on it takes part in Raft with one partner only. See `pairing.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pledge {
+    /// Drawn by the partner, and never used twice.
+    pub id: u64,
+    /// The member's term when it gave its word.
+    pub term: u64,
+    /// Where its log ended then.
+    pub last: Point,
 }
 
 /// What one member knows of its group's membership.
@@ -171,12 +184,20 @@ impl Point {
     }
 }
 
+impl Pledge {
+    /// Whether an honest member could give it.
+    pub fn is_well_formed(&self) -> bool {
+        self.term < MAX_NUMBER && self.last.fits(self.term)
+    }
+}
+
 impl Report {
     /// Whether an honest member could send it.
     pub fn is_well_formed(&self) -> bool {
         let Outlook { settled, pending } = &self.outlook;
         self.term < MAX_NUMBER
             && self.last.fits(self.term)
+            && self.pledge.is_none_or(|pledge| pledge.is_well_formed())
             && pending.iter().chain([settled]).all(|membership| fits(membership, MAX_NUMBER - 1))
     }
 }

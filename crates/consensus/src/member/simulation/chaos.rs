@@ -12,7 +12,7 @@ use snapdex_protocol::Membership;
 
 use super::machine::Disk;
 use super::world::{Fate, STEPS_A_SECOND, World, id};
-use crate::member::wire::{Body, Outlook, Point, RaftMessage, Report, Role};
+use crate::member::wire::{Body, Outlook, Pledge, Point, RaftMessage, Report, Role};
 use crate::types::{Options, Origin};
 
 const SECONDS: u64 = 40;
@@ -304,6 +304,7 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> Body {
                 role: Role::Leader,
                 is_voter: flag,
                 outlook,
+                pledge: flag.then_some(Pledge { id: index, term, last: point }),
             };
             return Body::Report(report.into());
         }
