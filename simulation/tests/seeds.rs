@@ -47,6 +47,13 @@ fn commits_resume_while_a_link_is_broken_or_a_member_is_slow() {
     assert!(has_passed && summary.contains("lasting faults"), "{story}{summary}");
 }
 
+#[test]
+fn commits_resume_when_two_of_three_members_fail() {
+    let faults = "restart-while-down,two-lost-disks";
+    let Report { has_passed, story, summary } = simulate(&["0..16", "--faults", faults]);
+    assert!(has_passed && summary.contains("lasting faults"), "{story}{summary}");
+}
+
 /// A story ends with a hash of every turn that a thread had and every byte that was sent.
 #[test]
 fn a_seed_replays_exactly() {

@@ -14,8 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_priority::Priority;
-use snapdex_protocol::fitness::Fitness;
-use snapdex_protocol::monitor::Monitored;
+use snapdex_protocol::monitor::{Monitored, Observation};
 use snapdex_protocol::{MemberId, Network, Router};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
@@ -223,8 +222,8 @@ impl Monitored for Consensus {
         self.0.disk.take_write_latency()
     }
 
-    fn observe(&self, fitness: Fitness) {
-        self.0.inbox.send(Input::Observed(fitness));
+    fn observe(&self, observation: Observation) {
+        self.0.inbox.send(Input::Observed(observation));
     }
 }
 

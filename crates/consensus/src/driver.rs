@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::fitness::{Fitness, Handicap};
+use snapdex_protocol::monitor::Observation;
 use snapdex_protocol::{MemberId, Message, Network};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
@@ -67,7 +68,7 @@ pub enum Input {
     Bundle(Bundle, usize),
     Export(GroupId, Export),
     Synced(Vec<Option<Seat>>),
-    Observed(Fitness),
+    Observed(Observation),
     Vouch,
     Stop,
 }
@@ -288,9 +289,12 @@ impl Driver {
             Input::Synced(seats) => {
                 seats.into_iter().flatten().for_each(|seat| self.call(seat, Call::Synced, around));
             }
-            Input::Observed(fitness) => {
+            Input::Observed(Observation { fitness, down }) => {
                 self.fitness = fitness;
-                self.groups.values_mut().for_each(|hosted| hosted.member.set_fitness(fitness));
+                for hosted in self.groups.values_mut() {
+                    hosted.member.set_fitness(fitness);
+                    hosted.member.set_down(&down);
+                }
             }
             Input::Vouch => {
                 self.vouched = true;

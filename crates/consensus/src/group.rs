@@ -101,11 +101,18 @@ impl Group {
 
     /// How this member is, for the cluster's health.
     pub async fn report(&self) -> GroupReport {
-        let Progress { members, membership, is_settled: settled, .. } = self.progress().await;
+        let Progress {
+            members,
+            membership,
+            is_settled: settled,
+            is_paired: paired,
+            holds_pledge,
+            ..
+        } = self.progress().await;
         let Status { term, voting, .. } = *self.status.borrow();
         let leading = !members.is_empty();
         let whole = leading && members.iter().all(|member| member.caught_up && member.voting);
-        GroupReport { term, leading, voting, whole, settled, membership }
+        GroupReport { term, leading, voting, whole, settled, paired, holds_pledge, membership }
     }
 
     /// Copies the checkpoint of the member `from`. A caller that installs it then calls

@@ -94,6 +94,10 @@ pub struct Progress {
     pub membership: Membership,
     /// Whether this member leads, and no change of membership logged so far can still take effect.
     pub is_settled: bool,
+    /// Whether this member has pledged to work with one other only, because the third was down.
+    pub is_paired: bool,
+    /// Whether it holds its partner's pledge, so that the partner could rejoin after a restart.
+    pub holds_pledge: bool,
     /// On a leader, every member, itself included. Elsewhere it is empty.
     pub members: Vec<MemberProgress>,
 }

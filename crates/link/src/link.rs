@@ -1,14 +1,15 @@
 //! One incarnation's link: its generations, and the upkeep that runs beside them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_mvcc::{Generation, Incarnation, Snapshot, Writer};
-use snapdex_protocol::Network;
-use snapdex_protocol::map::ClusterMap;
+use snapdex_mvcc::{Generation, Incarnation, Serial, Snapshot, Writer};
+use snapdex_protocol::map::{ClusterMap, Subject};
+use snapdex_protocol::status::{NodeReport, ReplicaReport};
 use snapdex_protocol::to_node::{ChangeMap, Report, Search};
+use snapdex_protocol::{MemberId, Network};
 use snapdex_schema::{ErrorKind, IndexDefinition, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -18,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::convoy::Convoy;
 use crate::nodes::Nodes;
 use crate::retention::Retention;
+use crate::stream::Replicated;
 use crate::{Database, Index, Transaction, Trim};
 
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -137,6 +139,13 @@ impl Link {
         self.0.nodes.search(&Search { generation, body: body.into(), snapshot }).await
     }
 
+    /// The generations to which nothing can commit any more, because a shard has lost changes.
+    pub fn lost_generations(&self) -> Vec<Generation> {
+        let indexes = self.0.indexes.lock();
+        let lost = indexes.values().filter(|index| index.streams().iter().any(|it| it.is_lost()));
+        lost.map(Index::generation).collect()
+    }
+
     fn open(&self, generation: Generation, definition: Arc<IndexDefinition>) -> Index {
         let index = Index::new(generation, definition);
         self.0.indexes.lock().insert(generation, index.clone());
@@ -174,6 +183,7 @@ impl Shared {
             // No generation is on its way into the map while we decide.
             let not_adding = self.last_generation.lock().await;
             let (map, unwanted) = self.split_map();
+            self.note_replicated(&map, &reports);
             retention.update(&map, reports);
             // An old copy of the map may lack a generation that does need the feed.
             let is_current = self.indexes.lock().keys().all(|wanted| *wanted <= map.latest);
@@ -187,6 +197,28 @@ impl Shared {
             if !unwanted.is_empty() {
                 let _ = self.nodes.change_map(&ChangeMap::Drop(unwanted)).await;
             }
+        }
+    }
+
+    /// Tells each stream how far its shard's replicas have got.
+    fn note_replicated(&self, map: &ClusterMap, reports: &HashMap<MemberId, NodeReport>) {
+        let replicas = reports.iter().flat_map(|(&node, report)| {
+            report.replicas.iter().map(move |replica| ((replica.shard, node), replica))
+        });
+        let replicas: HashMap<_, _> = replicas.collect();
+        let serial = |replica: &ReplicaReport| match replica.stream.incarnation == self.incarnation
+        {
+            true => replica.stream.serial,
+            false => Serial(0),
+        };
+        for stream in self.indexes.lock().values().flat_map(|index| index.streams()) {
+            let hosts = map.hosts(Subject::Shard(stream.shard()));
+            let reports = hosts.iter().map(|&node| replicas.get(&(stream.shard(), node)).copied());
+            let serials = reports.clone().map(|report| report.map_or(Serial(0), serial));
+            stream.note_replicated(Replicated {
+                everywhere: serials.min().unwrap_or_default(),
+                at_leader: reports.flatten().filter(|it| it.group.leading).map(serial).max(),
+            });
         }
     }
 

@@ -149,6 +149,7 @@ mod tests {
             failed: false,
             position: feed.head(),
             durable_position: Position(durable),
+            stream: Default::default(),
             live_versions: 0,
             dead_versions: 0,
             pinned_versions: 0,

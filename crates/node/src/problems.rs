@@ -37,6 +37,10 @@ fn is_down(status: &ClusterStatus, member: &MemberStatus) -> Problem {
     if status.nodes.iter().any(|node| node.name == *name) {
         message += &format!(" If it is gone for good, run `snapdex remove {name}`.");
     }
+    if status.health == Health::Red {
+        message += " If it cannot come back, and the others wait for it although their disks are \
+                    intact, run `snapdex vouch`.";
+    }
     // The groups that it belongs to say how bad that is.
     let health = Health::Green;
     Problem { kind: ProblemKind::Down, members: vec![name.clone()], health, message }
@@ -73,8 +77,12 @@ fn broken_links(
             }
         }
     }
+    // Of the two ends of a single link, a node is the likelier culprit: the store reaches the others.
+    let is_node = |name| running.iter().any(|it| it.name == name && it.replicas.is_some());
     let mut problems = Vec::new();
-    while let Some((&name, _)) = broken.iter().max_by_key(|(_, others)| others.len()) {
+    while let Some((&name, _)) =
+        broken.iter().max_by_key(|(name, others)| (others.len(), is_node(**name)))
+    {
         let others = Vec::from_iter(broken.remove(name).unwrap_or_default());
         broken.retain(|_, theirs| {
             theirs.remove(name);
@@ -104,12 +112,13 @@ fn slow_members(
         let fitness = reports.get(&MemberId::of(&member.name))?.fitness;
         (fitness.unreachable_groups == 0).then_some((member, fitness))
     });
-    let usual = median(measured.clone().map(|(_, fitness)| fitness.latency()));
     let usual_disk = median(measured.clone().map(|(_, fitness)| fitness.disk_latency));
     let usual_network = median(measured.clone().map(|(_, fitness)| fitness.network_latency));
+    let usual =
+        Fitness { disk_latency: usual_disk, network_latency: usual_network, ..Fitness::default() };
     let millis = |latency: Duration| format!("{:.1} ms", latency.as_secs_f64() * 1000.0);
 
-    let slow = measured.filter(|(_, fitness)| fitness.is_much_slower_than(usual));
+    let slow = measured.filter(|(_, fitness)| fitness.is_much_slower_than(&usual));
     let describe = |(member, fitness): (&MemberStatus, Fitness)| {
         let name = &member.name;
         let is_disk = fitness.disk_latency.saturating_sub(usual_disk)

@@ -58,7 +58,7 @@ async fn gather_groups(directory: &Directory, me: MemberId) -> ClusterStatus {
         cluster.stores.iter().map(|store| Some(stores.get(&store.id())?.group.clone()));
     let map_groups = map.hosts(Subject::Map).into_iter().map(|id| nodes.get(&id)?.map.clone());
     let all_know_the_map = map.roster.contains_key(&me) && picture.all_know_the_map();
-    let mut broken_indexes = failed_indexes(&indexes, present);
+    let mut broken_indexes = failed_indexes(&indexes, leader);
     if let Some(present) = present.filter(|_| all_know_the_map) {
         broken_indexes.extend(lost_indexes(network, present, &map).await);
     }
@@ -114,8 +114,10 @@ fn leader(stores: &HashMap<MemberId, StoreReport>) -> Option<&StoreReport> {
     stores.values().filter(|store| store.group.leading).max_by_key(|store| store.group.term)
 }
 
-/// The database's indexes that have a failed replica, or a shard of which every copy is damaged.
-fn failed_indexes(indexes: &[IndexStatus], present: Option<&Grant>) -> Vec<String> {
+/// The database's indexes that have a failed replica, a shard of which every copy is damaged, or
+/// one that has lost changes for good.
+fn failed_indexes(indexes: &[IndexStatus], leader: Option<&StoreReport>) -> Vec<String> {
+    let present = leader.and_then(|leader| leader.present.as_ref());
     let is_wanted = |index: &&IndexStatus| {
         present
             .is_some_and(|present| present.generation(&index.name).ok() == Some(index.generation))
@@ -125,6 +127,7 @@ fn failed_indexes(indexes: &[IndexStatus], present: Option<&Grant>) -> Vec<Strin
         let is_unfit = |replica: &ReplicaStatus| replica.report.as_ref().is_some_and(|r| !r.ready);
         replicas.filter_map(|replica| replica.report.as_ref()).any(|report| report.failed)
             || index.shards.iter().any(|shard| shard.replicas.iter().all(is_unfit))
+            || leader.is_some_and(|leader| leader.lost_generations.contains(&index.generation))
     };
     indexes.iter().filter(is_wanted).filter(has_failed).map(|index| index.name.clone()).collect()
 }
@@ -236,7 +239,9 @@ fn group_health(members: &[Option<GroupReport>]) -> Health {
     let leaders = members.iter().flatten().filter(|member| member.leading);
     let Some(leader) = leaders.max_by_key(|leader| leader.term) else { return Health::Red };
     let follows = |member: &Option<GroupReport>| {
-        member.as_ref().is_some_and(|member| member.voting && member.term == leader.term)
+        member
+            .as_ref()
+            .is_some_and(|member| member.voting && !member.paired && member.term == leader.term)
     };
     if leader.whole && members.iter().all(follows) { Health::Green } else { Health::Yellow }
 }

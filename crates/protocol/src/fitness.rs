@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// A member is slow if its latency is more than this many times another's, plus [`SLOW_MARGIN`].
+/// A network or a disk is slow if its latency is more than this many times another's, plus [`SLOW_MARGIN`].
 const SLOW_FACTOR: u32 = 3;
 /// Smaller differences are ordinary noise on a busy machine, and cost a commit little.
 const SLOW_MARGIN: Duration = Duration::from_millis(20);
@@ -47,9 +47,13 @@ impl Fitness {
         self.network_latency.saturating_add(self.disk_latency)
     }
 
-    /// Whether this member's latency is far above `usual`.
-    pub fn is_much_slower_than(&self, usual: Duration) -> bool {
-        self.latency() > usual.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN)
+    /// Whether this member is far slower than `other`. Network and disk are judged apart, so that a
+    /// slow disk is not hidden by a network that is slow for everybody.
+    pub fn is_much_slower_than(&self, other: &Fitness) -> bool {
+        let limit = |usual: Duration| usual.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN);
+        let has_slow_part = self.network_latency > limit(other.network_latency)
+            || self.disk_latency > limit(other.disk_latency);
+        has_slow_part && self.latency() > other.latency().saturating_add(SLOW_MARGIN)
     }
 
     /// Why this member should transfer leadership to `other`, if it should.
@@ -60,7 +64,7 @@ impl Fitness {
             (Ordering::Greater, _) => Some(Handicap::CutOff),
             (Ordering::Equal, Ordering::Greater) => Some(Handicap::Degraded),
             (Ordering::Equal, Ordering::Equal) => {
-                self.is_much_slower_than(other.latency()).then_some(Handicap::Degraded)
+                self.is_much_slower_than(other).then_some(Handicap::Degraded)
             }
             (Ordering::Less, _) | (Ordering::Equal, Ordering::Less) => None,
         }
@@ -91,6 +95,13 @@ mod tests {
         assert_eq!(slow(100).handicap_against(&slow(1)), Some(Handicap::Degraded));
         assert_eq!(slow(15).handicap_against(&slow(1)), None);
         assert_eq!(slow(900).handicap_against(&slow(400)), None);
+    }
+
+    #[test]
+    fn a_slow_disk_shows_on_a_slow_network() {
+        let far = |fitness| Fitness { network_latency: Duration::from_millis(100), ..fitness };
+        assert_eq!(far(slow(50)).handicap_against(&far(slow(1))), Some(Handicap::Degraded));
+        assert_eq!(slow(50).handicap_against(&far(slow(1))), None);
     }
 
     #[test]

@@ -32,7 +32,11 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const BROKEN_ROUNDS: u64 = 3;
 /// Health reports a broken link only after this many, since a hiccup is of no interest to operators.
 const REPORTED_ROUNDS: u64 = 8;
-/// How many of the processes of its own kind are probed in a round, beside those that are silent.
+/// A member whose probes fail at once so many times in a row has no process that listens.
+const DOWN_REFUSALS: u32 = 3;
+/// A member that is only silent may come back as it was, so it is given longer to be called down.
+const DOWN_ROUNDS: u64 = 40;
+/// How many of the processes of its own kind are probed in a round, beside those in doubt.
 const PEERS_PER_ROUND: usize = 2;
 const WINDOW_SAMPLES: usize = 12;
 /// Fewer samples than this say nothing yet. The first ones include opening connections and files.
@@ -70,6 +74,14 @@ pub struct LinkReport {
     pub unreachable: Vec<MemberId>,
 }
 
+/// What the monitor has found in one round.
+pub struct Observation {
+    /// This process's fitness to lead.
+    pub fitness: Fitness,
+    /// The members that refuse connections, have long been silent, or have never answered.
+    pub down: Vec<MemberId>,
+}
+
 /// The process that a monitor runs in.
 pub trait Monitored: Send + Sync {
     /// How long its latest write to the Raft log took, or has taken so far, if there has been one
@@ -77,7 +89,7 @@ pub trait Monitored: Send + Sync {
     fn take_write_latency(&self) -> Option<Duration>;
 
     /// Takes what the monitor has found in a round.
-    fn observe(&self, fitness: Fitness);
+    fn observe(&self, observation: Observation);
 }
 
 /// A process that is in no Raft group, such as PostgreSQL, only takes part in the probing.
@@ -86,7 +98,7 @@ impl Monitored for () {
         None
     }
 
-    fn observe(&self, _: Fitness) {}
+    fn observe(&self, _: Observation) {}
 }
 
 /// A process's failure detector. Clones share it.
@@ -114,6 +126,8 @@ struct Link {
     is_cross_tier: bool,
     /// The round of the first probe that was sent after the last reply.
     unanswered_since: Option<u64>,
+    /// How many probes in a row have failed without a wait.
+    refusals: u32,
     /// The round in which the member last probed us, if it ever has.
     probed_us_in: Option<u64>,
     round_trips: Window,
@@ -160,14 +174,17 @@ impl Monitor {
                 directory.cluster().members().map(|member| member.id()).collect::<Vec<_>>();
             let others = others.into_iter().filter(|id| id != me);
             let others = others.map(|id| (id, stores.contains(&id) != is_store)).collect();
-            for (peer, round_trip) in state.lock().start_round(&others) {
+            for (peer, round_trip) in
+                state.lock().start_round(&others, |id| directory.network.is_down(id))
+            {
                 probes.spawn(self.clone().probe(peer, Probe { from: *me, round_trip }));
             }
             sleep(ROUND).await;
 
             let write_latency = process.take_write_latency();
             let fitness = state.lock().end_round(write_latency, is_store.then_some(&map));
-            process.observe(fitness);
+            let down = state.lock().down();
+            process.observe(Observation { fitness, down });
         }
     }
 
@@ -175,10 +192,18 @@ impl Monitor {
         let start = Instant::now();
         let reply = timeout(PROBE_TIMEOUT, self.0.directory.network.call(peer, &probe)).await;
         let mut state = self.0.state.lock();
-        if let (Some(link), Ok(Ok(reply))) = (state.links.get_mut(&peer), reply) {
-            link.unanswered_since = None;
-            link.round_trips.push(start.elapsed());
-            link.leads_database = reply.leads_database;
+        let Some(link) = state.links.get_mut(&peer) else { return };
+        match reply {
+            Ok(Ok(reply)) => {
+                link.unanswered_since = None;
+                link.refusals = 0;
+                link.round_trips.push(start.elapsed());
+                link.leads_database = reply.leads_database;
+            }
+            Ok(Err(_)) if start.elapsed() < ROUND => {
+                link.refusals = link.refusals.saturating_add(1)
+            }
+            Ok(Err(_)) | Err(_) => link.refusals = 0,
         }
     }
 }
@@ -189,6 +214,7 @@ impl State {
     fn start_round(
         &mut self,
         others: &BTreeMap<MemberId, bool>,
+        is_disconnected: impl Fn(MemberId) -> bool,
     ) -> Vec<(MemberId, Option<Duration>)> {
         self.links.retain(|id, _| others.contains_key(id));
         for (&id, &is_cross_tier) in others {
@@ -199,7 +225,8 @@ impl State {
         let in_turn: Vec<_> = peers.into_iter().cycle().skip(first).take(PEERS_PER_ROUND).collect();
         let mut due = Vec::new();
         for (id, link) in &mut self.links {
-            if link.is_cross_tier || link.unanswered_since.is_some() || in_turn.contains(&id) {
+            let is_in_doubt = !link.is_answering(self.round, 1) || is_disconnected(*id);
+            if link.is_cross_tier || is_in_doubt || in_turn.contains(&id) {
                 link.unanswered_since.get_or_insert(self.round);
                 due.push((*id, link.round_trips.lower_quartile()));
             }
@@ -244,6 +271,13 @@ impl State {
             disk_latency: self.writes.lower_quartile().unwrap_or_default(),
         };
         self.fitness
+    }
+
+    fn down(&self) -> Vec<MemberId> {
+        let is_down = |link: &Link| {
+            link.refusals >= DOWN_REFUSALS || !link.is_answering(self.round, DOWN_ROUNDS)
+        };
+        self.links.iter().filter(|(_, link)| is_down(link)).map(|(&id, _)| id).collect()
     }
 
     fn report(&self) -> LinkReport {
@@ -308,7 +342,7 @@ mod tests {
 
     /// A round on a node whose only link is to the leading store.
     fn round(state: &mut State, reply_millis: Option<u64>, is_probed: bool) -> Fitness {
-        state.start_round(&[(STORE, true)].into());
+        state.start_round(&[(STORE, true)].into(), |_| false);
         if is_probed {
             state.note_probe(&Probe { from: STORE, round_trip: None });
         }

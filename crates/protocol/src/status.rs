@@ -6,6 +6,7 @@ use snapdex_mvcc::{Generation, Position, ShardId};
 use crate::grant::Grant;
 use crate::map::Boot;
 use crate::membership::Membership;
+use crate::to_node::Applied;
 
 /// The whole cluster: the body of `GET /_status`, and what `snapdex status --json` prints.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -234,6 +235,8 @@ pub struct StoreReport {
     pub snapshots: Vec<OpenSnapshot>,
     /// How cleanup stands, if it leads.
     pub cleanup: Option<CleanupStatus>,
+    /// The generations that take no more commits because a shard has lost changes, if it leads.
+    pub lost_generations: Vec<Generation>,
     /// What its tables hold.
     pub versions: Versions,
     /// How many transactions are waiting for a lock, if it leads.
@@ -253,6 +256,10 @@ pub struct GroupReport {
     pub whole: bool,
     /// For a leader, whether no change of membership is on its way to being committed.
     pub settled: bool,
+    /// Whether it works with one other member only, as it does while the third of three is down.
+    pub paired: bool,
+    /// Whether that other member may restart although the third is down.
+    pub holds_pledge: bool,
     /// The newest membership that it knows to be committed.
     pub membership: Membership,
 }
@@ -272,6 +279,8 @@ pub struct ReplicaReport {
     pub position: Position,
     /// After a restart it would need the feed from here.
     pub durable_position: Position,
+    /// How much of the shard's stream it has applied.
+    pub stream: Applied,
     /// Versions that a fresh snapshot sees.
     pub live_versions: u64,
     /// Versions that have ended, or whose writers aborted.

@@ -43,7 +43,7 @@ pub struct Appended {
 }
 
 /// How far a shard's stream has durably come.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Applied {
     /// The newest incarnation that the shard has heard from.
     pub incarnation: Incarnation,

@@ -214,6 +214,7 @@ impl snapdex_link::Database for Store {
             present: self.leader().ok().map(|leader| leader.present()),
             snapshots: self.open_snapshots(),
             cleanup: self.leader().ok().map(|leader| leader.horizons().status()),
+            lost_generations: self.leader().map_or(Vec::new(), |it| it.link.lost_generations()),
             versions: Versions { live, pinned, removable },
             lock_waits: self.leader().map_or(0, |leader| leader.database.lock_waits() as u64),
         }

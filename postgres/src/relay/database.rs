@@ -99,8 +99,11 @@ impl Database for Relay {
             voting: true,
             whole: true,
             settled: true,
+            paired: false,
+            holds_pledge: false,
             membership: Membership::founding(&[self.network.cluster().stores[0].id()]),
         };
+        let lost_generations = self.link.get().map_or(Vec::new(), |link| link.lost_generations());
         self.ask(|clerk| {
             let processes = clerk.survey_backends();
             let mut snapshots: Vec<_> = clerk.open_snapshots().collect();
@@ -111,6 +114,7 @@ impl Database for Relay {
                 present: clerk.fresh().ok(),
                 snapshots,
                 cleanup: Some(clerk.cleanup_status()),
+                lost_generations,
                 versions: Versions { live: 0, pinned: 0, removable: 0 },
                 lock_waits: processes.iter().filter(|process| process.waits_for_lock).count()
                     as u64,

@@ -88,12 +88,16 @@ impl Shop {
         Ok(())
     }
 
+    pub async fn search_until_answered(&self, node: SocketAddrV4) {
+        self.insist(async |_| self.search_fresh(node).await).await;
+    }
+
     /// Has every node answer, at a fresh snapshot and at some pin.
     pub async fn search_everywhere(&self) {
         let pins: Vec<_> = (0..self.pins.borrow().len()).collect();
         let nodes = self.nodes.borrow().clone();
         for node in nodes {
-            self.insist(async |_| self.search_fresh(node).await).await;
+            self.search_until_answered(node).await;
             let Some(&pin) = pins.choose(&mut rand::rng()) else { continue };
             self.insist(async |_| match self.search_at_pin(node, pin).await {
                 // The index has been built again since.

@@ -39,6 +39,24 @@ impl Storm {
         }
     }
 
+    /// What pledges are for. The first server is away for long enough for the others to pair up.
+    pub(super) async fn restart_while_down(&self, victim: usize) {
+        let role = self.with(victim, |server| server.role);
+        let others: Vec<_> = self.of_role(role).into_iter().filter(|&at| at != victim).collect();
+        tell!("{} is killed, and others will restart", self.with(victim, |it| it.name.clone()));
+        self.with(victim, Server::kill);
+        for _ in 0..random_range(1..4) {
+            sleep(Duration::from_millis(random_range(800..2500))).await;
+            let other = *others.choose(&mut rand::rng()).expect("there are others");
+            if !(random_bool(0.5) && self.damage(other)) {
+                self.with(other, Server::cut_power);
+            }
+            self.with(other, Server::start);
+        }
+        a_while().await;
+        self.with(victim, Server::start);
+    }
+
     /// Stops a server and harms its disk, if the assumption allows.
     pub(super) fn damage(&self, victim: usize) -> bool {
         let mut others = self.of_role(self.with(victim, |server| server.role));

@@ -11,8 +11,8 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Fault, Storm};
-use crate::cluster::Role;
-use crate::host::{self, MachineId};
+use crate::cluster::{Role, Server};
+use crate::host::{self, Image, MachineId};
 use crate::story::{count, fail, tell};
 
 const RESUME_AFTER_CUT: Duration = Duration::from_secs(3);
@@ -20,11 +20,22 @@ const RECOVER_FROM_SLOWNESS: Duration = Duration::from_secs(15);
 /// For this long afterwards, commits must be fast and no leader may change.
 const STEADY: Duration = Duration::from_secs(8);
 const NAMED_IN_HEALTH: Duration = Duration::from_secs(5);
+/// How long a group needs to notice that a member has died, or has come back.
+const NOTICE: Duration = Duration::from_secs(2);
+const RESUME_AFTER_RESTART: Duration = Duration::from_secs(5);
+const RESUME_AFTER_LOST_DISKS: Duration = Duration::from_secs(15);
 const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Fault {
     pub fn can_last(self) -> bool {
-        matches!(self, Fault::PartialCut | Fault::SlowLink | Fault::SlowDisk)
+        matches!(
+            self,
+            Fault::PartialCut
+                | Fault::SlowLink
+                | Fault::SlowDisk
+                | Fault::RestartWhileDown
+                | Fault::TwoLostDisks
+        )
     }
 }
 
@@ -38,6 +49,8 @@ impl Storm {
         match fault {
             Fault::PartialCut => self.endure_partial_cut(victim, &name).await,
             Fault::SlowLink | Fault::SlowDisk => self.endure_slowness(fault, victim, &name).await,
+            Fault::RestartWhileDown => self.endure_restarts(victim).await,
+            Fault::TwoLostDisks => self.endure_two_lost_disks().await,
             _ => unreachable!("{fault:?} cannot last"),
         }
     }
@@ -69,6 +82,67 @@ impl Storm {
         self.expect_named(name, "slow").await;
     }
 
+    /// One server stays down, and each of the others of its kind restarts. One comes back empty.
+    async fn endure_restarts(&self, victim: usize) {
+        let mut others = self.of_role(self.with(victim, |server| server.role));
+        others.retain(|&other| other != victim);
+        let emptied = others[random_range(0..others.len())];
+        self.with(victim, Server::kill);
+        for other in others {
+            self.slowest_commit(2 * NOTICE).await;
+            self.with(other, |server| {
+                tell!("{} loses power", server.name);
+                server.cut_power();
+                if other == emptied {
+                    tell!("{} loses its disk", server.name);
+                    server.replace_disk(&Image::empty());
+                }
+                server.start();
+            });
+            let writing = self.shop.write_everywhere();
+            within(RESUME_AFTER_RESTART, "commits did not resume", writing).await;
+        }
+        within(RESUME_AFTER_RESTART, "searches did not resume", self.search_without(victim)).await;
+    }
+
+    /// The only replica of a shard that keeps its disk lacks commits that were acknowledged.
+    async fn endure_two_lost_disks(&self) {
+        let status = self.status_without("").await;
+        let holders = each(&status["indexes"][0]["shards"][0]["replicas"]);
+        let mut holders: Vec<_> = holders.map(|replica| self.find(&replica["node"])).collect();
+        let survivor = holders.swap_remove(random_range(0..holders.len()));
+        self.shop.write_everywhere().await;
+        self.slowest_commit(NOTICE).await;
+
+        let machine = self.machine(survivor);
+        let links = self.links().filter(|(from, to)| [*from, *to].contains(&machine));
+        host::with(|host| host.weather().cuts.extend(links));
+        self.slowest_commit(2 * NOTICE).await;
+        for &holder in &holders {
+            self.with(holder, |server| {
+                tell!("{} loses its disk", server.name);
+                server.cut_power();
+                server.replace_disk(&Image::empty());
+            });
+        }
+        self.calm();
+        // Searches come first, so that no write helps the database to notice.
+        within(RESUME_AFTER_LOST_DISKS, "searches did not resume", self.shop.search_everywhere())
+            .await;
+        within(RESUME_AFTER_RESTART, "commits did not resume", self.shop.write_everywhere()).await;
+    }
+
+    fn find(&self, name: &Value) -> usize {
+        let found = self.servers.borrow().iter().position(|server| *name == *server.name);
+        found.unwrap_or_else(|| fail(format!("the status of a green cluster names {name}")))
+    }
+
+    async fn search_without(&self, victim: usize) {
+        for node in self.of_role(Role::Node).into_iter().filter(|&node| node != victim) {
+            self.shop.search_until_answered(self.with(node, |node| node.address())).await;
+        }
+    }
+
     /// The leading store, or the leader of a shard.
     async fn some_leader(&self) -> usize {
         let status = self.status_without("").await;
@@ -76,8 +150,7 @@ impl Storm {
             true => leading_store(&status),
             false => &status["indexes"][0]["shards"][0]["leader"],
         };
-        let found = self.servers.borrow().iter().position(|server| *leader == *server.name);
-        found.unwrap_or_else(|| fail(format!("a green cluster lacks a leader: {status}")))
+        self.find(leader)
     }
 
     /// Commits for a while, and returns how long the slowest `COMMIT` took.

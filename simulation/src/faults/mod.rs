@@ -32,6 +32,10 @@ pub enum Fault {
     LostDisk,
     /// The same, while a second machine of the same kind is down or cut off.
     LostDiskAndMore,
+    /// One server is killed. While it is down, the others of its kind restart, perhaps on lost disks.
+    RestartWhileDown,
+    /// Two nodes come back empty while a third is behind. The storm has only one lost disk in its place.
+    TwoLostDisks,
     Pause,
     /// From the other servers; clients can still reach it.
     Isolation,
@@ -100,8 +104,9 @@ impl Storm {
             Fault::PowerCut => self.stop(victim, "loses power", Server::cut_power).await,
             Fault::Pause => self.stop(victim, "is paused", |server| server.pause()).await,
             Fault::Blackout => self.black_out(victim).await,
-            Fault::LostDisk => self.lose_disk(victim).await,
+            Fault::LostDisk | Fault::TwoLostDisks => self.lose_disk(victim).await,
             Fault::LostDiskAndMore => self.lose_disk_and_more(victim).await,
+            Fault::RestartWhileDown => self.restart_while_down(victim).await,
             Fault::Isolation => self.isolate(victim).await,
             Fault::OneWayCuts => {
                 self.cut(self.links().filter(|_| random_bool(0.2)).collect()).await

@@ -96,6 +96,7 @@ impl Member {
 
     /// Tells the crate, the sessions and the leadership what is in force.
     pub(super) fn enforce_membership(&mut self) {
+        self.pairing.forget_held();
         let membership = self.membership().clone();
         if self.raft.state != StateRole::Leader {
             *self.raft.mut_prs() = ProgressTracker::new(WINDOW_MESSAGES);

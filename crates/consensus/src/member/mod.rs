@@ -14,6 +14,7 @@ mod election;
 mod leader;
 mod log;
 mod membership;
+mod pairing;
 mod receive;
 mod rejoin;
 mod session;
@@ -40,6 +41,7 @@ pub use self::leader::{Confirmation, Proposal};
 use self::leader::{Leadership, Refusals};
 pub use self::log::{Archive, Hard, Log, Outline, Stored, Write};
 pub use self::membership::outlook;
+use self::pairing::Pairing;
 pub use self::rejoin::Rejoin;
 use self::session::{Session, Sessions};
 use self::steering::Aim;
@@ -86,6 +88,7 @@ pub struct Member {
     options: Options,
     sessions: Sessions,
     rejoin: Rejoin,
+    pairing: Pairing,
     is_abstaining: bool,
     fitness: Fitness,
     probation: Probation,
@@ -142,6 +145,7 @@ impl Member {
             aim: Aim { members, is_named: false },
             options,
             rejoin,
+            pairing: Pairing::default(),
             is_abstaining: false,
             fitness: Fitness::default(),
             probation: Probation::default(),
@@ -169,17 +173,31 @@ impl Member {
         let log = &self.raft.raft_log;
         let (base, commit, last) = (log.first_index() - 1, log.committed, log.last_index());
         let (membership, is_settled) = (self.outlook().settled, self.is_settled());
-        Progress { base, commit, last, membership, is_settled, members: self.member_progress() }
+        Progress {
+            base,
+            commit,
+            last,
+            membership,
+            is_settled,
+            is_paired: self.pairing.is_bound(),
+            holds_pledge: self.pairing.holds_pledge(),
+            members: self.member_progress(),
+        }
     }
 
-    /// The silent peers that keep this member a suspect.
+    /// The silent peers that keep this member a suspect, or bound by a pledge.
     pub fn awaited(&self) -> Vec<MemberId> {
-        if self.rejoin.floor().is_none() { self.rejoin.awaited() } else { Vec::new() }
+        if self.rejoin.floor().is_none() {
+            self.rejoin.awaited()
+        } else {
+            Vec::from_iter(self.awaited_partner())
+        }
     }
 
     /// Takes the operator's word that the members which still answer have lost nothing.
     pub fn vouch(&mut self) {
         self.rejoin.vouch();
+        self.pairing.vouch();
     }
 
     /// A member that abstains is to Raft as one that is cut off, but still tells suspects what it
@@ -194,6 +212,7 @@ impl Member {
         self.ticks += 1;
         self.update_rejoin(Rejoin::tick);
         self.tick_sessions();
+        self.tick_pairing();
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
             self.greet();
             self.ask();
@@ -286,6 +305,9 @@ impl Member {
     }
 
     fn send(&mut self, to: MemberId, body: Body) {
+        if body.is_raft() && !self.pairing.allows(to) {
+            return;
+        }
         let is_promise = matches!(&body, Body::Raft { message, .. } if message.is_promise());
         let Some(session) = self.sessions.get(to) else { return };
         let envelope = session.wrap(self.rejoin.is_whole(), body);

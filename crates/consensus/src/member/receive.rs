@@ -36,12 +36,19 @@ impl Member {
         }
         match envelope.body {
             Body::Hello { .. } => {}
+            // Whoever asks is about to count on this member, so the pledge must be released first.
+            Body::Ask { .. } if !self.pairing.allows(from) => {}
             Body::Ask { round } => self.report(from, round),
             Body::Report(report) if report.is_well_formed() => {
+                if let Some(pledge) = report.pledge.filter(|_| !self.rejoin.is_whole()) {
+                    self.pairing.inherit(from, pledge);
+                }
                 self.update_rejoin(|rejoin| rejoin.reported(from, *report));
             }
             Body::Report(_) => {}
+            Body::Pairing(message) => self.receive_pairing(from, message),
             _ if self.rejoin.floor().is_none() || self.is_abstaining => {}
+            _ if !self.pairing.allows(from) => {}
             Body::Raft { term, message } => self.receive_raft(from, term, message),
             Body::Standing(standing) => {
                 if let Some(leadership) = &mut self.leadership {
@@ -78,8 +85,15 @@ impl Member {
         };
         let last = self.point(self.raft.raft_log.last_index());
         let (is_voter, outlook) = (self.is_voter(self.me()), self.outlook());
-        let report =
-            Report { round, term: self.raft.term, last, role, is_voter, outlook, pledge: None };
+        let report = Report {
+            round,
+            term: self.raft.term,
+            last,
+            role,
+            is_voter,
+            outlook,
+            pledge: self.pairing.held_from(to),
+        };
         self.send(to, Body::Report(report.into()));
     }
 

@@ -76,7 +76,7 @@ use snapdex_protocol::{MemberId, Membership};
 use super::wire::{Outlook, Point, Report, Role};
 
 /// After an operator has vouched, a peer is left out when it has been silent for this long.
-const EXCUSE_TICKS: u32 = 30;
+pub const EXCUSE_TICKS: u32 = 30;
 
 /// Where one boot of a member stands under the rule.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -52,6 +52,7 @@ pub enum Body {
         round: u64,
     },
     Report(Box<Report>),
+    Pairing(PairingMessage),
     Raft {
         term: u64,
         message: RaftMessage,
@@ -114,6 +115,24 @@ pub struct Pledge {
     pub term: u64,
     /// Where its log ended then.
     pub last: Point,
+}
+
+/// How a pledge is given and taken back.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum PairingMessage {
+    /// `membership` is the entry that made the sender's membership.
+    AskPledge {
+        id: u64,
+        membership: Point,
+    },
+    Pledge(Pledge),
+    Withdraw {
+        id: u64,
+    },
+    /// The sender does not hold this pledge, and never will.
+    Release {
+        id: u64,
+    },
 }
 
 /// What one member knows of its group's membership.
@@ -206,6 +225,13 @@ impl Report {
 fn fits(membership: &Membership, term: u64) -> bool {
     membership.is_well_formed()
         && Point { term: membership.term, index: membership.index }.fits(term)
+}
+
+impl Body {
+    /// Whether it is part of electing, replicating or confirming, as opposed to rejoining.
+    pub fn is_raft(&self) -> bool {
+        !matches!(self, Self::Hello { .. } | Self::Ask { .. } | Self::Report(_) | Self::Pairing(_))
+    }
 }
 
 impl Envelope {

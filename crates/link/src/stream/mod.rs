@@ -51,11 +51,22 @@ pub struct Stream {
     stirred: Notify,
     /// The last change that a search waits for, at a replica that may not lead.
     sought: watch::Sender<Serial>,
+    /// What the replicas last said that they have.
+    replicated: watch::Sender<Replicated>,
     state: watch::Sender<State>,
     /// Who waits for which change to be durable. Several batches are in flight at once, so if all
     /// watched `state`, most would be woken in vain.
     waiters: Mutex<Vec<(Serial, oneshot::Sender<()>)>>,
     advanced_at: Mutex<Instant>,
+}
+
+/// How far a shard's replicas have applied this stream.
+#[derive(Clone, Copy, Default)]
+pub struct Replicated {
+    /// Every replica has the changes up to here.
+    pub everywhere: Serial,
+    /// The leader has them up to here, if one answered.
+    pub at_leader: Option<Serial>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,6 +90,7 @@ impl Stream {
             queue: Mutex::new(Queue::new(capacity_bytes / QUEUES_A_WINDOW)),
             stirred: Notify::new(),
             sought: watch::Sender::default(),
+            replicated: watch::Sender::default(),
             state: watch::Sender::new(State::Durable(Serial(0))),
             waiters: Mutex::default(),
             advanced_at: Mutex::new(Instant::now()),
@@ -179,6 +191,16 @@ impl Stream {
         true
     }
 
+    /// Takes what the shard's replicas have reported. Call it about once a second.
+    pub fn note_replicated(&self, replicated: Replicated) {
+        self.replicated.send_replace(replicated);
+    }
+
+    /// Whether the stream has ended because the shard lacks changes that cannot be sent again.
+    pub fn is_lost(&self) -> bool {
+        *self.state.borrow() == State::Lost
+    }
+
     /// Ends the stream because its generation is being dropped.
     pub fn close_dropped(&self) {
         self.close(State::Dropped);
@@ -230,7 +252,11 @@ impl Stream {
             return State::Lost;
         }
         let leader = &Leader::of(Subject::Shard(self.shard));
-        let mut window = Window::new(incarnation, self.capacity_bytes);
+        // A lone replica has every change as soon as it is durable.
+        let retained_bytes = if layout.definition.replicas > 0 { self.capacity_bytes } else { 0 };
+        let mut window = Window::new(incarnation, self.capacity_bytes).retaining(retained_bytes);
+        let mut replicated = self.replicated.subscribe();
+        let mut durable_at_last_report = Serial(0);
         let mut calls = FuturesUnordered::new();
         self.stirred_until(|due| due != Due::Never).await;
         let (mut untold, mut quiet) = (None, Box::pin(sleep(QUIET)));
@@ -255,6 +281,17 @@ impl Stream {
                     continue;
                 }
                 Ok(()) = sought.changed() => continue,
+                Ok(()) = replicated.changed() => {
+                    let Replicated { everywhere, at_leader } = *replicated.borrow();
+                    window.release(everywhere);
+                    // Searches wait for what the shard has lost, so we must not wait for a write
+                    // to find that out. Only the answer to a batch can say for sure.
+                    if at_leader.is_some_and(|serial| serial < durable_at_last_report) {
+                        window.probe();
+                    }
+                    durable_at_last_report = window.durable();
+                    continue;
+                }
                 () = &mut quiet, if untold.is_some() => {
                     untold.take().inspect(|&logged| self.tell_replicas(logged, nodes));
                     continue;

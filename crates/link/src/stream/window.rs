@@ -11,9 +11,13 @@
 //! batch that follows a gap, and answers each with how far its stream has durably come. After any
 //! doubt the whole window is sent again.
 //!
-//! An answer can also be impossible: beyond what was sent, or short of what was known to be durable
-//! before it was asked for. Then the shard's disks or the database's have gone back in time, and
-//! the stream ends, because its numbers no longer mean the same at both ends.
+//! A batch is durable once a majority has it, and that majority may lose its disks before the last
+//! replica has caught up. So durable batches are *retained*, within a limit, until every replica has
+//! them. If the shard then turns out to have gone back, they are simply sent again.
+//!
+//! An answer can also be impossible: beyond what was sent, or short of what is still retained. Then
+//! the shard's disks or the database's have gone too far back in time, and the stream ends, because
+//! its numbers no longer mean the same at both ends.
 
 use std::collections::VecDeque;
 
@@ -37,6 +41,10 @@ pub struct Window {
     last: Serial,
     /// `None` until the shard has said that it has nothing of this incarnation.
     durable: Option<Serial>,
+    /// The durable batches just before `batches`, oldest first.
+    retained: VecDeque<Made>,
+    retained_bytes: usize,
+    max_retained_bytes: usize,
 }
 
 struct Made {
@@ -59,7 +67,8 @@ pub struct Receipt {
 pub enum Verdict {
     /// The batch is durable.
     Durable,
-    /// It overtook an earlier batch, or that one was lost: [`Window::rewind`].
+    /// It overtook an earlier batch, or that one was lost, even after it was durable. Ignore the answers
+    /// to all batches in flight, and call [`Window::rewind`].
     Gap,
     /// The shard has heard from a later incarnation.
     Fenced,
@@ -72,10 +81,40 @@ impl Window {
     /// database uses an incarnation twice, and its changes would be skipped as repeats of those
     /// that it forgot.
     pub fn new(incarnation: Incarnation, capacity_bytes: usize) -> Window {
-        let (batches, in_flight, last, durable) = Default::default();
-        let mut window = Window { incarnation, capacity_bytes, batches, in_flight, last, durable };
+        let mut window = Window {
+            incarnation,
+            capacity_bytes,
+            batches: VecDeque::new(),
+            in_flight: 0,
+            last: Serial(0),
+            durable: None,
+            retained: VecDeque::new(),
+            retained_bytes: 0,
+            max_retained_bytes: 0,
+        };
         window.add(Run::default());
         window
+    }
+
+    /// The same window, which retains up to this much of its durable batches.
+    pub fn retaining(self, max_retained_bytes: usize) -> Window {
+        Window { max_retained_bytes, ..self }
+    }
+
+    /// Drops the retained batches up to `everywhere`, which every replica has, and any beyond the limit.
+    pub fn release(&mut self, everywhere: Serial) {
+        while let Some(oldest) = self.retained.pop_front_if(|oldest| {
+            oldest.last <= everywhere || self.retained_bytes > self.max_retained_bytes
+        }) {
+            self.retained_bytes -= oldest.encoded.len();
+        }
+    }
+
+    /// Makes sure that a batch is on its way, so that its answer shows where the shard stands.
+    pub fn probe(&mut self) {
+        if self.batches.is_empty() {
+            self.add(Run::default());
+        }
     }
 
     /// The last change that a majority of the shard is known to have on disk.
@@ -116,16 +155,34 @@ impl Window {
         if applied.incarnation > self.incarnation {
             return Verdict::Fenced;
         }
-        if applied.incarnation < self.incarnation
-            || !(receipt.least..=self.last).contains(&applied.serial)
-        {
+        if applied.incarnation < self.incarnation || applied.serial > self.last {
             return Verdict::Lost;
         }
-        self.durable = self.durable.max(Some(applied.serial));
-        while self.batches.pop_front_if(|batch| batch.last <= applied.serial).is_some() {
-            self.in_flight = self.in_flight.saturating_sub(1);
+        if applied.serial < receipt.least {
+            return self.go_back_to(applied.serial);
         }
+        self.durable = self.durable.max(Some(applied.serial));
+        while let Some(batch) = self.batches.pop_front_if(|batch| batch.last <= applied.serial) {
+            self.in_flight = self.in_flight.saturating_sub(1);
+            self.retained_bytes += batch.encoded.len();
+            self.retained.push_back(batch);
+        }
+        self.release(Serial(0));
         if self.durable() >= receipt.last { Verdict::Durable } else { Verdict::Gap }
+    }
+
+    /// Takes back what was durable after `serial`, if all of that is still retained.
+    fn go_back_to(&mut self, serial: Serial) -> Verdict {
+        let is_retained = self.retained.front().is_some_and(|oldest| oldest.follows <= serial);
+        if !is_retained || serial >= self.durable() {
+            return Verdict::Lost;
+        }
+        while let Some(batch) = self.retained.pop_back_if(|batch| batch.last > serial) {
+            self.retained_bytes -= batch.encoded.len();
+            self.batches.push_front(batch);
+        }
+        self.durable = Some(serial);
+        Verdict::Gap
     }
 }
 
@@ -189,6 +246,26 @@ mod tests {
         assert_eq!(window.answered(receipts[0], at(1)), Verdict::Durable);
         assert_eq!(window.durable(), Serial(3));
         assert!(window.has_room() && sent(&mut window).is_empty());
+    }
+
+    #[test]
+    fn a_shard_that_goes_back_is_sent_what_is_retained_unless_that_is_too_little() {
+        for (everywhere, limit_bytes, verdict) in
+            [(1, 1 << 20, Verdict::Gap), (2, 1 << 20, Verdict::Lost), (0, 10, Verdict::Lost)]
+        {
+            let mut window = filled().retaining(limit_bytes);
+            let first: Vec<_> = std::iter::from_fn(|| window.send()).collect();
+            assert_eq!(window.answered(first[3].1, at(4)), Verdict::Durable);
+            window.release(Serial(everywhere));
+            window.probe();
+            let probe = sent(&mut window)[0];
+            assert_eq!(window.answered(probe, at(1)), verdict);
+            if verdict == Verdict::Gap {
+                assert_eq!(window.durable(), Serial(1));
+                window.rewind();
+                assert!(first[1..].iter().all(|first| first.0 == window.send().unwrap().0));
+            }
+        }
     }
 
     #[test]

@@ -160,7 +160,7 @@ impl Hosted {
     pub async fn report(&self, expected: Option<&Snapshot>, until: Instant) -> ReplicaReport {
         let position = expected.map_or(Position(0), |snapshot| snapshot.position);
         let state = self.state(until, |state| state.position() >= position).await;
-        let durable_position = self.published.borrow().durable_position;
+        let Published { durable_position, stream, .. } = *self.published.borrow();
         let (stats, proof) = (state.stats(), expected.map(|snapshot| state.proves(snapshot)));
         ReplicaReport {
             shard: self.shard,
@@ -169,6 +169,7 @@ impl Hosted {
             failed: state.failure().is_some() || matches!(proof, Some(Err(Unproven::Failed(_)))),
             position: stats.position,
             durable_position,
+            stream,
             live_versions: stats.live_versions,
             dead_versions: stats.dead_versions,
             pinned_versions: stats.pinned_versions,

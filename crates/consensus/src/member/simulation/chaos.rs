@@ -28,6 +28,10 @@ struct Chaos {
     size: usize,
     /// Whether callers hear of memberships from elsewhere, and delete members that were removed.
     has_map: bool,
+    /// Whether members are told who is down, and so pair up.
+    has_monitors: bool,
+    /// The member that monitors call down, truly or not.
+    suspected: Option<usize>,
 }
 
 impl Chaos {
@@ -46,7 +50,9 @@ impl Chaos {
             (vec![vec![Disk::default()]; world.size()], spares > 0 && seed % 4 < 3);
         // A change takes a few seconds of peace.
         let fury = if spares > 0 { fury / 3.0 } else { fury };
-        Chaos { world, backups, damaged: BTreeSet::new(), fury, size, has_map }
+        let has_monitors = size == 3 && seed % 7 < 5;
+        let damaged = BTreeSet::new();
+        Chaos { world, backups, damaged, fury, size, has_map, has_monitors, suspected: None }
     }
 
     fn step(&mut self) {
@@ -57,6 +63,7 @@ impl Chaos {
             50..56 => self.world.start(at),
             56 => self.world.machines[at].checkpoint(),
             57 => self.backups[at].push(self.world.disk(at)),
+            70..74 if self.has_monitors => self.observe(at),
             58..70 if self.world.size() > self.size => self.manage(at),
             _ => {}
         }
@@ -66,6 +73,21 @@ impl Chaos {
         self.world.step();
         if self.damaged.iter().all(|&at| self.world.is_whole(at)) {
             self.damaged.clear();
+        }
+    }
+
+    /// Tells a member who is down. Safety must not depend on the truth of that, so it is often a lie.
+    fn observe(&mut self, at: usize) {
+        let world = &mut self.world;
+        if world.random.random_bool(0.05) {
+            self.suspected = Some(world.random.random_range(0..=world.size()));
+        }
+        let is_down = |&other: &usize| {
+            world.machines[other].process.is_none() || self.suspected == Some(other)
+        };
+        let down: Vec<_> = (0..world.size()).filter(is_down).map(id).collect();
+        if let Some(member) = world.member(at) {
+            member.set_down(&down);
         }
     }
 

@@ -7,6 +7,7 @@ mod chaos;
 mod judge;
 mod machine;
 mod moves;
+mod pairs;
 mod stories;
 mod succession;
 mod world;

@@ -208,6 +208,8 @@ impl World {
         self.network = Box::new(|_| Fate::Arrives);
         self.mishap = 0.0;
         self.disk_speeds.fill(1.0);
+        let processes = self.machines.iter_mut().flat_map(|machine| &mut machine.process);
+        processes.for_each(|process| process.member.set_down(&[]));
         let aim = self.aim.clone();
         self.aim_for(&aim);
         self.run_until(|world| !world.judge.is_waiting() && world.has_arrived());

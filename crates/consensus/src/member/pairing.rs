@@ -1,0 +1,216 @@
+//! How two of three voters stay available when one of them restarts while the third is down.
+//!
+//! **The problem.** Let C be down, and B restart. B's disk may be old, so B asks the others what it
+//! may have promised (see `rejoin.rs`). A cannot answer alone: for all that A knows, B and C were
+//! committing entries without it a moment ago.
+//!
+//! **The rule.** So A and B rule that out in advance. When both find that C is down, each gives the
+//! other a *pledge*: "this is my term and my log, and from now on I take part in Raft with you only".
+//! It costs them nothing while C is down, since every majority has both of them anyway.
+//!
+//! ```text
+//!   A ── AskPledge(id) ──► B     B stops exchanging Raft's messages with C
+//!   A ◄── Pledge(id) ───── B     A can now answer for B alone
+//!   A ◄── Withdraw(id) ─── B     C is back. A forgets the pledge,
+//!   A ── Release(id) ────► B     and only then does B talk to C again.
+//! ```
+//!
+//! **The invariant.** While A holds a pledge, no boot of B takes part with anybody but A.
+//!
+//! - B is released only by A's word that it does not hold that id. A never uses an id twice, so a
+//!   late or repeated message cannot make that false.
+//! - A pledge is kept in memory, at both ends. If A restarts it holds nothing, and says so.
+//! - If B restarts it cannot rejoin without a report from A, by any of the three ways. That report
+//!   has the pledge, and binds the new boot. This needs A to be one of exactly three voters, so A
+//!   forgets the pledge when its membership changes. No change can commit without A meanwhile.
+//!
+//! **The price.** If A fails, and only then C comes back, B and C cannot go on until A returns or an
+//! operator vouches. That is no loss if C's process had died, since C would have to ask A anyway. It
+//! is a loss if C was only paused or cut off, so the monitor is slow to call a silent member down.
+
+use rand::RngExt;
+use snapdex_protocol::MemberId;
+
+use super::rejoin::EXCUSE_TICKS;
+use super::wire::{Body, PairingMessage, Pledge, Point};
+use super::{HEARTBEAT_TICKS, Member};
+
+/// A member that has been heard within this time is not down, whatever the monitor last said.
+const HEARD_TICKS: u32 = 10;
+
+/// One member's side of both pledges.
+#[derive(Default)]
+pub struct Pairing {
+    /// The members that the monitor finds to be down, once it has said.
+    down: Option<Vec<MemberId>>,
+    asked: Option<Asked>,
+    given: Option<Given>,
+}
+
+/// The pledge that this member wants of its partner.
+struct Asked {
+    partner: MemberId,
+    id: u64,
+    held: Option<Pledge>,
+}
+
+/// The pledge that this member, or an earlier boot of it, has given.
+struct Given {
+    partner: MemberId,
+    pledge: Pledge,
+    state: Obligation,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Obligation {
+    Binding,
+    /// An operator has vouched, so the pledge is void as soon as the partner is silent.
+    Vouched,
+    Void,
+}
+
+impl Pairing {
+    /// Whether this member may exchange Raft's messages with `peer`.
+    pub fn allows(&self, peer: MemberId) -> bool {
+        let binding = self.given.as_ref().filter(|given| given.state != Obligation::Void);
+        binding.is_none_or(|given| given.partner == peer)
+    }
+
+    /// Whether this member depends on one other, so that the group could not survive losing that.
+    pub fn is_bound(&self) -> bool {
+        self.given.as_ref().is_some_and(|given| given.state != Obligation::Void)
+    }
+
+    pub fn holds_pledge(&self) -> bool {
+        self.asked.as_ref().is_some_and(|asked| asked.held.is_some())
+    }
+
+    pub fn held_from(&self, peer: MemberId) -> Option<Pledge> {
+        self.asked.as_ref().filter(|asked| asked.partner == peer)?.held
+    }
+
+    pub fn forget_held(&mut self) {
+        self.asked = None;
+    }
+
+    /// Takes on the pledge that `partner` holds from an earlier boot of this member.
+    pub fn inherit(&mut self, partner: MemberId, pledge: Pledge) {
+        self.given.get_or_insert(Given { partner, pledge, state: Obligation::Binding });
+    }
+
+    /// An operator's word covers only the pledge that exists now. They know nothing of later ones.
+    pub fn vouch(&mut self) {
+        if let Some(given) = self.given.as_mut().filter(|it| it.state == Obligation::Binding) {
+            given.state = Obligation::Vouched;
+        }
+    }
+}
+
+impl Member {
+    /// Takes the monitor's list of the members that are down. It bears on availability only.
+    pub fn set_down(&mut self, down: &[MemberId]) {
+        down.clone_into(self.pairing.down.get_or_insert_default());
+    }
+
+    /// The partner whose silence keeps this member from working with the third.
+    pub(super) fn awaited_partner(&self) -> Option<MemberId> {
+        let partner = self.pairing.given.as_ref()?.partner;
+        (self.pairing.is_bound() && !self.has_heard(partner, EXCUSE_TICKS)).then_some(partner)
+    }
+
+    pub(super) fn tick_pairing(&mut self) {
+        let wanted = self.wanted_partner();
+        if self.pairing.asked.as_ref().map(|asked| asked.partner) != wanted {
+            self.pairing.asked =
+                wanted.map(|partner| Asked { partner, id: self.random.random(), held: None });
+        }
+        let is_partner_silent = self.awaited_partner().is_some();
+        if let Some(given) = &mut self.pairing.given
+            && given.state == Obligation::Vouched
+            && is_partner_silent
+        {
+            given.state = Obligation::Void;
+        }
+        if !self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
+            return;
+        }
+
+        if let Some(Asked { partner, id, held: None }) = self.pairing.asked {
+            let membership = self.membership_point();
+            self.send(partner, Body::Pairing(PairingMessage::AskPledge { id, membership }));
+        }
+        if let Some(Given { partner, pledge, state }) = self.pairing.given {
+            if state == Obligation::Void && !self.membership().includes(partner) {
+                self.pairing.given = None;
+                return;
+            }
+            // A new boot keeps the pledge until it can judge for itself whether it is still needed.
+            let can_judge = self.rejoin.is_whole() && self.pairing.down.is_some();
+            let message = match state == Obligation::Void || can_judge && wanted != Some(partner) {
+                true => PairingMessage::Withdraw { id: pledge.id },
+                false => PairingMessage::Pledge(pledge),
+            };
+            self.send(partner, Body::Pairing(message));
+        }
+    }
+
+    pub(super) fn receive_pairing(&mut self, from: MemberId, message: PairingMessage) {
+        let is_asked = |asked: &Asked, id| asked.partner == from && asked.id == id;
+        let reply = match message {
+            PairingMessage::AskPledge { id, membership } => {
+                // A pledge is never replaced, because this request may be older than it.
+                if self.pairing.given.is_some()
+                    || self.wanted_partner() != Some(from)
+                    || self.membership_point() != membership
+                {
+                    return;
+                }
+                let last = self.point(self.raft.raft_log.last_index());
+                let pledge = Pledge { id, term: self.raft.term, last };
+                self.pairing.given =
+                    Some(Given { partner: from, pledge, state: Obligation::Binding });
+                PairingMessage::Pledge(pledge)
+            }
+            PairingMessage::Pledge(pledge) if !pledge.is_well_formed() => return,
+            PairingMessage::Pledge(pledge) => match &mut self.pairing.asked {
+                Some(asked) if is_asked(asked, pledge.id) => {
+                    asked.held.get_or_insert(pledge);
+                    return;
+                }
+                _ => PairingMessage::Release { id: pledge.id },
+            },
+            PairingMessage::Withdraw { id } => {
+                self.pairing.asked.take_if(|asked| is_asked(asked, id));
+                PairingMessage::Release { id }
+            }
+            PairingMessage::Release { id } => {
+                self.pairing.given.take_if(|given| given.partner == from && given.pledge.id == id);
+                return;
+            }
+        };
+        self.send(from, Body::Pairing(reply));
+    }
+
+    /// The other voter that is up, if this member is one of a settled three of which one is down.
+    fn wanted_partner(&self) -> Option<MemberId> {
+        let down = self.pairing.down.as_ref().filter(|down| !down.is_empty())?;
+        let membership = self.membership();
+        let is_settled =
+            (self.given.index.max(1)..=self.raft.raft_log.committed).contains(&membership.index);
+        let is_three = membership.voters.len() == 3 && membership.learners.is_empty();
+        if !(is_settled && is_three && self.is_voter(self.me()) && self.rejoin.is_whole()) {
+            return None;
+        }
+        let is_up = |peer: &MemberId| !down.contains(peer) || self.has_heard(*peer, HEARD_TICKS);
+        let mut up = self.peers().filter(is_up);
+        up.next().filter(|_| up.next().is_none())
+    }
+
+    fn has_heard(&self, peer: MemberId, within_ticks: u32) -> bool {
+        self.sessions.get(peer).is_some_and(|session| session.was_heard_within(within_ticks))
+    }
+
+    fn membership_point(&self) -> Point {
+        Point { term: self.membership().term, index: self.membership().index }
+    }
+}

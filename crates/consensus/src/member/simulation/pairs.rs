@@ -1,0 +1,73 @@
+//! One of three members is down, and the others restart.
+
+use super::machine::Disk;
+use super::stories::{A, B, C, nobody_leads, restart, settled, split};
+use super::world::{World, id};
+
+/// Has the monitors of A and B say which members are down, and lets them act on it.
+fn observe(world: &mut World, down: &[usize]) {
+    let down: Vec<_> = down.iter().copied().map(id).collect();
+    for at in [A, B] {
+        world.member(at).unwrap().set_down(&down);
+    }
+    world.run(2);
+}
+
+fn without_c() -> World {
+    let mut world = settled(3);
+    split(&mut world, &[&[A, B]]);
+    observe(&mut world, &[C]);
+    world
+}
+
+#[test]
+fn either_survivor_may_restart_with_any_disk_again_and_again() {
+    let mut world = without_c();
+    let old = [A, B].map(|at| world.disk(at));
+    for at in [B, A, A, B] {
+        for disk in [None, Some(old[at].clone()), Some(Disk::default())] {
+            world.commit();
+            world.restart_with(at, disk.unwrap_or_else(|| world.disk(at)));
+            assert!(world.commit() < 3000);
+            world.run_until(|world| world.is_whole(at));
+            observe(&mut world, &[C]);
+        }
+    }
+    world.recover();
+}
+
+#[test]
+fn a_new_boot_keeps_the_pledge_until_its_partner_releases_it() {
+    let mut world = without_c();
+    restart(&mut world, B);
+    world.run_until(|world| world.is_whole(B));
+    world.commit();
+    split(&mut world, &[&[B, C]]);
+    world.run(10);
+    assert!(nobody_leads(&world), "A would go on answering for B, without knowing what B did");
+
+    world.member(B).unwrap().vouch();
+    world.commit();
+    world.recover();
+}
+
+#[test]
+fn once_the_third_is_back_any_member_may_fail_again() {
+    let mut world = without_c();
+    world.machines[C].crash(0);
+    split(&mut world, &[&[A, B, C]]);
+    world.start(C);
+    world.run_until(|world| world.is_whole(C));
+    world.machines[A].crash(0);
+    assert!(world.commit() < 3000);
+}
+
+#[test]
+fn a_pledge_does_not_outlive_the_boot_that_holds_it() {
+    let mut world = without_c();
+    restart(&mut world, A);
+    restart(&mut world, B);
+    world.run(10);
+    assert!(nobody_leads(&world));
+    world.recover();
+}
