@@ -117,16 +117,28 @@ fn a_move_survives_the_death_of_anybody_in_it() -> Result<()> {
         cluster.restart(name)?;
         wait_until_voting(&cluster, name)
     };
+    // There are only four shards to move, and they go on moving while we wait for a node to rejoin.
+    // If they have all arrived, the spare gives them back, so that the next death has a move to hit.
+    let copy_under_way = || {
+        if let Some(copy) = copying_unless_settled(&cluster)? {
+            return Ok(copy);
+        }
+        operate(&cluster, &["settings", "--copy-rate", "1GB"])?;
+        operate(&cluster, &["drain", &spare])?;
+        operate(&cluster, &["settings", "--copy-rate", "64KiB"])?;
+        operate(&cluster, &["drain", &spare, "--undo"])?;
+        copying(&cluster)
+    };
     under_traffic(&cluster, || {
         cluster.restart(&spare)?;
         let source = copying(&cluster)?["from"].as_str().context("a source")?.to_string();
         bounce(&spare, false)?;
-        copying(&cluster).and_then(|_| bounce(&source, false))?;
-        copying(&cluster).and_then(|_| bounce(&spare, true))?;
-        copying(&cluster).and_then(|_| bounce(&map_leader(&status(&cluster)?)?, false))
+        copy_under_way().and_then(|_| bounce(&source, false))?;
+        copy_under_way().and_then(|_| bounce(&spare, true))?;
+        copy_under_way().and_then(|_| bounce(&map_leader(&status(&cluster)?)?, false))
     })?;
 
-    copying(&cluster)?;
+    copy_under_way()?;
     cluster.kill_all()?;
     cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
     wait_for("a leader for the map", || operate(&cluster, &["settings", "--copy-rate", "1GB"]))?;
@@ -252,13 +264,26 @@ fn settled(cluster: &Cluster, nodes: usize) -> Result<Value> {
 
 /// A shard that is being copied, once one is.
 fn copying(cluster: &Cluster) -> Result<Value> {
-    wait_for("a copy to be under way", || {
+    wait_for("a copy to be under way", || find_copy(&status(cluster)?))
+}
+
+/// The same, or nothing once the spare has its share and no move is due.
+fn copying_unless_settled(cluster: &Cluster) -> Result<Option<Value>> {
+    wait_for("a copy to be under way, or all to have ended", || {
         let status = status(cluster)?;
-        let is_copy = |each: &&Value| each["stage"] == "copying" && each["index"] == "bank";
-        let found = each(&status["moves"]).find(is_copy).with_context(|| status.to_string())?;
-        assert_ne!(status["health"], "green");
-        Ok(found.clone())
+        let has_share = held(&status, "bank").iter().all(|&shards| shards >= 4);
+        if status["health"] == "green" && status["settled"] == true && has_share {
+            return Ok(None);
+        }
+        find_copy(&status).map(Some)
     })
+}
+
+fn find_copy(status: &Value) -> Result<Value> {
+    let is_copy = |each: &&Value| each["stage"] == "copying" && each["index"] == "bank";
+    let found = each(&status["moves"]).find(is_copy).with_context(|| status.to_string())?;
+    assert_ne!(status["health"], "green");
+    Ok(found.clone())
 }
 
 /// Waits until a node that has restarted votes in each group that names it a voter.
