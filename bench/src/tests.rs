@@ -61,6 +61,7 @@ fn no_search_fails_when_a_process_does() {
     assert!(report.exit_code() == 0 && figures["checked"].as_u64() > Some(0), "{report}");
     assert_eq!(figures["failed_searches"], 0, "{report}");
     assert_eq!(figures["faults"].as_object().map(|faults| faults.len()), Some(6), "{report}");
+    assert_eq!(figures["lasting_faults"].as_object().map(|it| it.len()), Some(9), "{report}");
 }
 
 #[test]

@@ -75,3 +75,13 @@ fn they_hold_when_disks_are_damaged_full_or_failing() {
 fn they_hold_when_nodes_come_and_go() {
     check(10_014, &[Drain, Reshard, Remove, Desert, LoseNodes]);
 }
+
+#[test]
+fn they_hold_and_commits_resume_while_a_link_is_broken_or_a_leader_is_slow() {
+    check(100_003, &[PartialCut, SlowMember, PartialCut, SlowMember, PartialCut]);
+}
+
+#[test]
+fn they_hold_and_commits_resume_when_two_of_three_members_fail() {
+    check(100_011, &[RestartWhileDown, TwoLostDisks, RestartWhileDown, RestartWhileDown]);
+}

@@ -27,6 +27,11 @@ fn they_hold_when_transactions_are_in_doubt_and_the_relay_is_replaced() {
     assert!(Tally::of(&record).get("prepared commits across a restart") > 0);
 }
 
+#[test]
+fn they_hold_and_commits_resume_while_nodes_are_cut_off_slow_or_down() {
+    check(100_003, &[PartialCut, SlowMember, RestartWhileDown, TwoLostDisks]);
+}
+
 #[track_caller]
 fn expect(promise: Promise, words: &str, doctor: impl FnOnce(&mut Record)) {
     expect_of(&RECORD, promise, words, doctor);

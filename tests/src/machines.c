@@ -17,7 +17,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { SOUND, LOW, FULL, SYNC_FAILS };
+enum { SOUND, LOW, FULL, SYNC_FAILS, SLOW };
 
 static struct machine {
     int64_t disk, clock_seconds, free_mebibytes, watched;
@@ -95,6 +95,7 @@ static int sync_by(int (*real)(int), int file) {
     struct entry entry = {.is_sync = 1};
     struct stat before;
     if (machine->disk == SYNC_FAILS) return errno = EIO, -1;
+    if (machine->disk == SLOW) usleep(400000);
     int watched = describe(file, &entry) && fstat(diary, &before) == 0;
     int outcome = real(file);
     if (watched && outcome == 0) entry.offset = before.st_size, enter(&entry, NULL);

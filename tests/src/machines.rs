@@ -41,6 +41,8 @@ pub enum Disk {
     Full,
     /// Writes succeed, and every fsync fails.
     SyncFails,
+    /// Every fsync takes 400 ms longer, as on a disk that is limited to 20 operations per second.
+    Slow,
 }
 
 /// The machines of one cluster. They keep their settings when their processes restart.

@@ -1,7 +1,7 @@
 //! `failover`: `slice` at 60% of its peak, while one process after another fails.
 //!
 //! ```text
-//!   peak ─► six times: ( fault ─► 10 s, measured ─► heal ─► green ─► 5 s ) ─► samples
+//!   peak ─► six times: ( fault ─► 10 s, measured ─► heal ─► green ─► 5 s ) ─► lasting faults ─► samples
 //! ```
 //!
 //! The node is one that leads a shard, and the store is the leader. Searches that fail are counted
@@ -16,7 +16,7 @@ use snapdex_tests::Role;
 use tokio::time::sleep;
 
 use super::slice::{Slice, WRITES_PER_SECOND, find_peak};
-use super::{Run, Script};
+use super::{Run, Script, lasting};
 use crate::options::Options;
 use crate::report::Report;
 use crate::system::{Fallible, Fault, Shape};
@@ -65,14 +65,19 @@ impl Script for Failover {
                 faults.insert(format!("{victim}_{name}"), figures);
             }
         }
-        run.sample(rates).await?;
         let failed_searches = system.failed_searches() - failed_before;
-        let is_met = failed_searches == 0 && faults.values().all(|each| each["met"] == true);
+        let lasting_faults = lasting::endure_all(run, system, rates).await?;
+        let failed_before = system.failed_searches();
+        run.sample(rates).await?;
+        let failed_searches = failed_searches + system.failed_searches() - failed_before;
+        let mut all = faults.values().chain(lasting_faults.values());
+        let is_met = failed_searches == 0 && all.all(|each| each["met"] == true);
         report.add(json!({
             "failed_searches": failed_searches,
             "target_met": is_met,
             "searches_per_second": searches,
             "faults": faults,
+            "lasting_faults": lasting_faults,
         }));
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! Every period is a multiple of the hold, so a short hold makes a quick run of the same script.
 
 mod failover;
+mod lasting;
 mod sellers;
 mod slice;
 mod wide;

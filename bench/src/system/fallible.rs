@@ -2,23 +2,27 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
 use hyper::Method;
 use serde_json::Value;
-use snapdex_tests::{Cluster, Http, Role};
+use snapdex_tests::{Cluster, Disk, Http, Machines, Process, Role, wait_for};
 use tokio::task::spawn_blocking;
 use tokio_postgres::Client;
 
 use super::balancer::Balancer;
-use super::relays::Relays;
+use super::relays::{Relays, Trouble};
 use super::{Counters, Pin, Processes, Shape, Snapdex, System, Table};
 use crate::cores::{Cores, pin_this_thread};
 use crate::options::Options;
 
 const NODES_ASKED: usize = 3;
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(100);
+/// What the disks say is free. Left alone, they would say that there is too little to merge in.
+const FREE_MEBIBYTES: i64 = 1 << 30;
 
 /// What befalls a process.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +30,14 @@ pub enum Fault {
     Killed,
     Paused,
     CutOff,
+    /// From the processes of the other kind only.
+    PartlyCutOff,
+    SlowLinks,
+    SlowDisk,
+    /// It is down already, and another of its kind is killed and started again.
+    DownAndAnotherRestarts,
+    /// It and another node are killed, and start again with empty folders.
+    TwoDisksLost,
 }
 
 pub struct Fallible {
@@ -33,6 +45,7 @@ pub struct Fallible {
     index: &'static str,
     balancer: Arc<Balancer>,
     relays: Relays,
+    machines: Option<Machines>,
     cores: Cores,
     is_hurt: AtomicBool,
     failed_searches: AtomicU64,
@@ -45,13 +58,21 @@ impl Fallible {
     pub fn start(options: &Options, shape: Shape, cores: &Cores) -> Result<Fallible> {
         pin_this_thread(&cores.driver)?;
         let relays = Relays::new()?;
-        let snapdex = Snapdex::start_with(options, shape, cores, |cluster| {
+        let machines = Machines::new()?;
+        let snapdex = Snapdex::start_with(options, shape, cores, Some(&machines), |cluster| {
+            cluster
+                .processes()
+                .iter()
+                .try_for_each(|it| machines.set_free(&it.name, FREE_MEBIBYTES))?;
             cluster.kill_all()?;
             cluster.processes_mut().iter_mut().try_for_each(|process| relays.insert_in(process))?;
             cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
             cluster.wait_for_green()
         })?;
-        Ok(Fallible::around(snapdex, relays, options, cores))
+        Ok(Fallible {
+            machines: Some(machines),
+            ..Fallible::around(snapdex, relays, options, cores)
+        })
     }
 
     /// Starts small nodes, with no relays between them, so that none can be cut off.
@@ -67,6 +88,7 @@ impl Fallible {
             index: options.scenario.table_name(),
             balancer: Balancer::new(nodes, &stores),
             relays,
+            machines: None,
             cores: cores.clone(),
             is_hurt: AtomicBool::new(false),
             failed_searches: AtomicU64::new(0),
@@ -117,11 +139,99 @@ impl Fallible {
         match fault {
             Fault::Killed => self.blocking(move |cluster| cluster.kill(&name)).await,
             Fault::Paused => self.blocking(move |cluster| cluster.pause(&name)).await,
-            Fault::CutOff => {
-                self.relays.cut_off(Some(victim));
+            Fault::CutOff | Fault::PartlyCutOff => {
+                let role = self.snapdex.cluster.process(victim)?.role;
+                let is_cut = |it: &&Process| matches!(fault, Fault::CutOff) || it.role != role;
+                let others = self.snapdex.cluster.processes().iter().filter(is_cut);
+                self.relays.set(Trouble::Cut(name, others.map(|it| it.name.clone()).collect()));
                 Ok(())
             }
+            Fault::SlowLinks => {
+                self.relays.set(Trouble::Delay(name, SLOW_LINK_DELAY));
+                Ok(())
+            }
+            Fault::SlowDisk => self.set_disk(victim, Disk::Slow),
+            Fault::DownAndAnotherRestarts => {
+                let other = self.peer_of(victim)?;
+                let name = other.clone();
+                self.blocking(move |cluster| cluster.kill(&name)).await?;
+                self.restart(&other).await
+            }
+            Fault::TwoDisksLost => {
+                let both = [name, self.peer_of(victim)?];
+                let names = both.clone();
+                self.blocking(move |cluster| {
+                    names.iter().try_for_each(|name| cluster.kill(name))?;
+                    names.iter().try_for_each(|name| cluster.wipe(name))
+                })
+                .await?;
+                self.restart(&both[0]).await.and(self.restart(&both[1]).await)
+            }
         }
+    }
+
+    /// Kills a process, and waits until the others of its kind are ready to restart without it.
+    pub async fn kill_and_wait_for_pledges(&self, victim: &str) -> Result<()> {
+        self.hurt(victim, Fault::Killed).await?;
+        let name = victim.to_string();
+        self.blocking(move |cluster| {
+            wait_for("the survivors to pair up", || {
+                let status = status_without(cluster, &name)?;
+                let each = |key: &str| status[key].as_array().into_iter().flatten();
+                let groups: Vec<_> = match cluster.process(&name)?.role {
+                    Role::Store => each("stores").map(|store| &store["group"]).collect(),
+                    Role::Node => {
+                        (each("indexes").flat_map(|it| it["shards"].as_array()).flatten())
+                            .flat_map(|shard| shard["replicas"].as_array())
+                            .flatten()
+                            .map(|replica| &replica["report"]["group"])
+                            .collect()
+                    }
+                };
+                ensure!(
+                    groups.iter().all(|it| it.is_null() || it["holds_pledge"] == true),
+                    "{status}"
+                );
+                Ok(())
+            })
+        })
+        .await
+    }
+
+    /// The status, from a node other than `victim`.
+    pub async fn status_without(&self, victim: &str) -> Result<Value> {
+        let name = victim.to_string();
+        self.blocking(move |cluster| wait_for("the status", || status_without(cluster, &name)))
+            .await
+    }
+
+    /// Whether another store could take over from the one that leads.
+    pub fn has_standby_stores(&self) -> bool {
+        self.snapdex.cluster.stores().len() > 2
+    }
+
+    fn peer_of(&self, victim: &str) -> Result<String> {
+        let role = self.snapdex.cluster.process(victim)?.role;
+        let mut all = self.snapdex.cluster.processes().iter();
+        let peer = all.rfind(|process| process.role == role && process.name != victim);
+        Ok(peer.context("it is the only one of its kind")?.name.clone())
+    }
+
+    fn set_disk(&self, name: &str, disk: Disk) -> Result<()> {
+        self.machines.as_ref().context("these disks cannot be slowed")?.set_disk(name, disk)
+    }
+
+    /// Starts a process again, on its own cores.
+    async fn restart(&self, name: &str) -> Result<()> {
+        let node = self.snapdex.cluster.nodes().iter().position(|node| node.name == name);
+        let cores = node.map_or(&self.cores.stores, |at| &self.cores.nodes[at]).clone();
+        let name = name.to_string();
+        self.blocking(move |cluster| {
+            let restart = || pin_this_thread(&cores).and_then(|()| cluster.restart(&name));
+            std::thread::scope(|scope| scope.spawn(restart).join())
+                .map_err(|_| anyhow!("the restart panicked"))?
+        })
+        .await
     }
 
     /// Fails if the others do not miss the victim, as they would not if a relay were bypassed.
@@ -139,22 +249,18 @@ impl Fallible {
 
     /// Undoes a fault, and waits until the cluster could stand another.
     pub async fn heal(&self, victim: &str, fault: Fault) -> Result<()> {
-        let node = self.snapdex.cluster.nodes().iter().position(|node| node.name == victim);
-        let cores = node.map_or(&self.cores.stores, |at| &self.cores.nodes[at]).clone();
         let name = victim.to_string();
-        self.relays.cut_off(None);
-        self.blocking(move |cluster| {
-            let restart = || pin_this_thread(&cores).and_then(|()| cluster.restart(&name));
-            match fault {
-                Fault::Killed => std::thread::scope(|scope| scope.spawn(restart).join())
-                    .map_err(|_| anyhow!("the restart panicked"))??,
-                Fault::Paused => cluster.resume(&name)?,
-                Fault::CutOff => {}
+        match fault {
+            Fault::Killed | Fault::DownAndAnotherRestarts => self.restart(victim).await?,
+            Fault::Paused => self.blocking(move |cluster| cluster.resume(&name)).await?,
+            Fault::CutOff | Fault::PartlyCutOff | Fault::SlowLinks => {
+                self.relays.set(Trouble::None)
             }
-            // Each node that is asked asks all the others.
-            cluster.wait_for_green_at(NODES_ASKED)
-        })
-        .await?;
+            Fault::SlowDisk => self.set_disk(victim, Disk::Sound)?,
+            Fault::TwoDisksLost => {}
+        }
+        // Each node that is asked asks all the others.
+        self.blocking(|cluster| cluster.wait_for_green_at(NODES_ASKED)).await?;
         self.is_hurt.store(false, Relaxed);
         Ok(())
     }
@@ -171,6 +277,11 @@ impl Fallible {
         let cluster = self.snapdex.cluster.clone();
         spawn_blocking(move || work(&cluster)).await?
     }
+}
+
+fn status_without(cluster: &Cluster, victim: &str) -> Result<Value> {
+    let other = cluster.nodes().into_iter().find(|node| node.name != victim);
+    Http::new(&other.context("there is no other node")?.address).get("/_status")?.ok()
 }
 
 impl Drop for Unanswered<'_> {

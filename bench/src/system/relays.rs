@@ -1,23 +1,39 @@
-//! A way to cut one process off from the others, while its clients still reach it.
+//! A way to cut one process off from the others, or to delay it, while its clients still reach it.
 //!
 //! Each process is given its own addresses for its peers, at which a relay passes the bytes on. A
 //! cut holds them back, as a network that lost every packet would, and closes nothing.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use anyhow::{Context, Result};
+use futures::future::OptionFuture;
 use snapdex_tests::Process;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 const THREADS: usize = 2;
 const BUFFER_BYTES: usize = 64 << 10;
 
 /// The relays of one cluster. They run on the cores of the thread that makes them.
 pub struct Relays {
-    cut_off: watch::Sender<Option<String>>,
+    trouble: watch::Sender<Trouble>,
     runtime: Option<Runtime>,
+}
+
+/// What is wrong with the network.
+#[derive(Default)]
+pub enum Trouble {
+    #[default]
+    None,
+    /// Nothing passes between this process and any of those.
+    Cut(String, Vec<String>),
+    /// All that this process sends is late by so much.
+    Delay(String, Duration),
 }
 
 /// The way between two processes.
@@ -25,18 +41,18 @@ pub struct Relays {
 struct Way {
     ends: [String; 2],
     target: String,
-    cut_off: watch::Receiver<Option<String>>,
+    trouble: watch::Receiver<Trouble>,
 }
 
 impl Relays {
     pub fn new() -> Result<Relays> {
-        let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_io().build()?;
-        Ok(Relays { cut_off: watch::Sender::default(), runtime: Some(runtime) })
+        let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+        Ok(Relays { trouble: watch::Sender::default(), runtime: Some(runtime) })
     }
 
-    /// Cuts off the process with this name, and no other.
-    pub fn cut_off(&self, name: Option<&str>) {
-        self.cut_off.send_replace(name.map(String::from));
+    /// Replaces whatever was wrong with the network.
+    pub fn set(&self, trouble: Trouble) {
+        self.trouble.send_replace(trouble);
     }
 
     /// Changes a process's command, so that it reaches its peers through relays.
@@ -66,8 +82,8 @@ impl Relays {
         let runtime = self.runtime.as_ref().context("the relays have stopped")?;
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
         let address = listener.local_addr()?;
-        let (ends, cut_off) = ([from.into(), name.into()], self.cut_off.subscribe());
-        let way = Way { ends, target: target.into(), cut_off };
+        let ends = [from.into(), name.into()];
+        let way = Way { ends, target: target.into(), trouble: self.trouble.subscribe() };
         runtime.spawn(async move {
             while let Ok((caller, _)) = listener.accept().await {
                 tokio::spawn(way.clone().connect(caller));
@@ -91,20 +107,53 @@ impl Way {
         caller.set_nodelay(true).and(callee.set_nodelay(true))?;
         let (caller, callee) = (caller.split(), callee.split());
         tokio::select! {
-            ended = self.pass_on(caller.0, callee.1) => ended,
-            ended = self.pass_on(callee.0, caller.1) => ended,
+            ended = self.pass_on(&self.ends[0], caller.0, callee.1) => ended,
+            ended = self.pass_on(&self.ends[1], callee.0, caller.1) => ended,
         }
     }
 
-    async fn pass_on(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> Result<()> {
-        let (mut buffer, mut cut_off) = (vec![0; BUFFER_BYTES], self.cut_off.clone());
+    async fn pass_on(
+        &self,
+        sender: &str,
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+    ) -> Result<()> {
+        let mut buffer = vec![0; BUFFER_BYTES];
+        let mut trouble = self.trouble.clone();
+        // Reading goes on while these wait, so that a delay does not limit the throughput.
+        let mut delayed = VecDeque::<(Instant, Vec<u8>)>::new();
         loop {
-            let length = from.read(&mut buffer).await.unwrap_or(0);
-            cut_off.wait_for(|name| name.as_ref().is_none_or(|n| !self.ends.contains(n))).await?;
-            if length == 0 {
-                return Ok(());
+            let next_due = delayed.front().map(|(due, _)| *due);
+            tokio::select! {
+                Some(()) = OptionFuture::from(next_due.map(sleep_until)) => {
+                    to.write_all(&delayed.pop_front().context("nothing was due")?.1).await?;
+                }
+                read = from.read(&mut buffer) => {
+                    let bytes = &buffer[..read.unwrap_or(0)];
+                    let delay = trouble.wait_for(|it| !it.cuts(&self.ends)).await?.delay_of(sender);
+                    if bytes.is_empty() {
+                        return Ok(());
+                    } else if delay.is_zero() && delayed.is_empty() {
+                        to.write_all(bytes).await?;
+                    } else {
+                        delayed.push_back((Instant::now() + delay, bytes.into()));
+                    }
+                }
             }
-            to.write_all(&buffer[..length]).await?;
+        }
+    }
+}
+
+impl Trouble {
+    fn cuts(&self, ends: &[String; 2]) -> bool {
+        let Trouble::Cut(one, others) = self else { return false };
+        ends.contains(one) && ends.iter().any(|end| end != one && others.contains(end))
+    }
+
+    fn delay_of(&self, sender: &str) -> Duration {
+        match self {
+            Trouble::Delay(name, delay) if name == sender => *delay,
+            _ => Duration::ZERO,
         }
     }
 }

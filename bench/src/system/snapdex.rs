@@ -12,6 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use hyper::Method;
 use serde_json::{Value, json};
+use snapdex_tests::Machines;
 use snapdex_tests::{Cluster, Process};
 use tempfile::TempDir;
 use tokio_postgres::Client;
@@ -35,7 +36,7 @@ pub struct Snapdex {
 impl Snapdex {
     /// Starts a cluster on the stores' cores, and then starts each node again on its own.
     pub fn start(options: &Options, shape: Shape, cores: &Cores) -> Result<Self> {
-        Snapdex::start_with(options, shape, cores, |_| Ok(()))
+        Snapdex::start_with(options, shape, cores, None, |_| Ok(()))
     }
 
     /// The same, with a chance to `prepare` the cluster before its nodes are moved.
@@ -43,11 +44,13 @@ impl Snapdex {
         options: &Options,
         shape: Shape,
         cores: &Cores,
+        machines: Option<&Machines>,
         prepare: impl FnOnce(&mut Cluster) -> Result<()>,
     ) -> Result<Self> {
         pin_this_thread(&cores.stores)?;
         let cluster = Cluster::options().nodes(shape.nodes).stores(shape.stores);
         let cluster = if options.postgres { cluster.postgres() } else { cluster };
+        let cluster = machines.into_iter().fold(cluster, |cluster, it| it.host(cluster));
         let mut cluster = cluster.under(&options.dir).start()?;
         if options.postgres {
             beside_postgres::tune(&cluster)?;

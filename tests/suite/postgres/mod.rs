@@ -3,6 +3,7 @@
 mod building;
 mod copies;
 mod dev;
+mod health;
 mod subscriber;
 mod vacuum;
 

@@ -11,6 +11,8 @@ use serde_json::{Value, json};
 const FIRST_WIDE_SEED: u64 = 10_000;
 /// And those below this, the meaning that they had before there were asides.
 const FIRST_VARIED_SEED: u64 = 30_000;
+/// And those below this, the meaning that they had before there were faults that last.
+const FIRST_LASTING_SEED: u64 = 100_000;
 
 /// One run.
 #[derive(Clone, Debug)]
@@ -116,6 +118,14 @@ pub enum Fault {
     Weather,
     /// A store and a node lose data, while other disks fail, ways are cut and processes struck.
     PileUp,
+    /// A shard's leader loses its links with the database, or the leading store those with the nodes.
+    PartialCut,
+    /// A leader's links or disk are slow.
+    SlowMember,
+    /// One process stays down while two others of its kind restart in turn, one perhaps with an empty disk.
+    RestartWhileDown,
+    /// Two of a shard's three nodes come back empty, and the third has missed some commits.
+    TwoLostDisks,
     /// `kill -9` of any of PostgreSQL's backends. This and the rest are for PostgreSQL alone.
     KillBackend,
     /// `kill -9` of a backend that is in the middle of a commit.
@@ -208,6 +218,8 @@ impl Plan {
             Schedule::Drawn(_) if self.is_wide() => Fault::value_variants()[1..].to_vec(),
             Schedule::Drawn(_) => Fault::NARROW.to_vec(),
         };
+        let lasting = Fault::PartialCut..=Fault::TwoLostDisks;
+        faults.retain(|fault| self.seed >= FIRST_LASTING_SEED || !lasting.contains(fault));
         // PostgreSQL's own are in the deck twice, since the others are also run without it.
         let own = Fault::value_variants().iter().filter(|fault| !fault.applies(false));
         faults.extend(own);

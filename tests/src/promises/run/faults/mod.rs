@@ -4,11 +4,12 @@
 //! a write and answered a search. The others are held for a time that the seed draws. Either way
 //! the cluster must then turn green again.
 //!
-//! The plainest faults are here. The rest are in [`links`], [`disks`], [`roster`] and [`postgres`],
+//! The plainest faults are here. The rest are in [`links`], [`disks`], [`lasting`], [`roster`] and [`postgres`],
 //! and [`hands`] has the single acts that all are made of.
 
 mod disks;
 mod hands;
+mod lasting;
 mod links;
 mod postgres;
 mod roster;
@@ -128,6 +129,10 @@ impl<'a> Saboteur<'a> {
             Fault::Drain | Fault::Remove | Fault::Desert => self.swap_nodes(fault),
             Fault::Weather => self.weather(&all),
             Fault::PileUp => self.pile_up(&nodes, &all),
+            Fault::PartialCut => self.partial_cut(&all),
+            Fault::SlowMember => self.slow_member(&all),
+            Fault::RestartWhileDown => self.restart_while_down(),
+            Fault::TwoLostDisks => self.lose_two_disks(&all),
             _ => self.strike_postgres(fault, leader, &all),
         }
         .and_then(|()| self.recover())

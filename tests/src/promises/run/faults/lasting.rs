@@ -1,0 +1,149 @@
+//! Faults that the cluster must work around by itself. None is undone until it has.
+
+use anyhow::{Context, Result, ensure};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use serde_json::Value;
+
+use super::{Saboteur, ways, without};
+use crate::promises::record::Condition;
+use crate::promises::run::Fault;
+use crate::promises::run::network::Flaws;
+use crate::{Disk, Http, wait_for};
+
+/// Enough for the link to be called slow, though each delay is drawn from zero up to this.
+const SLOW_LINK: Flaws = Flaws { delay_ms: 600, loss: 0.0 };
+
+impl<'a> Saboteur<'a> {
+    pub(super) fn partial_cut(&mut self, all: &[&str]) -> Result<()> {
+        let victim = self.some_leader()?;
+        let others = without(all, &self.peers_of(victim));
+        let both = [ways(&[victim], &others), ways(&others, &[victim])];
+        let directions = self.pick(&[&both[..1], &both[1..], &both[..]]);
+        self.note(Fault::PartialCut, &[victim]);
+        self.mark(victim, Condition::BadNetwork);
+        self.network.cut(directions.concat());
+        let outcome = self.works_around(victim, "broken_link");
+        self.idle(2000);
+        self.heal();
+        outcome
+    }
+
+    pub(super) fn slow_member(&mut self, all: &[&str]) -> Result<()> {
+        let (victim, is_disk) = (self.some_leader()?, self.dice.random());
+        self.note(Fault::SlowMember, &[if is_disk { "disk" } else { "links" }, victim]);
+        if is_disk {
+            self.set_disk(victim, Disk::Slow)?;
+        } else {
+            self.mark(victim, Condition::BadNetwork);
+            self.network.spoil(ways(&[victim], all).into_iter().map(|way| (way, SLOW_LINK)));
+        }
+        let outcome = self.works_around(victim, "slow");
+        self.idle(2000);
+        self.network.spoil([]);
+        self.set_disk(victim, Disk::Sound).and(outcome)
+    }
+
+    pub(super) fn restart_while_down(&mut self) -> Result<()> {
+        let victim = self.some_leader()?;
+        let mut others = without(&self.peers_of(victim), &[victim]);
+        others.shuffle(&mut self.dice);
+        let loses_disk = self.dice.random();
+        self.note(Fault::RestartWhileDown, &["down", victim]);
+        self.kill(victim)?;
+        for (turn, &other) in others[..2].iter().enumerate() {
+            self.progress(&[victim])?;
+            self.wait_until_paired(victim)?;
+            let is_emptied = loses_disk && turn == 0;
+            self.note(
+                Fault::RestartWhileDown,
+                &[if is_emptied { "empty" } else { "intact" }, other],
+            );
+            self.kill(other)?;
+            is_emptied.then(|| self.cluster.wipe(other)).transpose()?;
+            self.restart(other)?;
+        }
+        self.progress(&[victim]).and(self.restart(victim))
+    }
+
+    pub(super) fn lose_two_disks(&mut self, all: &[&str]) -> Result<()> {
+        let status = wait_for("the status", || self.status())?;
+        let holders = each(&status["indexes"][0]["shards"][0]["replicas"]);
+        let holders = holders.map(|replica| self.member(&replica["node"]));
+        let mut holders = holders.collect::<Result<Vec<_>>>()?;
+        holders.shuffle(&mut self.dice);
+        let (survivor, losers) = (holders[0], &holders[1..]);
+        self.note(Fault::TwoLostDisks, &["lagging", survivor]);
+        self.cut([ways(&[survivor], all), ways(all, &[survivor])].concat());
+        self.progress(&[survivor])?;
+        self.note(Fault::TwoLostDisks, &[&["empty"], losers].concat());
+        losers.iter().try_for_each(|name| self.kill(name))?;
+        losers.iter().try_for_each(|name| self.cluster.wipe(name))?;
+        // What the cut has held back would bring the survivor up to date.
+        self.network.heal(true);
+        self.unmark(Condition::BadNetwork);
+        self.restart_slowly(losers)
+    }
+
+    /// The leading store, unless that is PostgreSQL, or else the leader of a shard.
+    fn some_leader(&mut self) -> Result<&'a str> {
+        let store = self.store_leader()?;
+        if self.dice.random() && !self.is_postgres(store) {
+            return Ok(store);
+        }
+        wait_for("a shard's leader", || {
+            self.member(&self.status()?["indexes"][0]["shards"][0]["leader"])
+        })
+    }
+
+    /// Waits until the status names the fault, `victim` leads nothing, and clients are served.
+    fn works_around(&mut self, victim: &str, kind: &str) -> Result<()> {
+        wait_for(&format!("{victim} to be named and replaced"), || {
+            let status = self.status_without(victim)?;
+            let names_it = |it: &Value| it["kind"] == kind && it["members"][0] == victim;
+            ensure!(each(&status["problems"]).any(names_it), "{}", status["problems"]);
+            ensure!(kind == "slow" || status["health"] != "green", "health is green");
+            let stores = each(&status["stores"]).filter(|it| it["group"]["leading"] == true);
+            let shards = each(&status["indexes"][0]["shards"]).map(|shard| &shard["leader"]);
+            let leaders: Vec<_> = stores.map(|store| &store["name"]).chain(shards).collect();
+            ensure!(status["position"].is_number(), "the database has no leader");
+            ensure!(leaders.iter().all(|it| it.is_string() && *it != victim), "{leaders:?} lead");
+            Ok(())
+        })?;
+        self.progress(&[victim])
+    }
+
+    /// Waits until both survivors of each group of three that `down` is in have given their pledges.
+    fn wait_until_paired(&self, down: &str) -> Result<()> {
+        wait_for(&format!("the survivors of {down} to pair up"), || {
+            let status = self.status_without(down)?;
+            let members = |key| each(&status[key]).map(|it| (&it["name"], &it["group"])).collect();
+            let mut groups: Vec<Vec<_>> = vec![members("stores"), members("nodes")];
+            groups[1].retain(|(name, group)| group.is_object() || *name == down);
+            groups.extend(each(&status["indexes"][0]["shards"]).map(|shard| {
+                each(&shard["replicas"]).map(|it| (&it["node"], &it["report"]["group"])).collect()
+            }));
+            groups.retain(|group| group.len() == 3 && group.iter().any(|(name, _)| *name == down));
+            for (name, group) in groups.into_iter().flatten().filter(|(name, _)| *name != down) {
+                ensure!(
+                    group["holds_pledge"] == true && group["voting"] == true,
+                    "{name}: {group}"
+                );
+            }
+            Ok(())
+        })
+    }
+
+    fn status_without(&self, victim: &str) -> Result<Value> {
+        let node = self.shared.serving().into_iter().find(|(_, node)| node.name != victim);
+        Http::new(&node.context("there is no other node")?.1.address).get("/_status")?.ok()
+    }
+
+    fn member(&self, name: &Value) -> Result<&'a str> {
+        Ok(&self.cluster.process(name.as_str().context("the status names nobody")?)?.name)
+    }
+}
+
+fn each(array: &Value) -> impl Iterator<Item = &Value> {
+    array.as_array().into_iter().flatten()
+}
