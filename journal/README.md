@@ -25,6 +25,8 @@ in the history, at the commit that its page names.
 - [Which replica to move, and where](placement.md)
 - [A roster that changes, and commands that do not](roster.md)
 - [Changing a group's members](changing-members.md)
+- [When two of three members fail](two-of-three.md)
+- [A member's fitness to lead](fitness-to-lead.md)
 - [A database that comes back from a backup](restored-database.md)
 - [Disks that fill, fail and change files](disks.md)
 - [Many commits a second](many-commits.md)

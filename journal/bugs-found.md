@@ -56,3 +56,8 @@
 | On PostgreSQL, `statement_timeout` did not bound the wait for the shards at a commit. | outside review | The extension applies it there. | `postgres/failures/statement_timeout_at_commit` |
 | A write that rolled back corrupted a `range` count, and the cache kept the error. The search checked that a column fitted 64 bits, and later opened the tail again, which by then held an outlier that no view showed. | outside review | A view has one fixed state of the tail; see [tail.md](tail.md#one-fixed-state-without-a-lock). | `extremes::an_outlier_that_is_written_during_a_search_changes_no_count`, `tails::later_rows_change_no_state` |
 | A slow search stopped commits. It held the tail's read lock, the applier waited for that, and commits waited for the applier. | outside review | Readers of a tail take no lock. | `extremes::an_append_does_not_wait_for_a_search_of_the_tail`, `slow_searches::commits_go_on_while_a_very_slow_search_runs` |
+| A node that was cut only from the database went on leading its shards, and a store that was cut only from the nodes went on leading the database. Commits stopped, and health did not say why. | outside review | Leadership goes to a fitter member; see [fitness-to-lead.md](fitness-to-lead.md). | the simulation's `partial-cut`; the checker's `PartialCut` |
+| A member with a slow network or disk kept its leadership, and health stayed green. | outside review | The same. | `slow-link`, `slow-disk`; `SlowMember` |
+| With one member down, a restart of another stopped their groups until an operator vouched. | outside review | The survivors give each other [pledges](two-of-three.md). | `restart-while-down`; `RestartWhileDown` |
+| Health was green while PostgreSQL's disk was full. | outside review | The relay reports the room that PostgreSQL has. | `postgres::health::health_is_not_green_while_postgres_has_no_room` |
+| A test gave up waiting for a copy on a busy machine. It had four throttled moves, 65 s in all, for five deaths. A restarted node's copy of the map waits in the throttle behind two shards' read-ahead, so one wait for a node to rejoin could use up half of them. The test was at fault: holding it up for 80 s makes it fail in the same way. | a run in a fresh clone | When the moves have ended, the test makes new ones. | `nodes::a_move_survives_the_death_of_anybody_in_it` |

@@ -70,5 +70,5 @@ In simulated time (10 ms a hop), a restarted member of an idle group votes again
 a dead leader is replaced within 1.5 s; tests hold both bounds.
 
 The real cost is availability. Of three members, if one is down and another restarts, even with its
-disk intact, the group stops until the first returns or an operator vouches. A cluster's first start
+disk intact, the group stops until the first returns or an operator vouches. [Pledges](two-of-three.md) have since removed most of that. A cluster's first start
 also waits for everyone. A suspect receives no entries meanwhile.
