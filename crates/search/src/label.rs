@@ -54,6 +54,14 @@ impl Label {
         label
     }
 
+    pub fn from_bytes(bytes: &[u8]) -> Label {
+        Label(SmallVec::from_slice(bytes))
+    }
+
+    pub fn reserve(&mut self, size_bytes: usize) {
+        self.0.reserve(size_bytes);
+    }
+
     pub fn push_null(&mut self, nulls: Nulls) {
         self.0.push(if nulls == Nulls::First { NULL_FIRST } else { NULL_LAST });
     }

@@ -4,10 +4,8 @@
 //! that tree. Both ends have the request, so both know the shape, and no message can be nested
 //! deeply enough to overflow a stack.
 
-use std::cmp::Reverse;
-
 use serde::{Deserialize, Serialize};
-use snapdex_query::{Aggregation, AggregationKind, Metric, MetricKind, Values};
+use snapdex_query::{Aggregation, AggregationKind, Metric, MetricKind, OrderBy, Values};
 use snapdex_schema::{Error, ErrorKind, FieldType, Mapping};
 
 use crate::figures::Figures;
@@ -101,9 +99,12 @@ pub(crate) enum Ask {
     Numbers { after: Option<i64> },
     /// The `size` largest groups, and up to `spare` more that come close: a [`Reply::Top`].
     Top { size: usize, spare: usize },
+    /// The first `size` groups by the aggregation's [`ranking_key`], of those with at least
+    /// `min_count` rows: a [`Reply::Top`]. It has more if later keys are needed to break a tie.
+    Best { size: usize, min_count: u64 },
     /// The first groups after a label: a [`Reply::Page`].
     Page { after: Option<Label>, limit: usize },
-    /// A [`Reply::Count`] for each of these groups.
+    /// A [`Reply::Count`] for each of these groups, each followed by its [`inline_metrics`].
     Count(Vec<Label>),
     /// Goes into each of these groups. An ask follows for each sub-aggregation of each.
     Within(Vec<Label>),
@@ -127,15 +128,27 @@ pub(crate) enum Reply {
 pub(crate) struct Group {
     pub label: Label,
     pub count: u64,
-    /// Its aggregation's [`inline_metrics`]. There are none if it has no rows, or was only counted.
+    /// Its aggregation's [`inline_metrics`]. There are none if it has no rows.
+    pub metrics: Vec<Figures>,
+}
+
+/// Groups in columns. Most of those in a top are only compared and dropped, and like this they cost
+/// no allocation to make, to decode or to free.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GroupList {
+    /// All the labels, end to end.
+    pub labels: Label,
+    pub label_lengths: Vec<u32>,
+    pub counts: Vec<u64>,
+    /// The same number for each group.
     pub metrics: Vec<Figures>,
 }
 
 /// A share's largest groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Top {
-    pub groups: Vec<Group>,
-    /// The first by [`Group::rank`] of those left out.
+    pub groups: GroupList,
+    /// The first, in the order that was asked for, of those left out.
     pub best_of_rest: Option<Group>,
     /// The sum of the counts of all its groups.
     pub total: u64,
@@ -169,6 +182,29 @@ pub(crate) fn inline_metrics(of: &Aggregation) -> impl Iterator<Item = (usize, &
     metrics.take(MAX_INLINE_METRICS)
 }
 
+/// The first key of the order of a `terms`, if a share can rank its groups by that.
+#[derive(Clone, Copy)]
+pub(crate) struct RankingKey {
+    /// A place among the [`inline_metrics`], and which of its figures. `None` is the count.
+    pub metric: Option<(usize, MetricKind)>,
+    pub descending: bool,
+    /// Whether only labels break its ties.
+    pub is_only_key: bool,
+}
+
+pub(crate) fn ranking_key(of: &Aggregation) -> Option<RankingKey> {
+    let AggregationKind::Terms(terms) = &of.kind else { return None };
+    let first = terms.order.first().filter(|_| terms.min_doc_count > 0)?;
+    let metric = match &first.by {
+        OrderBy::Key => return None,
+        OrderBy::Count => None,
+        OrderBy::Sub { path, figure } => {
+            Some((inline_metrics(of).position(|(place, _)| *path == [place])?, (*figure)?))
+        }
+    };
+    Some(RankingKey { metric, descending: first.descending, is_only_key: terms.order.len() == 2 })
+}
+
 /// Sorts groups by label, and adds up those that have the same. Runs that are in order are merged.
 pub(crate) fn add_up_groups(groups: &mut Vec<Group>) {
     groups.sort_by(|a, b| a.label.cmp(&b.label));
@@ -181,12 +217,16 @@ pub(crate) fn add_up_groups(groups: &mut Vec<Group>) {
     });
 }
 
-/// How many of the first groups are within a reply's allowance. One always is.
-pub(crate) fn groups_that_fit(groups: &[Group], allowance: usize) -> usize {
+fn label_bytes_allowed(allowance: usize) -> usize {
     /// What a label may take on average, and what all may take beyond that.
     const BYTES_PER_LABEL: usize = 16;
     const SPARE_BYTES: usize = 256;
-    let mut room = allowance.saturating_mul(BYTES_PER_LABEL).saturating_add(SPARE_BYTES);
+    allowance.saturating_mul(BYTES_PER_LABEL).saturating_add(SPARE_BYTES)
+}
+
+/// How many of the first groups are within a reply's allowance. One always is.
+pub(crate) fn groups_that_fit(groups: &[Group], allowance: usize) -> usize {
+    let mut room = label_bytes_allowed(allowance);
     let fits = |group: &&Group| {
         room = room.saturating_sub(group.label.bytes().len());
         room > 0
@@ -217,6 +257,47 @@ impl Partial {
     }
 }
 
+impl GroupList {
+    pub fn len(&self) -> usize {
+        self.counts.len()
+    }
+
+    /// Each group's label and count, as far as the columns agree.
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], u64)> {
+        let mut bytes = self.labels.bytes();
+        let labels =
+            self.label_lengths.iter().map_while(move |&len| bytes.split_off(..len as usize));
+        labels.zip(self.counts.iter().copied())
+    }
+
+    pub fn metrics_of(&self, place: usize) -> &[Figures] {
+        let per_group = self.metrics.len() / self.len().max(1);
+        &self.metrics[place * per_group..][..per_group]
+    }
+
+    pub fn to_groups(&self) -> Vec<Group> {
+        let group = |(place, (label, count))| Group {
+            label: Label::from_bytes(label),
+            count,
+            metrics: self.metrics_of(place).to_vec(),
+        };
+        self.iter().enumerate().map(group).collect()
+    }
+
+    /// Adds a group that has no rows, and so many metrics.
+    pub fn push_empty(&mut self, label: &Label, metrics: usize) {
+        self.labels.append(label);
+        self.label_lengths.push(label.bytes().len() as u32);
+        self.counts.push(0);
+        self.metrics.resize_with(self.metrics.len() + metrics, Figures::default);
+    }
+
+    /// Whether it is within a reply's allowance.
+    pub fn fits(&self, allowance: usize) -> bool {
+        self.len() <= allowance && self.labels.bytes().len() <= label_bytes_allowed(allowance)
+    }
+}
+
 impl Group {
     pub fn new(label: Label, count: u64) -> Self {
         Group { label, count, metrics: Vec::new() }
@@ -230,11 +311,6 @@ impl Group {
         } else {
             self.metrics.iter_mut().zip(metrics).for_each(|(ours, theirs)| ours.add(theirs));
         }
-    }
-
-    /// Orders groups by count, descending, and then by label.
-    pub fn rank(&self) -> (Reverse<u64>, &Label) {
-        (Reverse(self.count), &self.label)
     }
 }
 

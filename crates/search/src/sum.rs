@@ -82,6 +82,12 @@ impl Sums {
         })
     }
 
+    /// A bucket's sum of integers, if no wide one has been added to any.
+    #[inline]
+    pub fn narrow_total(&self, bucket: usize) -> Option<i128> {
+        (self.0.len() <= 1).then(|| self.get(0, bucket))
+    }
+
     /// The least and the greatest of a bucket's doubles that are not finite, as a column's numbers.
     pub fn non_finite_extremes(&self, bucket: usize) -> Option<(i128, i128)> {
         let kinds = [f64::NEG_INFINITY, f64::INFINITY, f64::NAN]

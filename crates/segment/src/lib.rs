@@ -46,7 +46,7 @@ pub use lineage::Moment;
 pub use part::{Part, PartId};
 pub use reader::Reader;
 pub use segment::{Segment, are_sound};
-pub use simd::vectorised;
+pub use simd::{prefetch_each, vectorised};
 pub use tail::Tail;
 pub use terms::{Bands, Impact, Piece, Positions, Postings, Terms};
 pub use view::{FieldTotals, View};

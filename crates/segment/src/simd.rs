@@ -54,3 +54,22 @@ pub(crate) fn prefetch<const LINES: usize>(bytes: &[u8]) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = bytes;
 }
+
+/// Asks for some elements of a table, unless the table is small enough to be in the cache anyway.
+/// Unlike loads, such requests do not wait for each other.
+#[inline]
+pub fn prefetch_each<T>(table: &[T], indexes: impl Iterator<Item = usize>) {
+    const CACHED_BYTES: usize = 1 << 20;
+    if size_of_val(table) > CACHED_BYTES {
+        for index in indexes {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: every x86-64 has the instruction, and it faults on no address.
+            unsafe {
+                use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+                _mm_prefetch::<_MM_HINT_T1>(table.as_ptr().wrapping_add(index).cast());
+            }
+            #[cfg(not(target_arch = "x86_64"))]
+            let _ = index;
+        }
+    }
+}

@@ -179,7 +179,9 @@ impl From<Error> for LeafError {
 impl Leaf {
     pub fn new(shards: Arc<Shards>, resources: SearchResources) -> std::io::Result<Self> {
         let SearchResources { cores, cache_bytes, request_bytes } = resources;
-        let limits = CacheLimits { note_bytes: cache_bytes, ..Default::default() };
+        // One search's groups may take a quarter of what all running searches may.
+        let group_bytes = request_bytes / 8;
+        let limits = CacheLimits { note_bytes: cache_bytes, group_bytes, ..Default::default() };
         let shared = Shared {
             caches: Arc::new(Caches::new(limits)),
             memo: Memo::default(),

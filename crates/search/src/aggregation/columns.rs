@@ -107,6 +107,17 @@ impl KeywordReader {
         let KeywordReader { ordinals, selection, owners, docs, buckets } = self;
         let column = scan.reader.keywords(field);
         if !column.is_array() {
+            // In the field that a segment is sorted by, a block's ends often show that it is one run.
+            let leads = || scan.context.mapping.sort.first().is_some_and(|by| by.field == field);
+            if let [first, _, .., last] = *block.docs
+                && leads()
+                && scan.reader.is_sorted()
+                && let Some(only) = column.first(first).filter(|&it| column.first(last) == Some(it))
+            {
+                ordinals.clear();
+                ordinals.resize(block.docs.len(), only);
+                return (block, ordinals);
+            }
             column.gather(block.docs, ordinals);
             if keeps_nulls || count_where(ordinals, |it| it == Ordinal::NULL) == 0 {
                 return (block, ordinals);

@@ -9,7 +9,7 @@
 
 use foldhash::HashMap;
 use snapdex_query::Aggregation;
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::Ordinal;
 
 use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, count_where, gather};
@@ -22,7 +22,7 @@ use super::source::{FIRST_PLAIN_KEY, Keys, NO_KEY, Source, TermKeys};
 use super::table::GroupTable;
 use crate::cache::CacheKey;
 use crate::label::Label;
-use crate::round::{Group, inline_metrics, malformed};
+use crate::round::{Group, GroupList, inline_metrics, malformed};
 
 /// Marks a term of the part whose group has not been looked up yet.
 const UNSEEN: BucketOrdinal = NO_BUCKET - 1;
@@ -194,12 +194,16 @@ fn labels_of(
     table: &GroupTable,
     outer: Option<&[Prefix]>,
 ) -> Vec<Label> {
-    let start = |group: usize| match outer {
-        Some(outer) => outer[table.parents[group] as usize].label.clone(),
-        None => Label::default(),
-    };
-    let mut labels: Vec<_> = groups.clone().map(start).collect();
-    source.extend_labels(&mut labels, groups.map(|group| table.keys[group]));
+    let keys: Vec<_> = groups.clone().map(|group| table.keys[group]).collect();
+    let mut labels = Vec::with_capacity(keys.len());
+    source.write_labels(&keys, &mut Label::default(), |label| labels.push(std::mem::take(label)));
+    if let Some(outer) = outer {
+        for (label, group) in labels.iter_mut().zip(groups) {
+            let last_value =
+                std::mem::replace(label, outer[table.parent(group) as usize].label.clone());
+            label.append(&last_value);
+        }
+    }
     labels
 }
 
@@ -213,7 +217,7 @@ fn add_prefixes(
 ) {
     let new = prefixes.len()..table.len();
     for (label, group) in labels_of(new.clone(), source, table, outer).into_iter().zip(new) {
-        let parent = table.parents[group];
+        let parent = table.parent(group);
         let parent = outer.map_or(parent, |outer| outer[parent as usize].parent);
         let is_in_window = windows.get(parent as usize).is_none_or(|it| !it.excludes(&label));
         prefixes.push(Prefix { label, parent, is_in_window });
@@ -301,7 +305,7 @@ impl Buffers {
 
 impl TermGroups {
     /// Gets ready for the part that is being scanned, and says whether to use the table there.
-    fn prepare(&mut self, field: snapdex_schema::FieldId, scan: &Scan) -> bool {
+    fn prepare(&mut self, field: FieldId, scan: &Scan) -> bool {
         if self.scan.replace(scan.id) != Some(scan.id) {
             self.groups.clear();
             if scan.part_rows >= MIN_ROWS_FOR_TERM_TABLE {
@@ -343,7 +347,7 @@ pub(super) struct Groups<'a> {
     pub by: GroupBy<'a>,
     /// A count can be zero, or for a while negative, once rows have been taken out.
     pub counts: Vec<i64>,
-    metrics: Vec<Metrics>,
+    pub metrics: Vec<Metrics>,
 }
 
 impl<'a> Groups<'a> {
@@ -366,7 +370,9 @@ impl<'a> Groups<'a> {
         }
         let mut lists = vec![Vec::new(); parents];
         let outer = self.by.last_prefixes();
-        for (&parent, group) in self.by.last().1.parents.iter().zip(0..) {
+        let table = self.by.last().1;
+        for group in 0..table.len() as BucketOrdinal {
+            let parent = table.parent(group as usize);
             let parent = outer.map_or(parent, |outer| outer[parent as usize].parent);
             lists[parent as usize].push(group);
         }
@@ -378,6 +384,27 @@ impl<'a> Groups<'a> {
         let metrics = self.metrics.iter().map(|it| it.figures(group)).collect::<Option<_>>()?;
         let count = u64::try_from(self.counts[group as usize]);
         Some(Group { label, count: count.expect("only rows that were added are removed"), metrics })
+    }
+
+    /// The same for some groups of an aggregation with one source.
+    pub fn list(&self, groups: &[BucketOrdinal]) -> Option<GroupList> {
+        let (source, table) = self.by.last();
+        let mut list = GroupList::default();
+        list.labels.reserve(16 * groups.len());
+        list.label_lengths.reserve(groups.len());
+        let keys: Vec<_> = groups.iter().map(|&group| table.keys[group as usize]).collect();
+        let mut end = 0;
+        source.write_labels(&keys, &mut list.labels, |labels| {
+            let start = std::mem::replace(&mut end, labels.bytes().len());
+            list.label_lengths.push((end - start) as u32);
+        });
+        list.counts.extend(groups.iter().map(|&group| self.counts[group as usize] as u64));
+        for &group in groups.iter().filter(|_| !self.metrics.is_empty()) {
+            for metrics in &self.metrics {
+                list.metrics.push(metrics.figures(group)?);
+            }
+        }
+        Some(list)
     }
 
     /// Forgets all groups, and gives their memory back.

@@ -18,8 +18,8 @@ use super::columns::{KeywordReader, NumberReader, NumberValues};
 use super::plan::{Collector, Context, Planner, Replies, ReplySlot, StateReader, StateWriter};
 use super::scan::Scan;
 use crate::cache::CacheKey;
-use crate::figures::Figures;
-use crate::label::number_of;
+use crate::figures::{Figure, Figures, units_in_one};
+use crate::label::{number_of, number_of_double};
 use crate::round::{Ask, Reply};
 use crate::sum::Sums;
 
@@ -111,6 +111,33 @@ impl Metrics {
             extremes: (least.or(greatest).zip(greatest.or(least)))
                 .or_else(|| self.sums.as_ref()?.non_finite_extremes(bucket)),
             sum: self.sums.as_ref().map(|sums| sums.total(bucket)).unwrap_or_default(),
+        })
+    }
+
+    /// A number that orders as one of a bucket's figures does, or `Some(None)` for `null`. It is
+    /// `None` if the figure is not known, or is a sum beyond 128 bits.
+    #[inline]
+    pub fn rank(&self, bucket: BucketOrdinal, figure: MetricKind) -> Option<Option<i128>> {
+        let at = bucket as usize;
+        let is_double = self.field_type == FieldType::Double;
+        let sum = || self.sums.as_ref().filter(|_| !is_double)?.narrow_total(at);
+        // The usual figures are read without making a big integer.
+        let quick = match figure {
+            MetricKind::Sum => sum().map(Some),
+            MetricKind::Avg => sum().zip(self.counts.as_ref()).map(|(sum, counts)| {
+                let sum = i64::try_from(sum).map_or_else(|_| sum as f64, |sum| sum as f64);
+                let mean = sum / units_in_one(self.field_type) / counts[at] as f64;
+                (counts[at] > 0).then(|| number_of_double(mean))
+            }),
+            MetricKind::Min => Some(self.least.as_ref()?[at].get()?.map(|flipped| !flipped)),
+            MetricKind::Max => Some(self.greatest.as_ref()?[at].get()?),
+            MetricKind::ValueCount | MetricKind::Cardinality | MetricKind::Stats => None,
+        };
+        quick.or_else(|| match self.figures(bucket)?.get(figure, self.field_type) {
+            None => Some(None),
+            Some(Figure::Count(count)) => Some(Some(count.into())),
+            Some(Figure::Exact(units)) => i128::try_from(units).ok().map(Some),
+            Some(Figure::Double(number)) => Some(Some(number)),
         })
     }
 

@@ -26,7 +26,7 @@ use super::within::WithinCollector;
 use crate::cache::{Cache, CacheKey};
 use crate::deadline::Deadline;
 use crate::docs::BLOCK_DOCS;
-use crate::round::{Ask, Reply, malformed};
+use crate::round::{Ask, Reply, inline_metrics, malformed};
 
 /// What a share aggregates over, and with.
 #[derive(Clone, Copy)]
@@ -67,7 +67,7 @@ fn new_collector<'a>(
     let context = planner.context;
     Ok(match (ask, &of.kind) {
         (Ask::Figures, Metric(metric)) => Box::new(MetricCollector::new(metric, context)),
-        (Ask::Top { .. }, Terms(_)) | (Ask::Distinct, Metric(_)) => {
+        (Ask::Top { .. } | Ask::Best { .. }, Terms(_)) | (Ask::Distinct, Metric(_)) => {
             Box::new(TopCollector::new(of, context)?)
         }
         (Ask::Page { .. } | Ask::Numbers { .. }, _) => Box::new(PageCollector::new(of, context)?),
@@ -227,8 +227,7 @@ impl<'a> Collector<'a> for Node<'a> {
     }
 }
 
-/// Buckets that are known before any row is read. All of them are counted or none is, and likewise
-/// for their sub-aggregations.
+/// Buckets that are known before any row is read. All of them must be added in the same way.
 pub(super) struct Buckets<'a> {
     counts: Vec<i64>,
     slots: Vec<ReplySlot>,
@@ -243,7 +242,7 @@ impl<'a> Buckets<'a> {
     }
 
     /// Adds a bucket whose count is the next reply.
-    pub fn add_count(&mut self, planner: &mut Planner) -> Result<()> {
+    fn add_count(&mut self, planner: &mut Planner) -> Result<()> {
         self.counts.push(0);
         self.slots.push(planner.next_reply());
         planner.context.deadline.spend(1)
@@ -252,6 +251,13 @@ impl<'a> Buckets<'a> {
     /// Adds a bucket whose sub-aggregations have the next asks.
     pub fn add_subs(&mut self, planner: &mut Planner<'a, '_>) -> Result<()> {
         self.subs.iter_mut().try_for_each(|sub| sub.read_ask(planner))
+    }
+
+    /// Adds a bucket whose count and inline metrics are the next replies.
+    pub fn add_group(&mut self, of: &Aggregation, planner: &mut Planner<'a, '_>) -> Result<()> {
+        static FIGURES: Ask = Ask::Figures;
+        self.add_count(planner)?;
+        inline_metrics(of).try_for_each(|(place, _)| self.subs[place].add_bucket(&FIGURES, planner))
     }
 
     pub fn add_count_and_subs(&mut self, planner: &mut Planner<'a, '_>) -> Result<()> {

@@ -11,13 +11,14 @@
 
 use std::cmp::Ordering;
 use std::hash::Hash;
+use std::hint::black_box;
 
 use foldhash::HashMap;
 use snapdex_query::{AggregationKind, CompositeSource, Nulls, Order, Scalar, Steps, Values};
 use snapdex_schema::{FieldType, Result};
 use snapdex_segment::{Ordinal, double_to_number, number_to_double, vectorised};
 
-use super::block::BucketOrdinal;
+use super::block::{BucketOrdinal, count_where};
 use super::columns::NumberValues;
 use super::dates::DateRounding;
 use super::plan::{Context, StateReader, StateWriter};
@@ -129,22 +130,35 @@ impl<'a> Source<'a> {
         }
     }
 
-    /// Appends the value of a key to each label.
-    pub fn extend_labels(&self, labels: &mut [Label], keys: impl Iterator<Item = i64>) {
-        let rows = labels.iter_mut().zip(keys);
+    /// Appends each key's value to `label`, and calls `finish` after each.
+    pub fn write_labels(
+        &self,
+        keys: &[i64],
+        label: &mut Label,
+        mut finish: impl FnMut(&mut Label),
+    ) {
         match &self.keys {
             Keys::Terms(terms) => {
-                let texts = terms.ordinals.texts();
-                rows.for_each(|(label, key)| match self.nulls {
-                    Some(nulls) if key == i64::from(NULL_ORDINAL) => label.push_null(nulls),
-                    _ => label.push_text(texts.get(key as u32), self.descending),
-                });
+                // Texts are seldom in the processor's cache. Loops of their own let the misses overlap.
+                let all = terms.ordinals.texts();
+                let texts: Vec<_> = keys.iter().map(|&key| all.get(key as u32)).collect();
+                black_box(texts.iter().fold(0, |bits, text| bits | text.first().unwrap_or(&0)));
+                for (&key, text) in keys.iter().zip(texts) {
+                    match self.nulls {
+                        Some(nulls) if key == i64::from(NULL_ORDINAL) => label.push_null(nulls),
+                        _ => label.push_text(text, self.descending),
+                    }
+                    finish(label);
+                }
             }
             Keys::Numbers(numbers) => {
-                rows.for_each(|(label, key)| match (self.nulls, numbers.number_of(key)) {
-                    (Some(nulls), NULL_NUMBER) => label.push_null(nulls),
-                    (_, number) => label.push_number(number, self.descending),
-                });
+                for &key in keys {
+                    match (self.nulls, numbers.number_of(key)) {
+                        (Some(nulls), NULL_NUMBER) => label.push_null(nulls),
+                        (_, number) => label.push_number(number, self.descending),
+                    }
+                    finish(label);
+                }
             }
         }
     }
@@ -295,7 +309,7 @@ impl NumberKeys<'_> {
                 self.round_numbers(narrow, interval, offset);
             }
             _ => {
-                if super::block::count_where(narrow, |number| number < FIRST_PLAIN_KEY) > 0 {
+                if count_where(narrow, |number| number < FIRST_PLAIN_KEY) > 0 {
                     narrow.iter_mut().for_each(|number| *number = self.key_of((*number).into()));
                 }
             }

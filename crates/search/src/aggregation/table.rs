@@ -1,19 +1,24 @@
 //! Numbering groups densely, however sparse their keys are.
 //!
 //! A group is a key within a parent bucket. Groups get their ordinals in the order in which they turn
-//! up, so the state of the common ones lies together. While the keys that have turned up are close
-//! to each other, a group's slot follows from its key (DuckDB calls that a perfect hash). Otherwise
-//! the slots are a hash table with linear probing.
+//! up, so the state of the common ones lies together. Each group has a *code* of 32 bits, by which its
+//! slot is found. How that is done depends on the keys that have turned up so far:
 //!
-//! A block is looked up in steps: all the slots are worked out, then all are loaded, so that the
-//! cache misses overlap. Only the rows that were not settled by that are probed one by one.
+//! | the keys, times the parents, span | code | slots |
+//! |---|---|---|
+//! | little, for the number of rows | packed | an array by code, which DuckDB calls a perfect hash |
+//! | less than 2^32 | packed | a hash table, in which equal codes mean equal groups |
+//! | more | a hash | a hash table, in which equal codes are checked against the keys |
+//!
+//! A block is looked up in steps: all the codes are worked out, then all the slots are loaded, so that
+//! the cache misses overlap. Only the rows that this does not settle are probed one by one.
 
 use std::hash::BuildHasher;
 use std::sync::LazyLock;
 
 use foldhash::quality::RandomState;
 use snapdex_schema::Result;
-use snapdex_segment::vectorised;
+use snapdex_segment::{prefetch_each, vectorised};
 
 use super::block::{BucketOrdinal, NO_BUCKET, Selection, count_where, gather};
 use super::plan::{StateReader, StateWriter};
@@ -21,10 +26,17 @@ use super::scan::Scan;
 
 /// Marks a row whose first slot holds another group.
 const COLLISION: BucketOrdinal = NO_BUCKET - 1;
+/// The packed code of a key that is outside the span. No group has it.
+const OUTSIDE: u32 = u32::MAX;
+/// A slot of a hash table that holds no group.
+const EMPTY: u64 = u64::MAX;
 /// Clearing this many slots costs less than hashing one row.
 const DIRECT_SLOTS_PER_ROW: u64 = 16;
 /// A hash table starts with room for the rows of the pass, up to this many.
 const INITIAL_GROUPS: u64 = 1024;
+/// It grows for no more than this many times its groups, and no more than this many others.
+const MAX_GROWTH: usize = 16;
+const MAX_EXPECTED_GROUPS: usize = 1 << 20;
 /// A hash table with fewer groups than this is kept very sparse, since it fits the cache anyway.
 const SMALL_GROUPS: usize = 1 << 14;
 
@@ -36,25 +48,32 @@ static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::default().hash_one(0)
 pub(super) struct GroupTable {
     /// Each group's key, by ordinal.
     pub keys: Vec<i64>,
-    /// Each group's parent bucket.
-    pub parents: Vec<BucketOrdinal>,
+    /// Each group's parent bucket. It may be empty if there is only one.
+    parents: Vec<BucketOrdinal>,
     /// Whether a key that is not in the table gets [`NO_BUCKET`], in place of a new group.
     pub is_closed: bool,
-    layout: Layout,
-    slots: Vec<BucketOrdinal>,
-    row_slots: Vec<u32>,
+    /// It is `None` until the slots have been made.
+    coding: Option<Coding>,
+    /// The array by code, if that is how slots are found. Its last slot is always empty.
+    direct: Vec<BucketOrdinal>,
+    /// Or else the hash table, with linear probing. A slot has a mixed code in its high half and an
+    /// ordinal in its low half, and is found by its highest bits.
+    hashed: Vec<u64>,
+    /// How many rows it has looked up.
+    rows: u64,
+    row_codes: Vec<u32>,
     unsettled: Selection,
 }
 
-#[derive(Clone, Copy, Default)]
-enum Layout {
-    /// The slots have not been made yet.
-    #[default]
-    None,
-    /// The slot is `parent × span + key − first`. One more slot, always empty, is for other keys.
-    Direct { first: i64, span: u32, parents: u32 },
-    /// The slot is the top `64 − shift` bits of a hash, or the next that is free.
-    Hashed { shift: u32, seed: u64 },
+#[derive(Clone, Copy, PartialEq)]
+enum Coding {
+    /// `parent × span + key − first`.
+    Packed {
+        first: i64,
+        span: u32,
+        parents: u32,
+    },
+    Hash,
 }
 
 /// What some keys and parents lie within.
@@ -70,8 +89,14 @@ impl GroupTable {
         self.keys.len()
     }
 
+    #[inline]
+    pub fn parent(&self, group: usize) -> BucketOrdinal {
+        self.parents.get(group).copied().unwrap_or(0)
+    }
+
     pub fn size_bytes(&self) -> usize {
-        size_of_val(&self.keys[..]) + size_of_val(&self.parents[..]) + size_of_val(&self.slots[..])
+        let slots = size_of_val(&self.direct[..]) + size_of_val(&self.hashed[..]);
+        size_of_val(&self.keys[..]) + size_of_val(&self.parents[..]) + slots
     }
 
     /// Adds a group that is not there yet, before the first lookup.
@@ -92,26 +117,33 @@ impl GroupTable {
         if keys.is_empty() {
             return ordinals.clear();
         }
-        self.make_room(keys, parents, scan.pass_rows, scan.max_direct_slots);
-        self.look_up_in_slots(keys, parents, ordinals);
+        let coding = self.make_room(keys, parents, scan.pass_rows, scan.max_direct_slots);
+        self.look_up_in_slots(coding, keys, parents, ordinals);
     }
 
     fn look_up_in_slots(
         &mut self,
+        coding: Coding,
         keys: &[i64],
         parents: Option<&[BucketOrdinal]>,
         ordinals: &mut Vec<BucketOrdinal>,
     ) {
-        self.layout.slots_of(keys, parents, &mut self.row_slots);
-        gather(&self.slots, &self.row_slots, ordinals);
-        let is_hashed = matches!(self.layout, Layout::Hashed { .. });
-        if is_hashed {
+        let is_direct = self.hashed.is_empty();
+        coding.encode(keys, parents, !is_direct, &mut self.row_codes);
+        if is_direct {
+            prefetch_each(&self.direct, self.row_codes.iter().map(|&code| code as usize));
+            gather(&self.direct, &self.row_codes, ordinals);
+        } else {
+            ordinals.resize(keys.len(), NO_BUCKET);
+            let shift = 32 - self.hashed.len().ilog2();
+            prefetch_each(&self.hashed, self.row_codes.iter().map(|&it| (it >> shift) as usize));
             vectorised(
                 #[inline(always)]
                 || {
-                    mark_collisions(&self.keys, keys, ordinals);
-                    if let Some(parents) = parents {
-                        mark_collisions(&self.parents, parents, ordinals);
+                    read_first_slots(&self.hashed, &self.row_codes, ordinals);
+                    if coding == Coding::Hash {
+                        mark_collisions(&self.keys, keys, ordinals);
+                        mark_collisions(&self.parents, parents.unwrap_or_default(), ordinals);
                     }
                 },
             );
@@ -125,22 +157,31 @@ impl GroupTable {
         self.unsettled.select(ordinals, is_unsettled);
         for &row in self.unsettled.positions() {
             let row = row as usize;
-            let parent = parents.map_or(0, |parents| parents[row]);
-            let is_other = |group: BucketOrdinal| {
-                group != NO_BUCKET
-                    && (self.keys[group as usize] != keys[row]
-                        || parents.is_some() && self.parents[group as usize] != parent)
+            let code = self.row_codes[row];
+            let next = if is_closed { NO_BUCKET } else { self.keys.len() as BucketOrdinal };
+            let group = if is_direct {
+                let slot = &mut self.direct[code as usize];
+                *slot = next.min(*slot);
+                *slot
+            } else {
+                let is_ours = |slot: u64| {
+                    let group = slot as u32 as usize;
+                    (slot >> 32) as u32 == code
+                        && (coding != Coding::Hash
+                            || self.keys[group] == keys[row]
+                                && parents.is_none_or(|it| self.parents[group] == it[row]))
+                };
+                let slot = probe(&mut self.hashed, code, is_ours);
+                if *slot == EMPTY && !is_closed {
+                    *slot = u64::from(code) << 32 | u64::from(next);
+                }
+                *slot as BucketOrdinal
             };
-            let mut slot = self.row_slots[row] as usize;
-            while is_hashed && is_other(self.slots[slot]) {
-                slot = (slot + 1) & (self.slots.len() - 1);
-            }
-            if self.slots[slot] == NO_BUCKET && !is_closed {
-                self.slots[slot] = self.keys.len() as BucketOrdinal;
+            if group == next && !is_closed {
                 self.keys.push(keys[row]);
-                self.parents.push(parent);
+                self.parents.extend(parents.map(|parents| parents[row]));
             }
-            ordinals[row] = self.slots[slot];
+            ordinals[row] = group;
         }
     }
 
@@ -151,79 +192,125 @@ impl GroupTable {
         parents: Option<&[BucketOrdinal]>,
         pass_rows: u64,
         max_direct_slots: u64,
-    ) {
+    ) -> Coding {
+        if parents.is_some() {
+            self.parents.resize(self.len(), 0);
+        }
         let (keys, parents) = if self.is_closed { (&[][..], None) } else { (keys, parents) };
         let groups = self.len() + keys.len();
-        let has_room = match self.layout {
-            Layout::None => false,
-            Layout::Hashed { .. } => 2 * groups <= self.slots.len(),
-            Layout::Direct { first, span, parents: parent_count } => {
-                let is_outside = |key: i64| key.wrapping_sub(first) as u64 >= span.into();
-                count_where(keys, is_outside) == 0
-                    && count_where(parents.unwrap_or_default(), |it| it >= parent_count) == 0
-            }
-        };
-        if has_room {
-            return;
-        }
         assert!(groups < (u32::MAX / 4) as usize, "collectors limit their groups");
+        // Growing costs more than inserting did. So room is made for the groups to come, as if they
+        // went on turning up at half the rate so far.
+        let rows_to_come = pass_rows.saturating_sub(self.rows) as f64;
+        let to_come = rows_to_come * self.len() as f64 / (2 * self.rows + 1) as f64;
+        let expected =
+            groups + (to_come as usize).min(MAX_GROWTH * groups).min(MAX_EXPECTED_GROUPS);
+        self.rows += keys.len() as u64;
+        let hashed_slots = || {
+            let groups = expected.max(pass_rows.min(INITIAL_GROUPS) as usize);
+            let slots_per_group = if groups < SMALL_GROUPS { 4 } else { 2 };
+            (slots_per_group * groups + 2).next_power_of_two()
+        };
+
+        if let Some(coding) = self.coding.filter(|coding| coding.covers(keys, parents)) {
+            if !self.hashed.is_empty() && 2 * groups > self.hashed.len() {
+                // Slots are in the order of their codes, so this reads and writes sequentially.
+                let old = std::mem::replace(&mut self.hashed, vec![EMPTY; hashed_slots()]);
+                for slot in old.into_iter().filter(|&slot| slot != EMPTY) {
+                    *probe(&mut self.hashed, (slot >> 32) as u32, |_| false) = slot;
+                }
+            }
+            return coding;
+        }
 
         let bounds = Bounds::NONE.with(keys, parents).with(&self.keys, Some(&self.parents));
+        let (coding, codes) = bounds.packed_coding().unwrap_or((Coding::Hash, u32::MAX));
         let worth_clearing = DIRECT_SLOTS_PER_ROW * (pass_rows + groups as u64 + 16);
-        let slot_count;
-        (self.layout, slot_count) =
-            bounds.direct_layout(worth_clearing.min(max_direct_slots)).unwrap_or_else(|| {
-                let groups = groups.max(pass_rows.min(INITIAL_GROUPS) as usize);
-                let slots_per_group = if groups < SMALL_GROUPS { 4 } else { 2 };
-                let slots = (slots_per_group * groups + 2).next_power_of_two();
-                (Layout::Hashed { shift: 64 - slots.ilog2(), seed: *SEED }, slots)
-            });
-        self.slots = vec![NO_BUCKET; slot_count];
-        self.layout.slots_of(&self.keys, Some(&self.parents), &mut self.row_slots);
-        for (&slot, group) in self.row_slots.iter().zip(0..) {
-            // In the direct layout, no two groups have the same slot.
-            let mut slot = slot as usize;
-            while self.slots[slot] != NO_BUCKET {
-                slot = (slot + 1) & (slot_count - 1);
+        let is_direct = u64::from(codes) <= worth_clearing.min(max_direct_slots);
+        self.direct = vec![NO_BUCKET; if is_direct { codes as usize + 1 } else { 0 }];
+        self.hashed = vec![EMPTY; if is_direct { 0 } else { hashed_slots() }];
+        let parents = Some(&self.parents[..]).filter(|parents| !parents.is_empty());
+        coding.encode(&self.keys, parents, !is_direct, &mut self.row_codes);
+        for (&code, group) in self.row_codes.iter().zip(0..) {
+            if is_direct {
+                self.direct[code as usize] = group;
+            } else {
+                *probe(&mut self.hashed, code, |_| false) =
+                    u64::from(code) << 32 | u64::from(group);
             }
-            self.slots[slot] = group;
         }
+        *self.coding.insert(coding)
     }
 
     /// Saves some of the groups, which will have ordinals from 0 when they are loaded.
     pub fn save(&self, groups: &[BucketOrdinal], state: &mut StateWriter) {
         state.put_selected(&self.keys, groups);
-        let has_parents = groups.iter().any(|&group| self.parents[group as usize] > 0);
-        state.put_selected(&self.parents, if has_parents { groups } else { &[] });
+        state.put_selected(&self.parents, groups);
     }
 
     pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
         self.keys = state.take()?;
         self.parents = state.take()?;
-        self.parents.resize(self.keys.len(), 0);
-        self.layout = Layout::None;
+        self.coding = None;
         Ok(())
     }
 }
 
-impl Layout {
-    /// Replaces `slots` with the first slot to try for each row.
-    fn slots_of(self, keys: &[i64], parents: Option<&[BucketOrdinal]>, slots: &mut Vec<u32>) {
-        slots.resize(keys.len(), 0);
-        match self {
-            Layout::None => unreachable!("room has been made"),
-            Layout::Direct { first, span, .. } => fill(keys, parents, slots, |key, parent| {
-                let offset = key.wrapping_sub(first) as u64;
-                let slot = parent.wrapping_mul(span).wrapping_add(offset as u32);
-                if offset < span.into() { slot } else { u32::MAX }
-            }),
-            Layout::Hashed { shift, seed } => fill(keys, parents, slots, |key, parent| {
-                const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+/// The first slot of a hash table, from that of `code` on, that is empty or is the one sought.
+#[inline(always)]
+fn probe(slots: &mut [u64], code: u32, is_sought: impl Fn(u64) -> bool) -> &mut u64 {
+    let mut place = (code >> (32 - slots.len().ilog2())) as usize;
+    while slots[place] != EMPTY && !is_sought(slots[place]) {
+        place = (place + 1) & (slots.len() - 1);
+    }
+    &mut slots[place]
+}
+
+/// Gives each row the group in its first slot, if that has its code or is empty.
+#[inline(always)]
+fn read_first_slots(slots: &[u64], codes: &[u32], ordinals: &mut [BucketOrdinal]) {
+    let Some(last) = slots.len().checked_sub(1) else { return };
+    let shift = 32 - slots.len().ilog2();
+    for (ordinal, &code) in ordinals.iter_mut().zip(codes) {
+        let slot = slots[((code >> shift) as usize).min(last)];
+        let is_settled = ((slot >> 32) as u32 == code) | (slot == EMPTY);
+        *ordinal = if is_settled { slot as BucketOrdinal } else { COLLISION };
+    }
+}
+
+impl Coding {
+    /// Whether all these rows have codes.
+    fn covers(self, keys: &[i64], parents: Option<&[BucketOrdinal]>) -> bool {
+        let Coding::Packed { first, span, parents: parent_count } = self else { return true };
+        count_where(keys, |key| key.wrapping_sub(first) as u64 >= span.into()) == 0
+            && parents.is_none_or(|parents| count_where(parents, |it| it >= parent_count) == 0)
+    }
+
+    /// Replaces `codes` with those of some rows, mixed if they are for a hash table.
+    fn encode(self, keys: &[i64], parents: Option<&[u32]>, mixes: bool, codes: &mut Vec<u32>) {
+        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+        codes.resize(keys.len(), 0);
+        let seed = if mixes { *SEED } else { 0 };
+        let Coding::Packed { first, span, parents: parent_count } = self else {
+            return fill(keys, parents, codes, |key, parent| {
                 let mixed = (key as u64 ^ seed).wrapping_mul(GOLDEN_RATIO);
                 let mixed = (mixed ^ mixed >> 32).wrapping_add(parent.into());
-                (mixed.wrapping_mul(GOLDEN_RATIO) >> shift) as u32
-            }),
+                (mixed.wrapping_mul(GOLDEN_RATIO) >> 32) as u32
+            });
+        };
+        let pack = move |key: i64, parent: u32| {
+            let offset = key.wrapping_sub(first) as u64;
+            let code = parent.wrapping_mul(span).wrapping_add(offset as u32);
+            if (offset < span.into()) & (parent < parent_count) { code } else { OUTSIDE }
+        };
+        if !mixes {
+            return fill(keys, parents, codes, pack);
         }
+        // Each step can be undone, so different codes stay different.
+        fill(keys, parents, codes, |key, parent| {
+            let mixed = (pack(key, parent) ^ seed as u32).wrapping_mul((GOLDEN_RATIO >> 32) as u32);
+            (mixed ^ mixed >> 15).wrapping_mul(GOLDEN_RATIO as u32)
+        });
     }
 }
 
@@ -231,16 +318,16 @@ impl Layout {
 fn fill(
     keys: &[i64],
     parents: Option<&[BucketOrdinal]>,
-    slots: &mut [u32],
-    slot_of: impl Fn(i64, BucketOrdinal) -> u32,
+    codes: &mut [u32],
+    code_of: impl Fn(i64, BucketOrdinal) -> u32,
 ) {
-    let rows = slots.iter_mut().zip(keys);
+    let rows = codes.iter_mut().zip(keys);
     vectorised(
         #[inline(always)]
         || match parents {
-            None => rows.for_each(|(slot, &key)| *slot = slot_of(key, 0)),
+            None => rows.for_each(|(code, &key)| *code = code_of(key, 0)),
             Some(parents) => {
-                rows.zip(parents).for_each(|((slot, &key), &it)| *slot = slot_of(key, it));
+                rows.zip(parents).for_each(|((code, &key), &it)| *code = code_of(key, it));
             }
         },
     );
@@ -271,18 +358,16 @@ impl Bounds {
         )
     }
 
-    /// A direct layout and its number of slots, if that is no more than `max_slots`. It has a
-    /// margin, so that keys which keep rising or falling cause few rebuilds.
-    fn direct_layout(self, max_slots: u64) -> Option<(Layout, usize)> {
+    /// A packed coding and its number of codes, if those fit 32 bits. It has a margin, so that keys
+    /// which keep rising or falling cause few rebuilds.
+    fn packed_coding(self) -> Option<(Coding, u32)> {
         let margin = self.most.abs_diff(self.least) / 2 + 4;
         let floor = if self.least >= 0 { 0 } else { i64::MIN };
         let first = self.least.saturating_sub_unsigned(margin).max(floor);
         let last = self.most.saturating_add_unsigned(margin);
         let span = u32::try_from(last.abs_diff(first)).ok()?.checked_add(1)?;
         let parents = self.last_parent + self.last_parent / 2 + 1;
-        let slots = u64::from(span) * u64::from(parents);
-        (slots <= max_slots)
-            .then_some((Layout::Direct { first, span, parents }, slots as usize + 1))
+        Some((Coding::Packed { first, span, parents }, span.checked_mul(parents)?))
     }
 }
 
@@ -297,7 +382,7 @@ mod tests {
 
     fn key() -> impl Strategy<Value = i64> {
         let ends = prop_oneof![i64::MIN..i64::MIN + 9, i64::MAX - 9..=i64::MAX];
-        prop_oneof![200 => -20..90i64, 1 => any::<i64>(), 1 => ends]
+        prop_oneof![200 => -20..90i64, 1 => 0..1i64 << 31, 1 => any::<i64>(), 1 => ends]
     }
 
     proptest! {
@@ -315,8 +400,8 @@ mod tests {
                 let rows = block.into_iter().map(|(parent, key)| (parent, key.wrapping_add(offset)));
                 let (parents, keys): (Vec<_>, Vec<_>) = rows.clone().unzip();
                 let mut ordinals = Vec::new();
-                table.make_room(&keys, Some(&parents), 100, max_direct_slots);
-                table.look_up_in_slots(&keys, Some(&parents), &mut ordinals);
+                let coding = table.make_room(&keys, Some(&parents), 100, max_direct_slots);
+                table.look_up_in_slots(coding, &keys, Some(&parents), &mut ordinals);
                 for (row, ordinal) in rows.zip(ordinals) {
                     if !table.is_closed {
                         let next = plain.len() as u32;

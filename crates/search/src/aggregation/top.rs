@@ -1,11 +1,12 @@
-//! The largest groups of a `terms`, and the number of groups of a `cardinality`.
+//! The first groups of a `terms`, and the number of groups of a `cardinality`.
 //!
-//! For a top, the cache keeps only the largest groups and a bound on the rest. As rows come and go,
+//! For a top by count, the cache keeps only the largest groups and a bound on the rest. As rows come and go,
 //! those groups stay exact, and the bound rises by the most that any other group has gained. The top
 //! can be read off while all of it is above the bound.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 
+use foldhash::HashSet;
 use snapdex_query::Aggregation;
 use snapdex_schema::Result;
 
@@ -15,11 +16,12 @@ use super::plan::{Collector, Context, Planner, Replies, ReplySlot, StateReader, 
 use super::scan::Scan;
 use super::values::VisibleValues;
 use crate::cache::CacheKey;
-use crate::round::{Ask, Group, Reply, Top, groups_that_fit};
+use crate::round::{Ask, RankingKey, Reply, Top, malformed, ranking_key};
 
-/// Answers [`Ask::Top`] and [`Ask::Distinct`].
+/// Answers [`Ask::Top`], [`Ask::Best`] and [`Ask::Distinct`].
 pub(super) struct TopCollector<'a> {
     groups: Groups<'a>,
+    ranking_key: Option<RankingKey>,
     asks: Vec<(&'a Ask, ReplySlot)>,
     /// For each parent bucket, if the state came from the cache.
     omitted: Vec<Omitted>,
@@ -52,6 +54,7 @@ impl<'a> TopCollector<'a> {
     pub fn new(of: &'a Aggregation, context: Context) -> Result<Self> {
         Ok(TopCollector {
             groups: Groups::new(of, context)?,
+            ranking_key: ranking_key(of),
             asks: Vec::new(),
             omitted: Vec::new(),
             loaded_groups: 0,
@@ -76,24 +79,7 @@ impl<'a> TopCollector<'a> {
         Ranking { known, bound, total: omitted.total + groups.iter().map(count).sum::<i64>() }
     }
 
-    /// The first `wanted` groups by rank, if they are known. If there are so many, the last is last.
-    fn largest(&self, ranking: &Ranking, wanted: usize) -> Option<Vec<Group>> {
-        if ranking.bound > 0 && ranking.known.len() < wanted {
-            return None;
-        }
-        let floor = ranking.nth_largest(wanted);
-        let mut chosen = Vec::new();
-        let mut tied = Vec::new();
-        for &(count, group) in ranking.known.iter().filter(|it| it.0 >= floor) {
-            if count > floor { chosen.push(group) } else { tied.push(group) }
-        }
-        let (source, table) = self.groups.by.last();
-        source.keep_first(&mut tied, &table.keys, wanted - chosen.len());
-        chosen.extend(tied);
-        let labels = self.groups.by.labels(&chosen);
-        chosen.into_iter().zip(labels).map(|(it, label)| self.groups.group(it, label)).collect()
-    }
-
+    /// The reply to [`Ask::Top`], unless the cache has left out too much.
     fn top(
         &mut self,
         ranking: &Ranking,
@@ -102,31 +88,116 @@ impl<'a> TopCollector<'a> {
         replies: &Replies,
     ) -> Result<Option<Reply>> {
         let allowance = replies.allowance;
-        let mut sent = ranking.worth_sending(size.clamp(1, allowance), spare);
-        let Some(mut groups) = self.largest(ranking, sent + 1) else { return Ok(None) };
-        if let Some(visible) =
-            self.visible_values.as_mut().filter(|_| groups.len() < size.min(sent + 1))
+        let sent = ranking.worth_sending(size.clamp(1, allowance), spare).min(allowance);
+        if ranking.bound > 0 && ranking.known.len() <= sent {
+            return Ok(None);
+        }
+        // The floor is the count of the best of the rest, or 0 if there is no rest.
+        let floor = ranking.nth_largest(sent + 1);
+        let mut chosen = Vec::with_capacity(sent.min(ranking.known.len()));
+        let mut tied = Vec::new();
+        for &(count, group) in ranking.known.iter().filter(|it| it.0 >= floor) {
+            if count > floor { chosen.push(group) } else { tied.push(group) }
+        }
+        // Spare groups that tie with the rest would not lower the bound, so they are not sent.
+        let tied_sent = size.clamp(1, allowance).saturating_sub(chosen.len());
+        let (source, table) = self.groups.by.last();
+        source.keep_first(&mut tied, &table.keys, tied_sent + 1);
+        let best_of_rest = tied.pop();
+        chosen.extend(tied);
+        let Some(mut top) = self.top_of(&chosen, best_of_rest, ranking.total) else {
+            return Ok(None);
+        };
+
+        if let Some(visible) = &mut self.visible_values
+            && best_of_rest.is_none()
+            && chosen.len() < size
         {
             // All the groups with rows are here. The first of the others fill the top.
             let labels = visible.first(None, size.min(allowance + 1), replies.context)?;
-            groups.sort_unstable_by(|a, b| a.label.cmp(&b.label));
-            let is_new = |label: &&_| groups.binary_search_by(|it| it.label.cmp(label)).is_err();
-            let empty = labels.iter().filter(is_new).take(size - groups.len());
-            let empty: Vec<_> = empty.map(|label| Group::new(label.clone(), 0)).collect();
-            groups.extend(empty);
-            if groups_that_fit(&groups, allowance) < groups.len() {
-                return Ok(Some(Reply::TooManyGroups));
+            let with_rows: HashSet<_> = top.groups.iter().map(|(label, _)| label).collect();
+            let empty = labels.iter().filter(|label| !with_rows.contains(label.bytes()));
+            for label in Vec::from_iter(empty.take(size - chosen.len())) {
+                top.groups.push_empty(label, self.groups.metrics.len());
             }
-            sent = groups.len();
         }
-        if groups_that_fit(&groups, allowance) < groups.len() {
-            groups.sort_unstable_by(|a, b| a.rank().cmp(&b.rank()));
-            sent = sent.min(groups_that_fit(&groups, allowance));
-            groups.truncate(sent + 1);
-        }
-        let best_of_rest = if sent < groups.len() { groups.pop() } else { None };
-        Ok(Some(Reply::Top(Top { groups, best_of_rest, total: ranking.total as u64 }.into())))
+        Ok(Some(reply_with(top, allowance)))
     }
+
+    /// Some groups as they are sent, unless one of their metrics is no longer known.
+    fn top_of(
+        &self,
+        groups: &[BucketOrdinal],
+        rest: Option<BucketOrdinal>,
+        total: i64,
+    ) -> Option<Top> {
+        let best_of_rest = self.groups.list(rest.as_slice())?.to_groups().pop();
+        Some(Top { groups: self.groups.list(groups)?, best_of_rest, total: total as u64 })
+    }
+
+    /// The reply to [`Ask::Best`], unless a metric is no longer known.
+    fn best(
+        &self,
+        groups: &[BucketOrdinal],
+        key: RankingKey,
+        size: usize,
+        min_count: u64,
+        allowance: usize,
+    ) -> Option<Reply> {
+        let count = |group: BucketOrdinal| self.groups.counts[group as usize];
+        let size = size.clamp(1, allowance + 1);
+        // The greater rank comes first, and `None` last. Most groups fall below the floor at once.
+        let mut floor = None;
+        let mut ranked = Vec::new();
+        let mut capacity = 2 * size + 32;
+        for &group in groups.iter().filter(|&&it| count(it) as u64 >= min_count.max(1)) {
+            let rank = match key.metric {
+                None => Some(count(group).into()),
+                Some((metric, figure)) => match self.groups.metrics[metric].rank(group, figure) {
+                    Some(rank) => rank,
+                    None => return self.groups.list(&[group]).map(|_| Reply::TooManyGroups),
+                },
+            };
+            let rank = rank.map(|rank| if key.descending { rank } else { !rank });
+            if rank >= floor {
+                ranked.push((Reverse(rank), group));
+                if ranked.len() == capacity {
+                    floor = ranked.select_nth_unstable(size).1.0.0;
+                    ranked.retain(|it| it.0.0 >= floor);
+                    capacity = 2 * ranked.len();
+                }
+            }
+        }
+
+        // The groups that tie with the last are told apart by their labels, or else all are sent.
+        let mut best_of_rest = None;
+        let mut chosen: Vec<_> = ranked.iter().map(|it| it.1).collect();
+        if ranked.len() > size {
+            let last = ranked.select_nth_unstable(size - 1).1.0;
+            let with = |order| ranked.iter().filter(move |it| it.0.cmp(&last) == order);
+            chosen = with(Ordering::Less).map(|it| it.1).collect();
+            let mut tied: Vec<_> = with(Ordering::Equal).map(|it| it.1).collect();
+            best_of_rest = with(Ordering::Greater).min().map(|it| it.1);
+            if key.is_only_key && chosen.len() + tied.len() > size {
+                let (source, table) = self.groups.by.last();
+                source.keep_first(&mut tied, &table.keys, size - chosen.len() + 1);
+                best_of_rest = tied.pop();
+            }
+            chosen.extend(tied);
+        }
+        let has_omitted = chosen.len() == ranked.len() && floor.is_some();
+        if chosen.len() > allowance {
+            return Some(Reply::TooManyGroups);
+        }
+        let total = groups.iter().map(|&group| count(group)).sum();
+        // If all that passed the floor are sent, the last of them bounds those that did not.
+        let last_sent = has_omitted.then(|| ranked.iter().max().map(|it| it.1)).flatten();
+        Some(reply_with(self.top_of(&chosen, best_of_rest.or(last_sent), total)?, allowance))
+    }
+}
+
+fn reply_with(top: Top, allowance: usize) -> Reply {
+    if top.groups.fits(allowance) { Reply::Top(top.into()) } else { Reply::TooManyGroups }
 }
 
 impl<'a> Collector<'a> for TopCollector<'a> {
@@ -158,6 +229,9 @@ impl<'a> Collector<'a> for TopCollector<'a> {
                 Some(Reply::TooManyGroups)
             } else if let &Ask::Top { size, spare } = ask {
                 self.top(&self.ranking(parent, groups), size, spare, replies)?
+            } else if let &Ask::Best { size, min_count } = ask {
+                let key = self.ranking_key.ok_or_else(malformed)?;
+                self.best(groups, key, size, min_count, replies.allowance)
             } else {
                 let has_rows = |&&group: &&BucketOrdinal| self.groups.counts[group as usize] > 0;
                 Some(Reply::Count(groups.iter().filter(has_rows).count() as u64))

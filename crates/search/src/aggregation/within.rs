@@ -13,6 +13,7 @@ use crate::round::{Ask, malformed};
 
 /// Answers [`Ask::Within`] and [`Ask::Count`].
 pub(super) struct WithinCollector<'a> {
+    of: &'a Aggregation,
     groups: GroupBy<'a>,
     /// The labels that are asked about in each parent bucket.
     labels: Vec<&'a [Label]>,
@@ -25,6 +26,7 @@ impl<'a> WithinCollector<'a> {
     pub fn new(of: &'a Aggregation, context: Context) -> Result<Self> {
         let groups = GroupBy::new(of, context)?;
         Ok(WithinCollector {
+            of,
             groups,
             labels: Vec::new(),
             has_groups: false,
@@ -38,7 +40,7 @@ impl<'a> Collector<'a> for WithinCollector<'a> {
         let (Ask::Within(labels) | Ask::Count(labels)) = ask else { return Err(malformed()) };
         self.labels.push(labels);
         if let Ask::Count(_) = ask {
-            labels.iter().try_for_each(|_| self.buckets.add_count(planner))
+            labels.iter().try_for_each(|_| self.buckets.add_group(self.of, planner))
         } else {
             labels.iter().try_for_each(|_| self.buckets.add_subs(planner))
         }

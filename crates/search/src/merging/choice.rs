@@ -7,7 +7,7 @@ use super::order;
 use super::pages::Pager;
 use super::tally::{Bucket, Choice, Stage};
 use crate::label::Label;
-use crate::round::Group;
+use crate::round::{Group, ranking_key};
 
 /// The first `size` groups, in some order, of those with at least `min_count` rows.
 pub(super) struct Wanted {
@@ -50,7 +50,7 @@ impl Wanted {
 }
 
 impl Choice {
-    pub(super) fn new(aggregation: &Aggregation) -> Self {
+    pub(super) fn new(aggregation: &Aggregation, shares: usize) -> Self {
         const LARGEST_FIRST: Order = Order { by: OrderBy::Count, descending: true };
         let stage = if let AggregationKind::Composite(composite) = &aggregation.kind {
             Stage::Page(Pager::After(after(composite)))
@@ -58,6 +58,8 @@ impl Choice {
             && order::keys(aggregation) == [LARGEST_FIRST]
         {
             Stage::Top
+        } else if ranking_key(aggregation).is_some_and(|key| shares == 1 || key.metric.is_some()) {
+            Stage::Best
         } else {
             Stage::Page(Pager::After(None))
         };

@@ -8,6 +8,7 @@ use std::mem;
 use snapdex_query::{Aggregation, AggregationKind, MetricKind};
 use snapdex_schema::{Mapping, Result};
 
+use super::best::beats_the_rest;
 use super::choice::Wanted;
 use super::gaps::Gaps;
 use super::order;
@@ -16,7 +17,7 @@ use super::replies::Replies;
 use super::tally::{Bucket, Budget, Choice, Stage, Tally};
 use super::top::{Verdict, judge};
 use crate::label::Label;
-use crate::round::{Ask, Asks, Group, Reply, are_plain_numbers, inline_metrics, malformed};
+use crate::round::{Ask, Asks, Reply, add_up_groups, are_plain_numbers, inline_metrics, malformed};
 
 /// About how many groups all shares together may send in one round.
 const ROUND_GROUPS: usize = 1 << 20;
@@ -25,7 +26,9 @@ const WEIGHING_GROUPS: usize = 8;
 /// The least allowance of a reply, however many there are.
 const MIN_ALLOWANCE: usize = 4;
 /// The most groups that a share adds to its top, to save a second round.
-const SPARE_GROUPS: usize = 1024;
+const SPARE_GROUPS: usize = 2048;
+/// How many groups a share adds to its first by a metric, so that the rest are far behind.
+const SPARE_CANDIDATES: usize = 100;
 
 /// The aggregations of one search.
 pub(crate) struct Merger<'a> {
@@ -103,7 +106,7 @@ impl Context<'_> {
             AggregationKind::Terms(_)
             | AggregationKind::Histogram(_)
             | AggregationKind::Composite(_) => {
-                return Ok(Tally::Choosing(Box::new(Choice::new(aggregation))));
+                return Ok(Tally::Choosing(Box::new(Choice::new(aggregation, self.shares))));
             }
         };
         self.budget.add_buckets(count)?;
@@ -147,7 +150,20 @@ impl Context<'_> {
                 asking.portions += 1;
                 asking.list.push(Ask::Top { size: wanted.size, spare });
             }
-            Stage::Recount { unsure, .. } => asking.list.push(Ask::Count(unsure.clone())),
+            Stage::Best if self.shares == 1 => {
+                asking.portions += 1;
+                asking.list.push(Ask::Best { size: wanted.size, min_count: wanted.min_count });
+            }
+            Stage::Best => {
+                // Every share will be asked about the groups of all.
+                asking.portions += self.shares;
+                asking
+                    .list
+                    .push(Ask::Best { size: 2 * wanted.size + SPARE_CANDIDATES, min_count: 1 });
+            }
+            Stage::Recount { unsure: labels, .. } | Stage::Verify { labels, .. } => {
+                asking.list.push(Ask::Count(labels.clone()));
+            }
             Stage::Page(pager) => {
                 let is_inline =
                     |path: &&[usize]| inline_metrics(aggregation).any(|it| *path == [it.0]);
@@ -222,15 +238,16 @@ impl Context<'_> {
         of: &Aggregation,
         replies: &mut Replies,
     ) -> Result<Option<Stage>> {
+        const READ_ALL: Stage = Stage::Page(Pager::After(None));
         let wanted = Wanted::of(of);
         let (pager, found) = match mem::replace(&mut choice.stage, Stage::Top) {
             Stage::Top => {
                 let Some(tops) = replies.tops()? else {
-                    return Ok(Some(Stage::Page(Pager::After(None))));
+                    return Ok(Some(READ_ALL));
                 };
                 choice.total = tops.iter().map(|top| top.total).fold(0, u64::saturating_add);
-                match judge(tops, wanted.size, wanted.min_count) {
-                    Verdict::Unproven => return Ok(Some(Stage::Page(Pager::After(None)))),
+                match judge(&tops, wanted.size, wanted.min_count) {
+                    Verdict::Unproven => return Ok(Some(READ_ALL)),
                     Verdict::Among { sure, unsure } if unsure.is_empty() => {
                         (Pager::Finished, wanted.buckets(sure, of))
                     }
@@ -240,21 +257,46 @@ impl Context<'_> {
                 }
             }
             Stage::Recount { mut sure, unsure } => {
-                for label in unsure {
-                    sure.push(Group::new(label, replies.count()?));
-                }
+                sure.extend(replies.groups(unsure, of)?);
                 (Pager::Finished, wanted.buckets(sure, of))
+            }
+            Stage::Best => {
+                let Some(tops) = replies.tops()? else { return Ok(Some(READ_ALL)) };
+                choice.total = tops.iter().map(|top| top.total).fold(0, u64::saturating_add);
+                let (groups, rests): (Vec<_>, Vec<_>) =
+                    tops.into_iter().map(|top| (top.groups.to_groups(), top.best_of_rest)).unzip();
+                let mut groups = groups.into_iter().flatten().collect();
+                add_up_groups(&mut groups);
+                let rests: Vec<_> = rests.into_iter().flatten().collect();
+                if self.shares > 1 && !rests.is_empty() {
+                    let labels = groups.into_iter().map(|group| group.label).collect();
+                    return Ok(Some(Stage::Verify { labels, rests }));
+                }
+                let mut found = wanted.buckets(groups, of);
+                if self.needs_weighing(&mut found, of) {
+                    return Ok(Some(Stage::Weigh(Pager::Finished, found)));
+                }
+                (Pager::Finished, found)
+            }
+            Stage::Verify { labels, rests } => {
+                let mut found = wanted.buckets(replies.groups(labels, of)?, of);
+                // Later keys may not be known yet, but only the first matters to the proof.
+                order::sort(&mut found, of, self.mapping);
+                let last = found.get(wanted.size.saturating_sub(1));
+                if last.and_then(|it| beats_the_rest(it, &rests, of, self.mapping)) != Some(true) {
+                    return Ok(Some(READ_ALL));
+                }
+                if self.needs_weighing(&mut found, of) {
+                    return Ok(Some(Stage::Weigh(Pager::Finished, found)));
+                }
+                (Pager::Finished, found)
             }
             Stage::Page(mut pager) => {
                 let pages = replies.pages()?;
                 choice.total = pages.iter().map(|page| page.total).fold(0, u64::saturating_add);
                 let mut found = wanted.buckets(pager.absorb(pages)?, of);
-                let paths = order::paths(of);
-                if wanted.is_ranked && !paths.is_empty() {
-                    found.iter_mut().for_each(|it| self.open_along(&paths, &of.subs, &mut it.subs));
-                    if !found.iter().all(Bucket::is_settled) {
-                        return Ok(Some(Stage::Weigh(pager, found)));
-                    }
+                if wanted.is_ranked && self.needs_weighing(&mut found, of) {
+                    return Ok(Some(Stage::Weigh(pager, found)));
                 }
                 (pager, found)
             }
@@ -269,6 +311,13 @@ impl Context<'_> {
         self.keep_best(&mut choice.best, found, of)?;
         let is_full = !wanted.is_ranked && choice.best.len() == wanted.size;
         Ok((!is_full && !matches!(pager, Pager::Finished)).then_some(Stage::Page(pager)))
+    }
+
+    /// Opens the sub-aggregations that the order depends on, and says whether any is not known yet.
+    fn needs_weighing(&self, buckets: &mut [Bucket], of: &Aggregation) -> bool {
+        let paths = order::paths(of);
+        buckets.iter_mut().for_each(|it| self.open_along(&paths, &of.subs, &mut it.subs));
+        !buckets.iter().all(Bucket::is_settled)
     }
 
     fn keep_best(

@@ -5,9 +5,10 @@
 //! the response's, and whether a request passes the limit on buckets depends on nothing but its
 //! answer: not on the shares, nor on their parts, nor on rows that are not visible.
 //!
-//! There are two ways to choose. The largest groups can nearly always be proved from each share's
-//! own largest ([`top`]). Anything else reads all the groups, a bounded page at a time ([`pages`]).
+//! There are three ways to choose. The largest groups can nearly always be proved from each share's
+//! own largest ([`top`]), and the first by a metric often can ([`best`]). Anything else reads all the groups, a bounded page at a time ([`pages`]).
 
+mod best;
 mod choice;
 mod gaps;
 mod merger;

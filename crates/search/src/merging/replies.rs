@@ -2,10 +2,12 @@
 
 use std::vec;
 
+use snapdex_query::Aggregation;
 use snapdex_schema::Result;
 
 use crate::figures::Figures;
-use crate::round::{NumberPage, Page, Reply, Top, malformed};
+use crate::label::Label;
+use crate::round::{Group, NumberPage, Page, Reply, Top, inline_metrics, malformed};
 
 /// What is left of each share's replies to one round.
 pub(super) struct Replies(Vec<vec::IntoIter<Reply>>);
@@ -34,6 +36,16 @@ impl Replies {
             }
         }
         Ok(sum.unwrap_or_default())
+    }
+
+    /// The replies to an [`Ask::Count`](crate::round::Ask::Count) of some groups.
+    pub fn groups(&mut self, labels: Vec<Label>, of: &Aggregation) -> Result<Vec<Group>> {
+        let group = |label| {
+            let count = self.count()?;
+            let metrics = inline_metrics(of).map(|_| self.figures()).collect::<Result<_>>()?;
+            Ok(Group { label, count, metrics })
+        };
+        labels.into_iter().map(group).collect()
     }
 
     /// The next tops, unless some share has too many groups to find its own.

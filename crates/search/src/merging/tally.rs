@@ -51,6 +51,10 @@ pub(crate) enum Stage {
     Top,
     /// The true counts of the groups that might be among the largest.
     Recount { sure: Vec<Group>, unsure: Vec<Label> },
+    /// Each share's first groups by a metric, or by their counts in some other way.
+    Best,
+    /// The true figures of those groups. They are enough if they beat the `rests` of the shares.
+    Verify { labels: Vec<Label>, rests: Vec<Group> },
     /// The next groups by label.
     Page(Pager),
     /// The sub-aggregations that put the last page's groups in order.

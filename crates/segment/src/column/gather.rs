@@ -56,6 +56,9 @@ mod wide {
     use super::{Doc, Lane};
 
     const LANES: usize = 16;
+    const LINE_BYTES: usize = 64;
+    /// How far ahead of the loads memory is asked for.
+    const AHEAD_BYTES: usize = 4096;
     /// A code may start seven bits into a load of 32.
     const NARROW_MASK: u64 = (1 << 25) - 1;
 
@@ -69,6 +72,9 @@ mod wide {
         lane: Lane<'a>,
         /// Whether a load of 32 bits has all of a code.
         is_narrow: bool,
+        /// How many cache lines to prefetch for each sixteen places. None, unless they lie so close
+        /// together that the lane is being read from end to end.
+        lines_ahead: usize,
     }
 
     impl<'a> Reach<'a> {
@@ -79,14 +85,32 @@ mod wide {
         fn new(&lane: &Lane<'a>, places: &[u32]) -> Option<Self> {
             let last = places.iter().fold(0, |last, &at| last.max(at));
             let bit = last as usize * lane.stride_bits + lane.offset_bits;
-            (bit <= u32::MAX as usize && bit / 8 + 8 <= lane.bytes.len())
-                .then_some(Reach { lane, is_narrow: lane.mask <= NARROW_MASK })
+            let span_bits = last.saturating_sub(*places.first()?) as usize * lane.stride_bits;
+            let lines = (span_bits * LANES).div_ceil(places.len() * 8 * LINE_BYTES);
+            let lines_ahead = if lines <= LANES { lines } else { 0 };
+            (bit <= u32::MAX as usize && bit / 8 + 8 <= lane.bytes.len()).then_some(Reach {
+                lane,
+                is_narrow: lane.mask <= NARROW_MASK,
+                lines_ahead,
+            })
+        }
+
+        /// The processor's own prefetching stops at the end of each page.
+        #[target_feature(enable = "avx512f")]
+        #[inline]
+        fn prefetch_after(&self, place: u32) {
+            let ahead = place as usize * self.lane.stride_bits / 8 + AHEAD_BYTES;
+            for line in 0..self.lines_ahead {
+                let address = self.lane.bytes.as_ptr().wrapping_add(ahead + line * LINE_BYTES);
+                _mm_prefetch::<_MM_HINT_T0>(address.cast());
+            }
         }
 
         /// The byte in which each place starts, and the bit in that byte.
         #[target_feature(enable = "avx512f")]
         #[inline]
         fn starts(&self, places: [u32; LANES]) -> (__m512i, __m512i) {
+            self.prefetch_after(places[0]);
             let strides = _mm512_mullo_epi32(cast(places), splat(self.lane.stride_bits as u64));
             let bits = _mm512_add_epi32(strides, splat(self.lane.offset_bits as u64));
             (_mm512_srli_epi32::<3>(bits), _mm512_and_si512(bits, splat(7)))
