@@ -56,7 +56,7 @@ but a search that slept there lost 700 in the mean.
 
 | tried | result | |
 |---|---|---|
-| spinning for a moment at the tail's lock | 85 to 139 sleeps in a few seconds, against 419 to 494 | kept. The machine was too busy to show any gain in throughput |
+| spinning for a moment at the tail's lock | 85 to 139 sleeps in a few seconds, against 419 to 494 | kept until [the lock was removed](tail.md#one-fixed-state-without-a-lock). The machine was too busy to show any gain in throughput |
 | shutting the tail for 24 rows at a time | 30% less waiting beside sellers | an append would wait for a long reader at each step |
 | six searches at once on four cores | 4 to 9% more searches, in two pairs of runs | within the noise, and commits took up to 2.6 ms longer |
 | ordinary slices for the network's threads | 0 to 9% more searches, in four runs | those threads carry commits |

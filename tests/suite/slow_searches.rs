@@ -1,4 +1,4 @@
-//! A search that would run for minutes over the newest rows holds up no commit, and stops in time.
+//! A search that would run for a long time over the newest rows holds up no commit, and stops in time.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -18,11 +18,18 @@ const COMMITS: u64 = 100;
 fn start() -> Result<(Cluster, Sql)> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
     let mut sql = shop::create(&cluster, 0)?;
-    let title = "b ".repeat(200_000);
+    // A new index seals its tails at once. The long texts must come after that, and not fill them.
+    wait_for("the build to be sealed", || {
+        let metrics = cluster.http(0).get("/metrics")?.text;
+        let shards = metrics.lines().filter(|line| line.starts_with("snapdex_segments{"));
+        ensure!(shards.filter(|line| !line.ends_with(" 0")).count() == 3);
+        Ok(())
+    })?;
+    let title = "b ".repeat(40_000);
     sql.run(&format!(
-        "INSERT INTO shop SELECT n, '{title}', 0 FROM generate_series(1001, 1018) n"
+        "INSERT INTO shop SELECT n, '{title}', 0 FROM generate_series(1001, 1072) n"
     ))?;
-    ensure!(shop::total(&sql.search("shop", r#"{"size": 0}"#)?) == shop::ROWS + 18);
+    ensure!(shop::total(&sql.search("shop", r#"{"size": 0}"#)?) == shop::ROWS + 72);
     Ok((cluster, sql))
 }
 
@@ -65,7 +72,7 @@ fn a_very_slow_search_stops_at_its_timeout() -> Result<()> {
     let response = cluster.http(0).post("/shop/_search?timeout=1s", &slow_search())?;
     ensure!(response.status == 503, "{response:?}");
 
-    // Finishing the search would take ten times this allowance. Sealing the tails takes part of it.
+    // Finishing the search would take many times this allowance. Sealing the tails takes part of it.
     let at_timeout = cpu_ticks(&cluster)?;
     let mut last = (Instant::now(), at_timeout);
     wait_for("the node to be idle", || {
