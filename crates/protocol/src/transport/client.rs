@@ -229,7 +229,7 @@ impl Peer {
             .ok_or_else(|| failed("the request is too large to send".into()))?;
         let (sender, reply) = oneshot::channel();
         self.0.calls.lock().insert(call.id, sender);
-        if !self.outbox().push(&frame) {
+        if !self.outbox().send_on(self.0.channel, &frame) {
             return Err(failed("too much is waiting to be sent to it".into()));
         }
         let body = reply.await.map_err(|error| failed(error.to_string()))?.map_err(failed)?;

@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
 
+use super::Channel;
+
 /// An outbox that holds this much takes no more.
 const MAX_BYTES: usize = 64 << 20;
 /// A sender has better things to do than to copy more than this into a socket.
@@ -49,6 +51,15 @@ impl Outbox {
         // The task will meet any error too.
         let written = idle.and_then(|writer| writer.try_write(frame).ok()).unwrap_or(0);
         written == frame.len() || self.append(&mut queue, &frame[written..])
+    }
+
+    /// Sends a request or a reply in the way that suits its channel. Searches are spread over so many
+    /// connections that a frame seldom has company, and waiting for some would only cost a wake-up.
+    pub fn send_on(&self, channel: Channel, frame: &[u8]) -> bool {
+        match channel {
+            Channel::Control => self.push(frame),
+            Channel::Search => self.write(frame),
+        }
     }
 
     fn append(&self, queue: &mut Queue, bytes: &[u8]) -> bool {

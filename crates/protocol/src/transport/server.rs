@@ -166,16 +166,18 @@ impl Router {
         let channel = frame::greet(&mut stream, cluster, self.member, Channel::Control).await?;
         let Some(runtime) = self.search_runtime.clone().filter(|_| channel == Channel::Search)
         else {
-            return Err(self.serve_connection(stream).await);
+            return Err(self.serve_connection(stream, channel).await);
         };
         // The socket has to leave this runtime's poller, and join the other's.
         let stream = stream.into_std()?;
-        let serving = async move { Err(self.serve_connection(TcpStream::from_std(stream)?).await) };
+        let serving =
+            async move { Err(self.serve_connection(TcpStream::from_std(stream)?, channel).await) };
         AbortOnDropHandle::new(runtime.spawn(serving)).await?
     }
 
-    async fn serve_connection(&self, stream: TcpStream) -> io::Error {
-        let replies = Arc::new(Replies::default());
+    async fn serve_connection(&self, stream: TcpStream, channel: Channel) -> io::Error {
+        let replies =
+            Arc::new(Replies { channel, outbox: Outbox::default(), overflowed: Notify::new() });
         let slots = Arc::new(Semaphore::new(MAX_REQUESTS));
         let receive = |frame| {
             self.dispatch(&frame, &replies, &slots);
@@ -220,15 +222,15 @@ impl Router {
 
 /// A connection's way back. A reply cannot just be dropped, since its caller would wait for ever,
 /// so one that does not fit closes the connection.
-#[derive(Default)]
 struct Replies {
+    channel: Channel,
     outbox: Outbox,
     overflowed: Notify,
 }
 
 impl Replies {
     fn push(&self, frame: &[u8]) {
-        if !self.outbox.push(frame) {
+        if !self.outbox.send_on(self.channel, frame) {
             self.overflowed.notify_one();
         }
     }
