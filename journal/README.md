@@ -51,6 +51,7 @@ in the history, at the commit that its page names.
 - [Sharing the cores, and what a search costs outside the engine](serving-a-search.md)
 - [What a search pays for writes, and what a seller waits for](searching-under-writes.md)
 - [A search over many nodes](many-shares.md)
+- [A scored search in one round](one-round.md)
 - [Keeping the nodes equally busy](even-covers.md)
 
 **PostgreSQL**

@@ -49,6 +49,8 @@ took seconds too, so we cannot say that hedges were the cause. But when most of 
 
 ## Not built: one round
 
+(It has [since been built](one-round.md).)
+
 On separate machines a message is dear, and the second round is nearly half of them. To do without it, shares would rank by their own statistics, and
 the gatherer would score again and prove that nothing left out could overtake. A margin of error does not prove it, because the page usually ends inside a run of
 equal scores, which only keys tell apart. The proof must be about classes of docs with the same frequencies and lengths. For one word that looks
