@@ -25,6 +25,7 @@ type Labels = Vec<(&'static str, String)>;
 pub struct Metrics {
     searches: Family<[(&'static str, &'static str); 1], Counter>,
     search_seconds: Histogram,
+    pub search_stages: SearchStages,
     /// The memory that searches hold, by what it is for. It is read when the metrics are.
     memory: Family<[(&'static str, &'static str); 1], Gauge>,
     pub restarts: Counter,
@@ -37,6 +38,47 @@ pub struct Metrics {
     feed_bytes: Counter,
     feed_deliveries: Counter,
     feed_time: Stopwatch,
+}
+
+/// Where the time of searches goes. Clones share their counts.
+#[derive(Clone)]
+pub struct SearchStages {
+    /// At the root, until the database has given a snapshot.
+    pub snapshot: Histogram,
+    /// At the root, from sending a request to a leaf until its response has come.
+    pub leaf_request: Histogram,
+    /// At a leaf, until all its replicas have caught up to the snapshot.
+    pub catch_up: Histogram,
+    /// At a leaf, until the request first has a core.
+    pub queue: Histogram,
+    /// At a leaf, from then until it is done, with any time for which it gave way to others.
+    pub execute: Histogram,
+}
+
+impl SearchStages {
+    fn new() -> Self {
+        let histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 16));
+        SearchStages {
+            snapshot: histogram(),
+            leaf_request: histogram(),
+            catch_up: histogram(),
+            queue: histogram(),
+            execute: histogram(),
+        }
+    }
+
+    fn register(&self, registry: &mut Registry) {
+        let stages = [
+            ("snapshot", "Waiting for the database to give a snapshot", &self.snapshot),
+            ("leaf_request", "Waiting for one leaf's response", &self.leaf_request),
+            ("catch_up", "A leaf's wait for its replicas to catch up", &self.catch_up),
+            ("queue", "A leaf's wait for a core", &self.queue),
+            ("execute", "A leaf's time from then on", &self.execute),
+        ];
+        for (stage, help, histogram) in stages {
+            registry.register(format!("search_{stage}_seconds"), help, histogram.clone());
+        }
+    }
 }
 
 /// Adds up the time that some work takes, on any thread. Clones share their total.
@@ -56,6 +98,7 @@ impl Metrics {
         Metrics {
             searches: Family::default(),
             search_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
+            search_stages: SearchStages::new(),
             memory: Family::default(),
             restarts: Counter::default(),
             hedges: Counter::default(),
@@ -108,6 +151,7 @@ impl Metrics {
         registry.register("searches", "Searches that this node coordinated", self.searches.clone());
         registry.register("search_seconds", "How long they took", self.search_seconds.clone());
         registry.register("search_memory_bytes", "Memory that they hold now", self.memory.clone());
+        self.search_stages.register(&mut registry);
         let overtaken = "Fresh searches that began again because cleanup overtook them";
         registry.register("search_restarts", overtaken, self.restarts.clone());
         let (hedges, retries) = (self.hedges.clone(), self.retries.clone());

@@ -129,6 +129,7 @@ impl Attempts<'_> {
 
         let took = attempt.sent.elapsed();
         root.leaves.loads.record_latency(took);
+        root.leaves.local.shared.stages.leaf_request.observe(took.as_secs_f64());
         let mut finished = self.finished.lock();
         finished.attempts += 1;
         finished.shards += shards.len() as u32;

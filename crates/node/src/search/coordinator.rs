@@ -62,7 +62,7 @@ impl Coordinator {
         let leaves = Leaves {
             me,
             network: network.on(Channel::Search),
-            local: Leaf::new(shards, resources)?,
+            local: Leaf::new(shards, resources, metrics.search_stages.clone())?,
             loads: Default::default(),
             distances: Default::default(),
             hedges: metrics.hedges.clone(),
@@ -172,10 +172,12 @@ impl Coordinator {
         call: impl Future<Output = Result<Grant>>,
         deadline: Deadline,
     ) -> Result<Grant> {
+        let asked = Instant::now();
         let mut call = pin!(call);
         loop {
             let until = deadline.instant().min(Instant::now() + CUT_OFF_INTERVAL);
             if let Ok(grant) = timeout_at(until, &mut call).await {
+                self.leaves.local.shared.stages.snapshot.observe(asked.elapsed().as_secs_f64());
                 return grant;
             } else if deadline.has_passed() {
                 return deadline.database(call).await;

@@ -26,6 +26,7 @@ use super::contexts::{ContextId, SearchContext, SearchContexts};
 use super::loads::LoadReport;
 use super::request::{BoundRequest, Response};
 use super::scheduler::{CorePermit, Scheduler, Standing};
+use crate::metrics::SearchStages;
 use crate::shards::Shards;
 
 /// How long a replica may take to catch up before the root is told to look elsewhere.
@@ -140,6 +141,7 @@ pub struct Shared {
     pub caches: Arc<Caches>,
     pub memo: Memo,
     pub contexts: SearchContexts,
+    pub stages: SearchStages,
 }
 
 /// The part of a request that runs on a search thread.
@@ -151,6 +153,7 @@ struct Job {
     states: Arc<[State]>,
     /// What the last round left, if there was one and that is still here.
     context: Option<SearchContext>,
+    queued: Instant,
 }
 
 /// Counts an attempt as running until it is dropped.
@@ -177,7 +180,11 @@ impl From<Error> for LeafError {
 }
 
 impl Leaf {
-    pub fn new(shards: Arc<Shards>, resources: SearchResources) -> std::io::Result<Self> {
+    pub fn new(
+        shards: Arc<Shards>,
+        resources: SearchResources,
+        stages: SearchStages,
+    ) -> std::io::Result<Self> {
         let SearchResources { cores, cache_bytes, request_bytes } = resources;
         // One search's groups may take a quarter of what all running searches may.
         let group_bytes = request_bytes / 8;
@@ -186,6 +193,7 @@ impl Leaf {
             caches: Arc::new(Caches::new(limits)),
             memo: Memo::default(),
             contexts: SearchContexts::new(cores),
+            stages,
         };
         Ok(Leaf {
             shards,
@@ -244,6 +252,7 @@ impl Leaf {
         request: LeafRequest,
         source: RequestSource,
     ) -> Result<LeafResponse, LeafError> {
+        let arrived = Instant::now();
         let context = match request.work {
             Work::Round { is_first: false, .. } => self.shared.contexts.take(request.context),
             _ => None,
@@ -252,6 +261,8 @@ impl Leaf {
             Some(context) => context.states.clone(),
             None => self.prove(&request).await?.into(),
         };
+        let queued = Instant::now();
+        self.shared.stages.catch_up.observe((queued - arrived).as_secs_f64());
         let shards = request.shards.clone();
         expect_sound(&shards, &states)?;
         if matches!(request.work, Work::Whole | Work::Round { is_first: true, .. }) {
@@ -262,7 +273,7 @@ impl Leaf {
         let _running = Running(self, request.attempt);
         let standing = Standing { age: request.age, is_writer: request.snapshot.own.is_some() };
         let shared = self.shared.clone();
-        let job = Job { shared, request, source, states: states.clone(), context };
+        let job = Job { shared, request, source, states: states.clone(), context, queued };
         let response = self.scheduler.run(standing, |permit| job.run(permit)).await;
         expect_sound(&shards, &states)?;
         Ok(response?)
@@ -297,7 +308,16 @@ impl Leaf {
 
 impl Job {
     fn run(self, permit: CorePermit) -> Result<LeafResponse> {
-        let Job { shared, request, source, states, context } = self;
+        let began = Instant::now();
+        let shared = self.shared.clone();
+        shared.stages.queue.observe((began - self.queued).as_secs_f64());
+        let response = self.execute(permit);
+        shared.stages.execute.observe(began.elapsed().as_secs_f64());
+        response
+    }
+
+    fn execute(self, permit: CorePermit) -> Result<LeafResponse> {
+        let Job { shared, request, source, states, context, .. } = self;
         let (bound, views, findings) = match context {
             Some(context) => (context.request, context.views, Some(context.findings)),
             None => (source.bind(&shared)?, views_at(&states, &request.snapshot)?, None),
