@@ -1,5 +1,7 @@
 //! The rows that flow from one collector to the next, and the loops that every collector needs.
 
+use std::ops::{AddAssign, Mul};
+
 use bytemuck::cast_slice;
 use snapdex_segment::{Doc, push_bits, vectorised};
 
@@ -140,25 +142,36 @@ pub(super) fn count_where<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> u3
 }
 
 /// Adds `sign` to the count of each row's bucket.
-pub(super) fn count_rows(counts: &mut [i64], block: Block, sign: i64) {
+pub(super) fn count_rows<T>(counts: &mut [T], block: Block, sign: T)
+where
+    T: Copy + From<u32> + AddAssign + Mul<Output = T>,
+{
     let Some(buckets) = block.buckets else {
-        return counts[0] += sign * block.docs.len() as i64;
+        return counts[0] += sign * (block.docs.len() as u32).into();
     };
     if counts.len() <= FEW_BUCKETS && buckets.len() >= 4 * RUN_ROWS {
         for (count, bucket) in counts.iter_mut().zip(0..) {
-            *count += sign * i64::from(count_where(buckets, |it| it == bucket));
+            *count += sign * count_where(buckets, |it| it == bucket).into();
         }
         return;
     }
     let (runs, rest) = buckets.as_chunks::<RUN_ROWS>();
     for run in runs {
         if is_one_bucket(run) {
-            counts[run[0] as usize] += sign * RUN_ROWS as i64;
+            counts[run[0] as usize] += sign * (RUN_ROWS as u32).into();
         } else {
             run.iter().for_each(|&bucket| counts[bucket as usize] += sign);
         }
     }
     rest.iter().for_each(|&bucket| counts[bucket as usize] += sign);
+}
+
+/// The value that all of many rows have, if they have but one.
+#[inline]
+pub(super) fn only_value<T: Copy + Eq>(values: &[T]) -> Option<T> {
+    let first =
+        *values.first().filter(|&it| values.len() > RUN_ROWS && values.last() == Some(it))?;
+    (count_where(values, |value| value != first) == 0).then_some(first)
 }
 
 #[inline(always)]

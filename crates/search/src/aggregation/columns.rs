@@ -96,6 +96,17 @@ pub(super) struct KeywordReader {
 }
 
 impl KeywordReader {
+    /// The ordinals of all the rows, among which there may be any number of NULLs.
+    pub fn read_any(&mut self, field: FieldId, block: Block, scan: &Scan) -> &mut Vec<Ordinal> {
+        let column = scan.reader.keywords(field);
+        if column.is_array() {
+            column.gather_all(block.docs, &mut self.ordinals, &mut self.owners);
+        } else {
+            gather_single_values(field, block.docs, &mut self.ordinals, scan);
+        }
+        &mut self.ordinals
+    }
+
     /// The rows and their ordinals. If it `keeps_nulls`, a row with no value has [`Ordinal::NULL`].
     pub fn read<'a>(
         &'a mut self,
@@ -107,18 +118,7 @@ impl KeywordReader {
         let KeywordReader { ordinals, selection, owners, docs, buckets } = self;
         let column = scan.reader.keywords(field);
         if !column.is_array() {
-            // In the field that a segment is sorted by, a block's ends often show that it is one run.
-            let leads = || scan.context.mapping.sort.first().is_some_and(|by| by.field == field);
-            if let [first, _, .., last] = *block.docs
-                && leads()
-                && scan.reader.is_sorted()
-                && let Some(only) = column.first(first).filter(|&it| column.first(last) == Some(it))
-            {
-                ordinals.clear();
-                ordinals.resize(block.docs.len(), only);
-                return (block, ordinals);
-            }
-            column.gather(block.docs, ordinals);
+            gather_single_values(field, block.docs, ordinals, scan);
             if keeps_nulls || count_where(ordinals, |it| it == Ordinal::NULL) == 0 {
                 return (block, ordinals);
             }
@@ -140,6 +140,21 @@ impl KeywordReader {
         }
         (Block { docs, buckets: block.buckets.and(Some(buckets)) }, ordinals)
     }
+}
+
+/// Replaces `ordinals` with those of a field that is not an array.
+fn gather_single_values(field: FieldId, docs: &[Doc], ordinals: &mut Vec<Ordinal>, scan: &Scan) {
+    let column = scan.reader.keywords(field);
+    // In the field that a segment is sorted by, a block's ends often show that it is one run.
+    if let [first, _, .., last] = *docs
+        && scan.context.mapping.sort.first().is_some_and(|by| by.field == field)
+        && scan.reader.is_sorted()
+        && let Some(only) = column.first(first).filter(|&it| column.first(last) == Some(it))
+    {
+        ordinals.clear();
+        return ordinals.resize(docs.len(), only);
+    }
+    column.gather(docs, ordinals);
 }
 
 /// Gives a NULL to each of `rows` rows that owns no ordinal.

@@ -6,8 +6,9 @@
 //! no row falls into cost nothing, so one date in the year 9999 is just one more cell.
 
 use snapdex_query::{CalendarUnit, DateInterval, DateSteps};
+use snapdex_segment::vectorised;
 
-use super::block::BucketOrdinal;
+use super::block::{BucketOrdinal, only_value};
 use super::scan::Scan;
 use super::table::GroupTable;
 use crate::steps::stretch_around;
@@ -70,11 +71,33 @@ impl<'a> DateRounding<'a> {
         if self.cells.len() > MAX_CELLS {
             self.clear();
         }
-        self.row_cells.clear();
-        self.row_cells.extend(dates.iter().map(|date| date >> self.shift));
+        self.row_cells.resize(dates.len(), 0);
+        let shift = self.shift;
+        vectorised(
+            #[inline(always)]
+            || {
+                self.row_cells
+                    .iter_mut()
+                    .zip(&*dates)
+                    .for_each(|(cell, date)| *cell = date >> shift)
+            },
+        );
         self.table.look_up(&self.row_cells, None, &mut self.row_ordinals, scan);
         self.cells.resize(self.table.len(), Cell { boundary: 0, keys: [UNKNOWN; 2], rows: 0 });
 
+        if let Some(ordinal) = only_value(&self.row_ordinals)
+            && let Cell { boundary, keys: [before, after], .. } = self.cells[ordinal as usize]
+            && before != UNKNOWN
+        {
+            return vectorised(
+                #[inline(always)]
+                || {
+                    dates
+                        .iter_mut()
+                        .for_each(|it| *it = if *it < boundary { before } else { after })
+                },
+            );
+        }
         for (date, &ordinal) in dates.iter_mut().zip(&self.row_ordinals) {
             let cell = &mut self.cells[ordinal as usize];
             *date = match cell.keys[usize::from(*date >= cell.boundary)] {

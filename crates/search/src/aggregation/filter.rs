@@ -51,6 +51,10 @@ impl<'a> Collector<'a> for FilterCollector<'a> {
         Ok(())
     }
 
+    fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
+        self.buckets.end_part(scan)
+    }
+
     fn reply(&mut self, replies: &mut Replies) -> Result<()> {
         self.buckets.reply(replies)
     }

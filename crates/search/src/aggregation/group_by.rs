@@ -20,7 +20,9 @@ use super::plan::{Context, StateReader, StateWriter};
 use super::scan::Scan;
 use super::source::{FIRST_PLAIN_KEY, Keys, NO_KEY, Source, TermKeys};
 use super::table::GroupTable;
+use super::term_counts::{MIN_PART_ROWS, TermCounts};
 use crate::cache::CacheKey;
+use crate::docs::BLOCK_DOCS;
 use crate::label::Label;
 use crate::round::{Group, GroupList, inline_metrics, malformed};
 
@@ -28,8 +30,6 @@ use crate::round::{Group, GroupList, inline_metrics, malformed};
 const UNSEEN: BucketOrdinal = NO_BUCKET - 1;
 /// A table from a part's terms to their groups pays if the part has this many rows for each term.
 const ROWS_PER_TERM: u64 = 4;
-/// With fewer rows in a part, it is not worth finding out how many terms it has.
-const MIN_ROWS_FOR_TERM_TABLE: u64 = 64;
 
 /// The groups of one aggregation, in all its parent buckets.
 pub(super) struct GroupBy<'a> {
@@ -272,6 +272,7 @@ impl Buffers {
                 encoder.encode(numbers, values.missing.is_none(), scan);
                 let keys = &mut numbers.narrow;
                 let is_narrowed = match windows {
+                    _ if !encoder.has_keys_of_labels() => false,
                     [only] => only.is_bounded(),
                     _ => block.buckets.is_some_and(|parents| {
                         !windows.is_empty()
@@ -308,7 +309,7 @@ impl TermGroups {
     fn prepare(&mut self, field: FieldId, scan: &Scan) -> bool {
         if self.scan.replace(scan.id) != Some(scan.id) {
             self.groups.clear();
-            if scan.part_rows >= MIN_ROWS_FOR_TERM_TABLE {
+            if scan.part_rows >= MIN_PART_ROWS {
                 let terms = scan.reader.terms(field).len();
                 if u64::from(terms) * ROWS_PER_TERM <= scan.part_rows {
                     self.groups.resize(terms as usize + 1, UNSEEN);
@@ -348,27 +349,65 @@ pub(super) struct Groups<'a> {
     /// A count can be zero, or for a while negative, once rows have been taken out.
     pub counts: Vec<i64>,
     pub metrics: Vec<Metrics>,
+    /// How many parent buckets there are.
+    pub parents: usize,
+    /// Rows that have not reached their groups yet, if the groups are of one keyword with no metrics.
+    term_counts: Option<TermCounts>,
 }
 
 impl<'a> Groups<'a> {
     pub fn new(of: &'a Aggregation, context: Context) -> Result<Self> {
-        let metrics = inline_metrics(of).map(|(_, metric)| Metrics::new(metric, context)).collect();
-        Ok(Groups { by: GroupBy::new(of, context)?, counts: Vec::new(), metrics })
+        let by = GroupBy::new(of, context)?;
+        let metrics: Vec<_> = inline_metrics(of).map(|(_, it)| Metrics::new(it, context)).collect();
+        let is_of_terms =
+            matches!(by.levels[..], [Level { source: Source { keys: Keys::Terms(_), .. }, .. }]);
+        let term_counts = (is_of_terms && metrics.is_empty()).then(TermCounts::default);
+        Ok(Groups { by, counts: Vec::new(), metrics, parents: 0, term_counts })
     }
 
     pub fn collect(&mut self, block: Block, windows: &mut [Window], scan: &Scan) -> Result<()> {
+        let source = self.by.first_source();
+        let column = (source.values.field, source.keeps_nulls());
+        if self
+            .term_counts
+            .as_mut()
+            .is_some_and(|it| it.try_count(column, block, self.parents, scan))
+        {
+            return scan.context.deadline.spend(block.docs.len());
+        }
         let (block, len) = self.by.assign(block, windows, scan)?;
         self.counts.resize(len, 0);
         count_rows(&mut self.counts, block, scan.sign);
         self.metrics.iter_mut().try_for_each(|metrics| metrics.collect(block, len, scan))
     }
 
-    /// The groups of each of so many parent buckets.
-    pub fn by_parent(&self, parents: usize) -> Vec<Vec<BucketOrdinal>> {
-        if parents == 1 {
+    /// Adds the rows that were counted by the part's own ordinals to their groups.
+    pub fn end_part(&mut self, scan: &Scan) -> Result<()> {
+        let Level { source, table, buffers, .. } = &mut self.by.levels[0];
+        let counted = self.term_counts.as_mut().and_then(|it| it.take(source.keeps_nulls()));
+        let (Some(counted), Keys::Terms(terms)) = (counted, &mut source.keys) else {
+            return Ok(());
+        };
+        for (block, counts) in counted.counts.chunks(BLOCK_DOCS).enumerate() {
+            scan.context.deadline.spend(counts.len())?;
+            let rows = block * BLOCK_DOCS..block * BLOCK_DOCS + counts.len();
+            let parents = counted.parents.as_ref().map(|parents| &parents[rows.clone()]);
+            terms.encode(source.values, &counted.ordinals[rows], &mut buffers.keys, scan);
+            table.look_up(&buffers.keys, parents, &mut buffers.groups, scan);
+            self.counts.resize(table.len(), 0);
+            for (&group, &count) in buffers.groups.iter().zip(counts) {
+                self.counts[group as usize] += scan.sign * i64::from(count);
+            }
+        }
+        Ok(())
+    }
+
+    /// The groups of each parent bucket.
+    pub fn by_parent(&self) -> Vec<Vec<BucketOrdinal>> {
+        if self.parents == 1 {
             return vec![(0..self.counts.len() as BucketOrdinal).collect()];
         }
-        let mut lists = vec![Vec::new(); parents];
+        let mut lists = vec![Vec::new(); self.parents];
         let outer = self.by.last_prefixes();
         let table = self.by.last().1;
         for group in 0..table.len() as BucketOrdinal {

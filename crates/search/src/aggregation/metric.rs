@@ -12,7 +12,7 @@ use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{number_to_double, vectorised};
 
 use super::block::{
-    Block, BucketOrdinal, FEW_BUCKETS, RUN_ROWS, count_rows, count_where, is_one_bucket,
+    Block, BucketOrdinal, FEW_BUCKETS, RUN_ROWS, count_rows, count_where, is_one_bucket, only_value,
 };
 use super::columns::{KeywordReader, NumberReader, NumberValues};
 use super::plan::{Collector, Context, Planner, Replies, ReplySlot, StateReader, StateWriter};
@@ -179,6 +179,9 @@ fn add_integers(sums: &mut [i128], block: Block, numbers: &[i64], sign: i64) {
     let Some(buckets) = block.buckets else {
         return sums[0] += sign * sum_of(numbers.iter().copied());
     };
+    if let Some(only) = only_value(buckets) {
+        return sums[only as usize] += sign * sum_of(numbers.iter().copied());
+    }
     if sums.len() <= FEW_BUCKETS && numbers.len() >= 4 * RUN_ROWS {
         for (sum, bucket) in sums.iter_mut().zip(0..) {
             let rows = numbers.iter().zip(buckets);
@@ -226,6 +229,23 @@ fn add_extremes(
             extremes[block.bucket(row) as usize].offer(number ^ i128::from(flip), sign);
         }
     } else if let Some(buckets) = block.buckets {
+        // Once a few blocks have been seen, a row seldom reaches its bucket's extreme. With few
+        // buckets, passes show that more quickly than offering each row does.
+        let reaches = |(extreme, bucket): (&Extreme, BucketOrdinal)| {
+            let least = extreme.number.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+            let rows = numbers.iter().zip(buckets);
+            vectorised(
+                #[inline(always)]
+                || {
+                    rows.fold(false, |any, (number, &it)| {
+                        any | (it == bucket) & (number ^ flip >= least)
+                    })
+                },
+            )
+        };
+        if extremes.len() <= FEW_BUCKETS && !extremes.iter().zip(0..).any(reaches) {
+            return;
+        }
         for (&bucket, &number) in buckets.iter().zip(numbers) {
             extremes[bucket as usize].offer((number ^ flip).into(), sign);
         }
@@ -280,6 +300,10 @@ impl<'a> Collector<'a> for MetricCollector {
 
     fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
         self.metrics.collect(block, self.slots.len(), scan)
+    }
+
+    fn end_part(&mut self, _: &mut Scan) -> Result<()> {
+        Ok(())
     }
 
     fn reply(&mut self, replies: &mut Replies) -> Result<()> {

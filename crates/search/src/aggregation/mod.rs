@@ -44,6 +44,7 @@ mod range;
 mod scan;
 mod source;
 mod table;
+mod term_counts;
 mod top;
 mod values;
 mod within;

@@ -125,13 +125,24 @@ impl<'a> PageCollector<'a> {
         let mut window = Window { after, last: None, numbers: (0, 0), limit, total: 0 };
         window.update_numbers(self.groups.by.first_source().descending);
         self.capacity = self.capacity.saturating_add(limit);
+        self.groups.parents += 1;
         self.windows.push(window);
         self.pages.push(page);
     }
 
+    fn flush_if_full(&mut self, scan: &Scan) -> Result<()> {
+        let always_kept = scan.context.cache.limits().group_bytes / BUDGET_BYTES_PER_GROUP;
+        let max_groups = self.capacity.saturating_mul(2).max(always_kept);
+        // Rows cannot be taken out of what has been flushed.
+        if !scan.is_correction && self.groups.by.total_len() > max_groups {
+            self.flush(scan.context)?;
+        }
+        Ok(())
+    }
+
     /// Moves the groups to the pages, and says whether all their metrics were known.
     fn flush(&mut self, context: Context) -> Result<bool> {
-        let lists = self.groups.by_parent(self.pages.len());
+        let lists = self.groups.by_parent();
         let counts = &self.groups.counts;
         for ((mut groups, window), page) in
             lists.into_iter().zip(&mut self.windows).zip(&mut self.pages)
@@ -217,16 +228,16 @@ impl<'a> Collector<'a> for PageCollector<'a> {
     }
 
     fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
-        let always_kept = scan.context.cache.limits().group_bytes / BUDGET_BYTES_PER_GROUP;
-        let max_groups = self.capacity.saturating_mul(2).max(always_kept);
         for block in block.chunks(self.groups.by.max_block_rows()) {
             self.groups.collect(block, &mut self.windows, scan)?;
-            // Rows cannot be taken out of what has been flushed.
-            if !scan.is_correction && self.groups.by.total_len() > max_groups {
-                self.flush(scan.context)?;
-            }
+            self.flush_if_full(scan)?;
         }
         Ok(())
+    }
+
+    fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
+        self.groups.end_part(scan)?;
+        self.flush_if_full(scan)
     }
 
     fn reply(&mut self, replies: &mut Replies) -> Result<()> {

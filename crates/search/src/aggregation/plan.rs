@@ -45,6 +45,9 @@ pub(super) trait Collector<'a> {
     /// Adds rows, or takes them out if the scan's `sign` is negative.
     fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()>;
 
+    /// Follows the last block of each part.
+    fn end_part(&mut self, scan: &mut Scan) -> Result<()>;
+
     /// Gives its replies. Nothing is collected after this.
     fn reply(&mut self, replies: &mut Replies) -> Result<()>;
 
@@ -209,6 +212,10 @@ impl<'a> Collector<'a> for Node<'a> {
         Ok(())
     }
 
+    fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
+        self.branches.iter_mut().try_for_each(|branch| branch.collector.end_part(scan))
+    }
+
     fn reply(&mut self, replies: &mut Replies) -> Result<()> {
         self.branches.iter_mut().try_for_each(|branch| branch.collector.reply(replies))
     }
@@ -286,6 +293,10 @@ impl<'a> Buckets<'a> {
             sub.collect(Block { docs, buckets: Some(&self.row_buckets) }, scan)?;
         }
         Ok(())
+    }
+
+    pub fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
+        self.subs.iter_mut().try_for_each(|sub| sub.end_part(scan))
     }
 
     pub fn reply(&mut self, replies: &mut Replies) -> Result<()> {

@@ -30,6 +30,8 @@ pub(super) struct RangeCollector<'a> {
     covered: Vec<Range<u32>>,
     /// Each slice's range. It is `None` if ranges overlap.
     range_of_slice: Option<Vec<BucketOrdinal>>,
+    /// Whether the ranges are just the slices, as they are if each begins where the last ends.
+    are_slices_ranges: bool,
     /// For each slice of each parent bucket.
     counts: Vec<i64>,
     /// For each range of each parent bucket.
@@ -66,6 +68,10 @@ impl<'a> RangeCollector<'a> {
         RangeCollector {
             ranges,
             range_of_slice: has_subs.then(|| range_of_slice(&covered, edges.slices())).flatten(),
+            are_slices_ranges: covered
+                .iter()
+                .cloned()
+                .eq((0..edges.slices() as u32).map(|it| it..it + 1)),
             edges,
             covered,
             counts: Vec::new(),
@@ -124,7 +130,11 @@ impl<'a> Collector<'a> for RangeCollector<'a> {
         let Some(buckets) = &mut self.buckets else { return Ok(()) };
         let per_parent = self.covered.len() as BucketOrdinal;
         if let Some(range_of_slice) = &self.range_of_slice {
-            gather(range_of_slice, row_slices, row_buckets);
+            if self.are_slices_ranges {
+                std::mem::swap(row_buckets, row_slices);
+            } else {
+                gather(range_of_slice, row_slices, row_buckets);
+            }
             for (bucket, parent) in row_buckets.iter_mut().zip(block.buckets.unwrap_or_default()) {
                 // Saturating keeps `NO_BUCKET` as it is.
                 *bucket = bucket.saturating_add(parent * per_parent);
@@ -142,6 +152,10 @@ impl<'a> Collector<'a> for RangeCollector<'a> {
             buckets.collect(Block { docs: rows.docs, buckets: Some(row_buckets) }, scan)?;
         }
         Ok(())
+    }
+
+    fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
+        self.buckets.iter_mut().try_for_each(|buckets| buckets.end_part(scan))
     }
 
     fn reply(&mut self, replies: &mut Replies) -> Result<()> {

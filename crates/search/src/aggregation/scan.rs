@@ -124,6 +124,7 @@ impl<'a> Pass<'a> {
                 let block = Block { docs, buckets: None };
                 collectors.iter_mut().try_for_each(|it| it.collect(block, &mut scan))
             })?;
+            collectors.iter_mut().try_for_each(|it| it.end_part(&mut scan))?;
         }
         Ok(())
     }

@@ -6,8 +6,9 @@
 //! | value | key |
 //! |---|---|
 //! | a keyword | its [global ordinal](crate::cache::GlobalOrdinals) |
-//! | a number, or a step of numbers | itself |
-//! | a step of dates, a number too wide for a key, or NULL | its place in a [`Dictionary`] |
+//! | a number | itself |
+//! | a step of numbers | its number `n`, as an integer |
+//! | a step of dates, a number too large for a key, or NULL | its place in a [`Dictionary`] |
 
 use std::cmp::Ordering;
 use std::hash::Hash;
@@ -25,7 +26,7 @@ use super::plan::{Context, StateReader, StateWriter};
 use super::scan::Scan;
 use crate::cache::{CacheKey, NULL_ORDINAL, OrdinalsHandle};
 use crate::figures::units_in_one;
-use crate::label::{Datum, Label, number_of};
+use crate::label::{Datum, Label, number_of, number_of_double};
 use crate::round::malformed;
 use crate::steps::{key_of, step_of};
 
@@ -33,6 +34,8 @@ use crate::steps::{key_of, step_of};
 pub(super) const NO_KEY: i64 = i64::MIN;
 /// Keys from this one up are the numbers themselves. Those below are places in the dictionary.
 pub(super) const FIRST_PLAIN_KEY: i64 = i64::MIN + (1 << 32);
+/// Adding this to a whole double that is smaller than a third of it leaves the integer in the low bits.
+const ROUNDER: f64 = (3u64 << 51) as f64;
 /// Stands for NULL among numbers. No column can hold it.
 const NULL_NUMBER: i128 = i128::MIN;
 
@@ -64,6 +67,7 @@ pub(super) struct NumberKeys<'a> {
     labels_by_key: bool,
     dates: Option<DateRounding<'a>>,
     dictionary: Dictionary,
+    unrounded: Vec<i64>,
 }
 
 /// Gives small keys to numbers that cannot be their own, or that would be needlessly sparse.
@@ -263,7 +267,14 @@ impl<'a> Keys<'a> {
             None
         };
         let dictionary = Dictionary::default();
-        Keys::Numbers(Box::new(NumberKeys { field, steps, labels_by_key, dates, dictionary }))
+        Keys::Numbers(Box::new(NumberKeys {
+            field,
+            steps,
+            labels_by_key,
+            dates,
+            dictionary,
+            unrounded: Vec::new(),
+        }))
     }
 }
 
@@ -306,7 +317,16 @@ impl NumberKeys<'_> {
         match (self.steps, &mut self.dates) {
             (_, Some(dates)) => dates.round(narrow, |it| self.dictionary.key_of(it.into()), scan),
             (Some(&Steps::Numbers { interval, offset }), _) => {
+                // Steps that are too large or not finite are rare, and are left for the slow way.
+                self.unrounded.clone_from(narrow);
                 self.round_numbers(narrow, interval, offset);
+                if count_where(narrow, |key| key == NO_KEY) > 0 {
+                    for row in
+                        (0..narrow.len()).filter(|&row| narrow[row] == NO_KEY).collect::<Vec<_>>()
+                    {
+                        narrow[row] = self.round(self.unrounded[row].into());
+                    }
+                }
             }
             _ => {
                 if count_where(narrow, |number| number < FIRST_PLAIN_KEY) > 0 {
@@ -315,18 +335,21 @@ impl NumberKeys<'_> {
             }
         }
         for &(row, number) in &*wide {
-            let rounded = match self.steps {
-                Some(steps) if !(has_null_group && number == NULL_NUMBER) => {
-                    let step = step_of(steps, self.field, number);
-                    step.map(|step| if self.labels_by_key { key_of(steps, step) } else { step })
-                }
-                _ => Some(number),
+            narrow[row] = match has_null_group && number == NULL_NUMBER {
+                true => self.key_of(number),
+                false => self.round(number),
             };
-            narrow[row] = rounded.map_or(NO_KEY, |number| self.key_of(number));
         }
     }
 
-    /// The same as [`step_of`] and [`key_of`], for a block. Every finite double is a plain key.
+    /// The key of any of the column's numbers.
+    fn round(&mut self, number: i128) -> i64 {
+        let Some(steps) = self.steps else { return self.key_of(number) };
+        let Some(step) = step_of(steps, self.field, number) else { return NO_KEY };
+        self.key_of(if self.labels_by_key { key_of(steps, step) } else { step })
+    }
+
+    /// The same for a block, except that it gives [`NO_KEY`] where the step is very large.
     fn round_numbers(&self, numbers: &mut [i64], interval: f64, offset: f64) {
         let is_double = self.field == FieldType::Double;
         let units_in_one = units_in_one(self.field);
@@ -339,29 +362,49 @@ impl NumberKeys<'_> {
                         true => number_to_double(*number),
                         false => *number as f64 / units_in_one,
                     };
-                    let step = ((value - offset) / interval).floor() + 0.0;
+                    let step = ((value - offset) / interval).floor();
                     let start = step * interval + offset + 0.0;
-                    let key = double_to_number(if labels_by_key { start } else { step });
-                    *number = if start.is_finite() { key } else { NO_KEY };
+                    let key =
+                        if labels_by_key { double_to_number(start) } else { integer_of(step) };
+                    let is_usual = start.is_finite() & (step.abs() < ROUNDER / 3.0);
+                    *number = if is_usual { key } else { NO_KEY };
                 }
             },
         );
     }
 
-    fn key_of(&mut self, number: i128) -> i64 {
-        match i64::try_from(number) {
-            Ok(key) if key >= FIRST_PLAIN_KEY && self.dates.is_none() => key,
-            _ => self.dictionary.key_of(number),
-        }
+    /// Whether a plain key is the very number that its label has.
+    pub fn has_keys_of_labels(&self) -> bool {
+        self.steps.is_none() || self.labels_by_key || self.dates.is_some()
     }
 
+    /// The key of a label's number.
+    fn key_of(&mut self, number: i128) -> i64 {
+        let plain = i64::try_from(number).ok().filter(|_| self.dates.is_none());
+        let plain = match self.has_keys_of_labels() {
+            true => plain.filter(|&key| key >= FIRST_PLAIN_KEY),
+            false => {
+                plain.map(number_to_double).filter(|it| it.abs() < ROUNDER / 3.0).map(integer_of)
+            }
+        };
+        plain.unwrap_or_else(|| self.dictionary.key_of(number))
+    }
+
+    /// The inverse of [`key_of`](Self::key_of).
     #[inline]
     pub fn number_of(&self, key: i64) -> i128 {
         match key {
-            FIRST_PLAIN_KEY.. => key.into(),
+            FIRST_PLAIN_KEY.. if self.has_keys_of_labels() => key.into(),
+            FIRST_PLAIN_KEY.. => number_of_double(key as f64),
             _ => self.dictionary.numbers[key.abs_diff(NO_KEY + 1) as usize],
         }
     }
+}
+
+/// A cast would check for overflow, which keeps it from being vectorised.
+#[inline(always)]
+fn integer_of(whole: f64) -> i64 {
+    (whole + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i64
 }
 
 impl Dictionary {

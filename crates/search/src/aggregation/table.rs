@@ -20,7 +20,7 @@ use foldhash::quality::RandomState;
 use snapdex_schema::Result;
 use snapdex_segment::{prefetch_each, vectorised};
 
-use super::block::{BucketOrdinal, NO_BUCKET, Selection, count_where, gather};
+use super::block::{BucketOrdinal, NO_BUCKET, Selection, count_where, gather, only_value};
 use super::plan::{StateReader, StateWriter};
 use super::scan::Scan;
 
@@ -116,6 +116,11 @@ impl GroupTable {
     ) {
         if keys.is_empty() {
             return ordinals.clear();
+        }
+        // Rows in the order of their keys, as a log's are of its times, mostly come in such blocks.
+        if only_value(keys).is_some() && parents.is_none_or(|it| only_value(it).is_some()) {
+            self.look_up(&keys[..1], parents.map(|parents| &parents[..1]), ordinals, scan);
+            return ordinals.resize(keys.len(), ordinals[0]);
         }
         let coding = self.make_room(keys, parents, scan.pass_rows, scan.max_direct_slots);
         self.look_up_in_slots(coding, keys, parents, ordinals);

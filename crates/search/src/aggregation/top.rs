@@ -64,6 +64,19 @@ impl<'a> TopCollector<'a> {
         })
     }
 
+    /// Charges the groups to the share's budget, or gives them up if that is too small.
+    fn charge(&mut self, scan: &mut Scan) {
+        *scan.group_bytes -= self.charged_bytes.unwrap_or(0);
+        let room_bytes = scan.context.cache.limits().group_bytes - *scan.group_bytes;
+        let size_bytes = self.groups.size_bytes();
+        self.charged_bytes =
+            self.charged_bytes.and(Some(size_bytes)).filter(|&it| it <= room_bytes);
+        match self.charged_bytes {
+            Some(size_bytes) => *scan.group_bytes += size_bytes,
+            None => self.groups.clear(),
+        }
+    }
+
     fn ranking(&self, parent: usize, groups: &[BucketOrdinal]) -> Ranking {
         let omitted = self.omitted.get(parent).copied().unwrap_or_default();
         let count = |&group: &BucketOrdinal| self.groups.counts[group as usize];
@@ -202,27 +215,27 @@ fn reply_with(top: Top, allowance: usize) -> Reply {
 
 impl<'a> Collector<'a> for TopCollector<'a> {
     fn add_bucket(&mut self, ask: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()> {
+        self.groups.parents += 1;
         self.asks.push((ask, planner.next_reply()));
         Ok(())
     }
 
     fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
-        let Some(charged_bytes) = self.charged_bytes else { return Ok(()) };
-        self.groups.collect(block, &mut [], scan)?;
-        *scan.group_bytes -= charged_bytes;
-        let size_bytes = self.groups.size_bytes();
-        if *scan.group_bytes + size_bytes <= scan.context.cache.limits().group_bytes {
-            *scan.group_bytes += size_bytes;
-            self.charged_bytes = Some(size_bytes);
-        } else {
-            self.groups.clear();
-            self.charged_bytes = None;
+        if self.charged_bytes.is_some() {
+            self.groups.collect(block, &mut [], scan)?;
+            self.charge(scan);
         }
         Ok(())
     }
 
+    fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
+        self.groups.end_part(scan)?;
+        self.charge(scan);
+        Ok(())
+    }
+
     fn reply(&mut self, replies: &mut Replies) -> Result<()> {
-        for (parent, groups) in self.groups.by_parent(self.asks.len()).iter().enumerate() {
+        for (parent, groups) in self.groups.by_parent().iter().enumerate() {
             replies.context.deadline.spend(groups.len())?;
             let (ask, slot) = self.asks[parent];
             let reply = if self.charged_bytes.is_none() {
@@ -249,7 +262,7 @@ impl<'a> Collector<'a> for TopCollector<'a> {
         self.charged_bytes?;
         let mut kept = Vec::new();
         let mut omitted = vec![Omitted::default(); self.asks.len()];
-        for (parent, groups) in self.groups.by_parent(self.asks.len()).iter().enumerate() {
+        for (parent, groups) in self.groups.by_parent().iter().enumerate() {
             let &Ask::Top { size, spare } = self.asks[parent].0 else {
                 kept.extend(groups);
                 continue;
