@@ -46,10 +46,23 @@ impl Bitmap {
     }
 
     pub fn len(&self) -> u64 {
-        vectorised(
-            #[inline(always)]
-            || self.words.iter().map(|word| u64::from(word.count_ones())).sum(),
-        )
+        count_bits(&self.words)
+    }
+
+    /// Clears the bits that it lacks, in some words of which the first is at this place.
+    pub fn mask(&self, place: usize, words: &mut [u64]) {
+        let end = place + words.len();
+        let [from, to] = [self.span().start, self.span().end].map(|at| at.clamp(place, end));
+        words[..from - place].fill(0);
+        words[to - place..].fill(0);
+        if from < to {
+            and(&mut words[from - place..to - place], &self.words[from - self.first..]);
+        }
+    }
+
+    pub fn add_bitmap(&mut self, other: &Bitmap) {
+        let words = self.words_mut(other.span());
+        words.iter_mut().zip(&other.words).for_each(|(word, other)| *word |= other);
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -144,4 +157,23 @@ impl Bitmap {
         let [start, end] = [places.start, places.end].map(|at| at.clamp(span.start, span.end));
         push_bits(docs, Doc(64 * start as u32), &self.words[start - span.start..end - span.start]);
     }
+}
+
+pub(crate) fn count_bits(words: &[u64]) -> u64 {
+    vectorised(
+        #[inline(always)]
+        || words.iter().map(|word| u64::from(word.count_ones())).sum(),
+    )
+}
+
+/// Clears the bits that `others` lacks.
+#[inline]
+pub(crate) fn and(words: &mut [u64], others: &[u64]) {
+    words.iter_mut().zip(others).for_each(|(word, other)| *word &= other);
+}
+
+/// Clears the bits that `others` has.
+#[inline]
+pub(crate) fn and_not(words: &mut [u64], others: &[u64]) {
+    words.iter_mut().zip(others).for_each(|(word, other)| *word &= !other);
 }

@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Piece, Postings, View, push_bits};
+use snapdex_segment::{Doc, Ordinal, Piece, Postings, Terms, View, push_bits, set_bits};
 
-use crate::bitmap::Bitmap;
+use crate::bitmap::{Bitmap, and, and_not};
 use crate::deadline::Deadline;
 use crate::matching::Census;
 
@@ -20,8 +20,9 @@ use crate::matching::Census;
 pub(crate) const BLOCK_DOCS: usize = 1024;
 pub(crate) const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
 
-/// One block's words of a bitmap.
-pub(crate) type BlockWords = SmallVec<[u64; BLOCK_WORDS]>;
+/// How many words of a bitmap a filter masks at once.
+pub(crate) const WINDOW_WORDS: usize = 256;
+pub(crate) type WindowWords = SmallVec<[u64; WINDOW_WORDS]>;
 
 /// Some docs of one part.
 #[derive(Clone)]
@@ -45,6 +46,36 @@ impl DocSet {
         let mut set = DocSet::new(part_docs);
         set.reserve(docs as usize);
         set
+    }
+
+    /// The docs of some lists, which have so many postings together.
+    pub fn union<'p>(
+        part_docs: u32,
+        postings: u64,
+        lists: impl Iterator<Item = Postings<'p>>,
+        deadline: &Deadline,
+    ) -> Result<Self> {
+        let is_one_list = lists.size_hint().1.is_some_and(|lists| lists <= 1);
+        let mut docs =
+            DocSet::for_union(part_docs, postings, if is_one_list { postings } else { 0 });
+        for list in lists {
+            docs.add_postings(list, deadline)?;
+        }
+        docs.sort();
+        Ok(docs)
+    }
+
+    /// The docs of some terms, which have so many postings together.
+    pub fn of_terms(
+        part_docs: u32,
+        postings: u64,
+        (terms, ordinals): (&Terms, impl Iterator<Item = Ordinal>),
+        deadline: &Deadline,
+    ) -> Result<Self> {
+        let mut docs = DocSet::for_union(part_docs, postings, 0);
+        docs.add_terms(terms, ordinals, deadline)?;
+        docs.sort();
+        Ok(docs)
     }
 
     /// The same docs, as a list if they are too few to be worth a bitmap.
@@ -88,10 +119,8 @@ impl DocSet {
         }
     }
 
-    pub fn add_postings(&mut self, postings: Postings, deadline: &Deadline) -> Result<()> {
-        deadline.spend(postings.len() as usize)?;
-        self.add_all(postings);
-        Ok(())
+    pub fn add_postings(&mut self, mut postings: Postings, deadline: &Deadline) -> Result<()> {
+        postings.try_each_piece(|piece| deadline.spend(self.add_piece(piece)))
     }
 
     /// The docs of one term, visible or not.
@@ -105,25 +134,74 @@ impl DocSet {
                 set = DocSet::Bits(Bitmap::with_room(part_docs));
             }
         }
-        set.add_all(postings);
+        postings.each_piece(|piece| _ = set.add_piece(piece));
         set
     }
 
-    fn add_all(&mut self, postings: Postings) {
-        let mut spelt = Vec::new();
-        postings.each_piece(|piece| match (piece, &mut *self) {
-            (Piece::Docs(docs @ &[first, .., last]), DocSet::Bits(bits)) => {
-                bits.extend_within(docs, first, last);
+    /// Adds the docs of some terms.
+    pub fn add_terms(
+        &mut self,
+        terms: &Terms,
+        ordinals: impl Iterator<Item = Ordinal>,
+        deadline: &Deadline,
+    ) -> Result<()> {
+        terms.each_piece(ordinals, |piece| deadline.spend(self.add_piece(piece)))
+    }
+
+    /// Returns about how much work it was.
+    #[inline]
+    fn add_piece(&mut self, piece: Piece) -> usize {
+        match (piece, &mut *self) {
+            (Piece::Docs(docs @ &[first, ..]), DocSet::Bits(bits)) => {
+                bits.extend_within(docs, first, docs[docs.len() - 1]);
+                docs.len()
             }
-            (Piece::Docs(docs), _) => self.extend(docs),
-            (Piece::Bits { first, words }, DocSet::Bits(bits)) => bits.add_words(first, words),
+            (Piece::Docs(docs), _) => {
+                self.extend(docs);
+                docs.len()
+            }
+            (Piece::Bits { first, words }, DocSet::Bits(bits)) => {
+                bits.add_words(first, words);
+                words.len()
+            }
             (Piece::Bits { first, words }, DocSet::Listed { .. }) => {
                 let words = words.iter().map(|&word| u64::from_le_bytes(word));
-                spelt.clear();
-                push_bits(&mut spelt, first, &words.collect::<BlockWords>());
-                self.extend(&spelt);
+                let mut docs = Vec::new();
+                push_bits(&mut docs, first, &words.collect::<WindowWords>());
+                self.extend(&docs);
+                docs.len()
             }
-        });
+        }
+    }
+
+    /// Its docs that another set lacks.
+    pub fn without(&self, other: &DocSet) -> DocSet {
+        match self.clone() {
+            DocSet::Listed { mut docs, most } => {
+                Doc::retain(&mut docs, |doc| !other.contains(doc));
+                DocSet::Listed { docs, most }
+            }
+            DocSet::Bits(mut bits) => {
+                for (first, words) in bits.pieces_mut(WINDOW_WORDS) {
+                    let mut common = WindowWords::from_slice(words);
+                    other.mask(first, &mut common);
+                    and_not(words, &common);
+                }
+                DocSet::of_bits(bits)
+            }
+        }
+    }
+
+    /// Adds the docs of another set of the same part. [`sort`](Self::sort) must follow.
+    pub fn add_set(&mut self, other: &DocSet, deadline: &Deadline) -> Result<()> {
+        if let (DocSet::Bits(bits), DocSet::Bits(more)) = (&mut *self, other) {
+            bits.add_bitmap(more);
+            return deadline.spend(more.span().len());
+        }
+        other.each_block(deadline, |block| {
+            self.extend(block);
+            Ok(())
+        })
     }
 
     /// Takes out the docs that a view does not show.
@@ -157,7 +235,35 @@ impl DocSet {
 
     /// Keeps those of some ascending docs that are in the set.
     pub fn retain(&self, docs: &mut Vec<Doc>) {
-        Doc::retain(docs, |doc| self.contains(doc));
+        match (self, &docs[..]) {
+            (DocSet::Listed { docs: own, .. }, &[first, .., last]) => {
+                let own = &own[own.partition_point(|&doc| doc < first)..];
+                let own = &own[..own.partition_point(|&doc| doc <= last)];
+                Doc::retain(docs, |doc| own.binary_search(&doc).is_ok());
+            }
+            _ => Doc::retain(docs, |doc| self.contains(doc)),
+        }
+    }
+
+    /// The same for words of a bitmap whose first bit is `first`, a multiple of 64.
+    pub fn mask(&self, first: Doc, words: &mut [u64]) {
+        match self {
+            DocSet::Listed { docs, .. } => {
+                let docs = &docs[docs.partition_point(|&doc| doc < first)..];
+                let end = first.index() + 64 * words.len();
+                let mut own = WindowWords::from_elem(0, words.len());
+                set_bits(&mut own, first, &docs[..docs.partition_point(|doc| doc.index() < end)]);
+                and(words, &own);
+            }
+            DocSet::Bits(bits) => bits.mask(first.index() / 64, words),
+        }
+    }
+
+    /// The first doc, if there is any.
+    pub fn first(&self) -> Option<Doc> {
+        let mut docs = Vec::new();
+        self.next_docs(Doc(0), 1, &mut docs);
+        docs.first().copied()
     }
 
     /// A range that holds all the docs.

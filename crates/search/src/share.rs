@@ -18,7 +18,7 @@ use crate::cache::{Cache, Recall};
 use crate::deadline::{Deadline, Pace};
 use crate::docs::{DocSet, LazyDocSet, Rows};
 use crate::hits::{Collector, PartMatches, ProvisionalCollector, ProvisionalHits, wanted};
-use crate::matching::{Compiler, Filter, Ordinals};
+use crate::matching::{Compiler, Filter, Ordinals, find_among};
 use crate::round::{Asks, Hits, Partial, Reply, Round, Scoring, Task, WordStatistics};
 use crate::scoring::Words;
 
@@ -230,8 +230,8 @@ impl<'a> Share<'a> {
     fn narrow(&self, part: Compiler, matches: &LazyDocSet) -> Result<Option<DocSet>> {
         match self.request.post_filter.as_ref().map(|query| part.filter(query)).transpose()? {
             None | Some(Filter::All) => Ok(None),
-            Some(mut filter) => {
-                matches.filtered(&self.deadline, |it| filter.retain(it, &self.deadline)).map(Some)
+            Some(filter) => {
+                find_among(filter, matches, part.reader.len(), &self.deadline).map(Some)
             }
         }
     }

@@ -3,6 +3,10 @@
 //! Each is written twice: plainly, and for processors that have AVX-512, whose *compress* turns a
 //! mask into a list in one step. The choice is made as the program runs.
 
+use std::ops::RangeInclusive;
+
+use smallvec::SmallVec;
+
 use crate::ids::Doc;
 use crate::pages::Pages;
 
@@ -24,6 +28,36 @@ pub(crate) fn spell(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
         return unsafe { wide::spell(docs, first, words) };
     }
     plain::spell(docs, first, words)
+}
+
+/// As [`spell`], for the docs in `range` of a bitmap that starts at doc 0.
+pub(crate) fn spell_range(
+    docs: &mut [Doc],
+    bitmap: &[[u8; 8]],
+    range: RangeInclusive<u32>,
+) -> bool {
+    let (first, last) = range.into_inner();
+    let words = bitmap.get(first as usize / 64..=last as usize / 64).filter(|it| !it.is_empty());
+    let Some(mut words) = words.map(SmallVec::<[[u8; 8]; 64]>::from_slice) else { return false };
+    let keep =
+        |word: &mut [u8; 8], bits: u64| *word = (u64::from_le_bytes(*word) & bits).to_le_bytes();
+    let last_word = words.len() - 1;
+    keep(&mut words[0], u64::MAX << (first % 64));
+    keep(&mut words[last_word], u64::MAX >> (63 - last % 64));
+    spell(docs, Doc(first / 64 * 64), &words)
+}
+
+/// Sets the bits of some docs, in words of a bitmap whose first bit is `first`, a multiple of 64.
+#[inline]
+pub fn set_bits(words: &mut [u64], first: Doc, docs: &[Doc]) {
+    let mut set = |doc: &Doc| words[(doc.0 - first.0) as usize / 64] |= 1 << (doc.0 % 64);
+    // Neighbours often share a word, and each would wait for the one before.
+    let (front, back) = docs.split_at(docs.len() / 2);
+    for (a, b) in front.iter().zip(back) {
+        set(a);
+        set(b);
+    }
+    back.last().into_iter().for_each(set);
 }
 
 /// Moves the docs whose bits are set to the front, and says how many they are. They must ascend.
@@ -94,7 +128,7 @@ mod wide {
 
     const LANES: usize = 16;
     /// A word with no more bits than this is quicker taken a bit at a time.
-    const FEW_BITS: u32 = 3;
+    const FEW_BITS: u32 = 4;
 
     /// Writes a word's docs at the start of `room`, and anything after them.
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
@@ -112,16 +146,38 @@ mod wide {
 
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
     pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
-        for (&word, first) in words.iter().zip(plain::firsts(first)) {
-            if word.count_ones() <= FEW_BITS {
-                docs.extend(plain::docs_of(first, word));
-                continue;
+        for (words, chunk) in words.chunks(64).zip(0..) {
+            // Which words are empty, and how many bits the others have, cannot be predicted. So the
+            // empty ones are found all at once, and a few docs are written for each of the others.
+            let mut occupied = 0u64;
+            let (groups, rest) = words.as_chunks::<8>();
+            for (&group, at) in groups.iter().zip((0..).step_by(8)) {
+                occupied |= u64::from(_mm512_test_epi64_mask(cast(group), cast(group))) << at;
             }
-            docs.reserve(64);
-            let room = docs.spare_capacity_mut().first_chunk_mut().expect("room was reserved");
-            write_word(room, first, word);
-            // SAFETY: so many docs have just been written.
-            unsafe { docs.set_len(docs.len() + word.count_ones() as usize) };
+            for (&word, at) in rest.iter().zip(8 * groups.len()..) {
+                occupied |= u64::from(word != 0) << at;
+            }
+            let mut len = docs.len();
+            while occupied != 0 {
+                let at = occupied.trailing_zeros();
+                occupied &= occupied - 1;
+                let first = first.0.wrapping_add(64 * (64 * chunk + at));
+                let mut word = words[at as usize];
+                let count = word.count_ones();
+                docs.reserve(64);
+                let room = docs.spare_capacity_mut().first_chunk_mut().expect("room was reserved");
+                if count > FEW_BITS {
+                    write_word(room, first, word);
+                } else {
+                    for slot in &mut room[..FEW_BITS as usize] {
+                        slot.write(Doc(first.wrapping_add(word.trailing_zeros())));
+                        word &= word.wrapping_sub(1);
+                    }
+                }
+                len += count as usize;
+                // SAFETY: so many docs have just been written.
+                unsafe { docs.set_len(len) };
+            }
         }
     }
 
@@ -182,7 +238,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn bits_become_their_docs(words in vec(word(), 0..20), first in 0..1000u32) {
+        fn bits_become_their_docs(words in vec(word(), 0..150), first in 0..1000u32) {
             let is_set = |bit: &u32| words[*bit as usize / 64] >> (bit % 64) & 1 == 1;
             let bits = (0..64 * words.len() as u32).filter(is_set);
             let expected: Vec<_> = [Doc(7)].into_iter().chain(bits.map(|bit| Doc(first + bit))).collect();

@@ -11,6 +11,8 @@
 
 use std::sync::Arc;
 
+use crate::simd::vectorised;
+
 pub(crate) const PAGE_WORDS: usize = 512;
 pub(crate) const PAGE_DOCS: usize = 64 * PAGE_WORDS;
 const SHELF_PAGES: usize = 16;
@@ -44,6 +46,25 @@ impl Pages {
             }
             (index, words) = (index + within.len(), rest);
         }
+    }
+
+    /// How many bits it has in common with some little-endian words, the first of which has this index.
+    pub fn count_common(&self, mut index: usize, mut words: &[[u8; 8]]) -> u64 {
+        let mut count = 0;
+        while !words.is_empty() {
+            let (within, rest) = words.split_at(words.len().min(PAGE_WORDS - index % PAGE_WORDS));
+            if let Some(page) = self.get(index / PAGE_WORDS) {
+                let pairs = within.iter().zip(&page[index % PAGE_WORDS..]);
+                let common = pairs.map(|(&word, own)| u64::from_le_bytes(word) & own);
+                count += vectorised(
+                    #[inline(always)]
+                    || common.map(|word| u64::from(word.count_ones())).sum::<u64>(),
+                );
+            }
+            index += within.len();
+            words = rest;
+        }
+        count
     }
 
     /// A word of a page that no clone shares.

@@ -7,7 +7,7 @@
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value};
 
 use crate::cells::{Cells, Kind};
-use crate::column::{Keys, Keywords, Lengths, Numbers, Stored, ZoneMap};
+use crate::column::{Keys, Keywords, Lengths, Numbers, RangeIndex, Stored, ZoneMap};
 use crate::ids::Doc;
 use crate::segment::Segment;
 use crate::tail::Tail;
@@ -98,6 +98,11 @@ impl<'a> Reader<'a> {
         if let Source::Segment(segment) = &self.source { segment.bands(field) } else { None }
     }
 
+    /// What speeds up tests of a numeric field against a range, if the part has it.
+    pub fn range_index(&self, field: FieldId) -> Option<RangeIndex<'_>> {
+        if let Source::Segment(segment) = &self.source { segment.range_index(field) } else { None }
+    }
+
     /// The primary keys.
     pub fn keys(&self) -> Keys<'_> {
         match &self.source {
@@ -111,6 +116,13 @@ impl<'a> Reader<'a> {
         match &self.source {
             Source::Tail(tail) => tail.find(key.into()).for_each(each),
             Source::Segment(segment) => segment.find(key.into(), each),
+        }
+    }
+
+    /// Starts on the cache miss that [finding](Self::find) `key` will begin with.
+    pub fn warm(&self, key: &Key) {
+        if let Source::Segment(segment) = &self.source {
+            segment.warm(key);
         }
     }
 

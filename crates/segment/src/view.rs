@@ -200,9 +200,7 @@ impl View {
                 count += bitmap::sift(&self.visible.pages, &mut buffer[..docs.len()]) as u64;
             }
             Piece::Bits { first, words } => {
-                let words = words.iter().map(|&word| u64::from_le_bytes(word));
-                let visible = words.zip(first.index() / 64..).map(|(it, at)| it & self.word(at));
-                count += visible.map(|word| u64::from(word.count_ones())).sum::<u64>();
+                count += self.visible.pages.count_common(first.index() / 64, words);
             }
         });
         count

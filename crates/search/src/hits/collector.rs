@@ -19,12 +19,16 @@ use super::top_k::{Boundary, TopK};
 use super::wanted;
 use crate::cache::Cache;
 use crate::deadline::Deadline;
+use crate::docs::LazyDocSet;
 use crate::label::Label;
 use crate::round::{Hit, Hits};
-use crate::scoring::{Weights, needs_scores};
+use crate::scoring::{Tiers, Weights, needs_scores};
 
 const BY_SCORE: &SortKey =
     &SortKey { by: SortBy::Score, descending: true, nulls: Nulls::Last, format: None };
+
+/// With fewer matches than this, scoring them all is quicker than splitting them into tiers.
+const MIN_MATCHES_FOR_TIERS: u64 = 1024;
 
 /// The best hits so far.
 pub(crate) struct Collector<'a> {
@@ -80,16 +84,42 @@ impl<'a> Collector<'a> {
 
     /// Takes the hits among one part's matches.
     pub fn collect(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
-        let PartMatches { view, part, .. } = matches;
         if let Some(best_by_score) = &mut self.best_by_score {
             best_by_score.collect(matches)?;
             self.max_score = best_by_score.max_score;
         }
+        let has_one_score = has_constant_score(self.scored);
+        if !has_one_score
+            && matches.count >= MIN_MATCHES_FOR_TIERS
+            && begins_with_best_score(self.sort)
+            && let Some(mut tiers) = Tiers::new(self.scored, matches.part, matches.docs)
+        {
+            while let Some(tier) = tiers.next(self.min_score())? {
+                let docs = &LazyDocSet::from(tier.docs.into_owned());
+                self.collect_set(
+                    PartMatches { docs, count: tier.count, ..matches },
+                    tier.has_one_score,
+                )?;
+            }
+            return Ok(());
+        }
+        self.collect_set(matches, has_one_score)
+    }
+
+    /// The score of the k-th best hit, if the sort begins with the best score.
+    fn min_score(&self) -> Option<f32> {
+        let mut scores = Vec::from_iter(self.best.iter().map(|candidate| candidate.score));
+        let last = self.k.checked_sub(1).filter(|&last| last < scores.len())?;
+        Some(*scores.select_nth_unstable_by(last, |a, b| b.total_cmp(a)).1)
+    }
+
+    fn collect_set(&mut self, matches: PartMatches<'a, '_>, has_one_score: bool) -> Result<()> {
+        let PartMatches { view, part, .. } = matches;
         let scores = || Scores::new(self.scored, self.weights, part);
 
         // A score that is the same for all docs orders nothing, so it gets no column.
-        let constant_score = match has_constant_score(self.scored) {
-            true => Some(scores().of(&[matches.docs.reach().start])?[0]),
+        let constant_score = match has_one_score {
+            true => scores().of(matches.docs.first().as_slice())?.first().copied(),
             false => None,
         };
         let has_column = |key: &&SortKey| constant_score.is_none() || !is_score(key);
@@ -212,7 +242,7 @@ impl<'a> Collector<'a> {
         let mut best: Vec<_> = on_page.iter().chain(&before_page).map(hit).collect();
         if let Some(fields) = &self.request.source {
             let mut rest = &mut best[..];
-            // Each part's candidates are still together, and in the order of their docs.
+            // Each part's candidates are still together.
             for of_part in on_page.chunk_by(|a, b| std::ptr::eq(a.view, b.view)) {
                 let hits;
                 (hits, rest) = rest.split_at_mut(of_part.len());

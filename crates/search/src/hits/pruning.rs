@@ -13,7 +13,7 @@ use super::top_k::TopK;
 use crate::cache::Cache;
 use crate::docs::{BLOCK_DOCS, LazyDocSet};
 use crate::matching::Compiler;
-use crate::scoring::{Prospects, Weights};
+use crate::scoring::{MaxScore, Weights};
 
 /// With fewer matches than this, reading bounds costs more than it saves.
 const MIN_MATCHES_TO_PRUNE: u64 = 256;
@@ -100,57 +100,29 @@ pub(super) fn offer_by_score(
         return top.offer_scored(&docs, &scores);
     }
     let mut scores = Scores::new(query, weights, part);
-    if count >= MIN_MATCHES_TO_PRUNE {
-        let prospects = Prospects::new(query, weights, part);
-        if prospects.is_cheaper_than(count) {
-            return offer_by_score_bounds(top, matches, prospects, scores, is_first_page);
-        }
+    if count < MIN_MATCHES_TO_PRUNE {
+        let offer = |docs: &[Doc]| top.offer_scored(docs, scores.of(docs)?);
+        return matches.docs.each_block(part.deadline, offer);
     }
-    matches.docs.each_block(part.deadline, |docs| top.offer_scored(docs, scores.of(docs)?))
-}
 
-/// Offers every match until there is a threshold, and after that only the docs whose postings show
-/// that they may reach it.
-fn offer_by_score_bounds(
-    top: &mut impl ScoreCollector,
-    matches: PartMatches,
-    mut prospects: Prospects,
-    mut scores: Scores,
-    is_first_page: bool,
-) -> Result<()> {
-    let PartMatches { part: Compiler { deadline, .. }, docs: matches, .. } = matches;
+    let mut competitive = MaxScore::new(query, weights, part, matches.docs, count);
     if is_first_page && top.min_score()?.is_none() {
         // Scoring a few likely hits first gives a high threshold to begin with.
-        let mut likely = prospects.likeliest();
-        likely.retain(|&doc| matches.contains(doc));
+        let mut likely = competitive.likely_hits();
         likely.truncate(3 * top.k());
         likely.sort_unstable();
         if likely.len() >= top.k() {
             top.expect_scores(scores.of(&likely)?);
         }
     }
-
-    let mut next = Doc(0);
     let mut docs = Vec::new();
-    while !top.min_score()?.is_some_and(|min| prospects.has_all_that_reach(min)) {
-        matches.next_docs(next, MIN_MATCHES_TO_PRUNE as usize, &mut docs);
-        let Some(last) = docs.last() else { return Ok(()) };
-        next = Doc(last.0 + 1);
-        deadline.spend(docs.len())?;
+    let mut threshold = None;
+    loop {
+        // A threshold that has been acted on must not be taken back.
+        threshold = threshold.into_iter().chain(top.min_score()?).reduce(f32::max);
+        if !competitive.next(threshold, &mut docs, part.deadline)? {
+            return Ok(());
+        }
         top.offer_scored(&docs, scores.of(&docs)?)?;
     }
-
-    prospects.begin_at(next);
-    let mut competitive = (Vec::new(), Vec::new());
-    while let Some(min) = top.min_score()?
-        && prospects.next(min, &mut docs, deadline)?
-    {
-        // Few docs reach the score, so it is cheaper to ask afterwards which of them are matches.
-        let scored = docs.iter().copied().zip(scores.of(&docs)?.iter().copied());
-        competitive.extend(scored.filter(|&(doc, score)| score >= min && matches.contains(doc)));
-        top.offer_scored(&competitive.0, &competitive.1)?;
-        competitive.0.clear();
-        competitive.1.clear();
-    }
-    Ok(())
 }

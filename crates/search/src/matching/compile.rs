@@ -6,18 +6,25 @@ use std::ops::{Bound, RangeInclusive};
 
 use snapdex_query::{Bool, Query, Range, Scalar};
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Result};
-use snapdex_segment::{Ordinal, Postings, Reader};
+use snapdex_segment::{Ordinal, Postings, RangeFilter, Reader};
 
-use super::filter::{AnyKeyword, AnyNumber, Filter, overlaps};
+use super::filter::{Filter, overlaps};
 use super::lexicon::Lexicon;
 use super::phrase::Phrase;
 use super::postings::Cursor;
+use super::values::{KeywordSet, NumberSet};
 use crate::column::{numbers_equal_to, numbers_in};
 use crate::deadline::Deadline;
 use crate::docs::DocSet;
 
 /// Looking up a term or a key costs about as much as testing so many docs.
 const LOOKUP_WORK: usize = 8;
+
+/// The cache misses of so many keys overlap.
+const KEYS_AT_ONCE: usize = 64;
+
+/// Up to so many numbers are each tested as a range, which a sketch or a band answers.
+const MAX_NUMBERS_AS_RANGES: usize = 6;
 
 /// Makes filters for one part.
 #[derive(Clone, Copy)]
@@ -52,7 +59,11 @@ impl<'a> Compiler<'a> {
             }
             Query::Phrase { field, words, .. } => {
                 self.deadline.spend(64 * words.len())?;
-                self.phrase(*field, words).map_or(Filter::None, Filter::Phrase)
+                let Some(phrase) = self.phrase(*field, words) else { return Ok(Filter::None) };
+                let words = phrase.approximation().map(|cursor| Filter::Term(Box::new(cursor)));
+                let mut clauses = Vec::from_iter(words);
+                clauses.push(Filter::Phrase(phrase));
+                Filter::and(clauses)
             }
             Query::Constant { filter, .. } => self.filter(filter)?,
             Query::Bool(bool) => self.bool(bool)?,
@@ -139,9 +150,10 @@ impl<'a> Compiler<'a> {
 
     fn keys(self, keys: &[Key]) -> Result<Filter<'a>> {
         let mut docs = DocSet::new(self.reader.len());
-        for key in keys {
-            self.deadline.spend(LOOKUP_WORK)?;
-            self.reader.find(key, |doc| docs.extend(&[doc]));
+        for keys in keys.chunks(KEYS_AT_ONCE) {
+            self.deadline.spend(LOOKUP_WORK * keys.len())?;
+            keys.iter().for_each(|key| self.reader.warm(key));
+            keys.iter().for_each(|key| self.reader.find(key, |doc| docs.extend(&[doc])));
         }
         docs.sort();
         Ok(Filter::Set(docs))
@@ -151,13 +163,18 @@ impl<'a> Compiler<'a> {
         let column = self.reader.numbers(field);
         let bounds = column.bounds();
         ranges.retain(|range| !range.is_empty());
+        let bands = self.reader.bands(field);
+        let filter = |range| {
+            let filter = RangeFilter::new(column, self.reader.range_index(field), range);
+            Filter::Range(Box::new((filter, bands)))
+        };
         match &ranges[..] {
             _ if bounds.is_empty() || !overlaps(&ranges, &bounds) => Filter::None,
             [only] if column.is_full() && covers(only, &bounds) => Filter::All,
-            _ => {
-                let bands = self.reader.bands(field);
-                Filter::Numbers(Box::new(AnyNumber { column, bands, ranges, docs: None }))
+            _ if ranges.len() <= MAX_NUMBERS_AS_RANGES => {
+                Filter::at_least(1, ranges.into_iter().map(filter).collect())
             }
+            _ => Filter::Numbers(Box::new(NumberSet::new(column, bands, ranges))),
         }
     }
 
@@ -168,22 +185,15 @@ impl<'a> Compiler<'a> {
             [only] => Filter::Term(Box::new(Cursor::new(terms.postings(only)))),
             // Text has no column to check a doc on.
             _ if self.mapping.field(field).kind == FieldType::Text => {
-                let mut docs = DocSet::new(self.reader.len());
-                for ordinal in ordinals {
-                    docs.add_postings(terms.postings(ordinal), self.deadline)?;
-                }
-                docs.sort();
-                Filter::Set(docs)
+                let docs = self.doc_count(field, &ordinals)?;
+                let chosen = (&terms, ordinals.into_iter());
+                Filter::Set(DocSet::of_terms(self.reader.len(), docs, chosen, self.deadline)?)
             }
             _ => {
                 ordinals.sort_unstable();
-                let mut docs = 0;
-                for &ordinal in &ordinals {
-                    self.deadline.spend(1)?;
-                    docs += u64::from(terms.doc_count(ordinal));
-                }
+                let docs = self.doc_count(field, &ordinals)?;
                 let runs = ordinals.chunk_by(|a, b| a.0 + 1 == b.0);
-                Filter::Keywords(Box::new(AnyKeyword {
+                Filter::Keywords(Box::new(KeywordSet {
                     column: self.reader.keywords(field),
                     terms,
                     ordinals: runs.map(|run| run[0].0..=run[run.len() - 1].0).collect(),
@@ -191,6 +201,13 @@ impl<'a> Compiler<'a> {
                 }))
             }
         })
+    }
+
+    /// The sum of some terms' doc counts.
+    fn doc_count(self, field: FieldId, ordinals: &[Ordinal]) -> Result<u64> {
+        let terms = self.reader.terms(field);
+        let count = |&ordinal| self.deadline.spend(1).map(|()| u64::from(terms.doc_count(ordinal)));
+        ordinals.iter().map(count).sum()
     }
 
     fn has_terms(self, field: FieldId) -> bool {

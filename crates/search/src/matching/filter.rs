@@ -1,30 +1,42 @@
-//! A query bound to one part, as a test of blocks of docs.
+//! A query bound to one part, as a test of many docs at once.
+//!
+//! Docs come either as a list, for [`Filter::retain`], or as a window of a bitmap, for
+//! [`Filter::mask`]. Masking costs about the same however many bits are set, so each clause that is
+//! left with only a few turns them into a list.
 
 #![allow(
     clippy::wildcard_enum_match_arm,
     reason = "a kind of filter that is not named here is simply tested doc by doc"
 )]
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use snapdex_schema::Result;
-use snapdex_segment::{Bands, Doc, Keywords, Lengths, Numbers, Ordinal, Terms, push_bits};
+use snapdex_segment::{Bands, Doc, Lengths, RangeFilter, push_bits, set_bits};
 
 use super::phrase::Phrase;
 use super::postings::Cursor;
+use super::values::{KeywordSet, NumberSet};
+use crate::bitmap::{and_not, count_bits};
 use crate::deadline::Deadline;
-use crate::docs::{BlockWords, DocSet};
+use crate::docs::DocSet;
+
+/// With fewer docs than one in so many, reading their numbers beats reading a sketch.
+const MAX_SPARSENESS_TO_MASK: u64 = 64;
 
 /// A test of docs, visible or not. Those that it is shown must ascend from call to call.
 pub(crate) enum Filter<'a> {
     All,
     None,
     Term(Box<Cursor<'a>>),
+    /// Reads positions, and so comes last, after clauses for the phrase's words.
     Phrase(Phrase<'a>),
     /// The docs have been worked out already.
     Set(DocSet),
-    Keywords(Box<AnyKeyword<'a>>),
-    Numbers(Box<AnyNumber<'a>>),
+    Keywords(Box<KeywordSet<'a>>),
+    Numbers(Box<NumberSet<'a>>),
+    /// A number in one range, with the field's bands if it has any.
+    Range(Box<(RangeFilter<'a>, Option<Bands<'a>>)>),
     /// A text that is not NULL.
     HasText(Lengths<'a>),
     /// A keyword with a value.
@@ -34,26 +46,6 @@ pub(crate) enum Filter<'a> {
     And(Vec<Filter<'a>>),
     /// At least so many of the clauses, which are more than that, and by ascending cost.
     AtLeast(usize, Vec<Filter<'a>>),
-}
-
-/// Several keywords. They can lead by their postings, but are checked on the column.
-pub(crate) struct AnyKeyword<'a> {
-    pub column: Keywords<'a>,
-    pub terms: Terms<'a>,
-    /// Ascending runs of ordinals.
-    pub ordinals: Vec<RangeInclusive<u32>>,
-    /// The sum of their doc counts.
-    pub docs: u64,
-}
-
-/// A number in one of some ranges. They are checked on the column, and lead only if looked up.
-pub(crate) struct AnyNumber<'a> {
-    pub column: Numbers<'a>,
-    pub bands: Option<Bands<'a>>,
-    /// Ascending, and not overlapping.
-    pub ranges: Vec<RangeInclusive<i128>>,
-    /// How many docs their bands have, if that has been looked up and is worth leading with.
-    pub docs: Option<u64>,
 }
 
 /// The cost of a filter that cannot list its candidates.
@@ -73,7 +65,7 @@ impl<'a> Filter<'a> {
             return Filter::None;
         }
         clauses.retain(|clause| !matches!(clause, Filter::All));
-        clauses.sort_by_key(Filter::cost);
+        clauses.sort_by_key(|clause| (clause.cost(), clause.effort()));
         if clauses.len() > 1 { Filter::And(clauses) } else { clauses.pop().unwrap_or(Filter::All) }
     }
 
@@ -85,7 +77,7 @@ impl<'a> Filter<'a> {
             least if least > clauses.len() => Filter::None,
             least if least == clauses.len() => Filter::and(clauses),
             least => {
-                clauses.sort_by_key(Filter::cost);
+                clauses.sort_by_key(|clause| (clause.cost(), clause.effort()));
                 Filter::AtLeast(least, clauses)
             }
         }
@@ -96,14 +88,26 @@ impl<'a> Filter<'a> {
         match self {
             Filter::None => 0,
             Filter::Term(cursor) => cursor.len(),
-            Filter::Phrase(phrase) => phrase.rarest().len(),
             Filter::Set(docs) => docs.len(),
-            Filter::Keywords(any) => any.docs,
-            Filter::Numbers(any) => any.docs.unwrap_or(EVERY_DOC),
+            Filter::Keywords(set) => set.docs,
             Filter::And(_) | Filter::AtLeast(..) => {
                 self.leaders().iter().map(Filter::cost).fold(0, u64::saturating_add)
             }
             _ => EVERY_DOC,
+        }
+    }
+
+    /// Ranks filters by the work that they do for each doc.
+    fn effort(&self) -> u8 {
+        match self {
+            Filter::Phrase(_) => 3,
+            Filter::Keywords(_) | Filter::Numbers(_) => 2,
+            Filter::Range(_) => 1,
+            Filter::Not(filter) => filter.effort(),
+            Filter::And(clauses) | Filter::AtLeast(_, clauses) => {
+                clauses.iter().map(Filter::effort).max().unwrap_or(0)
+            }
+            _ => 0,
         }
     }
 
@@ -125,17 +129,16 @@ impl<'a> Filter<'a> {
             Filter::Term(cursor) => cursor.retain(docs),
             Filter::Phrase(phrase) => phrase.retain(docs, deadline)?,
             Filter::Set(set) => set.retain(docs),
-            Filter::Keywords(any) => Doc::retain(docs, |doc| any.matches(doc)),
-            Filter::Numbers(any) => match &any.ranges[..] {
-                [range] => any.column.retain(docs, range),
-                ranges => Doc::retain(docs, |doc| {
-                    any.column.get(doc).is_some_and(|number| overlaps(ranges, &(number..=number)))
-                }),
-            },
+            Filter::Keywords(set) => set.retain(docs),
+            Filter::Numbers(set) => set.retain(docs),
+            Filter::Range(range) => range.0.retain(docs),
             Filter::HasText(lengths) => Doc::retain(docs, |doc| lengths.has(doc)),
             Filter::HasKeyword(lengths) => Doc::retain(docs, |doc| lengths.get(doc) > 0),
             Filter::Not(filter) => {
-                retain_by_votes(docs, [&mut **filter], |votes| votes == 0, deadline)?;
+                let mut has_matched = vec![false; docs.len()];
+                filter.each_place(docs, |place| has_matched[place] = true, deadline)?;
+                let mut has_matched = has_matched.into_iter();
+                Doc::retain(docs, |_| has_matched.next() == Some(false));
             }
             Filter::And(clauses) => {
                 for clause in clauses {
@@ -143,56 +146,57 @@ impl<'a> Filter<'a> {
                     deadline.spend(docs.len())?;
                 }
             }
-            Filter::AtLeast(least, clauses) => {
-                retain_by_votes(docs, clauses, |votes| votes >= *least, deadline)?;
-            }
+            Filter::AtLeast(least, clauses) => retain_at_least(*least, clauses, docs, deadline)?,
         }
         Ok(())
     }
 
-    /// As [`retain`](Self::retain), for words of a bitmap whose first bit is `first`.
+    /// As [`retain`](Self::retain), for words of a bitmap whose first bit is `first`, a multiple of
+    /// 64. `scratch` is overwritten.
     pub fn mask(
         &mut self,
         first: Doc,
         words: &mut [u64],
-        docs: &mut Vec<Doc>,
+        scratch: &mut Vec<Doc>,
         deadline: &Deadline,
     ) -> Result<()> {
-        let is_done = match self {
-            Filter::All => true,
+        deadline.spend(words.len())?;
+        let count = count_bits(words);
+        let window_docs = 64 * words.len() as u64;
+        match self {
+            _ if count == 0 => {}
+            Filter::All => {}
+            Filter::Term(cursor) if cursor.is_worth_masking(count, window_docs) => {
+                cursor.mask(first, words);
+            }
+            Filter::Set(set) => set.mask(first, words),
+            Filter::Range(range) if count * MAX_SPARSENESS_TO_MASK > window_docs => {
+                deadline.spend(4 * words.len())?;
+                range.0.mask(first, words, scratch);
+            }
+            Filter::HasText(lengths) => lengths.mask_present(first, words),
+            Filter::HasKeyword(lengths) => lengths.mask_not_empty(first, words),
+            Filter::Not(filter) => {
+                let mut matches = words.to_vec();
+                filter.mask(first, &mut matches, scratch, deadline)?;
+                and_not(words, &matches);
+            }
             Filter::And(clauses) => {
                 for clause in clauses {
-                    clause.mask(first, words, docs, deadline)?;
-                    deadline.spend(words.len())?;
+                    clause.mask(first, words, scratch, deadline)?;
                 }
-                true
             }
-            Filter::Numbers(any) => {
-                matches!(&any.ranges[..], [range] if any.column.mask(first, words, range))
+            Filter::AtLeast(least, clauses) => {
+                mask_at_least(*least, clauses, first, words, scratch, deadline)?;
             }
-            Filter::Term(cursor) => {
-                cursor.mask(first, words);
-                true
+            _ => {
+                scratch.clear();
+                push_bits(scratch, first, words);
+                deadline.spend(scratch.len())?;
+                self.retain(scratch, deadline)?;
+                words.fill(0);
+                set_bits(words, first, scratch);
             }
-            Filter::Not(filter) => {
-                clear_matches([&mut **filter], first, words, docs, deadline)?;
-                true
-            }
-            Filter::AtLeast(1, clauses) => {
-                let mut failed = BlockWords::from_slice(words);
-                clear_matches(clauses, first, &mut failed, docs, deadline)?;
-                words.iter_mut().zip(failed).for_each(|(word, failed)| *word &= !failed);
-                true
-            }
-            _ => false,
-        };
-        if !is_done {
-            docs.clear();
-            push_bits(docs, first, words);
-            deadline.spend(docs.len())?;
-            self.retain(docs, deadline)?;
-            words.fill(0);
-            docs.iter().for_each(|doc| words[(doc.0 - first.0) as usize / 64] |= 1 << (doc.0 % 64));
         }
         Ok(())
     }
@@ -218,31 +222,6 @@ impl<'a> Filter<'a> {
     }
 }
 
-impl<'a> AnyNumber<'a> {
-    /// For each range, the bands that may have its numbers. None if the part has no bands.
-    pub fn bands(&self) -> impl Iterator<Item = (&Bands<'a>, Range<usize>)> {
-        self.bands.iter().flat_map(|all| self.ranges.iter().map(move |it| (all, all.meeting(it))))
-    }
-
-    /// Whether every doc of those bands has one of the numbers.
-    pub fn fills_its_bands(&self) -> bool {
-        self.bands().zip(&self.ranges).all(|((all, bands), range)| {
-            bands.is_empty()
-                || range.contains(all.bounds(bands.start).start())
-                    && range.contains(all.bounds(bands.end - 1).end())
-        })
-    }
-}
-
-impl AnyKeyword<'_> {
-    #[inline]
-    fn matches(&self, doc: Doc) -> bool {
-        let mut found = false;
-        self.column.each(doc, |Ordinal(at)| found |= overlaps(&self.ordinals, &(at..=at)));
-        found
-    }
-}
-
 /// Whether any of some ascending ranges has a value in common with `other`.
 #[inline]
 pub(super) fn overlaps<T: Ord>(ranges: &[RangeInclusive<T>], other: &RangeInclusive<T>) -> bool {
@@ -250,34 +229,69 @@ pub(super) fn overlaps<T: Ord>(ranges: &[RangeInclusive<T>], other: &RangeInclus
     ranges.get(first).is_some_and(|range| range.start() <= other.end())
 }
 
-/// Clears the bits of the docs that any of some filters matches.
-fn clear_matches<'a, 'b: 'a>(
-    filters: impl IntoIterator<Item = &'a mut Filter<'b>>,
-    first: Doc,
-    words: &mut [u64],
+/// Keeps the docs that at least `least` clauses match. A doc is asked about only until it has
+/// matched enough clauses, or failed too many.
+fn retain_at_least(
+    least: usize,
+    clauses: &mut [Filter],
     docs: &mut Vec<Doc>,
     deadline: &Deadline,
 ) -> Result<()> {
-    for filter in filters {
-        deadline.spend(words.len())?;
-        let mut matched = BlockWords::from_slice(words);
-        filter.mask(first, &mut matched, docs, deadline)?;
-        words.iter_mut().zip(matched).for_each(|(word, matched)| *word &= !matched);
+    let mut is_accepted = vec![false; docs.len()];
+    let mut undecided = docs.clone();
+    // For each undecided doc, its place in `docs` and how many clauses it has matched.
+    let mut tallies = Vec::from_iter((0..docs.len() as u32).map(|place| (place, 0u32)));
+    for (clauses_left, clause) in (0..clauses.len()).rev().zip(clauses) {
+        clause.each_place(&undecided, |at| tallies[at].1 += 1, deadline)?;
+        let mut kept = 0;
+        for at in 0..undecided.len() {
+            let (place, matched) = (tallies[at].0 as usize, tallies[at].1 as usize);
+            is_accepted[place] = matched >= least;
+            undecided[kept] = undecided[at];
+            tallies[kept] = tallies[at];
+            kept += usize::from((matched < least) & (matched + clauses_left >= least));
+        }
+        undecided.truncate(kept);
     }
+    let mut is_accepted = is_accepted.into_iter();
+    Doc::retain(docs, |_| is_accepted.next() == Some(true));
     Ok(())
 }
 
-fn retain_by_votes<'a, 'b: 'a>(
-    docs: &mut Vec<Doc>,
-    voters: impl IntoIterator<Item = &'a mut Filter<'b>>,
-    is_enough: impl Fn(usize) -> bool,
+/// The same for a window of a bitmap.
+///
+/// It counts whichever decides sooner: the clauses that a doc matches, or those that it fails. The
+/// counts are unary. Level `n` is a bitmap of the docs whose count is above `n`.
+fn mask_at_least(
+    least: usize,
+    clauses: &mut [Filter],
+    first: Doc,
+    words: &mut [u64],
+    scratch: &mut Vec<Doc>,
     deadline: &Deadline,
 ) -> Result<()> {
-    let mut votes = vec![0; docs.len()];
-    for voter in voters {
-        voter.each_place(docs, |place| votes[place] += 1, deadline)?;
+    let fatal_failures = clauses.len() - least + 1;
+    let counts_matches = least <= fatal_failures;
+    let len = words.len();
+    let mut levels = vec![0; len * least.min(fatal_failures)];
+    let last_level = levels.len() - len;
+    let mut undecided = words.to_vec();
+    let mut counted = vec![0; len];
+    for clause in clauses {
+        deadline.spend(levels.len())?;
+        counted.copy_from_slice(&undecided);
+        clause.mask(first, &mut counted, scratch, deadline)?;
+        if !counts_matches {
+            counted.iter_mut().zip(&undecided).for_each(|(word, asked)| *word ^= asked);
+        }
+        // Each counted doc sets its lowest clear level, as a carry does.
+        for level in levels.chunks_mut(len) {
+            for (level, carry) in level.iter_mut().zip(&mut counted) {
+                (*level, *carry) = (*level | *carry, *level & *carry);
+            }
+        }
+        and_not(&mut undecided, &levels[last_level..]);
     }
-    let mut votes = votes.into_iter();
-    Doc::retain(docs, |_| votes.next().is_some_and(&is_enough));
+    words.copy_from_slice(if counts_matches { &levels[last_level..] } else { &undecided });
     Ok(())
 }

@@ -1,4 +1,11 @@
-//! Where a filter's candidates come from, and what is left to check of them.
+//! Planning how to find a filter's matches in one part, and finding them.
+//!
+//! 1. Required clauses narrow the range of docs: a term whose docs are one run, or a range on a
+//!    clustered column.
+//! 2. A clause that can use either its column or its index is looked up in the index, if that has
+//!    fewer docs than the column would be asked about.
+//! 3. If the cheapest required clause has few docs, it *leads*: its docs are listed, and the other
+//!    clauses test them. Otherwise all the clauses mask a bitmap, a window at a time.
 
 #![allow(
     clippy::wildcard_enum_match_arm,
@@ -6,19 +13,28 @@
 )]
 
 use std::ops::Range;
+use std::slice::from_ref;
 
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Numbers, Ordinal, Postings, View};
+use snapdex_segment::{Doc, Postings, View};
 
-use super::filter::{EVERY_DOC, Filter, overlaps};
+use super::filter::Filter;
+use super::values::BandLookup;
 use crate::bitmap::Bitmap;
 use crate::deadline::Deadline;
-use crate::docs::{BLOCK_DOCS, BLOCK_WORDS, DocSet};
+use crate::docs::{BLOCK_DOCS, DocSet, WINDOW_WORDS};
 
+/// A clause leads if it has fewer docs than one in so many.
+const MIN_SPARSENESS_TO_LEAD: u64 = 128;
 /// A band has some hundreds of docs, so bands are worth trying only in place of more candidates.
-const WORTH_A_LOOKUP: u64 = 2048;
-/// Docs that are looked up come out of order, so a scan is better if they are over one in so many.
-const SCAN_RATIO: u64 = 8;
+const MIN_DOCS_TO_TRY_BANDS: u64 = 2048;
+
+// Rough costs, in units of the time that it takes to add one posting to a set.
+const COST_TO_OPEN_POSTINGS: u64 = 32;
+const COST_TO_READ_VALUE: u64 = 3;
+const COST_TO_READ_ARRAY: u64 = 12;
+/// In that time, a range can be tested on the sketch of this many docs.
+const SKETCH_DOCS_PER_COST: u64 = 16;
 
 /// The visible matches of one part.
 pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<DocSet> {
@@ -30,6 +46,21 @@ pub(crate) fn find_all(filter: Filter, part_docs: u32, deadline: &Deadline) -> R
     find_in(filter, part_docs, None, deadline)
 }
 
+/// Those of some docs of a part that match.
+pub(crate) fn find_among(
+    filter: Filter,
+    docs: &DocSet,
+    part_docs: u32,
+    deadline: &Deadline,
+) -> Result<DocSet> {
+    let search = Search { view: None, part_docs, reach: Doc(0)..Doc(part_docs), deadline };
+    let mut filter = search.use_indexes(filter, docs.len())?;
+    match docs {
+        DocSet::Bits(bits) => search.scan(filter, bits.clone()),
+        DocSet::Listed { .. } => docs.filtered(deadline, |docs| filter.retain(docs, deadline)),
+    }
+}
+
 fn find_in(
     filter: Filter,
     part_docs: u32,
@@ -37,25 +68,23 @@ fn find_in(
     deadline: &Deadline,
 ) -> Result<DocSet> {
     let mut reach = Doc(0)..Doc(part_docs);
-    let mut filter = take_runs(filter, &mut reach);
-    let reach_docs = u64::from(reach.end.0.saturating_sub(reach.start.0));
-    // As if the other clauses' docs were spread evenly.
-    let expected = |filter: &Filter| {
-        filter.cost().min(part_docs.into()) * reach_docs / u64::from(part_docs.max(1))
-    };
-    if expected(&filter) >= WORTH_A_LOOKUP {
-        filter = look_up_numbers(filter, reach_docs / SCAN_RATIO, deadline)?;
+    let filter = narrow(filter, &mut reach);
+    if reach.is_empty() || filter.cost() == 0 {
+        return Ok(DocSet::new(part_docs));
     }
-    let search = Search { view, part_docs, reach, deadline, matches: DocSet::new(part_docs) };
-    match filter.cost() {
-        cost if cost == 0 || reach_docs == 0 => Ok(search.matches),
-        EVERY_DOC => search.scan(filter),
-        _ => search.follow(filter),
+    let search = Search { view, part_docs, reach, deadline };
+    let filter = search.use_indexes(filter, search.reach_docs())?;
+    let is_sparse = filter.cost() <= u64::from(part_docs) / MIN_SPARSENESS_TO_LEAD;
+    let is_whole_part = search.reach_docs() == u64::from(part_docs);
+    match filter {
+        Filter::Set(docs) if is_whole_part => Ok(search.visible(docs)),
+        _ if is_sparse || is_whole_part && all_candidates_match(&filter) => search.follow(filter),
+        _ => search.scan(filter, Bitmap::all(search.reach.clone())),
     }
 }
 
-/// Takes out the required terms whose docs are one run, and narrows `reach` to it instead.
-fn take_runs<'a>(filter: Filter<'a>, reach: &mut Range<Doc>) -> Filter<'a> {
+/// Narrows `reach` by the required clauses, and takes out those that have nothing more to test.
+fn narrow<'a>(filter: Filter<'a>, reach: &mut Range<Doc>) -> Filter<'a> {
     match filter {
         Filter::Term(mut cursor) => match cursor.as_run() {
             Some(run) => {
@@ -64,70 +93,131 @@ fn take_runs<'a>(filter: Filter<'a>, reach: &mut Range<Doc>) -> Filter<'a> {
             }
             None => Filter::Term(cursor),
         },
+        Filter::Range(range) => {
+            *reach = range.0.narrow(reach.clone());
+            Filter::Range(range)
+        }
         Filter::And(clauses) => {
-            Filter::and(clauses.into_iter().map(|clause| take_runs(clause, reach)).collect())
+            Filter::and(clauses.into_iter().map(|clause| narrow(clause, reach)).collect())
         }
         filter => filter,
     }
 }
 
-/// The matches so far, among a range of docs.
+/// A search of a range of docs.
 struct Search<'a> {
     view: Option<&'a View>,
     part_docs: u32,
     reach: Range<Doc>,
     deadline: &'a Deadline,
-    matches: DocSet,
 }
 
 impl Search<'_> {
-    /// Tries every visible doc, except in the zones whose bounds rule a match out.
-    fn scan(self, mut filter: Filter) -> Result<DocSet> {
-        let (mut bits, mut docs) = (Bitmap::all(self.reach), Vec::new());
-        self.view.inspect(|view| bits.keep_visible(view));
-        for (first, words) in bits.pieces_mut(BLOCK_WORDS) {
-            let mut zones = first.0 / Numbers::ZONE_DOCS
-                ..=(first.0 + 64 * words.len() as u32 - 1) / Numbers::ZONE_DOCS;
-            if zones.any(|zone| may_match(&filter, zone)) {
-                self.deadline.spend(8 * words.len())?;
-                filter.mask(first, words, &mut docs, self.deadline)?;
-            } else {
-                self.deadline.spend(words.len())?;
-                words.fill(0);
+    fn reach_docs(&self) -> u64 {
+        (self.reach.end.0 - self.reach.start.0).into()
+    }
+
+    /// Replaces clauses with their sets of docs, where finding those in the index is cheaper than
+    /// testing about `asked` docs on the column.
+    fn use_indexes<'a>(&self, filter: Filter<'a>, asked: u64) -> Result<Filter<'a>> {
+        let Search { part_docs, deadline, .. } = *self;
+        let column_cost = asked * COST_TO_READ_VALUE;
+        let cost_of = |lookup: &BandLookup| {
+            let (inside, crossing) = lookup.doc_counts();
+            inside + crossing * (1 + COST_TO_READ_VALUE)
+        };
+        Ok(match filter {
+            Filter::Keywords(set) => {
+                let index_cost =
+                    set.docs + COST_TO_OPEN_POSTINGS * set.each_ordinal().count() as u64;
+                let array_cost = asked * COST_TO_READ_ARRAY;
+                if index_cost > if set.column.is_array() { array_cost } else { column_cost } {
+                    return Ok(Filter::Keywords(set));
+                }
+                let terms = (&set.terms, set.each_ordinal());
+                Filter::Set(DocSet::of_terms(part_docs, set.docs, terms, deadline)?)
             }
+            Filter::Numbers(mut set) if asked >= MIN_DOCS_TO_TRY_BANDS => {
+                deadline.spend(64 * set.ranges.len())?;
+                let lookup = set.bands.map(|bands| BandLookup::new(bands, &set.ranges));
+                match lookup.filter(|lookup| cost_of(lookup) <= column_cost) {
+                    Some(lookup) => {
+                        Filter::Set(lookup.matches(part_docs, |docs| set.retain(docs), deadline)?)
+                    }
+                    None => Filter::Numbers(set),
+                }
+            }
+            Filter::Range(filter) if asked >= MIN_DOCS_TO_TRY_BANDS => {
+                let (range, bands) = &*filter;
+                let scan_cost = column_cost.min(self.reach_docs() / SKETCH_DOCS_PER_COST);
+                let lookup = bands.map(|bands| BandLookup::new(bands, from_ref(range.range())));
+                match lookup.filter(|lookup| cost_of(lookup) <= scan_cost) {
+                    Some(lookup) => Filter::Set(lookup.matches(
+                        part_docs,
+                        |docs| range.retain(docs),
+                        deadline,
+                    )?),
+                    None => Filter::Range(filter),
+                }
+            }
+            Filter::Not(filter) => Filter::not(self.use_indexes(*filter, asked)?),
+            Filter::And(clauses) => {
+                // Each clause is asked only about the docs that pass those before it. The estimate
+                // takes the clauses to be independent, and their docs to be spread evenly.
+                let mut asked = asked;
+                let mut planned = Vec::with_capacity(clauses.len());
+                for clause in clauses {
+                    let clause = self.use_indexes(clause, asked)?;
+                    asked = asked * clause.cost().min(part_docs.into()) / u64::from(part_docs);
+                    planned.push(clause);
+                }
+                Filter::and(planned)
+            }
+            Filter::AtLeast(least, clauses) => {
+                let planned = clauses.into_iter().map(|clause| self.use_indexes(clause, asked));
+                Filter::at_least(least, planned.collect::<Result<_>>()?)
+            }
+            filter => filter,
+        })
+    }
+
+    /// Tries every visible doc of a bitmap.
+    fn scan(&self, mut filter: Filter, mut bits: Bitmap) -> Result<DocSet> {
+        let mut scratch = Vec::new();
+        for (first, words) in bits.pieces_mut(WINDOW_WORDS) {
+            self.view.inspect(|view| view.mask(first.index() / 64, words));
+            filter.mask(first, words, &mut scratch, self.deadline)?;
         }
         Ok(DocSet::of_bits(bits))
     }
 
     /// Tries the candidates of a filter that has some.
-    fn follow(mut self, filter: Filter) -> Result<DocSet> {
-        if let Some(postings) = sole_leader(&filter) {
-            self.follow_postings(postings, left_to_check(filter))?;
-            return Ok(self.matches);
+    fn follow(&self, filter: Filter) -> Result<DocSet> {
+        if let Some(postings) = sole_leader(&filter).filter(|it| it.bitmap().is_none()) {
+            return self.follow_postings(postings, left_to_check(filter));
         }
         let mut candidates =
             DocSet::for_union(self.part_docs, filter.cost(), longest_list(&filter));
         add_candidates(&filter, &mut candidates, self.deadline)?;
         candidates.sort();
-        let (mut rest, mut docs) = (left_to_check(filter), Vec::new());
-        if matches!(rest, Filter::All) && self.reach == (Doc(0)..Doc(self.part_docs)) {
-            self.view.inspect(|view| candidates.keep_visible(view));
-            return Ok(match candidates {
-                DocSet::Bits(bits) => DocSet::of_bits(bits),
-                listed => listed,
-            });
+        let mut rest = left_to_check(filter);
+        if matches!(rest, Filter::All) && self.reach_docs() == u64::from(self.part_docs) {
+            return Ok(self.visible(candidates));
         }
+        let mut matches = DocSet::new(self.part_docs);
+        let mut docs = Vec::new();
         candidates.each_block(self.deadline, |block| {
             block.clone_into(&mut docs);
-            self.sift(&mut rest, &mut docs)
+            self.sift(&mut rest, &mut docs, &mut matches)
         })?;
-        Ok(self.matches)
+        Ok(matches)
     }
 
-    fn follow_postings(&mut self, mut postings: Postings, mut rest: Filter) -> Result<()> {
+    fn follow_postings(&self, mut postings: Postings, mut rest: Filter) -> Result<DocSet> {
         let len = postings.len() as usize;
+        let mut matches = DocSet::new(self.part_docs);
         if matches!(rest, Filter::All) {
-            self.matches.reserve(len);
+            matches.reserve(len);
         }
         let mut docs = Vec::with_capacity(len.min(BLOCK_DOCS));
         let mut has_more = postings.reach(self.reach.start);
@@ -135,22 +225,30 @@ impl Search<'_> {
             docs.extend_from_slice(postings.docs());
             has_more = docs.last() < Some(&self.reach.end) && postings.next_block();
             if docs.len() >= BLOCK_DOCS || !has_more {
-                self.sift(&mut rest, &mut docs)?;
+                self.sift(&mut rest, &mut docs, &mut matches)?;
                 docs.clear();
             }
         }
-        Ok(())
+        Ok(matches)
     }
 
-    /// Keeps the candidates that are within reach, are visible and pass the filter.
-    fn sift(&mut self, filter: &mut Filter, docs: &mut Vec<Doc>) -> Result<()> {
+    /// Adds to `matches` the candidates that are within reach, are visible and pass the filter.
+    fn sift(&self, filter: &mut Filter, docs: &mut Vec<Doc>, matches: &mut DocSet) -> Result<()> {
         docs.truncate(docs.partition_point(|&doc| doc < self.reach.end));
         docs.drain(..docs.partition_point(|&doc| doc < self.reach.start));
         self.deadline.spend(docs.len())?;
         self.view.inspect(|view| view.retain(docs));
         filter.retain(docs, self.deadline)?;
-        self.matches.extend(docs);
+        matches.extend(docs);
         Ok(())
+    }
+
+    fn visible(&self, mut docs: DocSet) -> DocSet {
+        self.view.inspect(|view| docs.keep_visible(view));
+        match docs {
+            DocSet::Bits(bits) => DocSet::of_bits(bits),
+            listed => listed,
+        }
     }
 }
 
@@ -158,65 +256,29 @@ impl Search<'_> {
 fn sole_leader<'a>(filter: &Filter<'a>) -> Option<Postings<'a>> {
     match (filter, filter.leaders()) {
         (Filter::Term(cursor), _) => Some(cursor.restart()),
-        (Filter::Phrase(phrase), _) => Some(phrase.rarest().restart()),
-        (Filter::Numbers(any), _) if any.ranges.len() == 1 => {
-            any.bands().find(|(_, bands)| bands.len() == 1).map(|(all, it)| all.postings(it.start))
-        }
         (_, [only]) => sole_leader(only),
         _ => None,
     }
 }
 
-/// How many candidates the last of a filter's lists has, if that is a term's. It is the longest.
+/// How many candidates the last of a filter's lists has, if they are in order. It is the longest.
 fn longest_list(filter: &Filter) -> u64 {
     match (filter, filter.leaders().last()) {
-        (Filter::Term(cursor), _) => cursor.len(),
+        (Filter::Term(_) | Filter::Set(_), _) => filter.cost(),
         (_, last) => last.map_or(0, longest_list),
     }
 }
 
-/// Lets the numbers lead that at most so many docs have, where the part lists its docs by number.
-fn look_up_numbers<'a>(filter: Filter<'a>, most: u64, deadline: &Deadline) -> Result<Filter<'a>> {
-    let in_each = |clauses: Vec<_>| -> Result<_> {
-        clauses.into_iter().map(|clause| look_up_numbers(clause, most, deadline)).collect()
-    };
-    Ok(match filter {
-        Filter::Numbers(mut any) => {
-            deadline.spend(64 * any.ranges.len())?;
-            let docs = any.bands().map(|(all, bands)| all.doc_count(bands)).sum();
-            any.docs = Some(docs).filter(|&docs| any.bands.is_some() && docs <= most);
-            Filter::Numbers(any)
-        }
-        Filter::And(clauses) => Filter::and(in_each(clauses)?),
-        Filter::AtLeast(least, clauses) => Filter::at_least(least, in_each(clauses)?),
-        filter => filter,
-    })
-}
-
-fn may_match(filter: &Filter, zone: u32) -> bool {
-    match filter {
-        Filter::Numbers(any) => overlaps(&any.ranges, &any.column.zone_bounds(zone)),
-        Filter::And(clauses) => clauses.iter().all(|clause| may_match(clause, zone)),
-        Filter::AtLeast(_, clauses) => clauses.iter().any(|clause| may_match(clause, zone)),
-        _ => true,
-    }
-}
-
-/// Adds the docs that a filter might match. Its cost must be less than [`EVERY_DOC`].
+/// Adds the docs that a filter might match. It must be able to list them.
 fn add_candidates(filter: &Filter, docs: &mut DocSet, deadline: &Deadline) -> Result<()> {
     match filter {
         Filter::Term(cursor) => docs.add_postings(cursor.restart(), deadline),
-        Filter::Phrase(phrase) => docs.add_postings(phrase.rarest().restart(), deadline),
-        Filter::Set(set) => set.each_block(deadline, |block| {
-            docs.extend(block);
-            Ok(())
-        }),
-        Filter::Keywords(any) => (any.ordinals.iter().cloned().flatten())
-            .try_for_each(|at| docs.add_postings(any.terms.postings(Ordinal(at)), deadline)),
-        Filter::Numbers(any) => any.bands().try_for_each(|(all, mut bands)| {
-            bands.try_for_each(|band| docs.add_postings(all.postings(band), deadline))
-        }),
-        _ => filter.leaders().iter().try_for_each(|leader| add_candidates(leader, docs, deadline)),
+        Filter::Set(set) => docs.add_set(set, deadline),
+        Filter::Keywords(set) => docs.add_terms(&set.terms, set.each_ordinal(), deadline),
+        Filter::None | Filter::And(_) | Filter::AtLeast(..) => {
+            filter.leaders().iter().try_for_each(|leader| add_candidates(leader, docs, deadline))
+        }
+        _ => unreachable!("a filter that cannot list its candidates never leads"),
     }
 }
 
@@ -236,7 +298,6 @@ fn left_to_check(filter: Filter) -> Filter {
 fn all_candidates_match(filter: &Filter) -> bool {
     match filter {
         Filter::Term(_) | Filter::Set(_) | Filter::Keywords(_) => true,
-        Filter::Numbers(any) => any.fills_its_bands(),
         Filter::AtLeast(1, clauses) => clauses.iter().all(all_candidates_match),
         _ => false,
     }

@@ -18,15 +18,11 @@ use crate::deadline::Deadline;
 
 /// About how many starts are thinned out together.
 const STARTS_PER_PASS: usize = 2048;
-/// A word is rare if under one doc in so many has it.
-const RARE_RATIO: u32 = 16;
 
 /// A phrase in one part. The docs that it is asked about must ascend.
 pub(crate) struct Phrase<'a> {
     /// Each distinct word with its first place in the phrase, the rarest first.
     words: Vec<(Cursor<'a>, u32)>,
-    /// The next rarest word again, if so few docs have it that it pays to ask before reading positions.
-    sieve: Option<Box<Cursor<'a>>>,
     /// The rarest word's occurrences that may yet be in the phrase.
     starts: Vec<Occurrence>,
     /// Present if the phrase has some word more than once.
@@ -57,21 +53,21 @@ impl<'a> Phrase<'a> {
         }
         words.first()?;
         words.sort_by_key(|(cursor, _)| cursor.len());
-        let is_rare = |it: &Postings| it.last().is_none_or(|last| it.len() < last.0 / RARE_RATIO);
-        let sieve = words.get(1).map(|(cursor, _)| cursor.restart()).filter(is_rare);
-        let sieve = sieve.map(|postings| Box::new(Cursor::new(postings)));
         let has_repeats = words.len() < pattern.len();
         let repeats = has_repeats.then(|| Box::new(KnuthMorrisPratt::new(&words, pattern)));
-        Some(Phrase { words, sieve, starts: Vec::new(), repeats })
+        Some(Phrase { words, starts: Vec::new(), repeats })
     }
 
-    pub fn rarest(&self) -> &Cursor<'a> {
-        &self.words[0].0
+    /// New cursors for the words that are worth asking about before any positions are read: the
+    /// two rarest, and any with a bitmap.
+    pub fn approximation(&self) -> impl Iterator<Item = Cursor<'a>> {
+        let cursors = self.words.iter().map(|(cursor, _)| cursor).enumerate();
+        let chosen = cursors.filter(|(rank, it)| *rank < 2 || it.postings.bitmap().is_some());
+        chosen.map(|(_, cursor)| Cursor::new(cursor.restart()))
     }
 
     /// Keeps the docs that have the phrase.
     pub fn retain(&mut self, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {
-        self.sieve.iter_mut().for_each(|sieve| sieve.retain(docs));
         let mut kept = Vec::new();
         self.each_match(docs, deadline, |doc, _| kept.push(doc))?;
         docs.clone_from(&kept);

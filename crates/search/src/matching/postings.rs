@@ -2,14 +2,23 @@
 
 use std::ops::Range;
 
-use snapdex_segment::{Doc, Postings};
+use snapdex_segment::{Doc, Postings, set_bits};
 
-use crate::docs::BlockWords;
+use crate::bitmap::and;
+use crate::docs::WindowWords;
+
+/// Looking one doc up in a list costs about as much as turning so many postings into bits.
+const POSTINGS_PER_LOOKUP: u64 = 6;
+
+const TABLE_DOCS: usize = 8192;
+const MIN_LOOKUPS_FOR_TABLE: usize = 16;
 
 /// One term's postings. The docs that it is asked about must ascend from call to call.
 pub(crate) struct Cursor<'a> {
-    postings: Postings<'a>,
+    pub postings: Postings<'a>,
     places: Vec<u8>,
+    /// Room for the table of a [`Locator`].
+    table: Option<Box<[u8; TABLE_DOCS]>>,
 }
 
 /// A doc, and a position in its text.
@@ -22,7 +31,7 @@ pub(super) struct Occurrence {
 impl<'a> Cursor<'a> {
     #[inline]
     pub fn new(postings: Postings<'a>) -> Self {
-        Cursor { postings, places: Vec::new() }
+        Cursor { postings, places: Vec::new(), table: None }
     }
 
     /// How many docs have the term, visible or not.
@@ -39,6 +48,9 @@ impl<'a> Cursor<'a> {
     /// The docs, if they are many and lie side by side, as in the field that a segment is sorted by.
     /// It must be asked before anything else.
     pub fn as_run(&mut self) -> Option<Range<Doc>> {
+        if self.postings.bitmap().is_some() {
+            return None;
+        }
         let end = self.postings.last()?.0.checked_add(1)?;
         self.postings.seek(Doc(0))?;
         let first = self.postings.docs()[0];
@@ -47,31 +59,54 @@ impl<'a> Cursor<'a> {
 
     /// Keeps the docs that have the term.
     pub fn retain(&mut self, docs: &mut Vec<Doc>) {
-        let (mut at, mut kept) = (0, 0);
+        if let Some(bitmap) = self.postings.bitmap() {
+            let bytes = bitmap.as_flattened();
+            let byte = |doc: Doc| bytes.get(doc.index() / 8).copied().unwrap_or(0);
+            return Doc::retain(docs, |doc| byte(doc) >> (doc.0 % 8) & 1 == 1);
+        }
+        let mut at = 0;
+        let mut kept = 0;
         while docs.get(at).is_some_and(|&doc| self.postings.reach(doc)) {
             let block = self.postings.docs();
-            while let Some(&doc) = docs.get(at).filter(|&doc| Some(doc) <= block.last()) {
-                docs[kept] = doc;
-                kept += usize::from(place_in(block, doc).is_some());
-                at += 1;
+            let end = at + count_within(&docs[at..], block, |&doc| doc);
+            let locator = Locator::new(block, end - at, &mut self.table);
+            for at in at..end {
+                docs[kept] = docs[at];
+                kept += usize::from(locator.find(docs[at]).1);
             }
+            at = end;
         }
         docs.truncate(kept);
     }
 
+    /// Whether masking a window of so many docs beats looking up the `candidates` among them.
+    pub fn is_worth_masking(&self, candidates: u64, window_docs: u64) -> bool {
+        let span = self.postings.last().map_or(window_docs, |last| u64::from(last.0) + 1);
+        let postings_in_window = self.len() * window_docs / span;
+        self.postings.bitmap().is_some() || postings_in_window <= POSTINGS_PER_LOOKUP * candidates
+    }
+
     /// As [`retain`](Self::retain), for words of a bitmap whose first bit is `first`.
     pub fn mask(&mut self, first: Doc, words: &mut [u64]) {
-        let (mut own, mut from) = (BlockWords::from_elem(0, words.len()), first);
-        'blocks: while let Some(place) = self.postings.seek(from) {
-            for doc in &self.postings.docs()[place..] {
-                let Some(word) = own.get_mut(doc.0.wrapping_sub(first.0) as usize / 64) else {
-                    break 'blocks;
-                };
-                *word |= 1 << (doc.0 % 64);
-                from = Doc(doc.0 + 1);
-            }
+        if let Some(bitmap) = self.postings.bitmap() {
+            let own = bitmap.get(first.index() / 64..).unwrap_or_default();
+            let (within, beyond) = words.split_at_mut(own.len().min(words.len()));
+            within.iter_mut().zip(own).for_each(|(word, &own)| *word &= u64::from_le_bytes(own));
+            return beyond.fill(0);
         }
-        words.iter_mut().zip(own).for_each(|(word, own)| *word &= own);
+        let end = first.index() + 64 * words.len();
+        let mut own = WindowWords::from_elem(0, words.len());
+        let mut next = self.postings.seek(first);
+        while let Some(place) = next {
+            let docs = &self.postings.docs()[place..];
+            if docs[docs.len() - 1].index() >= end {
+                set_bits(&mut own, first, &docs[..docs.partition_point(|doc| doc.index() < end)]);
+                break;
+            }
+            set_bits(&mut own, first, docs);
+            next = self.postings.next_block().then_some(0);
+        }
+        and(words, &own);
     }
 
     /// Replaces `frequencies` with how often each doc has the term.
@@ -79,11 +114,11 @@ impl<'a> Cursor<'a> {
         frequencies.clear();
         while docs.get(frequencies.len()).is_some_and(|&doc| self.postings.reach(doc)) {
             let (block, known) = self.postings.docs_and_frequencies();
-            let within =
-                docs[frequencies.len()..].iter().take_while(|&doc| Some(doc) <= block.last());
-            let mut next = 0;
-            let places = within.map(|&doc| place_near(block, doc, &mut next));
-            frequencies.extend(places.map(|place| place.map_or(0, |place| known[place])));
+            let rest = &docs[frequencies.len()..];
+            let within = &rest[..count_within(rest, block, |&doc| doc)];
+            let locator = Locator::new(block, within.len(), &mut self.table);
+            let found = within.iter().map(|&doc| locator.find(doc));
+            frequencies.extend(found.map(|(place, is_there)| known[place] * u32::from(is_there)));
         }
         frequencies.resize(docs.len(), 0);
     }
@@ -96,45 +131,57 @@ impl<'a> Cursor<'a> {
         enough: usize,
         found: &mut Vec<Occurrence>,
     ) -> &'d [Doc] {
-        found.clear();
-        while let Some(&first) = docs.first().filter(|_| found.len() < enough) {
+        // `found` keeps its length until the end, so that it can be written to beyond `len`.
+        let mut len = 0;
+        while let Some(&first) = docs.first().filter(|_| len < enough) {
             if !self.postings.reach(first) {
-                return &[];
+                docs = &[];
+                break;
             }
             let positions = self.postings.positions();
-            let (block, mut next) = (positions.docs(), 0);
-            while let Some(&doc) = docs.first().filter(|&doc| Some(doc) <= block.last())
-                && found.len() < enough
-            {
-                if let Some(place) = place_near(block, doc, &mut next) {
-                    positions.of(place).for_each(|at| found.push(Occurrence { doc, at }));
+            let within = &docs[..count_within(docs, positions.docs(), |&doc| doc)];
+            let locator = Locator::new(positions.docs(), within.len(), &mut self.table);
+            for &doc in within {
+                if len >= enough {
+                    break;
                 }
                 docs = &docs[1..];
+                let (place, true) = locator.find(doc) else { continue };
+                let room = len + positions.count(place) + 2;
+                if found.len() < room {
+                    found.resize(room + within.len(), Occurrence { doc, at: 0 });
+                }
+                len += positions.write(place, &mut found[len..], |at| Occurrence { doc, at });
             }
         }
+        found.truncate(len);
         docs
     }
 
     /// Keeps the occurrences of another word that have this one so many positions on, or back if that
     /// wraps around.
     pub(super) fn retain_beside(&mut self, others: &mut Vec<Occurrence>, distance: u32) {
-        let (mut at, mut kept) = (0, 0);
+        let mut at = 0;
+        let mut kept = 0;
         while others.get(at).is_some_and(|other| self.postings.reach(other.doc)) {
             // First those whose docs have the word at all, which needs no positions.
-            let (block, first) = (self.postings.docs(), kept);
-            self.places.clear();
-            while let Some(&other) = others.get(at).filter(|it| Some(&it.doc) <= block.last()) {
-                let place = place_in(block, other.doc);
-                others[kept] = other;
-                self.places.push(place.unwrap_or(0) as u8);
-                kept += usize::from(place.is_some());
-                self.places.truncate(kept - first);
-                at += 1;
+            let block = self.postings.docs();
+            let end = at + count_within(&others[at..], block, |other| other.doc);
+            let locator = Locator::new(block, end - at, &mut self.table);
+            let first = kept;
+            self.places.resize(end - at, 0);
+            for at in at..end {
+                let (place, is_there) = locator.find(others[at].doc);
+                others[kept] = others[at];
+                self.places[kept - first] = place as u8;
+                kept += usize::from(is_there);
             }
+            at = end;
             if kept > first {
                 let positions = self.postings.positions();
+                let places = &self.places[..kept - first];
                 kept = first;
-                for (from, &place) in (first..).zip(&self.places) {
+                for (from, &place) in (first..).zip(places) {
                     let other = others[from];
                     others[kept] = other;
                     kept +=
@@ -146,19 +193,50 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// As [`place_in`]. Where nearly every doc of a block is asked about, the `next` is the one to try first.
+/// How many of some items, which ascend by their docs, are not beyond a block. It gallops, because
+/// that may be one or all of them.
 #[inline]
-fn place_near(block: &[Doc], doc: Doc, next: &mut usize) -> Option<usize> {
-    let place = if block.get(*next) == Some(&doc) { Some(*next) } else { place_in(block, doc) };
-    place.inspect(|place| *next = place + 1)
+fn count_within<T>(items: &[T], block: &[Doc], doc: impl Fn(&T) -> Doc) -> usize {
+    let is_within = |item: &T| Some(&doc(item)) <= block.last();
+    let mut end = 1;
+    while items.get(end).is_some_and(is_within) {
+        end *= 8;
+    }
+    items[..end.min(items.len())].partition_point(is_within)
 }
 
-/// A search without branches, so that those for several docs overlap.
-#[inline]
-fn place_in(block: &[Doc], doc: Doc) -> Option<usize> {
-    match <&[Doc; Postings::BLOCK_DOCS]>::try_from(block) {
-        // Knowing the length lets the compiler unroll it.
-        Ok(whole) => whole.binary_search(&doc).ok(),
-        Err(_) => block.binary_search(&doc).ok(),
+/// Finds the places of docs in a block of postings.
+struct Locator<'b> {
+    block: &'b [Doc],
+    /// The place of each doc of the block, indexed by its low bits. Other entries are left over from
+    /// earlier blocks, so a place must be checked.
+    table: Option<&'b [u8; TABLE_DOCS]>,
+}
+
+impl<'b> Locator<'b> {
+    /// It fills the table if there are enough `lookups` to pay for that, and no two docs collide.
+    #[inline]
+    fn new(block: &'b [Doc], lookups: usize, table: &'b mut Option<Box<[u8; TABLE_DOCS]>>) -> Self {
+        let span = block[block.len() - 1].index() - block[0].index();
+        if lookups < MIN_LOOKUPS_FOR_TABLE || span >= TABLE_DOCS {
+            return Locator { block, table: None };
+        }
+        let table = table.get_or_insert_with(|| Box::new([0; TABLE_DOCS]));
+        block.iter().zip(0..).for_each(|(doc, place)| table[doc.index() % TABLE_DOCS] = place);
+        Locator { block, table: Some(table) }
+    }
+
+    /// Some place in the block, and whether the doc is there. If not, the block lacks it.
+    #[inline]
+    fn find(&self, doc: Doc) -> (usize, bool) {
+        // These searches have no branches, so that those for several docs overlap.
+        let place = match (self.table, <&[Doc; Postings::BLOCK_DOCS]>::try_from(self.block)) {
+            (Some(table), _) => table[doc.index() % TABLE_DOCS].into(),
+            // Knowing the length lets the compiler unroll it.
+            (None, Ok(whole)) => whole.partition_point(|&other| other < doc),
+            (None, Err(_)) => self.block.partition_point(|&other| other < doc),
+        };
+        let place = place.min(self.block.len() - 1);
+        (place, self.block[place] == doc)
     }
 }

@@ -15,12 +15,12 @@
 //! score: the subtraction cancels, so a rare word in a long text has a score with few correct digits.
 //! Any bound that is worked out another way must allow for that, and must never scale a score up.
 
-use snapdex_segment::{Doc, Impact, Lengths, vectorised};
+use snapdex_segment::{BlockMax, Doc, Impact, Lengths, vectorised};
 
 use crate::round::WordStatistics;
 
 const K1: f32 = 1.2;
-const B: f32 = 0.75;
+const B: f32 = BlockMax::B;
 
 /// The most that one rounding changes a normal `f32`, as a share of it.
 pub(super) const UNIT_ROUNDOFF: f32 = f32::EPSILON / 2.0;
@@ -72,6 +72,13 @@ impl Bm25 {
         self.ceiling(impact, impact.most_frequent).max(self.ceiling(impact, 1))
     }
 
+    /// The exact score of the best of some postings, or more, but for 16 roundings. Nothing cancels
+    /// here, so unlike with [`score`](Self::score) each takes at most a share `u` off the result.
+    #[inline]
+    pub fn max_score(self, best: BlockMax) -> f32 {
+        self.weight / (1.0 + K1 * best.least_penalty(self.mean_length))
+    }
+
     /// What no frequency or length scores more than.
     pub fn most(self) -> f32 {
         self.weight
@@ -82,13 +89,6 @@ impl Bm25 {
         let inverse = 1.0 / self.norm(length);
         let score = self.weight - self.weight / (1.0 + frequency as f32 * inverse);
         if frequency == 0 { 0.0 } else { score }
-    }
-
-    /// The exact score of a word that occurs once, but for a few roundings. Nothing cancels here, so
-    /// unlike with [`score`](Self::score) the error is a small share of the result.
-    #[inline]
-    pub fn once(self, length: u32) -> f32 {
-        self.weight / (1.0 + self.norm(length))
     }
 
     #[inline]
@@ -107,30 +107,6 @@ pub(crate) struct Formula<'a> {
 impl<'a> Formula<'a> {
     pub fn new(bm25: Bm25, column: Lengths<'a>) -> Self {
         Formula { bm25, column, lengths: Vec::new() }
-    }
-
-    /// How many times more a doc scores at this frequency than if it had the word
-    /// [once](Bm25::once). Nothing cancels here either.
-    #[inline]
-    pub fn gain(&self, doc: Doc, frequency: u32) -> f32 {
-        let (norm, frequency) = (self.bm25.norm(self.column.get(doc)), frequency as f32);
-        frequency * (1.0 + norm) / (frequency + norm)
-    }
-
-    /// Raises each doc's ratio to the share of its score that a word keeps at the doc's length,
-    /// compared with a length of 1.
-    pub fn raise_to_length_ratios(&mut self, docs: &[Doc], ratios: &mut [f32]) {
-        self.column.gather(docs, &mut self.lengths);
-        let bm25 = self.bm25;
-        let shortest = 1.0 + bm25.norm(1);
-        vectorised(
-            #[inline(always)]
-            || {
-                for (ratio, &length) in ratios.iter_mut().zip(&self.lengths) {
-                    *ratio = ratio.max(shortest / (1.0 + bm25.norm(length)));
-                }
-            },
-        );
     }
 
     /// Appends the scores of docs with these frequencies.

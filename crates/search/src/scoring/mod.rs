@@ -5,13 +5,15 @@
 
 mod bm25;
 mod champions;
-mod prospects;
+mod max_score;
 mod rescoring;
 mod scorer;
 mod statistics;
+mod tiers;
 
 pub(crate) use champions::CHAMPION_MARGIN;
-pub(crate) use prospects::Prospects;
+pub(crate) use max_score::MaxScore;
 pub(crate) use rescoring::{ScoreInputs, read_inputs, rescore, upper_bound};
 pub(crate) use scorer::Scorer;
 pub(crate) use statistics::{Weights, Words, needs_scores};
+pub(crate) use tiers::Tiers;

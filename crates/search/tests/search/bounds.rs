@@ -58,6 +58,36 @@ pub fn row(table: &Table, id: i64, random: &mut Random) -> Row {
     row
 }
 
+/// A tree of clauses, most of which have constant scores, and which match anything from a few rows to
+/// nearly all. So they are answered by every mix of lists, bitmaps, bands, sketches and columns.
+fn filter(depth: u32, random: &mut Random) -> Json {
+    if depth > 0 && random.percent(80) {
+        let mut clauses =
+            |most| Vec::from_iter((0..random.within(0..=most)).map(|_| filter(depth - 1, random)));
+        let mut bool = json!({"must": clauses(1), "should": clauses(5), "must_not": clauses(1)});
+        bool["minimum_should_match"] = pick(random, &[0, 1, 1, 2, -1]).into();
+        bool["boost"] = pick(random, &[1.0, 0.1, 3.3]).into();
+        return json!({"bool": bool});
+    }
+    let from = random.below(4000);
+    let to = from + pick(random, &[0, 30, 1000, 4000]);
+    let counts = Vec::from_iter((0..pick(random, &[1, 3, 12, 300])).map(|_| skewed(random, 3000)));
+    let leaves = [
+        json!({"range": {"count": {"gte": from, "lte": to}}}),
+        json!({"range": {"count": {"lt": skewed(random, 3000)}}}),
+        json!({"range": {pick(random, &["small", "ratio"]): {"gte": random.below(4)}}}),
+        json!({"terms": {"count": counts}}),
+        json!({"terms": {"name": [pick(random, &NAMES), pick(random, &NAMES)]}}),
+        json!({"term": {"sold": random.percent(50)}}),
+        json!({"exists": {"field": pick(random, &["count", "name", "tags", "title"])}}),
+        json!({"prefix": {"code": pick(random, &["a common", "the last head", "b"])}}),
+        json!({"prefix": {"title": pick(random, &["r", "r1", "w2"])}}),
+        json!({"constant_score": {"filter": {"match": {"title": words(1, random)}}, "boost": 0.7}}),
+        json!({"constant_score": {"filter": {"match_phrase": {"title": words(2, random)}}}}),
+    ];
+    pick(random, &leaves)
+}
+
 pub fn body(random: &mut Random) -> Json {
     let count = random.within(1..=6);
     let (one, two, some) = (words(1, random), words(2, random), words(count, random));
@@ -84,6 +114,11 @@ pub fn body(random: &mut Random) -> Json {
         json!({"bool": {"filter": {"bool": {"should": [word, {"range": {"small": {"lt": 1}}}]}}}}),
         json!({"match_all": {}}),
         range,
+        json!({"bool": {"filter": filter(3, random)}}),
+        json!({"bool": {"filter": filter(2, random), "must": word}}),
+        filter(1, random),
+        filter(2, random),
+        filter(3, random),
     ];
     let mut body = json!({"query": pick(random, &queries), "size": pick(random, &[1, 10, 70])});
     if random.percent(50) {

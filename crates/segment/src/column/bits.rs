@@ -84,11 +84,16 @@ impl BitWriter {
 
     /// Fills the last byte, and returns all of them. More may follow.
     pub fn finish(&mut self) -> &[u8] {
-        let len = self.bytes.len() + usize::from(self.waiting_bits.div_ceil(8));
+        let len = self.len_bytes();
         self.bytes.extend_from_slice(&(self.waiting as u64).to_le_bytes());
         self.bytes.truncate(len);
         (self.waiting, self.waiting_bits) = (0, 0);
         &self.bytes
+    }
+
+    /// How many bytes [`finish`](Self::finish) would return.
+    pub fn len_bytes(&self) -> usize {
+        self.bytes.len() + usize::from(self.waiting_bits.div_ceil(8))
     }
 
     pub fn clear(&mut self) {

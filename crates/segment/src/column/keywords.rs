@@ -158,6 +158,16 @@ impl Lengths<'_> {
         self.present.get(doc.index()) != 0
     }
 
+    /// Clears the bits of the docs that are NULL, in words of a bitmap whose first bit is `first`.
+    pub fn mask_present(&self, first: Doc, words: &mut [u64]) {
+        self.present.mask(first.index() / 64, words, 1..=1);
+    }
+
+    /// The same for the docs whose length is 0.
+    pub fn mask_not_empty(&self, first: Doc, words: &mut [u64]) {
+        self.lengths.mask(first.index() / 64, words, 1..=i64::MAX);
+    }
+
     /// Replaces `lengths` with each doc's.
     pub fn gather(&self, docs: &[Doc], lengths: &mut Vec<u32>) {
         lengths.resize(docs.len(), 0);

@@ -10,6 +10,24 @@ use super::lane::Lane;
 impl Lane<'_> {
     /// Clears the bits whose values are outside `range`. The first is for the place `64 × first`.
     pub fn mask(&self, first: usize, words: &mut [u64], range: RangeInclusive<i64>) {
+        if let Some(value) = self.as_constant() {
+            if !range.contains(&value) {
+                words.fill(0);
+            }
+            return;
+        }
+        if (self.stride_bits, self.offset_bits, self.mask) == (1, 0, 1)
+            && let Some(bytes) = self.bytes.get(8 * first..8 * (first + words.len()))
+        {
+            // The lane is a bitmap itself.
+            let values = [self.base, self.base.wrapping_add(self.step)];
+            let [if_zero, if_one] = values.map(|it| u64::from(range.contains(&it)).wrapping_neg());
+            for (word, &own) in words.iter_mut().zip(bytes.as_chunks().0) {
+                let own = u64::from_le_bytes(own);
+                *word &= own & if_one | !own & if_zero;
+            }
+            return;
+        }
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
             // SAFETY: the processor has AVX2.
@@ -157,7 +175,7 @@ mod tests {
         #[test]
         fn masking_is_testing_one_by_one(
             bytes in vec(any::<u8>(), 0..3000),
-            (width_bits, gap_bits, offset_bits) in prop_oneof![4 => (0..30u8, 0..20u16, 0..20u16), 2 => (26..=64u8, 0..20u16, 0..20u16), 1 => Just((64, 0, 0))],
+            (width_bits, gap_bits, offset_bits) in prop_oneof![4 => (0..30u8, 0..20u16, 0..20u16), 2 => (26..=64u8, 0..20u16, 0..20u16), 1 => Just((64, 0, 0)), 1 => Just((1, 0, 0))],
             (base, step) in prop_oneof![3 => (number(), prop_oneof![1..5i64, number()]), 1 => Just((0, 1))],
             (least, most) in (number(), number()),
             (first, words) in (0..3usize, vec(prop_oneof![Just(0), any::<u64>()], 0..4)),

@@ -93,25 +93,17 @@ impl<'a> Numbers<'a> {
 
     /// Keeps the docs whose number is in `range`.
     pub fn retain(&self, docs: &mut Vec<Doc>, range: &RangeInclusive<i128>) {
-        if !(self.is_narrow() && self.is_full()) {
+        if !self.is_narrow() {
             return docs.retain(|&doc| self.get(doc).is_some_and(|number| range.contains(&number)));
         }
-        let (least, most) = (clamp(*range.start()), clamp(*range.end()));
-        if !range.contains(&least.into()) {
+        let narrow_range = clamp(*range.start())..=clamp(*range.end());
+        if !range.contains(&(*narrow_range.start()).into()) {
             return docs.clear();
         }
-        self.low.retain(docs, least..=most);
-    }
-
-    /// As [`retain`](Self::retain), for words of a bitmap whose first bit is `first`, a multiple of
-    /// 64. It does nothing, and returns false, if there are NULLs or numbers of over 64 bits.
-    pub fn mask(&self, first: Doc, words: &mut [u64], range: &RangeInclusive<i128>) -> bool {
-        let (least, most) = (clamp(*range.start()), clamp(*range.end()));
-        let is_plain = self.is_narrow() && self.is_full() && range.contains(&least.into());
-        if is_plain {
-            self.low.mask(first.index() / 64, words, least..=most);
+        if !self.is_full() {
+            self.present.retain(docs, 1..=1);
         }
-        is_plain
+        self.low.retain(docs, narrow_range);
     }
 
     /// A range that holds every number of the part. It is empty if all are NULL.
@@ -135,7 +127,7 @@ impl<'a> Numbers<'a> {
     }
 
     #[inline]
-    fn widen(&self, (least, most): (i64, i64)) -> RangeInclusive<i128> {
+    pub(super) fn widen(&self, (least, most): (i64, i64)) -> RangeInclusive<i128> {
         let wide = !self.is_narrow();
         let least = if wide && least == i64::MIN { i128::MIN } else { least.into() };
         let most = if wide && most == i64::MAX { i128::MAX } else { most.into() };
@@ -193,7 +185,7 @@ impl GrowingBounds {
     }
 }
 
-fn clamp(number: i128) -> i64 {
+pub(super) fn clamp(number: i128) -> i64 {
     number.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 

@@ -8,7 +8,7 @@ use snapdex_schema::Mapping;
 use crate::column::{Coding, Symbol};
 
 pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
-pub(crate) const FORMAT: u32 = 7;
+pub(crate) const FORMAT: u32 = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -64,6 +64,7 @@ pub(crate) enum FieldLayout {
         bounds: LaneId,
         extremes: (i64, i64),
         bands: Option<BandsLayout>,
+        range_index: RangeIndexLayout,
     },
     Text {
         terms: TermsLayout,
@@ -82,6 +83,19 @@ pub(crate) enum FieldLayout {
 pub(crate) struct ZoneMapLayout {
     pub bounds: LaneId,
     pub has_nulls: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RangeIndexLayout {
+    pub zones: LaneId,
+    pub sketch: Option<SketchLayout>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SketchLayout {
+    pub bins: u32,
+    pub bounds: LaneId,
+    pub start: usize,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -30,7 +30,8 @@ use self::layout::{
 };
 use self::tripwire::{Look, Tripwire};
 use crate::column::{
-    KeyRef, Keys, Keywords, Lane, Lengths, Numbers, Spans, Stored, Strings, ZoneMap,
+    KeyRef, Keys, Keywords, Lane, Lengths, Numbers, RangeIndex, Sketch, Spans, Stored, Strings,
+    ZoneMap,
 };
 use crate::error::SegmentError;
 use crate::ids::Doc;
@@ -148,6 +149,16 @@ impl Segment {
         };
         let [present, low, high, bounds] = [present, low, high, bounds].map(|id| self.lane(id));
         Numbers { present, low, high, bounds, open_zone: None, extremes }
+    }
+
+    pub(crate) fn range_index(&self, field: FieldId) -> Option<RangeIndex<'_>> {
+        let FieldLayout::Numbers { range_index, .. } = *self.field(field) else { return None };
+        let sketch = range_index.sketch.map(|sketch| Sketch {
+            bins: sketch.bins as usize,
+            bounds: self.lane(sketch.bounds),
+            slices: self.bytes_from(sketch.start),
+        });
+        Some(RangeIndex { docs: self.len(), zones: self.lane(range_index.zones), sketch })
     }
 
     pub(crate) fn bands(&self, field: FieldId) -> Option<Bands<'_>> {

@@ -10,11 +10,13 @@ use std::hint::black_box;
 use std::ops::{Bound, Range, RangeBounds};
 
 use super::packed::{ListReader, Source};
-use super::postings::Postings;
+use super::postings::{Piece, Postings};
 use super::table::TermTable;
 use crate::column::{Lane, Strings, partition_point, text_of};
 use crate::ids::Ordinal;
 use crate::tail::TailTerms;
+
+type Bounds<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 
 /// The terms of one text or keyword field of one part, visible or not.
 #[derive(Clone, Copy)]
@@ -130,21 +132,49 @@ impl<'a> Terms<'a> {
     ) -> Result<(), E> {
         const BATCH_TERMS: u32 = 1024;
         let bounds = (from.map(str::as_bytes), to.map(str::as_bytes));
-        let is_within = |ordinal| {
-            self.is_sorted() || RangeBounds::<[u8]>::contains(&bounds, self.bytes(ordinal))
-        };
         let candidates = self.sorted_range(bounds).unwrap_or(0..self.len);
         let mut batch = Vec::new();
         for first in candidates.clone().step_by(BATCH_TERMS as usize) {
             let read = first..candidates.end.min(first.saturating_add(BATCH_TERMS));
             batch.clear();
-            batch.extend(read.clone().map(Ordinal).filter(|&ordinal| is_within(ordinal)));
+            if self.is_sorted() {
+                batch.extend(read.clone().map(Ordinal));
+            } else {
+                self.scan(read.clone(), bounds, &mut batch);
+            }
             each(read.len(), &batch)?;
         }
         Ok(())
     }
 
-    fn sorted_range(&self, (from, to): (Bound<&[u8]>, Bound<&[u8]>)) -> Option<Range<u32>> {
+    /// Appends the terms at some ordinals that are within bounds. Their first eight bytes, compared
+    /// as an integer, rule nearly all the others out.
+    fn scan(&self, ordinals: Range<u32>, bounds: Bounds, found: &mut Vec<Ordinal>) {
+        let head = |bound, unbounded| match bound {
+            Bound::Included(text) | Bound::Excluded(text) => Self::guide_entry(text),
+            Bound::Unbounded => unbounded,
+        };
+        let least = head(bounds.0, i64::MIN);
+        let span = head(bounds.1, i64::MAX).wrapping_sub(least) as u64;
+        let Strings { spans, bytes } = self.texts;
+        let mut start = spans.get(ordinals.start as usize).start;
+        for ordinal in ordinals.map(Ordinal) {
+            let end = spans.end(ordinal.index());
+            let may_be_within =
+                bytes.get(start..).and_then(<[u8]>::first_chunk).is_none_or(|&eight| {
+                    let beyond_the_term =
+                        u64::MAX.unbounded_shr(8 * end.wrapping_sub(start).min(8) as u32);
+                    let head = (u64::from_be_bytes(eight) & !beyond_the_term) as i64 ^ i64::MIN;
+                    head.wrapping_sub(least) as u64 <= span
+                });
+            if may_be_within && RangeBounds::<[u8]>::contains(&bounds, self.bytes(ordinal)) {
+                found.push(ordinal);
+            }
+            start = end;
+        }
+    }
+
+    fn sorted_range(&self, (from, to): Bounds) -> Option<Range<u32>> {
         let start = match from {
             Bound::Included(from) => self.rank(from, |term| term < from)?,
             Bound::Excluded(from) => self.rank(from, |term| term <= from)?,
@@ -180,7 +210,7 @@ impl<'a> Terms<'a> {
     pub fn doc_count(&self, ordinal: Ordinal) -> u32 {
         match self.index {
             Index::Growing(terms) => terms.occurrences(ordinal).0,
-            Index::Sealed { lists, .. } => self.list(lists, ordinal).len,
+            Index::Sealed { lists, .. } => ListReader::len_of(self.list_bytes(lists, ordinal)),
         }
     }
 
@@ -193,6 +223,25 @@ impl<'a> Terms<'a> {
             }
             Index::Sealed { lists, .. } => Postings::sealed(self.list(lists, ordinal)),
         }
+    }
+
+    /// Visits the docs of each of some terms in turn. Unlike opening their [postings](Self::postings),
+    /// this costs little more than the docs, however rare the terms are.
+    pub fn each_piece<E>(
+        &self,
+        ordinals: impl Iterator<Item = Ordinal>,
+        mut each: impl FnMut(Piece) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut block = [0; Postings::BLOCK_DOCS];
+        for ordinal in ordinals {
+            match self.index {
+                Index::Growing(_) => self.postings(ordinal).try_each_piece(&mut each)?,
+                Index::Sealed { lists, .. } => {
+                    self.list(lists, ordinal).each_piece(&mut block, &mut each)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Brings some of a tail's terms, and the start of their occurrences, into the cache.
@@ -212,6 +261,11 @@ impl<'a> Terms<'a> {
     }
 
     fn list(&self, lists: Strings<'a>, ordinal: Ordinal) -> ListReader<'a> {
-        ListReader::new(if ordinal.0 < self.len { lists.onwards(ordinal.index()) } else { &[] })
+        ListReader::new(self.list_bytes(lists, ordinal))
+    }
+
+    #[inline]
+    fn list_bytes(&self, lists: Strings<'a>, ordinal: Ordinal) -> &'a [u8] {
+        if ordinal.0 < self.len { lists.onwards(ordinal.index()) } else { &[] }
     }
 }

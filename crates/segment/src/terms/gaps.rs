@@ -10,7 +10,7 @@
 //! That is several times slower to read, so it is done only where it saves two bits a doc.
 //!
 //! A block whose docs are close together is a piece of a bitmap instead, even if that is a little
-//! larger. The commonest words are then counted against a view, or united, 64 docs at a time.
+//! larger. A word that comes in bursts is then counted against a view, or united, 64 docs at a time.
 
 use std::ops::Range;
 

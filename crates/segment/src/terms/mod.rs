@@ -12,7 +12,8 @@ mod table;
 
 pub use bands::Bands;
 pub use dictionary::Terms;
-pub use impact::Impact;
+pub(crate) use impact::Norms;
+pub use impact::{BlockMax, Impact};
 pub(crate) use occurrence::{Occurrence, by_doc};
 pub(crate) use packed::{Decoder, ListWriter, Source};
 pub use positions::Positions;

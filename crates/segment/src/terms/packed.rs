@@ -1,20 +1,26 @@
 //! How a segment writes down one term's postings.
 //!
 //! ```text
-//!   list    │ number of docs │ size of an entry │ each block's last doc, end and impact │ block │ …
+//!   list    │ number of docs │ flags │ best score │ bitmap │ table │ block │ block │ …
+//!   table   │ each block's last doc, end and impact │
 //!   block   │ three widths │ docs, as gaps │ frequencies − 1 │ positions │
 //! ```
 //!
 //! Each run of numbers is packed to the width of its largest, which is often 0: for the gaps in the
 //! field that the segment is sorted by, and for all that a keyword does not have. Positions are not
 //! gaps, so a phrase reads those of one doc without decoding the rest. A list of one block has no
-//! table, since most terms are that rare. Only text has [impacts](Impact).
+//! table, since most terms are that rare. Only text has a best score and [impacts](Impact).
+//!
+//! A dense list has all its docs in one bitmap, and none in its blocks. It can then be intersected,
+//! united and counted at the speed of memory, and any doc is looked up with one load.
 
 use super::gaps::{
     BLOCK_DOCS, Gaps, push_block, push_run, read_bitmap, read_block, run_bytes, widest,
 };
-use super::impact::Impact;
+use super::impact::{BlockMax, Impact, Norms};
 use super::occurrence::{Occurrence, by_doc};
+use super::postings::Piece;
+use crate::bitmap::spell_range;
 use crate::column::{BitWriter, Lane, partition_point};
 use crate::ids::Doc;
 use crate::simd::prefetch;
@@ -23,6 +29,13 @@ const LAST_DOC_BITS: u8 = 32;
 const BLOCK_END_BITS: u8 = 40;
 /// The size of an entry of the table, without an impact.
 const ENTRY_BYTES: usize = (LAST_DOC_BITS + BLOCK_END_BITS) as usize / 8;
+/// The flags of a list that has a table.
+const HAS_IMPACTS: u8 = 1;
+const HAS_BITMAP: u8 = 2;
+/// A list gets a bitmap if that takes at most this many times the bytes that its docs take in blocks.
+const MAX_BITMAP_GROWTH: usize = 2;
+/// A list's bitmap is visited this many words at a time.
+const PIECE_WORDS: usize = 512;
 /// How far ahead of a reader a block is asked for.
 const BLOCKS_AHEAD: usize = 6;
 
@@ -37,13 +50,17 @@ pub(crate) struct ListWriter {
     /// Those of the last block.
     docs: Vec<u32>,
     repeats: Vec<u32>,
-    lengths: Option<Vec<u8>>,
+    norms: Option<Norms>,
+    /// How many bytes of `blocks` are docs.
+    doc_bytes: usize,
+    /// The least of the blocks' penalties, as an [`Impact`] keeps it.
+    least_penalty: u16,
 }
 
 impl ListWriter {
     /// Given each doc's length, it writes impacts too.
-    pub fn new(lengths: Option<Vec<u8>>) -> Self {
-        ListWriter { lengths, ..ListWriter::default() }
+    pub fn new(norms: Option<Norms>) -> Self {
+        ListWriter { norms, ..ListWriter::default() }
     }
 
     /// Takes whole blocks from the front of the list's next `occurrences`, which are in order and
@@ -62,12 +79,51 @@ impl ListWriter {
         self.head.clear();
         push_varint(&mut self.head, self.len as u32);
         if self.len > BLOCK_DOCS {
-            let impact_bytes = if self.lengths.is_some() { Impact::BYTES } else { 0 };
-            self.head.push((ENTRY_BYTES + impact_bytes) as u64, 8);
             self.push_entry();
+            let bitmap_words = self.docs[self.docs.len() - 1] as usize / 64 + 1;
+            let has_bitmap = 8 * bitmap_words <= MAX_BITMAP_GROWTH * self.doc_bytes;
+            let impacts_flag = if self.norms.is_some() { HAS_IMPACTS } else { 0 };
+            self.head.push_bytes(&[impacts_flag | if has_bitmap { HAS_BITMAP } else { 0 }]);
+            if let Some(norms) = &self.norms {
+                self.head.push_bytes(&self.least_penalty.to_le_bytes());
+                self.head.push_bytes(&norms.mean_length.to_le_bytes());
+            }
+            if has_bitmap {
+                self.move_docs_to_bitmap(bitmap_words);
+            }
         }
         self.len = 0;
         [self.head.finish(), self.table.finish(), self.blocks.finish()]
+    }
+
+    /// Writes the finished blocks again without their docs, and adds a bitmap of those to the head.
+    fn move_docs_to_bitmap(&mut self, words: usize) {
+        let mut old_table = std::mem::take(&mut self.table);
+        let mut old_blocks = std::mem::take(&mut self.blocks);
+        let mut old = ListReader {
+            len: self.len as u32,
+            table: old_table.finish(),
+            entry_bytes: ENTRY_BYTES + if self.norms.is_some() { Impact::BYTES } else { 0 },
+            blocks: old_blocks.finish(),
+            ..ListReader::new(&[])
+        };
+        let mut bitmap = vec![0; 8 * words];
+        let mut docs = [0; BLOCK_DOCS];
+        for block in 0..old.entries() {
+            let (widths, _, _) = old.next_block().expect("the block has been written");
+            let len = old.read_block(&mut docs);
+            docs[..len].iter().for_each(|&doc| bitmap[doc as usize / 8] |= 1 << (doc % 8));
+            let frequencies_start = old.blocks.len() - old.repeats.0.len();
+            let widths = Widths { gaps: Gaps::Even { bits: 0 }, ..widths };
+            self.blocks.push(widths.to_header().into(), 16);
+            self.blocks.push_bytes(&old.blocks[frequencies_start..old.end(block)]);
+            self.table.push(old.last_doc(block).into(), LAST_DOC_BITS);
+            self.table.push(self.blocks.finish().len() as u64, BLOCK_END_BITS);
+            let entry = &old.table[block * old.entry_bytes..][..old.entry_bytes];
+            self.table.push_bytes(&entry[ENTRY_BYTES..]);
+        }
+        push_varint(&mut self.head, words as u32);
+        self.head.push_bytes(&bitmap);
     }
 
     /// A block is entered in the table only once it is known that there will be one.
@@ -78,6 +134,8 @@ impl ListWriter {
         } else {
             self.table.clear();
             self.blocks.clear();
+            self.doc_bytes = 0;
+            self.least_penalty = u16::MAX;
         }
         let rest = self.push_block(occurrences, after);
         self.len += self.docs.len();
@@ -88,10 +146,13 @@ impl ListWriter {
     fn push_entry(&mut self) {
         self.table.push(self.docs.last().copied().unwrap_or(0).into(), LAST_DOC_BITS);
         self.table.push(self.blocks.finish().len() as u64, BLOCK_END_BITS);
-        if let Some(lengths) = &self.lengths {
+        if let Some(norms) = &self.norms {
             let docs = self.docs.iter().zip(&self.repeats);
-            let docs = docs.map(|(&doc, repeats)| (repeats + 1, lengths[doc as usize]));
-            self.table.push_bytes(&Impact::encode(docs));
+            let impact @ [.., low, high] =
+                norms.impact(docs.map(|(&doc, repeats)| (doc, repeats + 1)));
+            // Positive floats are in the order of their bits.
+            self.least_penalty = self.least_penalty.min(u16::from_le_bytes([low, high]));
+            self.table.push_bytes(&impact);
         }
     }
 
@@ -113,7 +174,9 @@ impl ListWriter {
         };
         let out = &mut self.blocks;
         out.push(widths.to_header().into(), 16);
+        let docs_start = out.len_bytes();
         widths.gaps.write(out, &self.docs, after);
+        self.doc_bytes += out.len_bytes() - docs_start;
         push_block(out, &self.repeats, widths.repeat);
         push_run(out, positions, widths.position);
         &all[taken..]
@@ -128,12 +191,17 @@ fn push_varint(out: &mut BitWriter, mut number: u32) {
     out.push(number.into(), 8);
 }
 
+#[inline]
 fn split_varint(bytes: &[u8]) -> (u32, &[u8]) {
+    if let [only @ 0..0x80, rest @ ..] = bytes {
+        return ((*only).into(), rest);
+    }
     let len = bytes.iter().take(5).position(|&byte| byte < 0x80).map_or(0, |last| last + 1);
     let (digits, rest) = bytes.split_at(len);
     (digits.iter().rev().fold(0, |number, &digit| number << 7 | u32::from(digit & 0x7f)), rest)
 }
 
+#[derive(Clone, Copy)]
 struct Widths {
     gaps: Gaps,
     repeat: u8,
@@ -142,7 +210,7 @@ struct Widths {
 
 impl Widths {
     /// No text has 2³¹ words, so five bits will do for the last two.
-    fn to_header(&self) -> u16 {
+    fn to_header(self) -> u16 {
         u16::from(self.gaps.code()) | u16::from(self.repeat) << 6 | u16::from(self.position) << 11
     }
 
@@ -160,6 +228,11 @@ pub(super) struct ListReader<'a> {
     /// The size of an entry of the table, or 0 if there is no table.
     entry_bytes: usize,
     blocks: &'a [u8],
+    /// The bitmap of a dense list, from doc 0 on. It is empty if the docs are in the blocks.
+    pub bitmap: &'a [[u8; 8]],
+    /// The least penalty of the whole list, and the mean length that all penalties are for.
+    least_penalty: [u8; 2],
+    mean_length: f32,
     next: usize,
     /// Of the block that was read last, with their width.
     repeats: (&'a [u8], u8),
@@ -168,15 +241,53 @@ pub(super) struct ListReader<'a> {
 
 impl<'a> ListReader<'a> {
     /// `bytes` may go on beyond the list.
+    #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
         let (len, rest) = split_varint(bytes);
-        let (entry_bytes, table) = match rest.split_first() {
-            Some((&entry_bytes, table)) if len as usize > BLOCK_DOCS => (entry_bytes.into(), table),
-            _ => (0, rest),
+        let mut list = ListReader {
+            len,
+            table: &[],
+            entry_bytes: 0,
+            blocks: rest,
+            bitmap: &[],
+            least_penalty: [0; 2],
+            mean_length: 1.0,
+            next: 0,
+            repeats: (&[], 0),
+            positions: Lane::default(),
         };
-        let blocks = skip(table, (len as usize).div_ceil(BLOCK_DOCS) * entry_bytes);
-        let (repeats, positions) = Default::default();
-        ListReader { len, table, entry_bytes, blocks, next: 0, repeats, positions }
+        let Some((&flags, mut rest)) = rest.split_first().filter(|_| len as usize > BLOCK_DOCS)
+        else {
+            return list;
+        };
+        list.entry_bytes = ENTRY_BYTES;
+        if flags & HAS_IMPACTS != 0
+            && let Some((&[low, high, mean_length @ ..], after)) = rest.split_first_chunk::<6>()
+        {
+            list.entry_bytes += Impact::BYTES;
+            list.least_penalty = [low, high];
+            list.mean_length = f32::from_le_bytes(mean_length);
+            rest = after;
+        }
+        if flags & HAS_BITMAP != 0 {
+            let (words, after) = split_varint(rest);
+            list.bitmap = after.as_chunks().0.get(..words as usize).unwrap_or_default();
+            rest = skip(after, 8 * words as usize);
+        }
+        list.table = rest;
+        list.blocks = skip(rest, list.entries() * list.entry_bytes);
+        list
+    }
+
+    /// How many docs the list in these bytes has.
+    #[inline]
+    pub fn len_of(bytes: &[u8]) -> u32 {
+        split_varint(bytes).0
+    }
+
+    /// A bound on the score of the best doc of the whole list.
+    pub fn best(&self) -> BlockMax {
+        BlockMax::decode(self.least_penalty, self.mean_length)
     }
 
     pub fn restart(&self) -> Self {
@@ -210,7 +321,7 @@ impl<'a> ListReader<'a> {
     #[inline]
     fn impact_of(&self, block: usize) -> Impact {
         match self.entry_bytes > ENTRY_BYTES {
-            true => Impact::decode(self.entry(block, ENTRY_BYTES)),
+            true => Impact::decode(self.entry(block, ENTRY_BYTES), self.mean_length),
             false => Impact::UNKNOWN,
         }
     }
@@ -265,22 +376,48 @@ impl<'a> ListReader<'a> {
         Some((widths, bytes, before.map(|block| self.last_doc(block))))
     }
 
-    /// Passes over the next blocks for as long as they are bitmaps, and visits those.
+    /// Visits all the docs, in whichever form is at hand. `docs` is room for a block.
     #[inline]
-    pub fn each_bitmap(&mut self, mut each: impl FnMut(Doc, &[[u8; 8]])) {
-        while let Some((Widths { gaps: Gaps::Bitmap, .. }, bytes, after)) = self.next_block()
-            && let Some((first, words, _)) = read_bitmap(bytes, after)
-        {
-            each(first, words);
-            self.next += 1;
+    pub fn each_piece<E>(
+        &mut self,
+        docs: &mut [u32; BLOCK_DOCS],
+        mut each: impl FnMut(Piece) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if !self.bitmap.is_empty() {
+            let firsts = (0..).map(|piece: u32| Doc(64 * PIECE_WORDS as u32 * piece));
+            let mut pieces = self.bitmap.chunks(PIECE_WORDS).zip(firsts);
+            return pieces.try_for_each(|(words, first)| each(Piece::Bits { first, words }));
         }
+        while let Some((widths, bytes, after)) = self.next_block() {
+            if let Gaps::Bitmap = widths.gaps
+                && let Some((first, words, _)) = read_bitmap(bytes, after)
+            {
+                self.next += 1;
+                each(Piece::Bits { first, words })?;
+                continue;
+            }
+            let len = BLOCK_DOCS.min(self.len as usize - self.next * BLOCK_DOCS);
+            if widths.gaps.read(bytes, after, &mut docs[..len]).is_none() {
+                break;
+            }
+            self.next += 1;
+            each(Piece::Docs(bytemuck::cast_slice(&docs[..len])))?;
+        }
+        Ok(())
     }
 
     /// Decodes the next block's docs, and returns how many it has: 0 at the end.
     pub fn read_block(&mut self, docs: &mut [u32; BLOCK_DOCS]) -> usize {
         let Some((widths, bytes, after)) = self.next_block() else { return 0 };
         let len = BLOCK_DOCS.min(self.len as usize - self.next * BLOCK_DOCS);
-        let Some(repeats) = widths.gaps.read(bytes, after, &mut docs[..len]) else { return 0 };
+        let repeats = if self.bitmap.is_empty() {
+            widths.gaps.read(bytes, after, &mut docs[..len])
+        } else {
+            let range = after.map_or(0, |doc| doc.wrapping_add(1))..=self.last_doc(self.next);
+            spell_range(bytemuck::cast_slice_mut(&mut docs[..len]), self.bitmap, range)
+                .then_some(bytes)
+        };
+        let Some(repeats) = repeats else { return 0 };
         self.repeats = (repeats, widths.repeat);
         self.positions =
             Lane::packed(skip(repeats, run_bytes(len, widths.repeat)), widths.position);

@@ -46,13 +46,32 @@ impl<'a> Positions<'a> {
         self.span(place).map(|nth| self.get(nth))
     }
 
+    /// Writes `make(position)` for each of those into `room`, which must have two slots more than
+    /// that needs. Returns how many there are.
+    #[inline]
+    pub fn write<T>(&self, place: usize, room: &mut [T], make: impl Fn(u32) -> T) -> usize {
+        let Range { start, end } = self.span(place);
+        // Most docs have a word once or twice, and which it is cannot be predicted.
+        room[0] = make(self.get(start));
+        room[1] = make(self.get((start + 1).min(end - 1)));
+        (start + 2..end).zip(&mut room[2..]).for_each(|(nth, slot)| *slot = make(self.get(nth)));
+        end - start
+    }
+
+    /// How many positions the doc at `place` has.
+    #[inline]
+    pub fn count(&self, place: usize) -> usize {
+        self.span(place).len()
+    }
+
     /// Whether the doc at `place` has the term at `position`.
     #[inline]
     pub fn has(&self, place: usize, position: u32) -> bool {
         let Range { start, end } = self.span(place);
-        // Most docs have a word once or twice, and which it is cannot be predicted.
-        if end - start <= 2 {
-            return (self.get(start) == position) | (self.get(end - 1) == position);
+        if let Kept::Packed(lane) = &self.kept
+            && let Some(is_found) = lane.short_run_contains(start..end, position.into())
+        {
+            return is_found;
         }
         self.get(partition_point(start..end - 1, |nth| self.get(nth) < position)) == position
     }
@@ -64,7 +83,7 @@ impl<'a> Positions<'a> {
 
     #[inline]
     fn get(&self, nth: usize) -> u32 {
-        match self.kept {
+        match &self.kept {
             Kept::Packed(lane) => lane.get(nth) as u32,
             Kept::Growing(occurrences) => occurrences[nth].position,
         }

@@ -3,8 +3,10 @@
 //! A block is a plain slice, so the loops that filter, score and count it are the caller's, and know
 //! nothing of how it was kept. Frequencies and positions cost nothing until they are asked for.
 
+use std::convert::Infallible;
+
 use super::gaps::BLOCK_DOCS;
-use super::impact::Impact;
+use super::impact::{BlockMax, Impact};
 use super::occurrence::{Occurrence, by_doc};
 use super::packed::ListReader;
 use super::positions::{Kept, Positions};
@@ -107,9 +109,18 @@ impl<'a> Postings<'a> {
     /// As [`seek`](Self::seek), but it says only whether there is such a block.
     #[inline]
     pub fn reach(&mut self, target: Doc) -> bool {
+        self.reach_with(target, |_| true)
+    }
+
+    /// The same, but if it has to move, it may go on past blocks whose impacts are not wanted.
+    #[inline]
+    pub fn reach_with(&mut self, target: Doc, is_wanted: impl Fn(Impact) -> bool) -> bool {
         while self.docs().last().is_none_or(|&last| last < target) {
             match &mut self.source {
-                Source::Sealed(list) => list.skip_to(target),
+                Source::Sealed(list) => {
+                    list.skip_to(target);
+                    list.skip_until(&is_wanted);
+                }
                 Source::Growing { rest, .. } => {
                     *rest = &rest[rest.partition_point(|occurrence| occurrence.doc < target)..];
                 }
@@ -156,6 +167,19 @@ impl<'a> Postings<'a> {
         if let Source::Sealed(list) = &self.source { list.impact() } else { Impact::UNKNOWN }
     }
 
+    /// A bound on the score of the best doc of all.
+    pub fn best(&self) -> BlockMax {
+        if let Source::Sealed(list) = &self.source { list.best() } else { BlockMax::UNKNOWN }
+    }
+
+    /// All the docs as a bitmap that starts at doc 0, if the list is dense enough to have one. Its
+    /// words are little-endian.
+    #[inline]
+    pub fn bitmap(&self) -> Option<&'a [[u8; 8]]> {
+        let Source::Sealed(list) = &self.source else { return None };
+        Some(list.bitmap).filter(|words| !words.is_empty())
+    }
+
     /// As [`next_block`](Self::next_block), but it may pass over blocks whose impacts are not wanted.
     #[inline]
     pub fn next_block_with(&mut self, is_wanted: impl FnMut(Impact) -> bool) -> bool {
@@ -181,17 +205,27 @@ impl<'a> Postings<'a> {
         Positions::new(self.docs(), &self.frequencies[..self.block_len], kept)
     }
 
-    /// Visits the docs of all the blocks that are to come, in whichever form is at hand.
+    /// Visits all the docs, in whichever form is at hand. The cursor must not have been moved.
+    #[inline]
+    pub fn try_each_piece<E>(
+        &mut self,
+        mut each: impl FnMut(Piece) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if let Source::Sealed(list) = &mut self.source {
+            return list.each_piece(&mut self.docs, each);
+        }
+        while self.next_block() {
+            each(Piece::Docs(self.docs()))?;
+        }
+        Ok(())
+    }
+
+    /// The same, with a visitor that cannot fail.
     #[inline]
     pub fn each_piece(mut self, mut each: impl FnMut(Piece)) {
-        loop {
-            if let Source::Sealed(list) = &mut self.source {
-                list.each_bitmap(|first, words| each(Piece::Bits { first, words }));
-            }
-            if !self.next_block() {
-                return;
-            }
-            each(Piece::Docs(self.docs()));
-        }
+        let Ok(()) = self.try_each_piece(|piece| {
+            each(piece);
+            Ok::<(), Infallible>(())
+        });
     }
 }

@@ -20,7 +20,7 @@ const UNSAMPLED_DOCS: usize = 2048;
 const DOCS_PER_SAMPLE: usize = 8;
 
 /// How many docs are on their way through the search for their bands together.
-const ABREAST: usize = 16;
+pub(super) const ABREAST: usize = 16;
 
 #[derive(Clone)]
 struct Band {
@@ -67,6 +67,11 @@ impl<'a> Plan<'a> {
 
     fn cuts(self, columns: &[Numbers]) -> Vec<i64> {
         let weight = if self.order.docs > UNSAMPLED_DOCS { DOCS_PER_SAMPLE } else { 1 };
+        Bands::cuts(&self.sample_numbers(columns, weight), weight)
+    }
+
+    /// The numbers of about one doc in every `weight`, in ascending order.
+    pub(super) fn sample_numbers(self, columns: &[Numbers], weight: usize) -> Vec<i64> {
         let mut sample = Vec::with_capacity(self.order.docs / weight);
         for (input, (numbers, part)) in columns.iter().zip(self.inputs).enumerate() {
             // One doc in each few, but not always the same one, in case the numbers repeat in step.
@@ -76,13 +81,13 @@ impl<'a> Plan<'a> {
             sample.extend(kept.filter(|&doc| numbers.has(doc)).map(|doc| numbers.narrow(doc)));
         }
         sample.sort_unstable();
-        Bands::cuts(&sample, weight)
+        sample
     }
 }
 
 /// For each number, how many cuts are not above it. The searches go in step, so that their loads
 /// overlap.
-fn places(cuts: &[i64], numbers: &[Option<i64>]) -> [usize; ABREAST] {
+pub(super) fn places(cuts: &[i64], numbers: &[Option<i64>]) -> [usize; ABREAST] {
     let (mut places, mut left) = ([0; ABREAST], cuts.len() + 1);
     while left > 1 {
         let half = left / 2;

@@ -92,6 +92,8 @@ impl<'a> Plan<'a> {
         let is_varied = least.saturating_add(LEAST_LOOKUP_SPREAD) <= most;
         let bands = (is_integer && is_varied).then(|| self.bands(sink, &columns)).transpose()?;
 
+        let range_index = self.range_index(sink, &columns, &zones.blocks)?;
+
         // A NULL takes a number that is there anyway, so as not to widen the lanes.
         let half = |half: fn((i64, i64)) -> i64| {
             let columns = columns.clone();
@@ -103,7 +105,15 @@ impl<'a> Plan<'a> {
             false => (sink.column(half(|it| it.0)), sink.column(half(|it| it.1))),
         };
         let (present, bounds) = (sink.copy(present), bounds(sink, &zones)?);
-        Ok(FieldLayout::Numbers { present, low, high, bounds, extremes: zones.extremes, bands })
+        Ok(FieldLayout::Numbers {
+            present,
+            low,
+            high,
+            bounds,
+            extremes: zones.extremes,
+            bands,
+            range_index,
+        })
     }
 
     /// The codes, the bases that they are added to, and the zone map.

@@ -14,7 +14,7 @@ use super::union::{Holder, Union};
 use crate::ids::{Doc, Ordinal};
 use crate::reader::Reader;
 use crate::segment::layout::{DictionaryLayout, TermsLayout};
-use crate::terms::{Decoder, ListWriter, Occurrence, Source, Terms};
+use crate::terms::{Decoder, ListWriter, Norms, Occurrence, Source, Terms};
 
 const LONG_LIST_DOCS: usize = 1 << 14;
 const STRETCH_DOCS: usize = 1 << 16;
@@ -44,9 +44,12 @@ impl<'a> Plan<'a> {
         let present = sink.copy(self.each(|part| part.lengths(field).present));
         let lengths = match self.mapping.field(field).kind {
             FieldType::Keyword { array: false } => present,
-            FieldType::Text
-            | FieldType::Keyword { array: true }
-            | FieldType::Long
+            // Scoring and `exists` read the lengths of many docs, and no other column with them.
+            FieldType::Text | FieldType::Keyword { array: true } => {
+                let lengths = sink.copy(self.each(|part| part.lengths(field).lengths));
+                sink.keep_apart(lengths)
+            }
+            FieldType::Long
             | FieldType::Integer
             | FieldType::Double
             | FieldType::ScaledFloat { .. }
@@ -71,7 +74,7 @@ impl<'a> Plan<'a> {
         let unmapped =
             |terms: &Terms| vec![Ordinal::NULL; if is_text { 0 } else { terms.len() as usize }];
         let mut ordinals: OrdinalMap = terms.iter().map(unmapped).collect();
-        let writer = ListWriter::new(is_text.then(|| self.short_lengths(field)));
+        let writer = ListWriter::new(is_text.then(|| self.norms(field)));
         let (sources, decoder, batch) = (Vec::new(), Decoder::new(), Vec::new());
         let mut maker = Lists { plan: self, sources, decoder, batch, writer };
 
@@ -97,15 +100,10 @@ impl<'a> Plan<'a> {
         Ok((DictionaryLayout { len: kept.len() as u32, texts, guide, lists }, ordinals))
     }
 
-    /// Each doc's length, up to 255.
-    fn short_lengths(self, field: FieldId) -> Vec<u8> {
+    fn norms(self, field: FieldId) -> Norms {
         let lanes = self.each(|part| part.lengths(field).lengths);
-        let mut lengths = Vec::with_capacity(self.order.docs);
-        for window in self.order.windows() {
-            lengths
-                .extend(window.values(&lanes).into_iter().map(|it| it.min(u8::MAX.into()) as u8));
-        }
-        lengths
+        let lengths = self.order.windows().flat_map(|window| window.values(&lanes));
+        Norms::new(lengths.map(|length| length as u32))
     }
 }
 

@@ -14,6 +14,7 @@ mod bands;
 mod columns;
 mod dictionary;
 mod order;
+mod range_index;
 mod sink;
 mod stored;
 mod union;

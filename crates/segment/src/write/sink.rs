@@ -36,13 +36,15 @@ pub(super) struct Sink<'a> {
     order: &'a Order,
     /// Lanes with a value for each doc, which wait until all are known.
     columns: Vec<(LaneId, Values<'a>)>,
+    /// Those of them that are to lie alone.
+    apart: Vec<u32>,
 }
 
 impl<'a> Sink<'a> {
     pub fn new(file: File, order: &'a Order) -> Self {
         let buffer = [&MAGIC[..], &FORMAT.to_le_bytes()].concat();
         let (checksum, lanes, columns) = Default::default();
-        Sink { file, buffer, flushed_bytes: 0, checksum, lanes, order, columns }
+        Sink { file, buffer, flushed_bytes: 0, checksum, lanes, order, columns, apart: Vec::new() }
     }
 
     /// Writes a lane now.
@@ -88,6 +90,12 @@ impl<'a> Sink<'a> {
         }
     }
 
+    /// Keeps a promised lane from lying among others, because it is read without them.
+    pub fn keep_apart(&mut self, id: LaneId) -> LaneId {
+        self.apart.push(id.0);
+        id
+    }
+
     /// Writes the spans with these ends.
     pub fn spans(&mut self, ends: &Ascending) -> io::Result<SpansLayout> {
         let bases: Vec<i64> = ends.iter().step_by(Spans::BLOCK).map(|end| end as i64).collect();
@@ -104,7 +112,12 @@ impl<'a> Sink<'a> {
     /// Writes the promised lanes, and returns where every lane lies. The narrowest are put together
     /// first, because few values are what makes a field a facet.
     pub fn finish_lanes(&mut self) -> io::Result<Vec<LaneLayout>> {
-        let mut columns = std::mem::take(&mut self.columns);
+        let promised = std::mem::take(&mut self.columns);
+        // A lane of one bit that lies alone is a bitmap, which a filter reads 64 docs at a time.
+        let is_apart = |id: LaneId| self.apart.contains(&id.0) || self.coding(id).width_bits == 1;
+        let (apart, mut columns): (Vec<_>, Vec<_>) =
+            promised.into_iter().partition(|it| is_apart(it.0));
+        apart.chunks(1).try_for_each(|lane| self.records(lane))?;
         columns.sort_by_key(|&(id, _)| self.coding(id).width_bits);
         let mut rest = &columns[..];
         while !rest.is_empty() {
@@ -173,12 +186,12 @@ impl<'a> Sink<'a> {
         self.lanes[id.0 as usize].coding
     }
 
-    fn position(&self) -> usize {
+    pub fn position(&self) -> usize {
         self.flushed_bytes + self.buffer.len()
     }
 
     #[inline]
-    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.buffer.extend_from_slice(bytes);
         if self.buffer.len() >= HUGE_PAGE_BYTES {
             let whole = self.buffer.len() - self.buffer.len() % HUGE_PAGE_BYTES;

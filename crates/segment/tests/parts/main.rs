@@ -3,6 +3,7 @@
 mod agreement;
 mod files;
 mod model;
+mod ranges;
 mod rows;
 mod tails;
 mod views;

@@ -202,6 +202,7 @@ fn check_terms(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&
 }
 
 fn check_blocks(mut postings: Postings<'_>, list: &List, lengths: Lengths<'_>) {
+    let best = postings.best();
     let mut found = Vec::new();
     while postings.next_block() {
         let impact = postings.impact();
@@ -209,6 +210,11 @@ fn check_blocks(mut postings: Postings<'_>, list: &List, lengths: Lengths<'_>) {
         for (&doc, &frequency) in docs.iter().zip(frequencies) {
             let shortest = if frequency > 1 { impact.shortest_repeating } else { impact.shortest };
             assert!(shortest <= lengths.get(doc) && frequency <= impact.most_frequent);
+            for mean in [1.0, 7.5, 300.0] {
+                let penalty = (0.25 + 0.75 * lengths.get(doc) as f32 / mean) / frequency as f32;
+                let least = [impact.best, best].map(|best| best.least_penalty(mean));
+                assert!(least.iter().all(|&least| least <= penalty * (1.0 + 10.0 * f32::EPSILON)));
+            }
         }
         found.extend(docs.iter().zip(frequencies).map(|(&doc, &n)| (doc, n as usize)));
         for place in (0..docs.len()).rev() {

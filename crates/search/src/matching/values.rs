@@ -1,0 +1,184 @@
+//! Tests of whether a doc has any of many values.
+//!
+//! Each can be answered in two ways: doc by doc from the column, or all at once from the index. The
+//! [planner](super::lead) chooses between them, as Lucene's `IndexOrDocValuesQuery` does.
+
+use std::ops::{Range, RangeInclusive};
+
+use foldhash::HashSet;
+use snapdex_schema::Result;
+use snapdex_segment::{Bands, Doc, Keywords, Numbers, Ordinal, Terms};
+
+use super::filter::overlaps;
+use crate::deadline::Deadline;
+use crate::docs::DocSet;
+
+/// The Bloom filter of a set of numbers has at least this many bits for each.
+const BLOOM_BITS_PER_NUMBER: usize = 64;
+
+/// Any of several keywords.
+pub(crate) struct KeywordSet<'a> {
+    pub column: Keywords<'a>,
+    pub terms: Terms<'a>,
+    /// Ascending runs of ordinals.
+    pub ordinals: Vec<RangeInclusive<u32>>,
+    /// The sum of their doc counts.
+    pub docs: u64,
+}
+
+/// A number in any of many ranges, most of which are single values.
+pub(crate) struct NumberSet<'a> {
+    pub column: Numbers<'a>,
+    pub bands: Option<Bands<'a>>,
+    /// Ascending, and not overlapping.
+    pub ranges: Vec<RangeInclusive<i128>>,
+    /// Made when it is first worth it, and only if every range is a single number of 64 bits.
+    table: Option<NumberTable>,
+    asked_docs: usize,
+}
+
+/// A hash set behind a Bloom filter with one hash, which turns most numbers away without a branch.
+struct NumberTable {
+    bloom: Vec<u64>,
+    numbers: HashSet<i64>,
+}
+
+impl KeywordSet<'_> {
+    pub fn retain(&self, docs: &mut Vec<Doc>) {
+        let contains = |Ordinal(at)| overlaps(&self.ordinals, &(at..=at));
+        if self.column.is_array() {
+            return Doc::retain(docs, |doc| {
+                let mut found = false;
+                self.column.each(doc, |ordinal| found |= contains(ordinal));
+                found
+            });
+        }
+        let mut ordinals = Vec::new();
+        self.column.gather(docs, &mut ordinals);
+        let mut ordinals = ordinals.into_iter();
+        Doc::retain(docs, |_| ordinals.next().is_some_and(contains));
+    }
+
+    pub fn each_ordinal(&self) -> impl Iterator<Item = Ordinal> {
+        self.ordinals.iter().cloned().flatten().map(Ordinal)
+    }
+}
+
+impl<'a> NumberSet<'a> {
+    pub fn new(
+        column: Numbers<'a>,
+        bands: Option<Bands<'a>>,
+        ranges: Vec<RangeInclusive<i128>>,
+    ) -> Self {
+        NumberSet { column, bands, ranges, table: None, asked_docs: 0 }
+    }
+
+    pub fn retain(&mut self, docs: &mut Vec<Doc>) {
+        let was_rarely_asked = self.asked_docs < self.ranges.len();
+        self.asked_docs += docs.len();
+        if was_rarely_asked && self.asked_docs >= self.ranges.len() && self.column.is_narrow() {
+            self.table = NumberTable::of(&self.ranges);
+        }
+        let NumberSet { column, ranges, .. } = &*self;
+        let Some(table) = &self.table else {
+            let contains = |number| overlaps(ranges, &(number..=number));
+            return Doc::retain(docs, |doc| column.get(doc).is_some_and(contains));
+        };
+        let mut numbers = Vec::new();
+        column.gather(docs, &mut numbers);
+        let mut kept = 0;
+        for at in 0..docs.len() {
+            let (word, bit) = table.bloom_bit(numbers[at]);
+            docs[kept] = docs[at];
+            numbers[kept] = numbers[at];
+            kept += usize::from(table.bloom[word] & bit != 0);
+        }
+        docs.truncate(kept);
+        let mut numbers = numbers.iter();
+        let mut next_is_in_set = || numbers.next().is_some_and(|it| table.numbers.contains(it));
+        Doc::retain(docs, |doc| next_is_in_set() && column.has(doc));
+    }
+}
+
+impl NumberTable {
+    fn of(ranges: &[RangeInclusive<i128>]) -> Option<NumberTable> {
+        let single = |range: &RangeInclusive<i128>| {
+            i64::try_from(*range.start()).ok().filter(|_| range.start() == range.end())
+        };
+        let bloom = vec![0; (ranges.len() * BLOOM_BITS_PER_NUMBER / 64).next_power_of_two()];
+        let mut table = NumberTable { bloom, numbers: HashSet::default() };
+        table.numbers.reserve(ranges.len());
+        for range in ranges {
+            let number = single(range)?;
+            let (word, bit) = table.bloom_bit(number);
+            table.bloom[word] |= bit;
+            table.numbers.insert(number);
+        }
+        Some(table)
+    }
+
+    #[inline]
+    fn bloom_bit(&self, number: i64) -> (usize, u64) {
+        // Fibonacci hashing. Its high bits are the good ones.
+        let hash = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((hash >> 36) as usize & (self.bloom.len() - 1), 1 << (hash >> 58))
+    }
+}
+
+/// The bands that some ranges of numbers overlap.
+pub(super) struct BandLookup<'a> {
+    bands: Bands<'a>,
+    /// Runs of the bands that lie inside a range, so that all their docs match.
+    inside: Vec<Range<usize>>,
+    /// The other bands, whose docs must be checked on the column.
+    crossing: Vec<usize>,
+}
+
+impl<'a> BandLookup<'a> {
+    pub fn new(bands: Bands<'a>, ranges: &[RangeInclusive<i128>]) -> Self {
+        let mut lookup = BandLookup { bands, inside: Vec::new(), crossing: Vec::new() };
+        for range in ranges {
+            let mut run = bands.meeting(range);
+            if !run.is_empty() && !range.contains(bands.bounds(run.start).start()) {
+                lookup.crossing.extend(run.next());
+            }
+            if !run.is_empty() && !range.contains(bands.bounds(run.end - 1).end()) {
+                lookup.crossing.extend(run.next_back());
+            }
+            lookup.inside.extend(Some(run).filter(|run| !run.is_empty()));
+        }
+        lookup.crossing.dedup();
+        lookup
+    }
+
+    /// How many docs there are in the bands inside, and in the others.
+    pub fn doc_counts(&self) -> (u64, u64) {
+        let inside = self.inside.iter().map(|run| self.bands.doc_count(run.clone()));
+        let crossing = self.crossing.iter().map(|&band| self.bands.doc_count(band..band + 1));
+        (inside.sum(), crossing.sum())
+    }
+
+    /// The matches, given a test that keeps those of some docs.
+    pub fn matches(
+        &self,
+        part_docs: u32,
+        mut retain: impl FnMut(&mut Vec<Doc>),
+        deadline: &Deadline,
+    ) -> Result<DocSet> {
+        let (inside_docs, crossing_docs) = self.doc_counts();
+        // Checking the docs in order reads the column from front to back.
+        let postings = self.crossing.iter().map(|&band| self.bands.postings(band));
+        let candidates = DocSet::union(part_docs, crossing_docs, postings, deadline)?;
+        let postings = self.inside.iter().cloned().flatten().map(|band| self.bands.postings(band));
+        let mut matches = DocSet::union(part_docs, inside_docs, postings, deadline)?;
+        let mut docs = Vec::new();
+        candidates.each_block(deadline, |block| {
+            block.clone_into(&mut docs);
+            retain(&mut docs);
+            matches.extend(&docs);
+            Ok(())
+        })?;
+        matches.sort();
+        Ok(matches)
+    }
+}

@@ -1,0 +1,436 @@
+//! Finding the matches that might reach a score, without scoring them all: block-max MaxScore
+//! (Turtle and Flood, 1995; Ding and Suel, SIGIR 2011).
+//!
+//! No query scores more than the sum of its words, phrases and constants. Each word has a maximum
+//! score for its whole list, and one for each block. The words whose maxima add up to less than the
+//! threshold are *non-essential*: no doc can be a hit by them alone. Only the essential words' lists
+//! are read, and blocks that cannot reach the threshold are skipped. The other words are then probed
+//! for the docs that still can, the most valuable word first. If a query has far fewer matches than
+//! its essential words have postings, the matches themselves are the candidates.
+//!
+//! A phrase is bounded by its rarest word, since it occurs no more often than that word does.
+//!
+//! # Why no hit is lost to rounding
+//!
+//! In exact arithmetic each bound is at least the doc's score. But both are computed in `f32`, and
+//! by different operations, so a doc is dropped only if its bound misses the threshold by a margin.
+//! The margin comes from a forward error analysis, as Lucene's `MathUtil.sumUpperBound` does. Let
+//! the query have `n` scoring clauses, and let `W` be the sum of their weights and constants, which
+//! no exact score or partial sum of scores exceeds. In units of `u·W`, with `u` the unit roundoff:
+//!
+//! | what is rounded | error |
+//! |---|---|
+//! | the scores of the words, by the scorer and again here (see [`super::bm25`]) | 2 × 12 |
+//! | the scorer's sum for each compound clause | 2n |
+//! | the boosts of a word that the query repeats, added up and weighted | n + 2 |
+//! | the [maximum](super::bm25::Bm25::max_score) of a list or a block | 16 |
+//! | a bound's sum | n |
+//! | the constants; the other words' maxima, added and taken off again; the threshold | 3n + 4 |
+
+use std::collections::BTreeMap;
+use std::slice::from_ref;
+
+use snapdex_query::{Bool, Query};
+use snapdex_schema::{FieldId, Result};
+use snapdex_segment::{Doc, Postings};
+
+use super::bm25::{Formula, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
+use super::statistics::Weights;
+use crate::deadline::Deadline;
+use crate::docs::DocSet;
+use crate::matching::{Compiler, Cursor};
+
+/// Probing costs more than reading, so words are non-essential only while their maxima add up to
+/// this share of the threshold.
+const NON_ESSENTIAL_SHARE: f32 = 0.6;
+/// The share is higher for a word with [`COMMON_RATIO`] times the docs of those before it.
+const COMMON_NON_ESSENTIAL_SHARE: f32 = 0.98;
+const COMMON_RATIO: u64 = 3;
+/// Probing a word for one match costs about as much as reading so many postings.
+const POSTINGS_PER_PROBE: u64 = 4;
+
+/// One in so many postings is sampled for a first threshold, up to a limit.
+const POSTINGS_PER_SAMPLE: usize = 32;
+const MAX_SAMPLED_POSTINGS: usize = 2048;
+const MAX_LIKELY_HITS: usize = 256;
+
+const WINDOW_DOCS: usize = 16384;
+/// Candidates are probed in batches of about so many, so that the threshold can rise in between.
+const MIN_BATCH_DOCS: usize = 32;
+const MATCHES_PER_BATCH: usize = 256;
+
+/// Finds one part's competitive docs, in ascending order.
+pub(crate) struct MaxScore<'a> {
+    /// By descending maximum.
+    words: Vec<Word<'a>>,
+    /// The most that a doc can score by constants.
+    constants: f32,
+    /// The most by which rounding can leave a bound below the score that it bounds.
+    margin: f32,
+    matches: &'a DocSet,
+    match_count: u64,
+    /// The first doc that has not been considered, or `None` once no more can be competitive.
+    position: Option<Doc>,
+    /// For each candidate, its score by the words that have been read or probed.
+    scores: Vec<f32>,
+    /// The scores so far of the docs of a window, and which docs those are.
+    window: Vec<f32>,
+    touched: Vec<Doc>,
+    block: Block,
+}
+
+struct Word<'a> {
+    cursor: Box<Cursor<'a>>,
+    formula: Formula<'a>,
+    max_score: f32,
+}
+
+/// Some postings of one word.
+#[derive(Default)]
+struct Block {
+    docs: Vec<Doc>,
+    frequencies: Vec<u32>,
+    scores: Vec<f32>,
+}
+
+impl<'a> MaxScore<'a> {
+    pub fn new(
+        query: &Query,
+        weights: &Weights,
+        part: Compiler<'a>,
+        matches: &'a DocSet,
+        match_count: u64,
+    ) -> Self {
+        let mut clauses = Clauses::default();
+        clauses.add(query);
+        let mut words = Vec::with_capacity(clauses.boosts.len());
+        let mut total_weight = clauses.constants;
+        for ((field, phrase), boost) in clauses.boosts {
+            let cursors = phrase.iter().map(|word| part.word(field, word));
+            // If the part lacks one of the words, that is the least.
+            let rarest = cursors.min_by_key(|cursor| cursor.as_ref().map(|it| it.len()));
+            let Some(cursor) = rarest.flatten() else { continue };
+            let bm25 = weights.bm25(field, phrase, boost);
+            total_weight += bm25.most();
+            let max_score = bm25.max_score(cursor.postings.best());
+            let formula = Formula::new(bm25, part.reader.lengths(field));
+            words.push(Word { cursor, formula, max_score });
+        }
+        words.sort_by(|a, b| b.max_score.total_cmp(&a.max_score));
+        MaxScore {
+            words,
+            constants: clauses.constants,
+            margin: rounding_margin(clauses.count, total_weight),
+            matches,
+            match_count,
+            position: Some(Doc(0)),
+            scores: Vec::new(),
+            window: Vec::new(),
+            touched: Vec::new(),
+            block: Block::default(),
+        }
+    }
+
+    /// The matches that score most by the rarest words alone, best first. They are likely to be
+    /// hits, so their scores are a high threshold to begin with. There are none if that would save little.
+    pub fn likely_hits(&mut self) -> Vec<Doc> {
+        let postings = self.words.iter().map(|word| word.cursor.len()).sum::<u64>();
+        let postings = postings.min(self.match_count * POSTINGS_PER_PROBE) as usize;
+        if self.words.len() < 2 || postings < POSTINGS_PER_SAMPLE * Postings::BLOCK_DOCS {
+            return Vec::new();
+        }
+        let sampled = MAX_SAMPLED_POSTINGS.min(postings / POSTINGS_PER_SAMPLE);
+        let mut docs = Vec::new();
+        let mut scores = Vec::new();
+        for word in &mut self.words {
+            let mut postings = word.cursor.restart();
+            while docs.len() < sampled && postings.next_block() {
+                let (block, frequencies) = postings.docs_and_frequencies();
+                word.formula.apply(block, frequencies, &mut scores);
+                docs.extend_from_slice(block);
+            }
+        }
+        let mut sums: Vec<_> = docs.into_iter().zip(scores).collect();
+        sums.sort_by_key(|&(doc, _)| doc);
+        sums.dedup_by(|(doc, score), (same, sum)| (doc == same).then(|| *sum += *score).is_some());
+        if sums.len() > MAX_LIKELY_HITS {
+            sums.select_nth_unstable_by(MAX_LIKELY_HITS, |a, b| b.1.total_cmp(&a.1));
+            sums.truncate(MAX_LIKELY_HITS);
+        }
+        sums.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));
+        sums.into_iter().map(|(doc, _)| doc).filter(|&doc| self.matches.contains(doc)).collect()
+    }
+
+    /// Replaces `docs` with the next matches that may score `threshold`, and says whether there
+    /// were any. The threshold must never fall.
+    pub fn next(
+        &mut self,
+        threshold: Option<f32>,
+        docs: &mut Vec<Doc>,
+        deadline: &Deadline,
+    ) -> Result<bool> {
+        // What a doc must score by words. The margin is infinite if scores might overflow.
+        let threshold = threshold.filter(|it| it.is_normal()).unwrap_or(0.0);
+        let needed = threshold - self.margin - self.constants;
+        let essential = self.essential_words(needed);
+        docs.clear();
+        while docs.is_empty()
+            && let Some(first) = self.position
+        {
+            self.scores.clear();
+            match essential {
+                None => {
+                    self.matches.next_docs(first, MATCHES_PER_BATCH, docs);
+                    self.scores.resize(docs.len(), 0.0);
+                    self.position = docs.last().map(|last| Doc(last.0 + 1));
+                    deadline.spend(docs.len())?;
+                }
+                Some(essential) => {
+                    while docs.len() < MIN_BATCH_DOCS
+                        && let Some(first) = self.position
+                    {
+                        self.position = self.read(essential, first, needed, docs, deadline)?;
+                    }
+                    self.keep(docs, |matches, doc, _| matches.contains(doc));
+                }
+            }
+            if needed > 0.0 {
+                self.probe(essential.unwrap_or(0), needed, docs, deadline)?;
+            }
+        }
+        Ok(!docs.is_empty())
+    }
+
+    /// How many of the first words are to be read, or `None` if the matches are better candidates.
+    fn essential_words(&self, needed: f32) -> Option<usize> {
+        if needed.is_nan() || needed <= 0.0 {
+            return None;
+        }
+        if self.max_score_from(0) < needed {
+            return Some(0);
+        }
+        let mut essential = self.words.len();
+        let mut postings = self.words.iter().map(|word| word.cursor.len()).sum::<u64>();
+        let mut non_essential_score = 0.0;
+        for word in self.words.iter().rev() {
+            let is_common = word.cursor.len() > COMMON_RATIO * (postings - word.cursor.len());
+            let share = if is_common { COMMON_NON_ESSENTIAL_SHARE } else { NON_ESSENTIAL_SHARE };
+            non_essential_score += word.max_score;
+            if non_essential_score >= share * needed {
+                break;
+            }
+            essential -= 1;
+            postings -= word.cursor.len();
+        }
+        (postings <= POSTINGS_PER_PROBE * self.match_count).then_some(essential)
+    }
+
+    /// The sum of the maxima of the words from this one on.
+    fn max_score_from(&self, word: usize) -> f32 {
+        self.words[word..].iter().map(|word| word.max_score).sum()
+    }
+
+    /// Reads some postings of the essential words from `first` on, and appends the docs that can
+    /// still score what is `needed`. Returns where to go on from.
+    fn read(
+        &mut self,
+        essential: usize,
+        first: Doc,
+        needed: f32,
+        docs: &mut Vec<Doc>,
+        deadline: &Deadline,
+    ) -> Result<Option<Doc>> {
+        let by_essential_words = needed - self.max_score_from(essential);
+        let total = self.max_score_from(0);
+        // What a doc needs by one word, if it has all the others at their maxima.
+        let by_word = |word: &Word| needed - (total - word.max_score);
+        let MaxScore { words, block, scores, window, touched, .. } = self;
+        deadline.spend(essential)?;
+        let starts =
+            words[..essential].iter_mut().filter_map(|word| word.seek(first, by_word(word)));
+        let Some(first) = starts.min() else { return Ok(None) };
+
+        if let [word] = &mut words[..essential] {
+            deadline.spend(Postings::BLOCK_DOCS)?;
+            let next = word.score_block(first..Doc(u32::MAX), by_essential_words, block);
+            let mut kept = docs.len();
+            docs.resize(kept + block.docs.len(), Doc(0));
+            scores.resize(docs.len(), 0.0);
+            for (&doc, &score) in block.docs.iter().zip(&block.scores) {
+                docs[kept] = doc;
+                scores[kept] = score;
+                kept += usize::from(score >= by_essential_words);
+            }
+            docs.truncate(kept);
+            scores.truncate(kept);
+            return Ok(Some(next));
+        }
+
+        let end = Doc(first.0.saturating_add(WINDOW_DOCS as u32));
+        window.resize(WINDOW_DOCS, 0.0);
+        let window = &mut window[..WINDOW_DOCS];
+        touched.clear();
+        for word in &mut words[..essential] {
+            let mut from = first;
+            while from < end && word.seek(from, by_word(word)).is_some_and(|doc| doc < end) {
+                deadline.spend(Postings::BLOCK_DOCS)?;
+                from = word.score_block(from..end, by_word(word), block);
+                for (doc, score) in block.docs.iter().zip(&block.scores) {
+                    window[doc.index() % WINDOW_DOCS] += score;
+                }
+                touched.extend_from_slice(&block.docs);
+            }
+        }
+        // Few docs score enough, so a branch for each is well predicted. One that was touched twice
+        // has a score of 0 the second time, which is never enough.
+        assert!(by_essential_words > 0.0, "a doc without any essential word could be a hit");
+        let mut found = Vec::new();
+        for &doc in &*touched {
+            let score = std::mem::take(&mut window[doc.index() % WINDOW_DOCS]);
+            if score >= by_essential_words {
+                found.push((doc, score));
+            }
+        }
+        found.sort_by_key(|&(doc, _)| doc);
+        docs.extend(found.iter().map(|&(doc, _)| doc));
+        scores.extend(found.iter().map(|&(_, score)| score));
+        Ok(Some(end))
+    }
+
+    /// Adds the scores of the words from `first_word` on, and drops each doc as soon as it can no
+    /// longer score what is `needed`.
+    fn probe(
+        &mut self,
+        first_word: usize,
+        needed: f32,
+        docs: &mut Vec<Doc>,
+        deadline: &Deadline,
+    ) -> Result<()> {
+        let mut still_possible = self.max_score_from(first_word);
+        for word in first_word..self.words.len() {
+            if docs.is_empty() {
+                break;
+            }
+            deadline.spend(docs.len())?;
+            let Word { cursor, formula, max_score } = &mut self.words[word];
+            let Block { frequencies, scores, .. } = &mut self.block;
+            cursor.frequencies(docs, frequencies);
+            scores.clear();
+            formula.apply(docs, frequencies, scores);
+            self.scores.iter_mut().zip(&*scores).for_each(|(sum, score)| *sum += score);
+            still_possible -= *max_score;
+            self.keep(docs, |_, _, score| score >= needed - still_possible);
+        }
+        Ok(())
+    }
+
+    /// Keeps some of the candidates, and their scores.
+    #[inline]
+    fn keep(&mut self, docs: &mut Vec<Doc>, test: impl Fn(&DocSet, Doc, f32) -> bool) {
+        let mut kept = 0;
+        for at in 0..docs.len() {
+            docs[kept] = docs[at];
+            self.scores[kept] = self.scores[at];
+            kept += usize::from(test(self.matches, docs[kept], self.scores[kept]));
+        }
+        docs.truncate(kept);
+        self.scores.truncate(kept);
+    }
+}
+
+/// The sum of the errors in this module's table, for so many clauses of this total weight.
+fn rounding_margin(clauses: usize, total_weight: f32) -> f32 {
+    // A result that underflows is off by up to 2⁻¹⁵⁰ whatever its size. A margin for at least this
+    // weight covers that too.
+    const MIN_WEIGHT: f32 = 1e-20;
+    if !(2.0 * total_weight).is_finite() {
+        return f32::INFINITY;
+    }
+    let roundings = 2.0 * SCORE_ROUNDINGS + 22.0 + 7.0 * clauses as f32;
+    // The table leaves out errors of errors, which are below the errors while `roundings·u < 1/2`.
+    debug_assert!(roundings * UNIT_ROUNDOFF < 0.5);
+    2.0 * roundings * UNIT_ROUNDOFF * total_weight.max(MIN_WEIGHT)
+}
+
+/// The scoring clauses of a query, taken as if all their scores were added up.
+#[derive(Default)]
+struct Clauses<'q> {
+    /// The sum of the boosts of each word or phrase.
+    boosts: BTreeMap<(FieldId, &'q [String]), f32>,
+    constants: f32,
+    /// How many clauses there are, including those that only hold others.
+    count: usize,
+}
+
+impl<'q> Clauses<'q> {
+    fn add(&mut self, query: &'q Query) {
+        self.count += 1;
+        match query {
+            Query::Word { field, word, boost } => {
+                *self.boosts.entry((*field, from_ref(word))).or_default() += boost;
+            }
+            Query::Phrase { field, words, boost } => {
+                *self.boosts.entry((*field, words)).or_default() += boost;
+            }
+            Query::Constant { score, .. } => self.constants += score,
+            Query::Bool(Bool { must, should, .. }) => {
+                must.iter().chain(should).for_each(|it| self.add(it));
+            }
+            // The tie breaker is at most 1, so this scores no more than the sum.
+            Query::DisMax { queries, .. } => queries.iter().for_each(|it| self.add(it)),
+            Query::All
+            | Query::None
+            | Query::Terms { .. }
+            | Query::Range { .. }
+            | Query::Exists(_)
+            | Query::Ids(_) => {}
+        }
+    }
+}
+
+impl Word<'_> {
+    /// The first doc from `from` on that is in a block where some doc may score what is `needed`.
+    ///
+    /// No doc that is skipped can be a hit, now or at any higher threshold. So it does no harm that
+    /// this word will seem absent from those docs, if another word puts them forward.
+    #[inline]
+    fn seek(&mut self, from: Doc, needed: f32) -> Option<Doc> {
+        let bm25 = self.formula.bm25;
+        let postings = &mut self.cursor.postings;
+        postings.reach_with(from, |impact| bm25.max_score(impact.best) >= needed).then_some(())?;
+        let docs = postings.docs();
+        Some(if docs[0] >= from { docs[0] } else { docs[docs.partition_point(|&doc| doc < from)] })
+    }
+
+    /// Scores those docs of the present block that are in `range` and may score what is `needed`.
+    /// Returns the doc after the last that it has considered.
+    #[inline]
+    fn score_block(&mut self, range: std::ops::Range<Doc>, needed: f32, block: &mut Block) -> Doc {
+        const MAX_FREQUENCY_TRIED: u32 = 4;
+        let bm25 = self.formula.bm25;
+        let impact = self.cursor.postings.impact();
+        let (docs, frequencies) = self.cursor.postings.docs_and_frequencies();
+        let next = range.end.min(Doc(docs[docs.len() - 1].0 + 1));
+        let places =
+            docs.partition_point(|&doc| doc < range.start)..docs.partition_point(|&doc| doc < next);
+
+        // In short texts, the frequency alone rules most docs out, and their lengths are not read.
+        let is_too_low = |&frequency: &u32| bm25.ceiling(impact, frequency) < needed;
+        let too_low = (1..=MAX_FREQUENCY_TRIED).take_while(is_too_low).last().unwrap_or(0);
+        docs[places.clone()].clone_into(&mut block.docs);
+        frequencies[places].clone_into(&mut block.frequencies);
+        if too_low > 0 {
+            let mut kept = 0;
+            for at in 0..block.docs.len() {
+                block.docs[kept] = block.docs[at];
+                block.frequencies[kept] = block.frequencies[at];
+                kept += usize::from(block.frequencies[kept] > too_low);
+            }
+            block.docs.truncate(kept);
+            block.frequencies.truncate(kept);
+        }
+        block.scores.clear();
+        self.formula.apply(&block.docs, &block.frequencies, &mut block.scores);
+        next
+    }
+}

@@ -1,0 +1,121 @@
+//! Ranking by a query whose clauses all have constant scores, such as boosts for being in stock.
+//!
+//! Such a score depends only on which optional clauses a doc matches. So the matches fall into
+//! *tiers* of equal score, which can be found with set operations instead of scoring each doc. This
+//! is a best-first branch and bound: the set that could score most is split by its next optional
+//! clause, until it has none left. Sets that cannot reach the page are never split.
+
+use std::borrow::Cow;
+
+use snapdex_query::Query;
+use snapdex_schema::Result;
+
+use crate::docs::{DocSet, LazyDocSet};
+use crate::matching::{Compiler, find_among};
+
+/// After so many splits, scoring the remaining docs is likely to be cheaper than splitting on.
+const MAX_SPLITS: usize = 32;
+
+/// The matches of one part, in sets that come out by descending score.
+pub(crate) struct Tiers<'a> {
+    query: &'a Query,
+    part: Compiler<'a>,
+    sets: Vec<Set<'a>>,
+    splits: usize,
+}
+
+/// Some matches.
+pub(crate) struct Tier<'a> {
+    pub docs: Cow<'a, DocSet>,
+    pub count: u64,
+    /// Whether they all have the same score. They do unless [`MAX_SPLITS`] has been reached.
+    pub has_one_score: bool,
+}
+
+/// Some matches that agree on the optional clauses that have been tried.
+struct Set<'a> {
+    docs: Cow<'a, DocSet>,
+    count: u64,
+    untried: Vec<&'a Query>,
+    failed: Vec<&'a Query>,
+    max_score: f32,
+}
+
+impl<'a> Tiers<'a> {
+    /// `None` if any score of the query depends on words.
+    pub fn new(query: &'a Query, part: Compiler<'a>, docs: &'a LazyDocSet) -> Option<Self> {
+        let max_score = max_score(query, &[])?;
+        let mut untried = Vec::new();
+        add_optional_clauses(query, &mut untried);
+        let count = docs.len();
+        let all =
+            Set { docs: Cow::Borrowed(&**docs), count, untried, failed: Vec::new(), max_score };
+        Some(Tiers { query, part, sets: vec![all], splits: 0 })
+    }
+
+    /// The best of the remaining tiers, unless it scores less than `threshold`.
+    pub fn next(&mut self, threshold: Option<f32>) -> Result<Option<Tier<'a>>> {
+        loop {
+            self.sets.sort_by(|a, b| a.max_score.total_cmp(&b.max_score));
+            let is_competitive = |set: &mut Set| threshold.is_none_or(|it| set.max_score >= it);
+            let Some(mut set) = self.sets.pop_if(is_competitive) else { return Ok(None) };
+            let has_one_score = set.untried.is_empty();
+            match set.untried.pop().filter(|_| self.splits < MAX_SPLITS) {
+                Some(clause) => self.split(set, clause)?,
+                None => return Ok(Some(Tier { docs: set.docs, count: set.count, has_one_score })),
+            }
+        }
+    }
+
+    /// Replaces a set with its docs that fail a clause, and those that match it.
+    fn split(&mut self, mut set: Set<'a>, clause: &'a Query) -> Result<()> {
+        self.splits += 1;
+        let Compiler { reader, deadline, .. } = self.part;
+        let matching = find_among(self.part.filter(clause)?, &set.docs, reader.len(), deadline)?;
+        let count = matching.len();
+        if count < set.count {
+            let failed = [&set.failed[..], &[clause]].concat();
+            self.sets.push(Set {
+                docs: Cow::Owned(set.docs.without(&matching)),
+                count: set.count - count,
+                untried: set.untried.clone(),
+                max_score: max_score(self.query, &failed).unwrap_or(f32::INFINITY),
+                failed,
+            });
+        }
+        if count > 0 {
+            add_optional_clauses(clause, &mut set.untried);
+            self.sets.push(Set { docs: Cow::Owned(matching), count, ..set });
+        }
+        Ok(())
+    }
+}
+
+/// Adds the clauses that a doc may or may not match, given that it matches `query`.
+fn add_optional_clauses<'a>(query: &'a Query, clauses: &mut Vec<&'a Query>) {
+    if let Query::Bool(bool) = query {
+        bool.must.iter().for_each(|query| add_optional_clauses(query, clauses));
+        clauses.extend(&bool.should);
+    }
+}
+
+/// The score of a doc that matches every clause but those that have `failed`, or `None` if that
+/// depends on words. It is rounded just as the [scorer](super::Scorer) rounds, and rounding never
+/// reverses an order, so no doc that fails those clauses scores more.
+fn max_score(query: &Query, failed: &[&Query]) -> Option<f32> {
+    match query {
+        _ if failed.iter().any(|&clause| std::ptr::eq(clause, query)) => Some(0.0),
+        Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => None,
+        Query::Constant { score, .. } => Some(*score),
+        Query::Bool(bool) => {
+            let add = |sum: f64, clause| Some(sum + f64::from(max_score(clause, failed)?));
+            bool.must.iter().chain(&bool.should).try_fold(0.0, add).map(|sum| sum as f32)
+        }
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_) => Some(0.0),
+    }
+}
