@@ -117,6 +117,9 @@ impl Selection {
 pub(super) fn gather<T: Copy>(table: &[T], indexes: &[u32], to: &mut Vec<T>) {
     let Some(&filler) = table.first() else { return to.clear() };
     to.resize(indexes.len(), filler);
+    if let Some(only) = only_value(indexes) {
+        return to.fill(table[(only as usize).min(table.len() - 1)]);
+    }
     vectorised(
         #[inline(always)]
         || gather_into(table, indexes, to),

@@ -36,6 +36,8 @@ pub(super) struct GroupBy<'a> {
     levels: Vec<Level<'a>>,
     /// With several arrays a row has very many combinations of values, so rows go one at a time.
     has_several_arrays: bool,
+    /// Whether any window rules out some first numbers.
+    pub has_bounded_windows: bool,
 }
 
 struct Level<'a> {
@@ -91,7 +93,11 @@ impl<'a> GroupBy<'a> {
             prefixes: Vec::new(),
             next_rows: Selection::default(),
         };
-        Ok(GroupBy { levels: sources.into_iter().map(level).collect(), has_several_arrays })
+        Ok(GroupBy {
+            levels: sources.into_iter().map(level).collect(),
+            has_several_arrays,
+            has_bounded_windows: false,
+        })
     }
 
     /// The most rows that [`assign`](Self::assign) should be given at once.
@@ -136,7 +142,8 @@ impl<'a> GroupBy<'a> {
         for (depth, level) in self.levels.iter_mut().enumerate() {
             scan.context.deadline.spend(block.docs.len())?;
             let Level { source, table, buffers, prefixes, next_rows } = level;
-            let own_windows = if depth == 0 { &mut *windows } else { &mut [] };
+            let own_windows =
+                if depth == 0 && self.has_bounded_windows { &mut *windows } else { &mut [] };
             block = buffers.assign(source, table, block, own_windows, scan);
             if table.is_closed {
                 block = next_rows.rows_in_buckets(block);
@@ -166,6 +173,10 @@ impl<'a> GroupBy<'a> {
 
     pub fn first_source(&self) -> &Source<'a> {
         &self.levels[0].source
+    }
+
+    pub fn first_source_mut(&mut self) -> &mut Source<'a> {
+        &mut self.levels[0].source
     }
 
     fn last_prefixes(&self) -> Option<&[Prefix]> {
@@ -271,15 +282,7 @@ impl Buffers {
                 let (mut block, numbers) = numbers.read(values.field, missing, block, scan);
                 encoder.encode(numbers, values.missing.is_none(), scan);
                 let keys = &mut numbers.narrow;
-                let is_narrowed = match windows {
-                    _ if !encoder.has_keys_of_labels() => false,
-                    [only] => only.is_bounded(),
-                    _ => block.buckets.is_some_and(|parents| {
-                        !windows.is_empty()
-                            && parents.iter().any(|&parent| windows[parent as usize].is_bounded())
-                    }),
-                };
-                if is_narrowed {
+                if !windows.is_empty() && encoder.has_keys_of_labels() {
                     // Rows outside the window take no room in the table. They are only counted.
                     in_window.clear();
                     in_window.extend(keys.iter().enumerate().map(|(row, &key)| {
@@ -402,6 +405,12 @@ impl<'a> Groups<'a> {
         Ok(())
     }
 
+    /// Appends groups that were counted elsewhere, in the order of their parent buckets.
+    pub fn extend(&mut self, parent: BucketOrdinal, counts: &[(i64, i64)]) {
+        self.by.levels[0].table.extend(parent, counts.iter().map(|&(key, _)| key));
+        self.counts.extend(counts.iter().map(|&(_, count)| count));
+    }
+
     /// The groups of each parent bucket.
     pub fn by_parent(&self) -> Vec<Vec<BucketOrdinal>> {
         if self.parents == 1 {
@@ -446,10 +455,15 @@ impl<'a> Groups<'a> {
         Some(list)
     }
 
-    /// Forgets all groups, and gives their memory back.
+    /// Forgets all groups and the meaning of their keys, and gives their memory back.
     pub fn clear(&mut self) {
+        self.by.levels.iter_mut().for_each(|level| level.source.clear());
+        self.clear_groups();
+    }
+
+    /// The same, except that keys keep their meaning.
+    pub fn clear_groups(&mut self) {
         for level in &mut self.by.levels {
-            level.source.clear();
             level.table = GroupTable::default();
             level.prefixes = Vec::new();
             level.buffers.term_groups.scan = None;

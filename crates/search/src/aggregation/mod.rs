@@ -39,6 +39,7 @@ mod filter;
 mod group_by;
 mod metric;
 mod page;
+mod partitions;
 mod plan;
 mod range;
 mod scan;

@@ -71,7 +71,7 @@ impl Window {
     }
 
     /// Whether [`may_hold`](Self::may_hold) rules out any number.
-    pub fn is_bounded(&self) -> bool {
+    fn is_bounded(&self) -> bool {
         self.numbers != (i64::MIN, i64::MAX)
     }
 
@@ -124,6 +124,7 @@ impl<'a> PageCollector<'a> {
     fn add_page(&mut self, after: Option<Label>, limit: usize, page: PartialPage) {
         let mut window = Window { after, last: None, numbers: (0, 0), limit, total: 0 };
         window.update_numbers(self.groups.by.first_source().descending);
+        self.groups.by.has_bounded_windows |= window.is_bounded();
         self.capacity = self.capacity.saturating_add(limit);
         self.groups.parents += 1;
         self.windows.push(window);
@@ -169,6 +170,7 @@ impl<'a> PageCollector<'a> {
                 add_groups(&mut page.groups, new, window);
             }
             window.update_numbers(self.groups.by.first_source().descending);
+            self.groups.by.has_bounded_windows |= window.is_bounded();
         }
         self.groups.clear();
         self.has_flushed = true;

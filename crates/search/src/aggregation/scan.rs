@@ -36,6 +36,8 @@ pub(super) struct Scan<'a> {
     pub sign: i64,
     /// Whether the rows correct a state that has been saved or loaded.
     pub is_correction: bool,
+    /// Whether no more rows come after this part's, except perhaps as corrections.
+    pub is_last_part: bool,
     /// How many rows come from this part, and from all.
     pub part_rows: u64,
     pub pass_rows: u64,
@@ -94,8 +96,10 @@ impl<'a> Pass<'a> {
         }
         let lengths: Vec<_> = rows.parts().map(|(_, docs)| docs.len()).collect();
         let pass_rows = lengths.iter().sum();
+        let mut rows_to_come: u64 = pass_rows;
         for ((view, docs), part_rows) in rows.parts().zip(lengths) {
             self.scans += 1;
+            rows_to_come -= part_rows;
             let reader = view.part().reader();
             let mut scan = Scan {
                 context: self.context,
@@ -104,6 +108,7 @@ impl<'a> Pass<'a> {
                 id: self.scans,
                 sign,
                 is_correction,
+                is_last_part: rows_to_come == 0,
                 part_rows,
                 pass_rows,
                 max_direct_slots: self.max_direct_slots,

@@ -106,6 +106,21 @@ impl GroupTable {
         (self.len() - 1) as BucketOrdinal
     }
 
+    /// The same for many groups of one parent bucket.
+    pub fn extend(&mut self, parent: BucketOrdinal, keys: impl Iterator<Item = i64>) {
+        let first = self.len();
+        self.keys.extend(keys);
+        if parent > 0 {
+            self.parents.resize(first, 0);
+            self.parents.resize(self.len(), parent);
+        }
+    }
+
+    /// Whether its slots are a hash table.
+    pub fn is_hashed(&self) -> bool {
+        !self.hashed.is_empty()
+    }
+
     /// Replaces `ordinals` with the group of each row. `parents` is always `None`, or never.
     pub fn look_up(
         &mut self,

@@ -12,11 +12,18 @@ use snapdex_schema::Result;
 
 use super::block::{Block, BucketOrdinal};
 use super::group_by::Groups;
+use super::partitions::PartitionedCounts;
 use super::plan::{Collector, Context, Planner, Replies, ReplySlot, StateReader, StateWriter};
 use super::scan::Scan;
+use super::source::Keys;
 use super::values::VisibleValues;
 use crate::cache::CacheKey;
+use crate::deadline::Deadline;
 use crate::round::{Ask, RankingKey, Reply, Top, malformed, ranking_key};
+
+/// A hash table is given up for partitions when it has one group for each so many bytes of the
+/// share's budget. That is some ten thousand, which still fit the processor's cache.
+const BUDGET_BYTES_PER_CACHED_GROUP: usize = 32 << 10;
 
 /// Answers [`Ask::Top`], [`Ask::Best`] and [`Ask::Distinct`].
 pub(super) struct TopCollector<'a> {
@@ -27,6 +34,8 @@ pub(super) struct TopCollector<'a> {
     omitted: Vec<Omitted>,
     /// How many groups came from the cache.
     loaded_groups: usize,
+    /// Where the rows go if only counts of numbers are wanted, and the groups are very many.
+    partitioned: Option<PartitionedCounts>,
     /// What it has charged to the share's budget, or `None` once that was too little.
     charged_bytes: Option<usize>,
     /// If the `terms` wants empty buckets.
@@ -58,6 +67,7 @@ impl<'a> TopCollector<'a> {
             asks: Vec::new(),
             omitted: Vec::new(),
             loaded_groups: 0,
+            partitioned: None,
             charged_bytes: Some(0),
             visible_values: VisibleValues::if_wanted(of),
             spare_groups: context.cache.limits().spare_groups,
@@ -68,13 +78,50 @@ impl<'a> TopCollector<'a> {
     fn charge(&mut self, scan: &mut Scan) {
         *scan.group_bytes -= self.charged_bytes.unwrap_or(0);
         let room_bytes = scan.context.cache.limits().group_bytes - *scan.group_bytes;
-        let size_bytes = self.groups.size_bytes();
+        let size_bytes = self.groups.size_bytes()
+            + self.partitioned.as_ref().map_or(0, PartitionedCounts::size_bytes);
         self.charged_bytes =
             self.charged_bytes.and(Some(size_bytes)).filter(|&it| it <= room_bytes);
         match self.charged_bytes {
             Some(size_bytes) => *scan.group_bytes += size_bytes,
-            None => self.groups.clear(),
+            None => {
+                self.groups.clear();
+                self.partitioned = None;
+            }
         }
+    }
+
+    /// Moves the groups to partitions, if that is possible and most rows are still to come.
+    fn partition_if_large(&mut self, scan: &Scan) {
+        let budget_bytes = scan.context.cache.limits().group_bytes;
+        let (source, table) = self.groups.by.last();
+        let max_groups = budget_bytes / BUDGET_BYTES_PER_CACHED_GROUP;
+        if table.len() > max_groups
+            && scan.pass_rows > 4 * table.len() as u64
+            && table.is_hashed()
+            && !scan.is_correction
+            && self.groups.metrics.is_empty()
+            && matches!(source.keys, Keys::Numbers(_))
+        {
+            let counts = PartitionedCounts::new(self.asks.len(), scan.pass_rows, budget_bytes / 4);
+            let counts = self.partitioned.insert(counts);
+            for (group, (&key, &count)) in table.keys.iter().zip(&self.groups.counts).enumerate() {
+                counts.add(table.parent(group), key, count);
+            }
+            self.groups.clear_groups();
+        }
+    }
+
+    /// Copies the groups from the partitions, unless that has been done since the last row came.
+    fn read_partitions(&mut self, deadline: &Deadline) -> Result<()> {
+        if let Some(partitioned) =
+            self.partitioned.as_mut().filter(|_| self.groups.counts.is_empty())
+        {
+            partitioned
+                .groups(deadline)?
+                .for_each(|(parent, counts)| self.groups.extend(parent, counts));
+        }
+        Ok(())
     }
 
     fn ranking(&self, parent: usize, groups: &[BucketOrdinal]) -> Ranking {
@@ -221,20 +268,28 @@ impl<'a> Collector<'a> for TopCollector<'a> {
     }
 
     fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
-        if self.charged_bytes.is_some() {
+        if let Some(partitioned) = &mut self.partitioned {
+            self.groups.clear_groups();
+            partitioned.collect(self.groups.by.first_source_mut(), block, scan)?;
+        } else if self.charged_bytes.is_some() {
             self.groups.collect(block, &mut [], scan)?;
-            self.charge(scan);
+            self.partition_if_large(scan);
         }
+        self.charge(scan);
         Ok(())
     }
 
     fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
         self.groups.end_part(scan)?;
+        if scan.is_last_part && !scan.is_correction {
+            self.read_partitions(scan.context.deadline)?;
+        }
         self.charge(scan);
         Ok(())
     }
 
     fn reply(&mut self, replies: &mut Replies) -> Result<()> {
+        self.read_partitions(replies.context.deadline)?;
         for (parent, groups) in self.groups.by_parent().iter().enumerate() {
             replies.context.deadline.spend(groups.len())?;
             let (ask, slot) = self.asks[parent];

@@ -18,7 +18,8 @@ use crate::rows::{SPRING_MILLIS, Table, mapping, pick, row_with};
 proptest! {
     #![proptest_config(ProptestConfig { cases: 60, max_shrink_iters: 0, ..Default::default() })]
 
-    /// With little memory for groups, tops give way to pages, and pages are flushed after each block.
+    /// With little memory for groups, tables are partitioned, tops give way to pages, and pages are
+    /// flushed after each block.
     #[test]
     fn any_tree_gives_the_oracle_s_answer_with_any_memory_and_after_any_changes(seed: u64) {
         let random = &mut Random::new(seed);
@@ -34,7 +35,7 @@ proptest! {
         let mut layout = Layout::random(&mapping, rows, hidden, random);
         layout.caches = Caches::new(CacheLimits {
             ordinal_bytes: pick(random, &[EAGER.ordinal_bytes, EAGER.ordinal_bytes, 0]),
-            group_bytes: pick(random, &[EAGER.group_bytes, 0, 2000]),
+            group_bytes: pick(random, &[EAGER.group_bytes, 0, 2000, 30_000]),
             ..EAGER
         });
         let mut requests = Requests(random.fork(0));
