@@ -62,6 +62,29 @@ pub fn set_bits(words: &mut [u64], first: Doc, docs: &[Doc]) {
 
 /// Moves the docs whose bits are set to the front, and says how many they are. They must ascend.
 pub(crate) fn sift(pages: &Pages, docs: &mut [Doc]) -> usize {
+    /// If docs lie further apart than this on average, few share a cache line of the bitmap.
+    const MIN_SPARSE_GAP: usize = 48;
+    const BATCH_DOCS: usize = 128;
+    let &mut [first, .., last] = docs else { return sift_batch(pages, docs) };
+    if last.index().saturating_sub(first.index()) < MIN_SPARSE_GAP * docs.len() {
+        return sift_batch(pages, docs);
+    }
+    // Where each doc is stored depends on the words of all before it, which keeps the cache misses from
+    // overlapping. Asking for a batch's words first is over twice as fast on a large, cold bitmap.
+    let mut kept = 0;
+    for start in (0..docs.len()).step_by(BATCH_DOCS) {
+        let end = docs.len().min(start + BATCH_DOCS);
+        docs[start..end].iter().for_each(|doc| pages.prefetch(doc.index() / 64));
+        let more = sift_batch(pages, &mut docs[start..end]);
+        if kept < start {
+            docs.copy_within(start..start + more, kept);
+        }
+        kept += more;
+    }
+    kept
+}
+
+fn sift_batch(pages: &Pages, docs: &mut [Doc]) -> usize {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() {
         // SAFETY: the processor has what the function needs.

@@ -35,6 +35,14 @@ impl Pages {
         self.get(index / PAGE_WORDS).map_or(0, |page| page[index % PAGE_WORDS])
     }
 
+    /// Asks for a word, without waiting for it.
+    #[inline]
+    pub fn prefetch(&self, index: usize) {
+        if let Some(page) = self.get(index / PAGE_WORDS) {
+            crate::simd::prefetch::<1>(bytemuck::bytes_of(&page[index % PAGE_WORDS]));
+        }
+    }
+
     /// Clears the bits that it lacks, in some words of which the first has this index.
     pub fn mask(&self, mut index: usize, mut words: &mut [u64]) {
         while !words.is_empty() {
