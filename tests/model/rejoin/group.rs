@@ -162,10 +162,11 @@ impl Group {
         })
     }
 
-    /// Those of them with whom it takes part in Raft.
+    /// Those of them from whom it may ask a vote, or to whom it may send its log if it leads.
     fn raft_peers(&self, scope: &Scope, member: &Member) -> impl Iterator<Item = &Member> {
-        self.peers(member)
-            .filter(|peer| peer.talks_to(scope, member.me) && member.talks_to(scope, peer.me))
+        self.peers(member).filter(|peer| {
+            peer.talks_to(scope, member.me, false) && member.talks_to(scope, peer.me, true)
+        })
     }
 
     /// Giving a pledge is one step, and so is being released from it. In between the real messages,
@@ -173,9 +174,8 @@ impl Group {
     fn pairing(&self, scope: &Scope, member: &Member, actions: &mut Vec<Action>) {
         actions.extend(member.held.map(|_| Action::DropPledge(member.me)));
         if self.used.pledges < scope.pledges && member.partner.is_none() && member.may_pair() {
-            let membership = |it: &Member| changes(&it.log).next_back();
             let agrees = |peer: &&Member| {
-                peer.may_pair() && peer.held.is_none() && membership(peer) == membership(member)
+                peer.may_pair() && peer.held.is_none() && peer.membership() == member.membership()
             };
             let partners = self.peers(member).filter(agrees);
             actions.extend(partners.map(|peer| Action::PledgeTo(member.me, peer.me)));
@@ -331,7 +331,8 @@ impl Group {
                     true => Pledge { id: 0, term: member.term.into(), last: member.last() },
                     false => Pledge { id: 0, term: 0, last: Point::default() },
                 };
-                self.members[peer].held = Some(HeldPledge { from: at, pledge });
+                let membership = member.membership();
+                self.members[peer].held = Some(HeldPledge { from: at, pledge, membership });
             }
             Action::DropPledge(at) => self.members[at].held = None,
         }
@@ -352,8 +353,8 @@ impl Group {
             }
         }
         for member in &mut self.members {
-            // Any change of membership ends a pledge, and a change begins as one that is pending.
-            if !member.may_pair() {
+            // Any change of membership ends a pledge.
+            if member.held.is_some_and(|held| held.membership != member.membership()) {
                 member.held = None;
             }
         }

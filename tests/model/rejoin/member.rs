@@ -48,6 +48,8 @@ pub struct Member {
 pub struct HeldPledge {
     pub from: usize,
     pub pledge: Pledge,
+    /// The membership that it was given under, and the index of its entry.
+    pub membership: (Entry, usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -151,18 +153,26 @@ impl Member {
         }
     }
 
-    /// Whether it takes part in Raft with `peer`.
-    pub fn talks_to(&self, scope: &Scope, peer: usize) -> bool {
+    /// Whether it takes part in Raft with `peer`. A pledge lets a leader send its log to its learners.
+    pub fn talks_to(&self, scope: &Scope, peer: usize, is_replicating: bool) -> bool {
+        let is_its_learner =
+            matches!(self.part, Part::Leader { .. }) && self.newest().learners.has(peer);
         self.partner.is_none_or(|partner| usize::from(partner) == peer)
+            || is_its_learner && is_replicating
             || !scope.has(Guard::KeepingPledge)
+    }
+
+    /// The membership in force, and the index of its entry.
+    pub fn membership(&self) -> (Entry, usize) {
+        changes(&self.log).next_back().map(|index| (self.log[index - 1], index)).unwrap_or_default()
     }
 
     /// Whether it is whole, and in a group of three voters that is not changing.
     pub fn may_pair(&self) -> bool {
-        let Entry { voters, learners, .. } = self.newest();
+        let voters = self.newest().voters;
         self.rejoin.is_whole()
             && voters.has(self.me)
-            && (voters.len(), learners.len()) == (3, 0)
+            && voters.len() == 3
             && changes(&self.log).all(|index| index <= self.commit)
     }
 

@@ -109,6 +109,11 @@ fn a_pledge_outlives_a_boot() -> Scope {
     Scope { terms: 3, restarts: 1, opening: OPENING, ..three_that_pair() }
 }
 
+/// 0 pledges itself to 1, and goes on leading them and the learner 3.
+fn a_pledged_leader_with_a_learner(terms: u8, changes: u8) -> Scope {
+    Scope { terms, changes, pledges: 1, opening: &[PledgeTo(0, 1)], ..three_and_a_learner() }
+}
+
 fn four_that_shrink() -> Scope {
     Scope { voters: 4, terms: 3, changes: 2, ..Scope::default() }
 }
@@ -181,6 +186,10 @@ fn longer_histories_with_pledges_lose_nothing() {
     holds(Scope { terms: 3, ..three_that_pair() });
     holds(Scope { restarts: 1, pledges: 2, ..three() });
     holds(Scope { pledges: 1, ..three_and_a_spare(2, 2, &[]) });
+    holds(a_pledged_leader_with_a_learner(2, 1));
+    holds(Scope { pledges: 1, ..three_and_a_learner() });
+    holds(a_pledged_leader_with_a_learner(2, 2));
+    holds(a_pledged_leader_with_a_learner(3, 1));
     holds(Scope { terms: 3, losses: 2, ..three_that_pair() });
     holds(Scope { terms: 3, pledges: 2, ..three() });
 }

@@ -305,7 +305,7 @@ impl Member {
     }
 
     fn send(&mut self, to: MemberId, body: Body) {
-        if body.is_raft() && !self.pairing.allows(to) {
+        if !self.may_send(to, &body) {
             return;
         }
         let is_promise = matches!(&body, Body::Raft { message, .. } if message.is_promise());

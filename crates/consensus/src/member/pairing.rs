@@ -15,7 +15,8 @@
 //!   A ── Release(id) ────► B     and only then does B talk to C again.
 //! ```
 //!
-//! **The invariant.** While A holds a pledge, no boot of B takes part with anybody but A.
+//! **The invariant.** While A holds a pledge, no boot of B takes part with anybody but A. If B leads, it
+//! may still send its log to a learner, such as C's replacement, because no decision counts a learner.
 //!
 //! - B is released only by A's word that it does not hold that id. A never uses an id twice, so a
 //!   late or repeated message cannot make that false.
@@ -70,8 +71,8 @@ enum Obligation {
 }
 
 impl Pairing {
-    /// Whether this member may exchange Raft's messages with `peer`.
-    pub fn allows(&self, peer: MemberId) -> bool {
+    /// Whether this member is free to take part in Raft with `peer`.
+    fn allows(&self, peer: MemberId) -> bool {
         let binding = self.given.as_ref().filter(|given| given.state != Obligation::Void);
         binding.is_none_or(|given| given.partner == peer)
     }
@@ -110,6 +111,27 @@ impl Member {
     /// Takes the monitor's list of the members that are down. It bears on availability only.
     pub fn set_down(&mut self, down: &[MemberId]) {
         down.clone_into(self.pairing.down.get_or_insert_default());
+    }
+
+    /// Whether a pledge lets this member send `body` to `peer`.
+    pub(super) fn may_send(&self, peer: MemberId, body: &Body) -> bool {
+        !body.is_raft() || self.pairing.allows(peer) || self.leads_learner(peer)
+    }
+
+    /// Whether a pledge lets this member act on `body` from `peer`.
+    pub(super) fn may_receive(&self, peer: MemberId, body: &Body) -> bool {
+        self.pairing.allows(peer)
+            || match body {
+                // A voter that rejoins is about to count on this member, so it waits for the release.
+                Body::Ask { .. } => !self.is_voter(peer),
+                // A learner may think that it has been promoted, and ask for a vote or send a log.
+                Body::Raft { message, .. } => message.is_answer() && self.leads_learner(peer),
+                _ => !body.is_raft(),
+            }
+    }
+
+    fn leads_learner(&self, peer: MemberId) -> bool {
+        self.leadership.is_some() && self.membership().learners.contains(&peer)
     }
 
     /// The partner whose silence keeps this member from working with the third.
@@ -197,12 +219,12 @@ impl Member {
         let membership = self.membership();
         let is_settled =
             (self.given.index.max(1)..=self.raft.raft_log.committed).contains(&membership.index);
-        let is_three = membership.voters.len() == 3 && membership.learners.is_empty();
+        let is_three = membership.voters.len() == 3;
         if !(is_settled && is_three && self.is_voter(self.me()) && self.rejoin.is_whole()) {
             return None;
         }
         let is_up = |peer: &MemberId| !down.contains(peer) || self.has_heard(*peer, HEARD_TICKS);
-        let mut up = self.peers().filter(is_up);
+        let mut up = self.peers().filter(|&peer| self.is_voter(peer)).filter(is_up);
         up.next().filter(|_| up.next().is_none())
     }
 

@@ -35,9 +35,8 @@ impl Member {
             self.stand_if_preferred();
         }
         match envelope.body {
+            _ if !self.may_receive(from, &envelope.body) => {}
             Body::Hello { .. } => {}
-            // Whoever asks is about to count on this member, so the pledge must be released first.
-            Body::Ask { .. } if !self.pairing.allows(from) => {}
             Body::Ask { round } => self.report(from, round),
             Body::Report(report) if report.is_well_formed() => {
                 if let Some(pledge) = report.pledge.filter(|_| !self.rejoin.is_whole()) {
@@ -48,7 +47,6 @@ impl Member {
             Body::Report(_) => {}
             Body::Pairing(message) => self.receive_pairing(from, message),
             _ if self.rejoin.floor().is_none() || self.is_abstaining => {}
-            _ if !self.pairing.allows(from) => {}
             Body::Raft { term, message } => self.receive_raft(from, term, message),
             Body::Standing(standing) => {
                 if let Some(leadership) = &mut self.leadership {
@@ -145,12 +143,7 @@ impl Member {
     }
 
     pub(super) fn step(&mut self, from: MemberId, term: u64, mut message: RaftMessage) {
-        let is_answer = matches!(
-            message,
-            RaftMessage::Appended { .. }
-                | RaftMessage::Rejected { .. }
-                | RaftMessage::HeartbeatReply
-        );
+        let is_answer = message.is_answer();
         if let Some(leadership) = self.leadership.as_mut().filter(|l| is_answer && l.term() == term)
         {
             leadership.answered(from);

@@ -251,6 +251,11 @@ impl Envelope {
 }
 
 impl RaftMessage {
+    /// Whether it is a follower's answer to its leader.
+    pub fn is_answer(&self) -> bool {
+        matches!(self, Self::Appended { .. } | Self::Rejected { .. } | Self::HeartbeatReply)
+    }
+
     /// Whether it speaks for the sender's disk, and so must wait until that is synced.
     pub fn is_promise(&self) -> bool {
         matches!(self, Self::Appended { .. } | Self::Vote { .. } | Self::VoteReply { .. })

@@ -1,8 +1,9 @@
 //! One of three members is down, and the others restart.
 
 use super::machine::Disk;
-use super::stories::{A, B, C, nobody_leads, restart, settled, split};
-use super::world::{World, id};
+use super::stories::{A, B, C, D, nobody_leads, raft_message, restart, settled, split, within};
+use super::world::{Fate, World, id};
+use crate::member::wire::RaftMessage;
 
 /// Has the monitors of A and B say which members are down, and lets them act on it.
 fn observe(world: &mut World, down: &[usize]) {
@@ -70,4 +71,26 @@ fn a_pledge_does_not_outlive_the_boot_that_holds_it() {
     world.run(10);
     assert!(nobody_leads(&world));
     world.recover();
+}
+
+/// Copying a large replica takes a long time, and restarts must not have to wait for that.
+#[test]
+fn either_survivor_may_restart_while_the_third_is_being_replaced() {
+    let mut world = without_c();
+    world.add_spares(1);
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(RaftMessage::Append { .. }) if packet.to == D => Fate::Lost,
+        _ => within(&[&[A, B, D]], packet),
+    });
+    world.aim_for(&[A, B, D]);
+    for at in [B, A] {
+        observe(&mut world, &[C]);
+        assert_eq!(world.judge.membership().learners, [id(D)]);
+        restart(&mut world, at);
+        world.tell(at);
+        assert!(world.commit() < 3000);
+    }
+    observe(&mut world, &[C]);
+    split(&mut world, &[&[A, B, D]]);
+    world.run_until(|world| world.has_arrived());
 }
