@@ -82,6 +82,11 @@ impl Pairing {
         self.given.as_ref().is_some_and(|given| given.state != Obligation::Void)
     }
 
+    /// The partner that this member has given its pledge to.
+    pub fn given_to(&self) -> Option<MemberId> {
+        self.given.as_ref().map(|given| given.partner)
+    }
+
     pub fn holds_pledge(&self) -> bool {
         self.asked.as_ref().is_some_and(|asked| asked.held.is_some())
     }
@@ -136,7 +141,7 @@ impl Member {
 
     /// The partner whose silence keeps this member from working with the third.
     pub(super) fn awaited_partner(&self) -> Option<MemberId> {
-        let partner = self.pairing.given.as_ref()?.partner;
+        let partner = self.pairing.given_to()?;
         (self.pairing.is_bound() && !self.has_heard(partner, EXCUSE_TICKS)).then_some(partner)
     }
 

@@ -300,6 +300,7 @@ impl Inquiry {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::member::Pledge;
 
     const LAST: Point = Point { term: 4, index: 10 };
 
@@ -362,6 +363,19 @@ mod tests {
     fn a_mere_majority_must_have_a_leader_and_no_suspect() {
         assert_eq!(told_by([Role::Follower; 3]).floor(), None);
         assert_eq!(told_by([Role::Leader, Role::Follower, Role::Suspect]).floor(), None);
+    }
+
+    #[test]
+    fn a_partner_answers_alone_with_the_later_of_its_own_log_and_the_pledge() {
+        let three = settled(1, &[1, 2, 3]);
+        let ahead = Point { term: 7, index: 11 };
+        for (pledged, floor, bar) in [(Point::default(), 5, LAST), (ahead, 7, ahead)] {
+            let mut rejoin = suspect(&three, &[2]);
+            let pledge = Some(Pledge { id: 1, term: pledged.term, last: pledged });
+            rejoin.reported(MemberId(2), Report { pledge, ..report(0, &three) });
+            assert_eq!(rejoin.floor(), Some(floor));
+            assert!(rejoin.may_vote(8, bar) && !rejoin.may_vote(8, Point { index: 9, ..bar }));
+        }
     }
 
     #[test]

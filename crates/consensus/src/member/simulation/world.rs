@@ -182,6 +182,21 @@ impl World {
             self.turn(at);
         }
         self.judge.collect_answers();
+        self.check_pledges();
+    }
+
+    /// The invariant of `pairing.rs`. Chance would seldom turn a breach of it into a lost entry.
+    fn check_pledges(&self) {
+        let members = || self.machines.iter().flat_map(|it| &it.process).map(|it| &it.member);
+        for holder in members().filter(|member| member.pairing.holds_pledge()) {
+            for giver in members().filter(|it| holder.pairing.held_from(it.me()).is_some()) {
+                let is_bound = giver.pairing.given_to() == Some(holder.me());
+                assert!(
+                    is_bound || giver.rejoin.floor().is_none(),
+                    "a pledge is held but not kept"
+                );
+            }
+        }
     }
 
     pub fn run(&mut self, seconds: u64) {
