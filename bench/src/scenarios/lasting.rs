@@ -64,6 +64,7 @@ async fn endure(
     let normal_p99 = Second::sum(&normal.timeline.0).commits.millis(990);
     let victim = system.victim(role).await?;
     let failed_before = system.failed_searches();
+    system.stop_metering();
     // The first of two failures comes before the clock starts.
     if matches!(fault, Fault::DownAndAnotherRestarts) {
         run.traffic.during(rates, system.kill_and_wait_for_pledges(&victim)).await?;

@@ -133,8 +133,13 @@ impl Fallible {
         .await
     }
 
-    pub async fn hurt(&self, victim: &str, fault: Fault) -> Result<()> {
+    /// Stops asking the processes what they have used, until the next fault has been healed.
+    pub fn stop_metering(&self) {
         self.is_hurt.store(true, Relaxed);
+    }
+
+    pub async fn hurt(&self, victim: &str, fault: Fault) -> Result<()> {
+        self.stop_metering();
         let name = victim.to_string();
         match fault {
             Fault::Killed => self.blocking(move |cluster| cluster.kill(&name)).await,
