@@ -17,6 +17,7 @@ use snapdex_schema::{Key, Result, Row, Value};
 
 use crate::Index;
 use crate::convoy::Convoy;
+use crate::latch::Latch;
 use crate::stream::Stream;
 
 /// An open writer. Dropping it tells the shards that it aborted, so close its tokens first, and
@@ -28,6 +29,38 @@ pub struct Transaction {
     rolled_back: RolledBack,
     touched: BTreeMap<ShardId, (Arc<Stream>, Serial)>,
     convoy: Arc<Convoy>,
+}
+
+/// A writer's changes up to some moment, to be made durable.
+pub struct Preparation {
+    commit: Option<Commit>,
+    marks: Vec<(Arc<Stream>, Serial)>,
+    convoy: Arc<Convoy>,
+}
+
+impl Preparation {
+    /// Calls `then` with what to log, once the changes are durable. That may be at once, or on the
+    /// link's thread, so it must not block. If a shard fails or its index is dropped meanwhile, it is
+    /// never called. [`Transaction::durable`] then says whether it is worth trying again.
+    pub fn start(self, then: impl FnOnce(Option<Commit>) + Send + 'static) {
+        let Preparation { commit, marks, convoy } = self;
+        if marks.is_empty() {
+            return then(commit);
+        }
+        let began = Instant::now();
+        let present = convoy.join(marks.clone());
+        if Bug::AcknowledgedEarly.is_planted() {
+            return then(commit);
+        }
+        let latch = Latch::new(marks.len(), move || {
+            drop(present);
+            Stage::Shards.record(began.elapsed());
+            then(commit);
+        });
+        for (stream, serial) in &marks {
+            stream.count_down_when_durable(*serial, &latch);
+        }
+    }
 }
 
 impl Transaction {
@@ -90,11 +123,24 @@ impl Transaction {
         if Bug::AcknowledgedEarly.is_planted() {
             return Ok(Some(commit));
         }
+        self.durable().await?;
+        Stage::Shards.record(began.elapsed());
+        Ok(Some(commit))
+    }
+
+    /// The same as [`prepare`](Self::prepare), for a database that would rather not wake a task of
+    /// its own between the shards and its log.
+    pub fn preparation(&self) -> Preparation {
+        let marks = self.touched.values().cloned().collect();
+        Preparation { commit: self.commit(), marks, convoy: self.convoy.clone() }
+    }
+
+    /// Waits until the changes are durable, or says why they cannot be. It does not hurry them.
+    pub async fn durable(&self) -> Result<()> {
         for (stream, serial) in self.touched.values() {
             stream.durable(*serial).await?;
         }
-        Stage::Shards.record(began.elapsed());
-        Ok(Some(commit))
+        Ok(())
     }
 
     /// Leaves the outcome to the feed, since the commit is on its way to the database's log. If it

@@ -13,6 +13,7 @@ mod queue;
 mod run;
 mod window;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -29,6 +30,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 pub use self::queue::{Due, Queue};
 pub use self::run::Run;
 pub use self::window::{Receipt, Verdict, Window};
+use crate::latch::Latch;
 use crate::nodes::{Leader, Nodes, PATIENCE};
 
 /// Changes that nobody is waiting for are held this long, so that a short transaction's travel
@@ -56,7 +58,7 @@ pub struct Stream {
     state: watch::Sender<State>,
     /// Who waits for which change to be durable. Several batches are in flight at once, so if all
     /// watched `state`, most would be woken in vain.
-    waiters: Mutex<Vec<(Serial, oneshot::Sender<()>)>>,
+    waiters: Mutex<Vec<(Serial, Waiter)>>,
     advanced_at: Mutex<Instant>,
 }
 
@@ -67,6 +69,13 @@ pub struct Replicated {
     pub everywhere: Serial,
     /// The leader has them up to here, if one answered.
     pub at_leader: Option<Serial>,
+}
+
+enum Waiter {
+    /// A task, which looks at the state when it is woken.
+    Task(oneshot::Sender<()>),
+    /// This is counted down only if the change becomes durable.
+    Latch(Arc<Latch>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -150,6 +159,23 @@ impl Stream {
         self.wait_until(serial, |durable| durable >= serial).await
     }
 
+    /// Counts `latch` down when the changes up to `serial` are durable, or at once if they are or no
+    /// longer matter. If the stream ends meanwhile, it is not counted down.
+    pub fn count_down_when_durable(&self, serial: Serial, latch: &Arc<Latch>) {
+        let mut waiters = self.waiters.lock();
+        let now = *self.state.borrow();
+        match now {
+            State::Durable(durable) if durable < serial => {
+                waiters.push((serial, Waiter::Latch(latch.clone())));
+            }
+            State::Durable(_) | State::Dropped => {
+                drop(waiters);
+                latch.count_down();
+            }
+            State::Fenced | State::Lost => {}
+        }
+    }
+
     /// Tries `is_done` now, and after each advance that reaches `least`.
     async fn wait_until(&self, least: Serial, is_done: impl Fn(Serial) -> bool) -> Result<()> {
         let problem = loop {
@@ -166,10 +192,10 @@ impl Stream {
                 }
                 // Those who gave up on a stuck shard must not pile up.
                 if waiters.len() == waiters.capacity() {
-                    waiters.retain(|(_, waiter)| !waiter.is_closed());
+                    waiters.retain(|(_, it)| !matches!(it, Waiter::Task(task) if task.is_closed()));
                 }
                 let (waiter, woken) = oneshot::channel();
-                waiters.push((least, waiter));
+                waiters.push((least, Waiter::Task(waiter)));
                 woken
             };
             if !self.wait_while_advancing(woken).await {
@@ -230,7 +256,14 @@ impl Stream {
             let is_due = |least: Serial| !matches!(next, State::Durable(serial) if serial < least);
             let due: Vec<_> =
                 self.waiters.lock().extract_if(.., |(least, _)| is_due(*least)).collect();
-            due.into_iter().for_each(|(_, waiter)| _ = waiter.send(()));
+            for (_, waiter) in due {
+                match (waiter, next) {
+                    (Waiter::Task(task), _) => _ = task.send(()),
+                    (Waiter::Latch(latch), State::Durable(_)) => latch.count_down(),
+                    // Whoever closes a stream may hold locks that the latch's action needs.
+                    (Waiter::Latch(_), State::Dropped | State::Fenced | State::Lost) => {}
+                }
+            }
         }
     }
 

@@ -123,6 +123,37 @@ async fn a_stuck_shard_fails_its_own_writers_and_holds_up_no_others() {
 }
 
 #[tokio::test]
+async fn a_preparation_goes_on_when_every_shard_has_answered_and_never_if_one_fails() {
+    for is_fenced in [false, true] {
+        let mut stage = Stage::new(2).await;
+        let mut transaction = stage.link.transaction(1);
+        for key in 0..20 {
+            stage.insert(&mut transaction, key).await.unwrap();
+        }
+        let (sender, mut prepared) = tokio::sync::oneshot::channel();
+        transaction.preparation().start(|commit| _ = sender.send(commit));
+        let first = stage.delivery().await;
+        let answered = first.shard;
+        first.acknowledge();
+        let second = loop {
+            let delivery = stage.delivery().await;
+            if delivery.shard != answered {
+                break delivery;
+            }
+        };
+        assert!(prepared.try_recv().is_err());
+        if is_fenced {
+            let incarnation = Incarnation(INCARNATION.0 + 1);
+            second.answer(Ok(Applied { incarnation, serial: Serial(0) }));
+            assert!(prepared.await.is_err() && transaction.durable().await.is_err());
+        } else {
+            second.acknowledge();
+            assert_eq!(prepared.await.unwrap().unwrap().marks.iter().count(), 2);
+        }
+    }
+}
+
+#[tokio::test]
 async fn nothing_commits_on_a_shard_that_has_moved_on_or_forgotten() {
     let later = Incarnation(INCARNATION.0 + 1);
     for (incarnation, serial, words) in [(later, 1, "new leader"), (INCARNATION, 0, "lost")] {

@@ -11,13 +11,22 @@
 //! Until the commit is queued, any failure is an abort. From then on the outcome is the log's: we
 //! either see the commit applied, or end the incarnation and say that we do not know.
 
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use snapdex_link::Presence;
+use snapdex_mvcc::Commit;
 use snapdex_protocol::latency::Stage;
 use snapdex_rows::{Result, SqlState, Transaction};
+use tokio::sync::oneshot;
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
 use super::relay::Relay;
-use crate::leader::{Deposed, Leader};
+use crate::leader::{Deposed, Leader, Receipt};
 use crate::replica::Operation;
 
 /// How many pieces of one commit wait in the queue, ahead of whoever comes next.
@@ -30,8 +39,26 @@ const MAX_INLINE_CHANGES: usize = 2000;
 /// counts twice.
 const MAX_CHANGES_APPLIED_AT_ONCE: usize = 500;
 
+/// A commit that has taken this long checks whether it is still on its way to the log.
+const CHECK_AFTER: Duration = Duration::from_millis(100);
+
+/// A commit between its session and the link's thread. Whoever takes `ready` decides its fate.
+#[derive(Default)]
+struct Handoff {
+    ready: Option<Ready>,
+    queued: Option<(Presence, Instant)>,
+}
+
+/// A commit that waits only for its shards.
+struct Ready {
+    relay: Relay,
+    receipt: Receipt,
+    last_piece: Bytes,
+    gap: Option<u32>,
+}
+
 /// Commits `transaction`, which has changes.
-pub async fn commit(leader: &Leader, relay: Relay, transaction: Transaction) -> Result<()> {
+pub async fn commit(leader: &Arc<Leader>, relay: Relay, transaction: Transaction) -> Result<()> {
     if leader.is_cramped() && transaction.makes_rows() {
         return Err(SqlState("53100")
             .because("the stores' disks are nearly full; make room, or delete rows or tables"));
@@ -59,43 +86,71 @@ pub async fn commit(leader: &Leader, relay: Relay, transaction: Transaction) -> 
 }
 
 async fn decide(
-    leader: &Leader,
+    leader: &Arc<Leader>,
     mut relay: Relay,
     transaction: &Transaction,
-    last_piece: bytes::Bytes,
+    last_piece: Bytes,
 ) -> Result<()> {
     let writer = relay.writer();
     // The gap leaves room for more small commits than can be applied in the time that this one takes.
     let changes = change_count(transaction);
     let gap = (changes > MAX_CHANGES_APPLIED_AT_ONCE && !transaction.has_definitions())
         .then(|| u32::try_from(changes).unwrap_or(u32::MAX));
-    let applied = loop {
+    let (applied, queued_at) = loop {
+        let starts = leader.captures.starts();
         relay.catch_up(leader, transaction).await?;
-        let for_feed = relay.prepare().await?;
+
+        // The link's thread queues the commit as soon as the shards have answered. To wake this
+        // session for that would put it behind every statement that is waiting for a thread.
+        let preparation = relay.preparation();
+        let (receipt, mut applied) = oneshot::channel();
+        let last_piece = last_piece.clone();
+        let ready = Ready { relay, receipt, last_piece, gap };
+        let handoff = Arc::new(Mutex::new(Handoff { ready: Some(ready), queued: None }));
+        let queuing_leader = leader.clone();
+        let shared = Arc::downgrade(&handoff);
+        preparation.start(move |for_feed| queue(&queuing_leader, &shared, starts, for_feed));
+        let early = timeout(CHECK_AFTER, &mut applied).await;
+
+        let Handoff { ready, queued } = std::mem::take(&mut *handoff.lock());
+        if let Some((_present, queued_at)) = queued {
+            break (if let Ok(outcome) = early { outcome } else { applied.await }, queued_at);
+        }
+        // It was not queued, and now cannot be. Either a shard is slow or has failed, or a capture
+        // has begun or ended, or the incarnation is over.
+        relay = ready.expect("it is taken only to be queued").relay;
+        relay.durable().await?;
         if leader.has_ended() {
             return Err(Deposed.into());
         }
-        let last_piece = last_piece.clone();
-        let commit = match gap {
-            Some(gap) => Operation::CommitLater { writer, last_piece, for_feed, gap },
-            None => Operation::Commit { writer, last_piece, for_feed },
-        };
-        let owed = |capture: &_| relay.owes(transaction, capture);
-        if let Some(applied) = leader.captures.unless_owed(owed, || leader.queue.push(commit)) {
-            break applied;
-        }
     };
-    relay.hand_over();
-    let visible = async {
-        applied.await?;
-        if gap.is_some() { leader.publish(writer).await } else { Ok(()) }
+    let visible = match applied {
+        Ok(()) if gap.is_some() => leader.publish(writer).await,
+        applied => applied.map_err(|_| Deposed),
     };
-    Stage::Log.time(visible).await.map_err(|Deposed| {
+    Stage::Log.record(queued_at.elapsed());
+    visible.map_err(|Deposed| {
         leader.end();
         SqlState::TRANSACTION_RESOLUTION_UNKNOWN.because(
             "this store lost the lead during the commit; connect again to see whether it took effect",
         )
     })
+}
+
+/// Queues a commit whose changes are durable, unless its session has taken it back.
+fn queue(leader: &Leader, handoff: &Weak<Mutex<Handoff>>, starts: u64, for_feed: Option<Commit>) {
+    let Some(handoff) = handoff.upgrade().filter(|_| !leader.has_ended()) else { return };
+    leader.captures.unless_started_since(starts, || {
+        let mut handoff = handoff.lock();
+        let Some(Ready { relay, receipt, last_piece, gap }) = handoff.ready.take() else { return };
+        let writer = relay.writer();
+        let commit = match gap {
+            Some(gap) => Operation::CommitLater { writer, last_piece, for_feed, gap },
+            None => Operation::Commit { writer, last_piece, for_feed },
+        };
+        relay.hand_over();
+        handoff.queued = Some((leader.queue.push_with(commit, receipt), Instant::now()));
+    });
 }
 
 fn change_count(transaction: &Transaction) -> usize {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use snapdex_link as link;
-use snapdex_mvcc::{Command, Commit, Generation, Own};
+use snapdex_mvcc::{Command, Generation, Own};
 use snapdex_rows::{Change, ChangeKind, Result, Savepoint, TableId, Transaction};
 
 use crate::leader::{Capture, Leader};
@@ -34,7 +34,7 @@ impl Relay {
     }
 
     /// Whether `capture` has yet to hear of some change.
-    pub fn owes(&self, transaction: &Transaction, capture: &Capture) -> bool {
+    fn owes(&self, transaction: &Transaction, capture: &Capture) -> bool {
         self.sent(capture) < transaction.change_count(capture.table)
     }
 
@@ -67,9 +67,14 @@ impl Relay {
         self.link.own(Command(transaction.last_change()?.0 + 1))
     }
 
-    /// Waits until all that was sent is durable, and returns what the feed is to say.
-    pub async fn prepare(&self) -> Result<Option<Commit>> {
-        Ok(self.link.prepare().await?)
+    /// All that was sent, to be made durable.
+    pub fn preparation(&self) -> link::Preparation {
+        self.link.preparation()
+    }
+
+    /// Waits until all that was sent is durable.
+    pub async fn durable(&self) -> Result<()> {
+        Ok(self.link.durable().await?)
     }
 
     /// Leaves the outcome to the feed.

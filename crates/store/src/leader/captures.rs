@@ -3,10 +3,11 @@
 //! A generation captures from before its base is scanned until no table has it and no open
 //! transaction is building it. The race that matters is between a commit and the start of a
 //! capture: the commit must either be in the base, or have sent its changes. One lock settles it.
-//! A commit is queued under that lock, having checked that it owes nothing; a build takes the lock
+//! A commit is queued under that lock, having checked that no capture has begun since it caught up; a build takes the lock
 //! to start capturing, and then queues a barrier that every earlier commit is ahead of.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::RwLock;
 use snapdex_link::{Index, Link};
@@ -31,7 +32,11 @@ pub enum Keeper {
 }
 
 #[derive(Default)]
-pub struct Captures(RwLock<Vec<(Arc<Capture>, Keeper)>>);
+pub struct Captures {
+    all: RwLock<Vec<(Arc<Capture>, Keeper)>>,
+    /// How many have ever started. It changes only under the write lock.
+    starts: AtomicU64,
+}
 
 impl Capture {
     pub fn generation(&self) -> Generation {
@@ -41,29 +46,34 @@ impl Capture {
 
 impl Captures {
     pub fn start(&self, capture: Arc<Capture>, keeper: Keeper) {
-        self.0.write().push((capture, keeper));
+        let mut all = self.all.write();
+        all.push((capture, keeper));
+        self.starts.fetch_add(1, SeqCst);
+    }
+
+    /// How many captures have started. A later [`find`](Self::find) considers all of them.
+    pub fn starts(&self) -> u64 {
+        self.starts.load(SeqCst)
     }
 
     /// The first capture that is `wanted`.
     pub fn find(&self, wanted: impl Fn(&Capture) -> bool) -> Option<Arc<Capture>> {
-        self.0.read().iter().find(|(capture, _)| wanted(capture)).map(|found| found.0.clone())
+        self.all.read().iter().find(|(capture, _)| wanted(capture)).map(|found| found.0.clone())
     }
 
-    /// Does `action` if no capture is `owed` anything, and lets none start meanwhile.
-    pub fn unless_owed<T>(
-        &self,
-        owed: impl Fn(&Capture) -> bool,
-        action: impl FnOnce() -> T,
-    ) -> Option<T> {
-        let captures = self.0.read();
-        (!captures.iter().any(|(capture, _)| owed(capture))).then(action)
+    /// Does `action` if there have been no more than so many `starts`, and lets none start meanwhile.
+    pub fn unless_started_since(&self, starts: u64, action: impl FnOnce()) {
+        let _all = self.all.read();
+        if self.starts() == starts {
+            action();
+        }
     }
 
     /// Drops every generation that nothing keeps, now that the builder of `finished` has let go.
     pub fn sweep(&self, finished: Option<Generation>, database: &Database, link: &Link) {
         // The tables are read under the lock, or they might predate a commit whose builder has
         // since let go.
-        let mut captures = self.0.write();
+        let mut captures = self.all.write();
         let attached: Vec<_> = database.tables().iter().filter_map(catalogue_entry).collect();
         captures.retain_mut(|(capture, keeper)| {
             let generation = capture.generation();

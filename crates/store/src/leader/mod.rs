@@ -32,8 +32,8 @@ pub use self::captures::{Capture, Captures, Keeper};
 pub use self::horizons::describe;
 use self::horizons::{Holders, Horizons};
 use self::pins::Pins;
-pub use self::queue::Deposed;
 use self::queue::Queue;
+pub use self::queue::{Deposed, Receipt};
 use crate::descriptor::{Descriptor, Projection, catalogue_entry};
 use crate::replica::{Operation, Replica};
 

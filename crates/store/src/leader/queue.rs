@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use snapdex_link::Gathering;
+use snapdex_link::{Gathering, Presence};
 use snapdex_protocol::latency::Stage;
 use tokio::sync::oneshot;
 
@@ -20,7 +20,8 @@ const MAX_ENTRIES_IN_FLIGHT: usize = 4;
 /// An entry that takes longer than this has the next sent after it.
 const LONGEST_WAIT: Duration = Duration::from_millis(1);
 
-type Receipt = oneshot::Sender<()>;
+/// Is sent when this store has applied an operation, and dropped if the incarnation ends first.
+pub type Receipt = oneshot::Sender<()>;
 
 /// The incarnation is over. What it had queued may yet be committed, by the next.
 #[derive(Clone, Copy, Debug)]
@@ -37,11 +38,16 @@ impl Queue {
     /// Queues `operation` at once. The future resolves when this store has applied it.
     pub fn push(&self, operation: Operation) -> impl Future<Output = Result<(), Deposed>> + use<> {
         let (receipt, applied) = oneshot::channel();
-        let present = self.0.push((operation, receipt));
+        let present = self.push_with(operation, receipt);
         async move {
             let _present = present;
             applied.await.map_err(|_| Deposed)
         }
+    }
+
+    /// Queues `operation` for a caller that has the other end of `receipt`.
+    pub fn push_with(&self, operation: Operation, receipt: Receipt) -> Presence {
+        self.0.push((operation, receipt))
     }
 
     pub fn close(&self) {
