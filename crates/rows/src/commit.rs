@@ -17,7 +17,9 @@ use crate::{Database, Position, Record, Result, Row, SqlState, Table};
 
 /// Each hold of a table's write lock makes readers sleep and be woken, so it should do some work.
 /// But they all wait for it, so not much.
-const CHANGES_PER_LOCK: usize = 16;
+const CHANGES_PER_WRITE_LOCK: usize = 64;
+/// Readers also wait while cleanup waits for us to release the read lock.
+const CHANGES_PER_READ_LOCK: usize = 8;
 
 /// A commit that nobody can see yet. It must be published, or the database must not be used again.
 pub struct PendingCommit {
@@ -32,7 +34,7 @@ pub struct PendingCommit {
     has_definitions: bool,
     table: Option<Table>,
     /// Changes to `table` that have been read and not yet written.
-    changes: Vec<(Key, Change)>,
+    changes: Vec<(Key, Change, Position)>,
 }
 
 enum Change {
@@ -67,8 +69,23 @@ impl PendingCommit {
         self.piece.is_empty() && self.later_pieces.len() == 0
     }
 
+    /// Adds a commit at the next position. The two share their holds of the tables' locks, and are
+    /// published together.
+    pub fn append(&mut self, record: Record) -> Result<()> {
+        self.read(usize::MAX)?;
+        self.position.0 += 1;
+        self.later_pieces = record.pieces.into_iter();
+        Ok(())
+    }
+
     /// Writes up to `limit` more changes. It fails only if the record is corrupt.
     pub fn write(&mut self, limit: usize) -> Result<()> {
+        self.read(limit)?;
+        self.flush();
+        Ok(())
+    }
+
+    fn read(&mut self, limit: usize) -> Result<()> {
         for _ in 0..limit {
             if !self.piece.is_empty() {
                 self.read_step()?;
@@ -77,11 +94,10 @@ impl PendingCommit {
             } else {
                 break;
             }
-            if self.changes.len() == CHANGES_PER_LOCK {
+            if self.changes.len() == CHANGES_PER_WRITE_LOCK {
                 self.flush();
             }
         }
-        self.flush();
         Ok(())
     }
 
@@ -106,16 +122,20 @@ impl PendingCommit {
         })?;
         match (step, &self.table) {
             (Step::Define(name, definition), _) => self.define(name, &definition),
-            (Step::Table(name), _) => {
-                self.flush();
-                self.table = self.catalogue.get(name).cloned();
+            (Step::Table(name), current) => {
+                let next = self.catalogue.get(name);
+                if !next.zip(current.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(&a.heap, &b.heap)) {
+                    let next = next.cloned();
+                    self.flush();
+                    self.table = next;
+                }
             }
             (Step::Remove { key, moved_to }, Some(_)) => {
-                self.changes.push((key, Change::Remove { moved_to }));
+                self.changes.push((key, Change::Remove { moved_to }, self.position));
             }
             (Step::Put(bytes), Some(table)) => {
                 let row = Row::from_bytes(bytes);
-                self.changes.push((row.key(table.schema().key), Change::Put(row)));
+                self.changes.push((row.key(table.schema().key), Change::Put(row), self.position));
             }
             (_, None) => {
                 return Err(SqlState::DATA_CORRUPTED.because("a commit names an unknown table"));
@@ -138,15 +158,16 @@ impl PendingCommit {
     fn flush(&mut self) {
         let Some(table) = self.table.as_ref().filter(|_| !self.changes.is_empty()) else { return };
         // Nearly all of a change's time is cache misses, so those are taken under the read lock.
-        let heap = table.heap.read();
-        self.changes.iter().for_each(|(key, _)| heap.warm(key));
-        drop(heap);
+        for changes in self.changes.chunks(CHANGES_PER_READ_LOCK) {
+            let heap = table.heap.read();
+            changes.iter().for_each(|(key, ..)| heap.warm(key));
+        }
 
         let mut heap = table.heap.write();
-        for (key, change) in self.changes.drain(..) {
+        for (key, change, position) in self.changes.drain(..) {
             match change {
-                Change::Put(row) => heap.put(key, row, self.position),
-                Change::Remove { moved_to } => heap.remove(key, moved_to, self.position),
+                Change::Put(row) => heap.put(key, row, position),
+                Change::Remove { moved_to } => heap.remove(key, moved_to, position),
             }
         }
     }

@@ -16,7 +16,7 @@ use crate::replica::{Operation, Replica};
 
 /// An entry ends with the operation that takes it past this size.
 const ENTRY_BYTES: usize = 512 << 10;
-const MAX_ENTRIES_IN_FLIGHT: usize = 4;
+const MAX_ENTRIES_IN_FLIGHT: usize = 8;
 /// An entry that takes longer than this has the next sent after it.
 const LONGEST_WAIT: Duration = Duration::from_millis(1);
 

@@ -77,6 +77,7 @@ pub enum Operation {
 /// What is left to do for an entry, once its positions have been given out and the feed extended.
 enum Action {
     Perform(Operation),
+    Commit { writer: u64, last_piece: Bytes },
     BeginLargeCommit { writer: u64, last_piece: Bytes, position: Position },
     PublishLargeCommit { writer: u64 },
 }
@@ -218,8 +219,25 @@ impl State {
         };
         let database = self.database();
         // The feed goes first, so that it has reached any snapshot that the tables can give.
-        for action in self.extend_feed(operations) {
+        let actions = self.extend_feed(operations);
+        // Consecutive commits are written together. Any other action must find them published.
+        let mut commits: Option<PendingCommit> = None;
+        for action in actions {
+            if !matches!(action, Action::Commit { .. }) {
+                commits.take().map(PendingCommit::publish).transpose()?;
+            }
             match action {
+                Action::Commit { writer, last_piece } => {
+                    let mut pieces = self.staged.lock().remove(&writer).unwrap_or_default();
+                    pieces.push(last_piece);
+                    let record = Record { pieces };
+                    if let Some(earlier) = &mut commits {
+                        earlier.append(record)?;
+                    } else {
+                        let next = rows::Position(database.position().0 + 1);
+                        commits = Some(PendingCommit::begin(&database, record, next));
+                    }
+                }
                 Action::Perform(operation) => self.perform(&database, operation)?,
                 Action::BeginLargeCommit { writer, last_piece, position } => {
                     let mut staged = self.staged.lock();
@@ -238,6 +256,7 @@ impl State {
                 }
             }
         }
+        commits.map(PendingCommit::publish).transpose()?;
         assert_eq!(database.position().0, self.feed.head().0, "the tables and the feed disagree");
         self.applied.send_replace(log_index);
         Ok(())
@@ -280,7 +299,7 @@ impl State {
         let mut head = self.feed.head();
         let mut records = Vec::with_capacity(operations.len());
         let mut actions = Vec::with_capacity(operations.len());
-        for mut operation in operations {
+        for operation in operations {
             // First the large commits that must take effect before this operation does.
             let due_through = |head: Position| match &operation {
                 Operation::Publish(position) => *position,
@@ -295,29 +314,32 @@ impl State {
             }
 
             let next = Position(head.0 + 1);
-            let event = match operation {
-                Operation::Commit { ref mut for_feed, .. } => for_feed.take().map(Event::Commit),
+            let mut take_position = |event: Option<Event>| {
+                head = next;
+                records.extend(event.map(|event| FeedRecord { position: next, event }));
+            };
+            actions.push(match operation {
+                Operation::Commit { writer, last_piece, for_feed } => {
+                    take_position(for_feed.map(Event::Commit));
+                    Action::Commit { writer, last_piece }
+                }
                 Operation::Incarnation { random } => {
-                    Some(Event::Incarnation(self.succeed(Signature { since: next, random })))
+                    let succession = self.succeed(Signature { since: next, random });
+                    take_position(Some(Event::Incarnation(succession)));
+                    Action::Perform(operation)
                 }
                 Operation::Horizon(ref horizon) => {
                     self.cleanup.lock().horizon = horizon.clone();
-                    Some(Event::Horizon(Horizon::clone(horizon)))
+                    take_position(Some(Event::Horizon(Horizon::clone(horizon))));
+                    Action::Perform(operation)
                 }
                 Operation::CommitLater { writer, last_piece, for_feed, gap } => {
                     let position = reservations.reserve(head, gap, writer, for_feed);
-                    actions.push(Action::BeginLargeCommit { writer, last_piece, position });
-                    continue;
+                    Action::BeginLargeCommit { writer, last_piece, position }
                 }
                 Operation::Publish(_) => continue,
-                _ => {
-                    actions.push(Action::Perform(operation));
-                    continue;
-                }
-            };
-            head = next;
-            records.extend(event.map(|event| FeedRecord { position: head, event }));
-            actions.push(Action::Perform(operation));
+                _ => Action::Perform(operation),
+            });
         }
         if let Some(last) = records.iter().rfind(|record| matches!(record.event, Event::Commit(_)))
         {
@@ -344,12 +366,7 @@ impl State {
                 self.staged.lock().entry(writer).or_default().push(piece);
             }
             Operation::Discard { writer } => _ = self.staged.lock().remove(&writer),
-            Operation::Commit { writer, last_piece, .. } => {
-                let mut pieces = self.staged.lock().remove(&writer).unwrap_or_default();
-                pieces.push(last_piece);
-                database.apply(&Record { pieces })?;
-            }
-            Operation::CommitLater { .. } | Operation::Publish(_) => {
+            Operation::Commit { .. } | Operation::CommitLater { .. } | Operation::Publish(_) => {
                 unreachable!("these have actions of their own")
             }
             Operation::Pin { token, index, keep_alive, created } => {
