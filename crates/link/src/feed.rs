@@ -6,8 +6,7 @@
 //! A shard whose majority is down takes no commits, so what it will need when it is back is a fixed
 //! few of the records, however many others follow. It is *spared*: those stay, and the rest go.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -15,9 +14,11 @@ use snapdex_mvcc::{Event, FeedBatch, FeedRecord, Position, ShardId};
 use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::watch;
 
+use crate::records::Records;
+
 const MAX_BATCH_RECORDS: usize = 8192;
 /// Commits wait while the feed is trimmed, and to free an old record is to fetch it from memory.
-const MOST_RECORDS_FREED_INLINE: usize = 4096;
+const MAX_CHUNKS_FREED_INLINE: usize = 4;
 
 /// The feed's retained records.
 #[derive(Default)]
@@ -31,7 +32,7 @@ pub struct Feed {
 pub struct FeedImage {
     trimmed: Trim,
     head: Position,
-    records: VecDeque<Arc<FeedRecord>>,
+    records: Records,
     /// Where the horizon is, if one has come since this was read from a checkpoint.
     #[serde(skip)]
     horizon_at: Option<Position>,
@@ -88,7 +89,7 @@ impl Feed {
                 image.remove_horizon();
                 image.horizon_at = Some(record.position);
             }
-            image.records.push_back(Arc::new(record));
+            image.records.push(record);
         }
         assert!(through >= image.head, "the feed cannot move back");
         image.head = through;
@@ -103,16 +104,10 @@ impl Feed {
         // Commits wait for this, so what was spared is not gone through again for nothing.
         let stays =
             before.spared.iter().all(|(&shard, &at)| image.trimmed.floor(Some(shard)) == at);
-        let start = if stays { image.count_through(before.through) } else { 0 };
-        let end = image.count_through(image.trimmed.through);
-        let old = image.records.drain(start..end);
-        let (spared, needless): (Vec<_>, Vec<_>) = old.partition(|it| image.trimmed.spares(it));
-        if !spared.is_empty() {
-            let mut later = image.records.split_off(start);
-            image.records.extend(spared);
-            image.records.append(&mut later);
-        }
-        if needless.len() > MOST_RECORDS_FREED_INLINE {
+        let after = if stays { before.through } else { Position(0) };
+        let FeedImage { records, trimmed, .. } = image;
+        let needless = records.retain_between(after, trimmed.through, |it| trimmed.spares(it));
+        if needless.len() > MAX_CHUNKS_FREED_INLINE {
             // If there is no thread to be had, they are freed here after all.
             let _ = std::thread::Builder::new().spawn(move || drop(needless));
         }
@@ -137,8 +132,7 @@ impl Feed {
 
     /// How many records are kept after `position`.
     pub fn records_after(&self, position: Position) -> usize {
-        let image = self.image.lock();
-        image.records.len() - image.count_through(position)
+        self.image.lock().records.after(position).map(<[_]>::len).sum()
     }
 
     /// Waits until there is something after `position`.
@@ -153,9 +147,9 @@ impl Feed {
         if after < floor {
             return FeedReply::Trimmed(floor);
         }
-        let rest = image.records.range(image.count_through(after)..);
-        let is_cut = rest.len() > MAX_BATCH_RECORDS;
-        let records: Vec<_> = rest.take(MAX_BATCH_RECORDS).cloned().collect();
+        let mut rest = image.records.after(after).flatten();
+        let records: Vec<_> = rest.by_ref().take(MAX_BATCH_RECORDS).cloned().collect();
+        let is_cut = rest.next().is_some();
         let through = match records.last() {
             Some(last) if is_cut => last.position,
             _ => image.head.max(after),
@@ -166,14 +160,7 @@ impl Feed {
 
 impl FeedImage {
     fn remove_horizon(&mut self) {
-        let end = self.horizon_at.map_or(self.records.len(), |at| self.count_through(at));
-        if let Some(place) = self.records.range(..end).rposition(|kept| is_horizon(kept)) {
-            self.records.remove(place);
-        }
-    }
-
-    fn count_through(&self, position: Position) -> usize {
-        self.records.partition_point(|record| record.position <= position)
+        self.records.remove_last(self.horizon_at.unwrap_or(self.head), is_horizon);
     }
 }
 

@@ -32,6 +32,7 @@ mod latch;
 mod leases;
 mod link;
 mod nodes;
+mod records;
 mod retention;
 mod stream;
 mod token;
