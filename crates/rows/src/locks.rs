@@ -18,6 +18,7 @@ use crate::{Result, SqlState, TableId};
 
 /// The most locks that are released under one hold of the table's mutex.
 const RELEASE_CHUNK: usize = 256;
+const FEW_LOCKS: usize = 16;
 
 /// What can be locked.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -83,6 +84,12 @@ impl Claim {
     fn conflicts_with(self, other: Claim) -> bool {
         self.owner != other.owner && self.mode.max(other.mode) == Mode::Exclusive
     }
+
+    /// An owner holds a lock at most once in each mode, and an exclusive holder has no company. So
+    /// of three holders two are different owners, all are shared, and any others change nothing.
+    fn is_compatible_with(self, holders: &[Claim]) -> bool {
+        !holders.iter().take(3).any(|held| held.conflicts_with(self))
+    }
 }
 
 impl Locks {
@@ -112,9 +119,15 @@ impl Locks {
         wanted: impl Fn() -> bool,
     ) -> Result<bool> {
         let claim = Claim { owner: self.owner, mode };
+        // A table's name has a holder for every open transaction, so a short list of our own is
+        // far quicker to search, and needs no mutex.
+        let has_few = self.held.len() <= FEW_LOCKS;
+        if has_few && self.held.iter().any(|held| held.0 == name && held.1 >= mode) {
+            return Ok(true);
+        }
         let wake = {
             let mut table = self.table.lock();
-            if table.holds(&name, claim) {
+            if !has_few && table.holds(&name, claim) {
                 return Ok(true);
             }
             table.request(&name, claim)?
@@ -175,14 +188,14 @@ impl LockTable {
     }
 
     fn is_free_for(&self, name: &Name, claim: Claim) -> bool {
-        !self.holders(name).any(|held| held.conflicts_with(claim))
+        self.holders.get(name).is_none_or(|holders| claim.is_compatible_with(holders))
     }
 
     /// Grants the claim, or else queues it and returns what will wake its owner.
     fn request(&mut self, name: &Name, claim: Claim) -> Result<Option<Arc<Notify>>> {
         if !self.queues.contains_key(name) {
             let holders = self.holders.get_or_default(name.clone());
-            if !holders.iter().any(|held| held.conflicts_with(claim)) {
+            if claim.is_compatible_with(holders) {
                 holders.push(claim);
                 return Ok(None);
             }
