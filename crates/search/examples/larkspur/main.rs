@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use nix::sys::resource::{UsageWho, getrusage};
 use nix::time::ClockId;
 use snapdex_larkspur::{Catalogue, Random, table};
 use snapdex_query::{Body, Request};
@@ -90,6 +91,9 @@ struct Cost {
     print: Duration,
     rounds: usize,
     bytes: usize,
+    /// From the disk, which happens only if the index does not fit in memory.
+    read_bytes: u64,
+    page_faults: u64,
     matches: u64,
 }
 
@@ -126,7 +130,7 @@ fn main() {
     let costs = &costs[options.warm_up..];
 
     println!(
-        "kind             count  matches   mean µs    p50 µs    p99 µs  parse  print rounds  bytes"
+        "kind             count  matches   mean µs    p50 µs    p99 µs  parse  print rounds  bytes  KiB read  p50 KiB  faults"
     );
     let mut kinds = BTreeMap::<_, Vec<_>>::new();
     costs.iter().for_each(|(kind, cost)| kinds.entry(kind).or_default().push(cost));
@@ -154,6 +158,7 @@ fn main() {
 
 impl Runner<'_> {
     fn run(&mut self, body: &str, shares: &[Vec<View>]) -> Cost {
+        let (read_before, faults_before) = disk_reads();
         let start = cpu_time();
         let mut request = Request::parse(&Body::parse(body).unwrap(), self.mapping, 0).unwrap();
         if self.options.no_facets {
@@ -170,7 +175,13 @@ impl Runner<'_> {
         let response = answer.to_json(&request, self.mapping, &envelope);
         cost.print = cpu_time() - start - cost.search - cost.parse;
         response.hash(&mut self.digest);
-        Cost { matches: answer.total(), ..cost }
+        let (read, faults) = disk_reads();
+        Cost {
+            matches: answer.total(),
+            read_bytes: read - read_before,
+            page_faults: faults - faults_before,
+            ..cost
+        }
     }
 
     /// With several shares, their partials are encoded and decoded.
@@ -210,6 +221,12 @@ fn cpu_time() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("a clock for the thread").into()
 }
 
+/// How many bytes this thread has read from disks, and how often it has waited for a page.
+fn disk_reads() -> (u64, u64) {
+    let usage = getrusage(UsageWho::RUSAGE_THREAD).expect("a thread's own usage");
+    (512 * usage.block_reads() as u64, usage.major_page_faults() as u64)
+}
+
 fn micros(time: Duration) -> f64 {
     time.as_secs_f64() * 1e6
 }
@@ -220,9 +237,11 @@ fn report(name: &str, mut costs: Vec<&Cost>) {
     }
     costs.sort_by(|a, b| a.micros().total_cmp(&b.micros()));
     let count = costs.len();
+    let mut reads: Vec<u64> = costs.iter().map(|cost| cost.read_bytes).collect();
+    reads.sort_unstable();
     let mean = |of: fn(&Cost) -> f64| costs.iter().map(|cost| of(cost)).sum::<f64>() / count as f64;
     println!(
-        "{name:16}{count:6} {:8.0} {:9.1} {:9.1} {:9.1} {:6.1} {:6.1} {:6.2} {:6.0}",
+        "{name:16}{count:6} {:8.0} {:9.1} {:9.1} {:9.1} {:6.1} {:6.1} {:6.2} {:6.0} {:9.0} {:8} {:7.1}",
         mean(|cost| cost.matches as f64),
         mean(Cost::micros),
         costs[count / 2].micros(),
@@ -231,5 +250,8 @@ fn report(name: &str, mut costs: Vec<&Cost>) {
         mean(|cost| micros(cost.print)),
         mean(|cost| cost.rounds as f64),
         mean(|cost| cost.bytes as f64),
+        mean(|cost| cost.read_bytes as f64 / 1024.0),
+        reads[count / 2] / 1024,
+        mean(|cost| cost.page_faults as f64),
     );
 }
