@@ -15,6 +15,7 @@ mod allocator;
 mod budget;
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,11 +37,26 @@ const BUSY_PURGE_DELAY_MILLIS: std::ffi::c_long = 30_000;
 /// The longest that a worker is kept from its work while the others are woken.
 const ROLL_CALL: Duration = Duration::from_millis(10);
 
-/// The machine's memory, or the container's.
+/// The machine's memory, or less if a container or a service manager has set a limit.
 pub fn machine_bytes() -> u64 {
     let machine = nix::sys::sysinfo::sysinfo().map_or(u64::MAX, |info| info.ram_total());
-    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
-    container.trim().parse().map_or(machine, |limit| machine.min(limit))
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limits = limit_files(&groups).filter_map(|file| std::fs::read_to_string(file).ok());
+    limits.filter_map(|limit| limit.trim().parse().ok()).fold(machine, u64::min)
+}
+
+/// The files with the memory limits of some control groups, of either version, and of their ancestors.
+fn limit_files(groups: &str) -> impl Iterator<Item = String> {
+    let groups =
+        groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(':')? {
+            ("", path) => Some(("", path, "memory.max")),
+            ("memory", path) => Some(("/memory", path, "memory.limit_in_bytes")),
+            _ => None,
+        });
+    groups.flat_map(|(hierarchy, path, file)| {
+        let groups = Path::new(path).ancestors();
+        groups.map(move |group| format!("/sys/fs/cgroup{hierarchy}{}", group.join(file).display()))
+    })
 }
 
 /// Gives up this thread's empty pages. If the process is quiet, they go back to the system within a period.

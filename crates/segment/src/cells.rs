@@ -10,6 +10,7 @@ use snapdex_schema::{FieldType, Value};
 
 use crate::column::{Keywords, Lengths, Numbers, Stored, text_of, value_of};
 use crate::ids::{Doc, Ordinal};
+use crate::paging::{is_paging, prefetch_pages};
 use crate::simd::prefetch;
 use crate::terms::Terms;
 
@@ -48,6 +49,10 @@ impl<'a> Cells<'a> {
         match (&self.0, link) {
             (Kind::Numbers(numbers, _), 0) => places.for_each(|at| numbers.low.prefetch(at)),
             (Kind::Text(_, stored), 0) => places.for_each(|at| stored.texts.spans.prefetch(at)),
+            // Text is the first thing to leave memory, and its reads from the disk overlap too.
+            (Kind::Text(_, stored), 1) if docs.len() > 1 && is_paging() => {
+                places.for_each(|at| prefetch_pages(stored.texts.get(at)));
+            }
             (Kind::Text(_, stored), 1) => places.for_each(|at| prefetch::<2>(stored.texts.get(at))),
             (Kind::Keyword(keywords, _), 0) => places.for_each(|at| keywords.codes.prefetch(at)),
             (Kind::Array(_, Keywords { spans: Some(spans), .. }, _), 0) => {

@@ -25,6 +25,7 @@ mod error;
 mod ids;
 mod lineage;
 mod pages;
+mod paging;
 mod part;
 mod reader;
 mod segment;
@@ -43,6 +44,7 @@ pub use column::{
 pub use error::SegmentError;
 pub use ids::{Doc, Ordinal};
 pub use lineage::Moment;
+pub use paging::limit_dense_bytes;
 pub use part::{Part, PartId};
 pub use reader::Reader;
 pub use segment::{Segment, are_sound};

@@ -35,11 +35,13 @@ use crate::column::{
 };
 use crate::error::SegmentError;
 use crate::ids::Doc;
+use crate::paging::{self, DenseBytes};
 use crate::terms::{Bands, TermTable, Terms};
 
 /// One immutable, memory-mapped, checksummed file. It can still be read once its name is removed.
 pub struct Segment {
     bytes: Mmap,
+    _dense_bytes: DenseBytes,
     layout: Layout,
     mapping: Arc<Mapping>,
     path: PathBuf,
@@ -55,17 +57,26 @@ impl Segment {
         // SAFETY: we never write to a segment's file once it is complete. `write` replaces a file
         // by unlinking it, which leaves this one's contents alone. If another program writes to
         // it, what was read meanwhile is thrown away.
-        let bytes = unsafe { Mmap::map(&file) }.map_err(SegmentError::io(path))?;
-        // Matches are scattered, so with small pages most of them would miss the TLB. This is a
-        // hint, and a kernel that refuses it is only slower.
-        #[cfg(target_os = "linux")]
-        let _ = bytes.advise(memmap2::Advice::HugePage);
+        let map = || unsafe { Mmap::map(&file) }.map_err(SegmentError::io(path));
+        let bytes = map()?;
+        // The checksum is read through a mapping of its own, which brings the file in as huge pages.
+        // Matches are scattered, so with small pages most of them would miss the TLB.
+        let scanned = map()?;
+        let _ = scanned.advise(memmap2::Advice::HugePage);
         let tripwire = Tripwire::set(path, file).map_err(SegmentError::io(path))?;
-        let layout = read_layout(path, &bytes)?;
+        let layout = read_layout(path, &scanned)?;
         if layout.mapping != *mapping || layout.fields.len() != mapping.fields.len() {
             return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));
         }
-        Ok(Segment { bytes, layout, mapping, path: path.into(), tripwire, tables: OnceLock::new() })
+        Ok(Segment {
+            _dense_bytes: paging::advise(&bytes, layout.sparse_sections()),
+            bytes,
+            layout,
+            mapping,
+            path: path.into(),
+            tripwire,
+            tables: OnceLock::new(),
+        })
     }
 
     /// Makes the tables by which searches find terms soonest, unless it has them. They take time and
@@ -89,7 +100,7 @@ impl Segment {
         if !are_sound([self]) {
             return Err(SegmentError::damaged(&self.path, "has changed since it was opened"));
         }
-        checked(&self.path, &self.bytes).map(drop).inspect_err(|_| self.condemn())
+        checked(&self.path, &self.bytes, true).map(drop).inspect_err(|_| self.condemn())
     }
 
     /// Notes that the file has been found damaged, so that nothing read from it is used.
@@ -247,22 +258,31 @@ pub fn are_sound<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> bool {
     segments.into_iter().all(|segment| segment.tripwire.holds(look))
 }
 
-/// All that the checksum covers, if it is right.
-fn checked<'a>(path: &Path, bytes: &'a Mmap) -> Result<&'a [u8], SegmentError> {
-    // To touch a page that the disk cannot deliver would raise a signal.
-    let paged_in = bytes.advise(memmap2::Advice::PopulateRead);
-    if paged_in.is_err_and(|error| error.raw_os_error() == Some(nix::libc::EFAULT)) {
-        return Err(SegmentError::damaged(path, "cannot be read"));
+/// All that the checksum covers, if it is right. It `reads_ahead` for a mapping on which the kernel
+/// does not.
+fn checked<'a>(path: &Path, bytes: &'a Mmap, reads_ahead: bool) -> Result<&'a [u8], SegmentError> {
+    const CHUNK_BYTES: usize = 4 << 20;
+    let failed = || SegmentError::damaged(path, "fails its checksum");
+    let (summed, sum) = bytes.split_last_chunk().ok_or_else(failed)?;
+    let mut hasher = crc32fast::Hasher::new();
+    // A chunk at a time, since the whole file may not fit in memory.
+    for start in (0..bytes.len()).step_by(CHUNK_BYTES) {
+        let end = bytes.len().min(start + CHUNK_BYTES);
+        if reads_ahead {
+            paging::prefetch_pages(&bytes[start..end]);
+        }
+        // To touch a page that the disk cannot deliver would raise a signal.
+        let paged_in = bytes.advise_range(memmap2::Advice::PopulateRead, start, end - start);
+        if paged_in.is_err_and(|error| error.raw_os_error() == Some(nix::libc::EFAULT)) {
+            return Err(SegmentError::damaged(path, "cannot be read"));
+        }
+        hasher.update(summed.get(start..end.min(summed.len())).unwrap_or_default());
     }
-    bytes
-        .split_last_chunk()
-        .filter(|(summed, sum)| crc32fast::hash(summed) == u32::from_le_bytes(**sum))
-        .map(|(summed, _)| summed)
-        .ok_or_else(|| SegmentError::damaged(path, "fails its checksum"))
+    if hasher.finalize() == u32::from_le_bytes(*sum) { Ok(summed) } else { Err(failed()) }
 }
 
 fn read_layout(path: &Path, bytes: &Mmap) -> Result<Layout, SegmentError> {
-    let summed = checked(path, bytes)?;
+    let summed = checked(path, bytes, false)?;
     let damaged = |reason| SegmentError::damaged(path, reason);
     let format = bytes.strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk);
     let found = u32::from_le_bytes(*format.ok_or_else(|| damaged("does not begin as one does"))?);

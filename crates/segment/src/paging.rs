@@ -1,0 +1,140 @@
+//! What the kernel reads from the disk when a search touches a page that is not in memory.
+//!
+//! This matters only when an index is larger than memory. A segment has two kinds of section:
+//!
+//! | kind | sections | read by a search | advice |
+//! |---|---|---|---|
+//! | sparse | postings, stored text, text keys, large dictionaries | at a few places | `MADV_RANDOM`: a miss reads one page |
+//! | dense | columns, offsets, the table of keys | all over, at every match | `MADV_HUGEPAGE`: a miss reads 4 MB |
+//!
+//! `MADV_RANDOM` for the whole file is the obvious choice, and a poor one. Since Linux 6.3 it also
+//! tells the kernel to ignore accesses when it chooses what to evict, so the columns that every search
+//! reads would go as readily as text that nobody does. With the advice above, the dense sections stay.
+//!
+//! But if they do not fit, every miss would evict 4 MB that is about to be needed. So they have a
+//! [limit](limit_dense_bytes), and a segment that is opened beyond it is sparse throughout.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::ptr::NonNull;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use memmap2::{Advice, Mmap};
+use nix::sys::mman::{MmapAdvise, madvise};
+use nix::sys::resource::{UsageWho, getrusage};
+
+const PAGE_BYTES: usize = 4096;
+/// The kernel reads no more for one `MADV_WILLNEED` than the disk's readahead, which may be this low.
+const PREFETCH_BYTES: usize = 128 << 10;
+/// A thread asks the kernel whether it has been reading from the disk once in so many calls.
+const CALLS_PER_CHECK: u32 = 64;
+
+static MAX_DENSE_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+static DENSE_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Sets how many bytes of columns, in all the segments that this process opens from now on, can be
+/// expected to stay in memory. It changes only how much is read at a time.
+pub fn limit_dense_bytes(max_bytes: usize) {
+    MAX_DENSE_BYTES.store(max_bytes, Relaxed);
+}
+
+/// The bytes of one mapping that count towards the limit, for as long as this lives.
+pub(crate) struct DenseBytes(usize);
+
+impl Drop for DenseBytes {
+    fn drop(&mut self) {
+        DENSE_BYTES.fetch_sub(self.0, Relaxed);
+    }
+}
+
+/// Tells the kernel how searches will read a mapping, given its `sparse` sections. All advice is only
+/// a hint, and a kernel that refuses it is only slower.
+pub(crate) fn advise(bytes: &Mmap, mut sparse: Vec<Range<usize>>) -> DenseBytes {
+    sparse.retain(|section| section.start < section.end && section.end <= bytes.len());
+    sparse.sort_by_key(|section| section.start);
+    let dense_bytes = bytes.len().saturating_sub(sparse.iter().map(Range::len).sum());
+    let reserved = DenseBytes(dense_bytes);
+    if DENSE_BYTES.fetch_add(dense_bytes, Relaxed) + dense_bytes > MAX_DENSE_BYTES.load(Relaxed) {
+        let _ = bytes.advise(Advice::Random);
+        return DenseBytes(0);
+    }
+    // The two kinds of advice add up and do not replace each other, so no page may get both.
+    let mut start = 0;
+    for section in sparse {
+        let first = section.start.next_multiple_of(PAGE_BYTES).max(start);
+        let end = section.end - section.end % PAGE_BYTES;
+        if first < end {
+            let _ = bytes.advise_range(Advice::HugePage, start, first - start);
+            let _ = bytes.advise_range(Advice::Random, first, end - first);
+            start = end;
+        }
+    }
+    let _ = bytes.advise_range(Advice::HugePage, start, bytes.len() - start);
+    reserved
+}
+
+/// Starts to read some bytes of a mapping from the disk, if they are not in memory, and does not wait.
+pub(crate) fn prefetch_pages(bytes: &[u8]) {
+    for piece in bytes.chunks(PREFETCH_BYTES) {
+        let offset = piece.as_ptr().addr() % PAGE_BYTES;
+        if let Some(page) = NonNull::new(piece.as_ptr().wrapping_sub(offset).cast_mut().cast()) {
+            // SAFETY: this advice changes nothing that the program can see, whatever the address.
+            let _ = unsafe { madvise(page, offset + piece.len(), MmapAdvise::MADV_WILLNEED) };
+        }
+    }
+}
+
+/// Whether this thread has lately had to read from the disk. Only then is it worth a system call to
+/// [prefetch](prefetch_pages) what may well be in memory.
+pub(crate) fn is_paging() -> bool {
+    #[derive(Clone, Copy)]
+    struct Check {
+        calls_left: u32,
+        blocks_read: i64,
+        is_paging: bool,
+    }
+    thread_local! {
+        static LAST: Cell<Check> =
+            const { Cell::new(Check { calls_left: 0, blocks_read: 0, is_paging: false }) };
+    }
+    let mut check = LAST.get();
+    if check.calls_left == 0 {
+        let blocks_read = getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.block_reads());
+        let is_paging = blocks_read != check.blocks_read;
+        check = Check { calls_left: CALLS_PER_CHECK, blocks_read, is_paging };
+    }
+    LAST.set(Check { calls_left: check.calls_left - 1, ..check });
+    check.is_paging
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The kernel's flags for the mapping at an address.
+    fn flags_at(address: usize) -> String {
+        let maps = std::fs::read_to_string("/proc/self/smaps").unwrap();
+        let holds_address = |line: &str| {
+            let (start, end) = line.split(' ').next()?.split_once('-')?;
+            let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).ok());
+            Some((start?..end?).contains(&address))
+        };
+        let mut lines = maps.lines().skip_while(|line| holds_address(line) != Some(true));
+        lines.find(|line| line.starts_with("VmFlags")).unwrap().to_owned()
+    }
+
+    #[test]
+    fn only_the_sparse_sections_are_read_a_page_at_a_time() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(10 * PAGE_BYTES as u64).unwrap();
+        // SAFETY: nobody else has the file.
+        let bytes = unsafe { Mmap::map(&file) }.unwrap();
+        let sparse = vec![7 * PAGE_BYTES..8 * PAGE_BYTES, 100..4 * PAGE_BYTES + 100, 0..usize::MAX];
+        let _dense = advise(&bytes, sparse);
+        for page in 0..10 {
+            let flags = flags_at(bytes.as_ptr().addr() + page * PAGE_BYTES);
+            assert_eq!(flags.contains(" rr"), [1, 2, 3, 7].contains(&page), "page {page}: {flags}");
+            assert!(!(flags.contains(" rr") && flags.contains(" hg")), "page {page}: {flags}");
+        }
+    }
+}
