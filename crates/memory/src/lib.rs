@@ -132,6 +132,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_limit_is_looked_for_in_each_memory_group_and_its_ancestors() {
+        let files: Vec<_> = limit_files("5:cpu:/a\n4:memory:/b\n0::/c\n").collect();
+        let expected = [
+            "memory/b/memory.limit_in_bytes",
+            "memory/memory.limit_in_bytes",
+            "c/memory.max",
+            "memory.max",
+        ];
+        assert_eq!(files, expected.map(|file| format!("/sys/fs/cgroup/{file}")));
+    }
+
+    #[test]
     fn every_worker_is_reached() {
         let runtime = Builder::new_multi_thread().worker_threads(8).build().unwrap();
         let (report, reports) = std::sync::mpsc::channel();

@@ -105,8 +105,8 @@ pub async fn run(config: Config) -> Result<()> {
     }
     cluster.check().map_err(|problem| anyhow!(problem))?;
     let disk = Disk::new(&folder, &cluster, site.member.id(), &peer_listener)?;
-    // The other half of the memory is for the heap, and for the rest of the segments.
-    snapdex_segment::limit_dense_bytes((snapdex_memory::machine_bytes() / 2) as usize);
+    // The rest of the memory is for the heap, and for the other sections of the segments.
+    snapdex_segment::limit_resident_bytes((snapdex_memory::machine_bytes() / 3) as usize);
     let resources = SearchResources { cores, cache_bytes, request_bytes };
     let http = HttpListener { socket: http_listener, max_connections };
     disk.supervise(serve(cluster, site, resources, &folder, &disk, peer_listener, http)).await

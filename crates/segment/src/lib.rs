@@ -44,7 +44,7 @@ pub use column::{
 pub use error::SegmentError;
 pub use ids::{Doc, Ordinal};
 pub use lineage::Moment;
-pub use paging::limit_dense_bytes;
+pub use paging::limit_resident_bytes;
 pub use part::{Part, PartId};
 pub use reader::Reader;
 pub use segment::{Segment, are_sound};

@@ -1,21 +1,20 @@
 //! What the kernel reads from the disk when a search touches a page that is not in memory.
 //!
-//! This matters only when an index is larger than memory. A segment has two kinds of section:
+//! This matters only when an index is larger than memory. A segment is mapped in two sections:
 //!
-//! | kind | sections | read by a search | advice |
+//! | section | a search reads it | advice | a miss reads |
 //! |---|---|---|---|
-//! | sparse | postings, stored text, text keys, large dictionaries | at a few places | `MADV_RANDOM`: a miss reads one page |
-//! | dense | columns, offsets, the table of keys | all over, at every match | `MADV_HUGEPAGE`: a miss reads 4 MB |
+//! | postings, dictionaries, stored text and so on | at a few places | `MADV_RANDOM` | one page |
+//! | the columns, about a fifth of the file | at every match | `MADV_HUGEPAGE` | 4 MB |
 //!
-//! `MADV_RANDOM` for the whole file is the obvious choice, and a poor one. Since Linux 6.3 it also
-//! tells the kernel to ignore accesses when it chooses what to evict, so the columns that every search
-//! reads would go as readily as text that nobody does. With the advice above, the dense sections stay.
+//! `MADV_RANDOM` for the whole file is the obvious choice. But since Linux 6.3 it also tells the kernel
+//! to ignore accesses when it chooses what to evict, so the columns would leave memory as readily as
+//! text that nobody reads, and a scan would fetch them again a page at a time.
 //!
-//! But if they do not fit, every miss would evict 4 MB that is about to be needed. So they have a
-//! [limit](limit_dense_bytes), and a segment that is opened beyond it is sparse throughout.
+//! If even the columns do not fit, every miss would evict 4 MB that is about to be needed. So they have
+//! a [limit](limit_resident_bytes), and a segment that is opened beyond it is random throughout.
 
 use std::cell::Cell;
-use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -29,47 +28,37 @@ const PREFETCH_BYTES: usize = 128 << 10;
 /// A thread asks the kernel whether it has been reading from the disk once in so many calls.
 const CALLS_PER_CHECK: u32 = 64;
 
-static MAX_DENSE_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
-static DENSE_BYTES: AtomicUsize = AtomicUsize::new(0);
+static MAX_RESIDENT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+static RESIDENT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// Sets how many bytes of columns, in all the segments that this process opens from now on, can be
 /// expected to stay in memory. It changes only how much is read at a time.
-pub fn limit_dense_bytes(max_bytes: usize) {
-    MAX_DENSE_BYTES.store(max_bytes, Relaxed);
+pub fn limit_resident_bytes(max_bytes: usize) {
+    MAX_RESIDENT_BYTES.store(max_bytes, Relaxed);
 }
 
 /// The bytes of one mapping that count towards the limit, for as long as this lives.
-pub(crate) struct DenseBytes(usize);
+pub(crate) struct ResidentBytes(usize);
 
-impl Drop for DenseBytes {
+impl Drop for ResidentBytes {
     fn drop(&mut self) {
-        DENSE_BYTES.fetch_sub(self.0, Relaxed);
+        RESIDENT_BYTES.fetch_sub(self.0, Relaxed);
     }
 }
 
-/// Tells the kernel how searches will read a mapping, given its `sparse` sections. All advice is only
-/// a hint, and a kernel that refuses it is only slower.
-pub(crate) fn advise(bytes: &Mmap, mut sparse: Vec<Range<usize>>) -> DenseBytes {
-    sparse.retain(|section| section.start < section.end && section.end <= bytes.len());
-    sparse.sort_by_key(|section| section.start);
-    let dense_bytes = bytes.len().saturating_sub(sparse.iter().map(Range::len).sum());
-    let reserved = DenseBytes(dense_bytes);
-    if DENSE_BYTES.fetch_add(dense_bytes, Relaxed) + dense_bytes > MAX_DENSE_BYTES.load(Relaxed) {
+/// Tells the kernel how searches will read a segment. All advice is only a hint, and a kernel that
+/// refuses it is only slower.
+pub(crate) fn advise(bytes: &Mmap, columns_start: Option<usize>) -> ResidentBytes {
+    let split = columns_start.unwrap_or(usize::MAX).min(bytes.len()) / PAGE_BYTES * PAGE_BYTES;
+    let columns = bytes.len() - split;
+    let reserved = ResidentBytes(columns);
+    if RESIDENT_BYTES.fetch_add(columns, Relaxed) + columns > MAX_RESIDENT_BYTES.load(Relaxed) {
         let _ = bytes.advise(Advice::Random);
-        return DenseBytes(0);
+        return ResidentBytes(0);
     }
     // The two kinds of advice add up and do not replace each other, so no page may get both.
-    let mut start = 0;
-    for section in sparse {
-        let first = section.start.next_multiple_of(PAGE_BYTES).max(start);
-        let end = section.end - section.end % PAGE_BYTES;
-        if first < end {
-            let _ = bytes.advise_range(Advice::HugePage, start, first - start);
-            let _ = bytes.advise_range(Advice::Random, first, end - first);
-            start = end;
-        }
-    }
-    let _ = bytes.advise_range(Advice::HugePage, start, bytes.len() - start);
+    let _ = bytes.advise_range(Advice::Random, 0, split);
+    let _ = bytes.advise_range(Advice::HugePage, split, columns);
     reserved
 }
 
@@ -124,16 +113,15 @@ mod tests {
     }
 
     #[test]
-    fn only_the_sparse_sections_are_read_a_page_at_a_time() {
+    fn all_but_the_columns_is_read_a_page_at_a_time() {
         let file = tempfile::tempfile().unwrap();
         file.set_len(10 * PAGE_BYTES as u64).unwrap();
         // SAFETY: nobody else has the file.
         let bytes = unsafe { Mmap::map(&file) }.unwrap();
-        let sparse = vec![7 * PAGE_BYTES..8 * PAGE_BYTES, 100..4 * PAGE_BYTES + 100, 0..usize::MAX];
-        let _dense = advise(&bytes, sparse);
+        let _resident = advise(&bytes, Some(7 * PAGE_BYTES + 100));
         for page in 0..10 {
             let flags = flags_at(bytes.as_ptr().addr() + page * PAGE_BYTES);
-            assert_eq!(flags.contains(" rr"), [1, 2, 3, 7].contains(&page), "page {page}: {flags}");
+            assert_eq!(flags.contains(" rr"), page < 7, "page {page}: {flags}");
             assert!(!(flags.contains(" rr") && flags.contains(" hg")), "page {page}: {flags}");
         }
     }

@@ -68,7 +68,7 @@ struct Options {
     no_cache: bool,
     /// How much of the segments' columns can be expected to stay in memory.
     #[arg(long)]
-    dense_mib: Option<usize>,
+    resident_mib: Option<usize>,
     /// Stores no text. It needs a folder of its own.
     #[arg(long)]
     no_source: bool,
@@ -109,7 +109,7 @@ struct Runner<'a> {
 
 fn main() {
     let options = Options::parse();
-    options.dense_mib.inspect(|mib| snapdex_segment::limit_dense_bytes(mib << 20));
+    options.resident_mib.inspect(|mib| snapdex_segment::limit_resident_bytes(mib << 20));
     let catalogue = Catalogue::new(1, options.table_rows.unwrap_or(options.rows));
     let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
     let mut index = Index::open(&options.dir, &catalogue, &mapping, options.rows, options.shards);

@@ -2,8 +2,6 @@
 //!
 //! Any change to these types, or to what they point at, needs a new [`FORMAT`].
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use snapdex_schema::Mapping;
 
@@ -23,30 +21,10 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    /// The sections of which a search reads only a few places: see [`paging`](crate::paging).
-    pub fn sparse_sections(&self) -> Vec<Range<usize>> {
-        let mut strings = Vec::new();
-        if let KeysLayout::Text { keys, .. } = self.keys {
-            strings.push(keys);
-        }
-        for field in &self.fields {
-            match field {
-                FieldLayout::Numbers { bands, .. } => strings.extend(bands.map(|it| it.lists)),
-                FieldLayout::Text { terms, stored } => {
-                    strings.push(terms.dictionary.lists);
-                    strings.extend(stored.as_ref().map(|it| it.texts));
-                }
-                FieldLayout::Keyword { terms: TermsLayout { dictionary, .. }, .. } => {
-                    strings.push(dictionary.lists);
-                    // Keywords that are nearly unique take as much room as stored text.
-                    strings.extend((dictionary.len > self.docs / 4).then_some(dictionary.texts));
-                }
-            }
-        }
-        // The spans of some strings are written right after them.
-        let end =
-            |strings: &StringsLayout| Some(self.lanes.get(strings.spans.bases.0 as usize)?.start);
-        strings.iter().filter_map(|strings| Some(strings.start..end(strings)?)).collect()
+    /// Where the columns begin, unless there are none. They are written last, after the table of keys.
+    pub fn columns_start(&self) -> Option<usize> {
+        let key_table = self.lanes.get(self.key_table.docs.0 as usize)?.start;
+        self.lanes.iter().map(|lane| lane.start).filter(|&start| start > key_table).min()
     }
 }
 

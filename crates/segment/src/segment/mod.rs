@@ -35,13 +35,13 @@ use crate::column::{
 };
 use crate::error::SegmentError;
 use crate::ids::Doc;
-use crate::paging::{self, DenseBytes};
+use crate::paging::{self, ResidentBytes};
 use crate::terms::{Bands, TermTable, Terms};
 
 /// One immutable, memory-mapped, checksummed file. It can still be read once its name is removed.
 pub struct Segment {
     bytes: Mmap,
-    _dense_bytes: DenseBytes,
+    _resident_bytes: ResidentBytes,
     layout: Layout,
     mapping: Arc<Mapping>,
     path: PathBuf,
@@ -63,13 +63,15 @@ impl Segment {
         // Matches are scattered, so with small pages most of them would miss the TLB.
         let scanned = map()?;
         let _ = scanned.advise(memmap2::Advice::HugePage);
+        // This tells the kernel not to take the reading as a sign that the pages are needed.
+        let _ = scanned.advise(memmap2::Advice::Sequential);
         let tripwire = Tripwire::set(path, file).map_err(SegmentError::io(path))?;
         let layout = read_layout(path, &scanned)?;
         if layout.mapping != *mapping || layout.fields.len() != mapping.fields.len() {
             return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));
         }
         Ok(Segment {
-            _dense_bytes: paging::advise(&bytes, layout.sparse_sections()),
+            _resident_bytes: paging::advise(&bytes, layout.columns_start()),
             bytes,
             layout,
             mapping,
