@@ -61,3 +61,4 @@
 | With one member down, a restart of another stopped their groups until an operator vouched. | outside review | The survivors give each other [pledges](two-of-three.md). | `restart-while-down`; `RestartWhileDown` |
 | Health was green while PostgreSQL's disk was full. | outside review | The relay reports the room that PostgreSQL has. | `postgres::health::health_is_not_green_while_postgres_has_no_room` |
 | A test gave up waiting for a copy on a busy machine. It had four throttled moves, 65 s in all, for five deaths. A restarted node's copy of the map waits in the throttle behind two shards' read-ahead, so one wait for a node to rejoin could use up half of them. The test was at fault: holding it up for 80 s makes it fail in the same way. | a run in a fresh clone | When the moves have ended, the test makes new ones. | `nodes::a_move_survives_the_death_of_anybody_in_it` |
+| One row with 30,000 tags made a nested aggregation of those tags take 4.8 GB and 15 s without a check of its deadline or its memory budget. A block was limited in rows, but each row is repeated for each parent bucket and then for each element. `value_count` inside a `terms`, and a `composite` of two arrays, did the same. | review | Blocks are also cut by their number of array elements. `value_count` reads lengths, and a `composite` keeps only as many prefixes of a row as can fill the page. | `extremes::nesting_a_long_array_in_itself_takes_little_memory` |

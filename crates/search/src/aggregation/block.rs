@@ -1,6 +1,6 @@
 //! The rows that flow from one collector to the next, and the loops that every collector needs.
 
-use std::ops::{AddAssign, Mul};
+use std::ops::{AddAssign, Mul, Range};
 
 use bytemuck::cast_slice;
 use snapdex_segment::{Doc, push_bits, vectorised};
@@ -32,10 +32,37 @@ impl<'a> Block<'a> {
 
     /// The same rows, at most `rows` at a time.
     pub fn chunks(self, rows: usize) -> impl Iterator<Item = Block<'a>> {
-        (0..self.docs.len()).step_by(rows).map(move |start| {
-            let range = start..self.docs.len().min(start.saturating_add(rows));
-            Block { docs: &self.docs[range.clone()], buckets: self.buckets.map(|it| &it[range]) }
+        let end = move |start: usize| self.docs.len().min(start.saturating_add(rows));
+        (0..self.docs.len()).step_by(rows).map(move |start| self.slice(start..end(start)))
+    }
+
+    /// The same rows in pieces, each with the sum of its rows' `weights`. That sum is at most
+    /// `max_weight`, unless the piece is a single row.
+    pub fn chunks_by_weight(
+        self,
+        weights: &[u32],
+        max_weight: usize,
+    ) -> impl Iterator<Item = (Block<'a>, usize)> {
+        let mut start = 0;
+        let mut weight_left: usize = weights.iter().map(|&weight| weight as usize).sum();
+        std::iter::from_fn(move || {
+            let mut end = start + 1;
+            let mut weight = *weights.get(start)? as usize;
+            if weight_left <= max_weight {
+                end = weights.len();
+                weight = weight_left;
+            }
+            while weights.get(end).is_some_and(|&next| weight + next as usize <= max_weight) {
+                weight += weights[end] as usize;
+                end += 1;
+            }
+            weight_left -= weight;
+            Some((self.slice(std::mem::replace(&mut start, end)..end), weight))
         })
+    }
+
+    fn slice(self, rows: Range<usize>) -> Block<'a> {
+        Block { docs: &self.docs[rows.clone()], buckets: self.buckets.map(|it| &it[rows]) }
     }
 }
 

@@ -8,6 +8,7 @@
 //! ```
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use snapdex_query::Aggregation;
 use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::Ordinal;
@@ -139,21 +140,31 @@ impl<'a> GroupBy<'a> {
     ) -> Result<(Block<'b>, usize)> {
         let last_depth = self.levels.len() - 1;
         let mut outer: Option<&[Prefix]> = None;
+        let mut value_counts = SmallVec::<[usize; 4]>::new();
+        if let (true, &[doc]) = (self.has_several_arrays, block.docs) {
+            value_counts.extend(self.levels.iter().map(|it| it.source.value_count(doc, scan)));
+            if value_counts.contains(&0) {
+                block = Block { docs: &[], buckets: block.buckets.map(|_| &[][..]) };
+            }
+        }
         for (depth, level) in self.levels.iter_mut().enumerate() {
-            scan.context.deadline.spend(block.docs.len())?;
             let Level { source, table, buffers, prefixes, next_rows } = level;
             let own_windows =
                 if depth == 0 && self.has_bounded_windows { &mut *windows } else { &mut [] };
             block = buffers.assign(source, table, block, own_windows, scan);
+            scan.context.deadline.spend(block.docs.len())?;
             if table.is_closed {
                 block = next_rows.rows_in_buckets(block);
             } else if depth < last_depth {
                 add_prefixes(prefixes, source, table, outer, windows);
                 let groups = block.buckets.unwrap_or_default();
-                let last = self.has_several_arrays.then(|| last_useful(groups, prefixes, windows));
+                let last = value_counts.get(depth + 1..).and_then(|later| {
+                    let endings = later.iter().copied().fold(1, usize::saturating_mul);
+                    last_useful(groups, endings, prefixes, windows)
+                });
                 next_rows.select(groups, |group| {
                     let prefix = &prefixes[group as usize];
-                    prefix.is_in_window && last.flatten().is_none_or(|last| prefix.label <= *last)
+                    prefix.is_in_window && last.is_none_or(|last| prefix.label <= *last)
                 });
                 block = next_rows.rows(block);
                 outer = Some(prefixes);
@@ -237,15 +248,17 @@ fn add_prefixes(
 
 /// The last of one row's prefixes that could have a group on the page, if any come after it.
 ///
-/// All of a row's prefixes go on in the same ways. Only the first can lose some of those to the
-/// start of the window, and one more than the page holds shows that it is not the last page.
+/// Each of a row's prefixes has the same number of `endings`. Only the first can lose some of those
+/// to the start of the window, and one group more than the page holds shows that it is not the last.
 fn last_useful<'p>(
     groups: &[BucketOrdinal],
+    endings: usize,
     prefixes: &'p [Prefix],
     windows: &[Window],
 ) -> Option<&'p Label> {
     let prefixes = groups.iter().map(|&group| &prefixes[group as usize]);
-    let place = windows.get(prefixes.clone().next()?.parent as usize)?.limit.saturating_add(1);
+    let window = windows.get(prefixes.clone().next()?.parent as usize)?;
+    let place = window.limit.saturating_add(1).div_ceil(endings);
     let mut labels: Vec<_> = prefixes.filter(|it| it.is_in_window).map(|it| &it.label).collect();
     (place < labels.len()).then(|| *labels.select_nth_unstable(place).1)
 }

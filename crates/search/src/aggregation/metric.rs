@@ -14,7 +14,7 @@ use snapdex_segment::{number_to_double, vectorised};
 use super::block::{
     Block, BucketOrdinal, FEW_BUCKETS, RUN_ROWS, count_rows, count_where, is_one_bucket, only_value,
 };
-use super::columns::{KeywordReader, NumberReader, NumberValues};
+use super::columns::{NumberReader, NumberValues};
 use super::plan::{Collector, Context, Planner, Replies, ReplySlot, StateReader, StateWriter};
 use super::scan::Scan;
 use crate::cache::CacheKey;
@@ -34,7 +34,7 @@ pub(super) struct Metrics {
     least: Option<Vec<Extreme>>,
     greatest: Option<Vec<Extreme>>,
     numbers: NumberReader,
-    keywords: KeywordReader,
+    lengths: Vec<u32>,
 }
 
 /// The greatest of some numbers.
@@ -56,24 +56,22 @@ impl Metrics {
             least: matches!(metric.kind, Min | Stats).then(Vec::new),
             greatest: matches!(metric.kind, Max | Stats).then(Vec::new),
             numbers: NumberReader::default(),
-            keywords: KeywordReader::default(),
+            lengths: Vec::new(),
         }
     }
 
     /// Adds a block's rows, which are in the first `len` buckets.
     pub fn collect(&mut self, block: Block, len: usize, scan: &Scan) -> Result<()> {
         scan.context.deadline.spend(block.docs.len())?;
-        let (block, values) = if let FieldType::Keyword { .. } = self.field_type {
-            (self.keywords.read(self.field, self.missing.is_some(), block, scan).0, None)
-        } else {
-            let (block, values) = self.numbers.read(self.field, self.missing, block, scan);
-            (block, Some(&*values))
-        };
+        if let FieldType::Keyword { .. } = self.field_type {
+            self.count_keywords(block, len, scan);
+            return Ok(());
+        }
+        let (block, values) = self.numbers.read(self.field, self.missing, block, scan);
         if let Some(counts) = &mut self.counts {
             counts.resize(len, 0);
             count_rows(counts, block, scan.sign);
         }
-        let Some(values) = values else { return Ok(()) };
         if let Some(sums) = &mut self.sums {
             if self.field_type == FieldType::Double {
                 for (row, &number) in values.narrow.iter().enumerate() {
@@ -95,6 +93,23 @@ impl Metrics {
             }
         }
         Ok(())
+    }
+
+    /// A keyword's length is its number of values, so an array's elements need not be read.
+    fn count_keywords(&mut self, block: Block, len: usize, scan: &Scan) {
+        let Some(counts) = &mut self.counts else { return };
+        counts.resize(len, 0);
+        scan.reader.lengths(self.field).gather(block.docs, &mut self.lengths);
+        let min_values = u32::from(self.missing.is_some());
+        let values = self.lengths.iter().map(|&length| i64::from(length.max(min_values)));
+        match block.buckets {
+            None => counts[0] += scan.sign * values.sum::<i64>(),
+            Some(buckets) => {
+                for (&bucket, values) in buckets.iter().zip(values) {
+                    counts[bucket as usize] += scan.sign * values;
+                }
+            }
+        }
     }
 
     /// A bucket's figures, unless an extreme is no longer known.

@@ -11,8 +11,8 @@ use std::slice;
 use foldhash::HashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use snapdex_query::{Aggregation, AggregationKind, Query};
-use snapdex_schema::{Mapping, Result};
+use snapdex_query::{Aggregation, AggregationKind, MetricKind, Query};
+use snapdex_schema::{FieldId, FieldType, Mapping, Result};
 use snapdex_segment::{Doc, View};
 
 use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, gather};
@@ -27,6 +27,11 @@ use crate::cache::{Cache, CacheKey};
 use crate::deadline::Deadline;
 use crate::docs::BLOCK_DOCS;
 use crate::round::{Ask, Reply, inline_metrics, malformed};
+
+/// A collector that groups by an array gets a row for each element, and a nested one gets the same
+/// doc once for each parent bucket. So it is given no more than this many elements at once, or else
+/// one doc. Time and memory are checked in between.
+const MAX_BLOCK_ELEMENTS: usize = 1 << 15;
 
 /// What a share aggregates over, and with.
 #[derive(Clone, Copy)]
@@ -84,6 +89,21 @@ fn new_collector<'a>(
     })
 }
 
+/// The first array among the fields by which an aggregation groups rows.
+fn grouped_array(of: &Aggregation, mapping: &Mapping) -> Option<FieldId> {
+    use AggregationKind::{Composite, Filter, Filters, Histogram, Metric, Ranges, Terms};
+    let is_array =
+        |&field: &FieldId| mapping.field(field).kind == FieldType::Keyword { array: true };
+    match &of.kind {
+        Terms(terms) => Some(terms.values.field).filter(is_array),
+        Metric(metric) if metric.kind == MetricKind::Cardinality => {
+            Some(metric.values.field).filter(is_array)
+        }
+        Composite(it) => it.sources.iter().map(|source| source.values.field).find(is_array),
+        Metric(_) | Filter(_) | Filters(_) | Histogram(_) | Ranges(_) => None,
+    }
+}
+
 /// Reads a round's asks.
 pub(super) struct Planner<'a, 'c> {
     pub context: Context<'c>,
@@ -134,6 +154,8 @@ impl<'a, 'c> Planner<'a, 'c> {
 /// One aggregation, in all the buckets of its parent.
 pub(super) struct Node<'a> {
     of: &'a Aggregation,
+    /// The array field by which it groups rows, if there is one.
+    array: Option<FieldId>,
     parents: usize,
     branches: Vec<Branch<'a>>,
     row_buckets: Vec<BucketOrdinal>,
@@ -154,6 +176,7 @@ impl<'a> Node<'a> {
     pub fn new(of: &'a Aggregation) -> Self {
         Node {
             of,
+            array: None,
             parents: 0,
             branches: Vec::new(),
             row_buckets: Vec::new(),
@@ -184,6 +207,7 @@ impl<'a> Collector<'a> for Node<'a> {
         let place = self.branches.iter().position(|branch| branch.kind == kind);
         if place.is_none() {
             planner.collectors += 1;
+            self.array = grouped_array(self.of, planner.context.mapping);
             let collector = new_collector(self.of, ask, planner)?;
             self.branches.push(Branch { kind, collector, ordinals: Vec::new(), len: 0 });
         }
@@ -206,7 +230,15 @@ impl<'a> Collector<'a> for Node<'a> {
             rows.buckets = rows.buckets.filter(|_| branch.len > 1);
             // Arrays make blocks longer at every level, unless they are cut again.
             for rows in rows.chunks(2 * BLOCK_DOCS) {
-                branch.collector.collect(rows, scan)?;
+                let array = self.array.map(|field| scan.reader.keywords(field));
+                let Some(lengths) = array.and_then(|it| it.array_lengths(rows.docs)) else {
+                    branch.collector.collect(rows, scan)?;
+                    continue;
+                };
+                for (rows, elements) in rows.chunks_by_weight(&lengths, MAX_BLOCK_ELEMENTS) {
+                    scan.context.deadline.spend(elements)?;
+                    branch.collector.collect(rows, scan)?;
+                }
             }
         }
         Ok(())

@@ -17,7 +17,7 @@ use std::hint::black_box;
 use foldhash::HashMap;
 use snapdex_query::{AggregationKind, CompositeSource, Nulls, Order, Scalar, Steps, Values};
 use snapdex_schema::{FieldType, Result};
-use snapdex_segment::{Ordinal, double_to_number, number_to_double, vectorised};
+use snapdex_segment::{Doc, Ordinal, double_to_number, number_to_double, vectorised};
 
 use super::block::{BucketOrdinal, count_where};
 use super::columns::NumberValues;
@@ -112,6 +112,20 @@ impl<'a> Source<'a> {
     /// The number that stands in for NULL, if a row with no value is in a group.
     pub fn missing_number(&self) -> Option<i128> {
         self.values.missing.as_ref().map(number_of).or(self.nulls.map(|_| NULL_NUMBER))
+    }
+
+    /// How many keys a doc has.
+    pub fn value_count(&self, doc: Doc, scan: &Scan) -> usize {
+        let field = self.values.field;
+        let without_value = usize::from(self.keeps_nulls());
+        match &self.keys {
+            Keys::Terms(_) => without_value.max(scan.reader.lengths(field).get(doc) as usize),
+            Keys::Numbers(keys) => {
+                scan.reader.numbers(field).get(doc).map_or(without_value, |it| {
+                    keys.steps.is_none_or(|steps| step_of(steps, keys.field, it).is_some()).into()
+                })
+            }
+        }
     }
 
     /// The key of one value of a label.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use serde_json::{Value as Json, json};
 use snapdex_larkspur::Random;
+use snapdex_memory::{AllocationMeter, Allocator};
 use snapdex_schema::{ErrorKind, KeyType, Result, Row, Value};
 use snapdex_search::Pace;
 
@@ -17,6 +18,9 @@ use crate::bounds::Rows;
 use crate::layout::{Layout, append_unseen};
 use crate::requests::Requests;
 use crate::rows::{Table, long_text, mapping, pick, row_with};
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 /// An append that has not finished after this long is taken to be waiting for the search.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -248,4 +252,36 @@ fn a_phrase_with_repeats_is_counted_wherever_it_starts() {
 #[should_panic(expected = "overflow")]
 fn these_tests_run_with_overflow_checks() {
     let _ = std::hint::black_box(u8::MAX) + 1;
+}
+
+/// Grouping by an array repeats a row for each value. Reading the array again inside each of those
+/// groups must not take memory for all the pairs at once, where no budget or deadline can stop it.
+#[test]
+fn nesting_a_long_array_in_itself_takes_little_memory() {
+    const MAX_BYTES: isize = 16 << 20;
+    let field = json!({"field": "tags"});
+    let by_tag = |inner| json!({"terms": {"field": "tags", "size": 300}, "aggs": {"b": inner}});
+    let sources = json!([{"x": {"terms": field}}, {"y": {"terms": field}}]);
+    // Each case has so many distinct values, among so many elements.
+    let cases = [
+        (300, 30_000, by_tag(json!({"value_count": field}))),
+        (300, 30_000, by_tag(json!({"cardinality": field}))),
+        (1500, 1500, json!({"composite": {"size": 1500, "sources": sources}})),
+    ];
+    for (distinct, elements, aggregation) in cases {
+        let tags = (0..elements).map(|at| Some(format!("t{}", at % distinct))).collect();
+        let body = json!({"size": 0, "aggs": {"a": aggregation}});
+        for layout in both_layouts(&[row_with(1, "tags", Value::Texts(tags))]) {
+            let meter = AllocationMeter::start();
+            let (response, checks) = search(&layout, &body, move |_| {
+                assert!(meter.net_bytes() < MAX_BYTES, "it took {} bytes", meter.net_bytes());
+                Ok(())
+            });
+            assert!(checks > 1, "its memory was not measured: {body}");
+            let buckets = response.unwrap()["aggregations"]["a"]["buckets"].take();
+            assert_eq!(buckets.as_array().unwrap().len(), distinct, "{body}");
+            let inner = buckets[distinct - 1].get("b");
+            assert!(inner.is_none_or(|it| it["value"] == distinct), "{body}");
+        }
+    }
 }

@@ -100,6 +100,12 @@ impl Keywords<'_> {
         }
     }
 
+    /// How many elements each doc's array has, including NULLs and repeats. This is how much
+    /// [`gather_all`](Self::gather_all) reads. It is `None` if the field is not an array.
+    pub fn array_lengths(&self, docs: &[Doc]) -> Option<Vec<u32>> {
+        Some(self.spans.as_ref()?.lengths(cast_slice(docs)))
+    }
+
     /// An array as it was written.
     #[inline]
     pub(crate) fn elements(&self, doc: Doc) -> impl Iterator<Item = Element> {

@@ -47,9 +47,8 @@ impl<'a> Spans<'a> {
         // over those too many, saves a branch that cannot be predicted.
         const SHORT: usize = 8;
         u32::try_from(self.end(*spans.iter().max()? as usize)).ok()?;
-        let before: Vec<_> = spans.iter().map(|span| span.saturating_sub(1)).collect();
-        let (mut starts, ends) = (self.low_ends(&before), self.low_ends(spans));
-        starts.iter_mut().zip(spans).for_each(|(start, &span)| *start *= u32::from(span > 0));
+        let starts = self.low_starts(spans);
+        let ends = self.low_ends(spans);
         let runs =
             || starts.iter().zip(&ends).map(|(&start, &end)| (start, end.saturating_sub(start)));
         let mut places = vec![0; runs().map(|(_, len)| len as usize).sum::<usize>() + SHORT];
@@ -68,6 +67,21 @@ impl<'a> Spans<'a> {
         places.truncate(filled);
         owners.truncate(filled);
         Some(places)
+    }
+
+    /// The length of each of some spans.
+    pub fn lengths(&self, spans: &[u32]) -> Vec<u32> {
+        let mut lengths = self.low_ends(spans);
+        let starts = self.low_starts(spans);
+        lengths.iter_mut().zip(starts).for_each(|(end, start)| *end = end.wrapping_sub(start));
+        lengths
+    }
+
+    fn low_starts(&self, spans: &[u32]) -> Vec<u32> {
+        let before: Vec<_> = spans.iter().map(|span| span.saturating_sub(1)).collect();
+        let mut starts = self.low_ends(&before);
+        starts.iter_mut().zip(spans).for_each(|(start, &span)| *start *= u32::from(span > 0));
+        starts
     }
 
     fn low_ends(&self, spans: &[u32]) -> Vec<u32> {
