@@ -87,16 +87,19 @@ impl<'a> NumberSet<'a> {
         let mut numbers = Vec::new();
         column.gather(docs, &mut numbers);
         let mut kept = 0;
-        for at in 0..docs.len() {
-            let (word, bit) = table.bloom_bit(numbers[at]);
-            docs[kept] = docs[at];
-            numbers[kept] = numbers[at];
-            kept += usize::from(table.bloom[word] & bit != 0);
+        for (numbers, first) in numbers.chunks(64).zip((0..).step_by(64)) {
+            let mut passed = table.may_contain(numbers);
+            while passed != 0 {
+                let at = passed.trailing_zeros() as usize;
+                passed &= passed - 1;
+                docs[kept] = docs[first + at];
+                kept += usize::from(table.numbers.contains(&numbers[at]));
+            }
         }
         docs.truncate(kept);
-        let mut numbers = numbers.iter();
-        let mut next_is_in_set = || numbers.next().is_some_and(|it| table.numbers.contains(it));
-        Doc::retain(docs, |doc| next_is_in_set() && column.has(doc));
+        if !column.is_full() {
+            Doc::retain(docs, |doc| column.has(doc));
+        }
     }
 }
 
@@ -115,6 +118,16 @@ impl NumberTable {
             table.numbers.insert(number);
         }
         Some(table)
+    }
+
+    /// A bit for each of up to 64 numbers, which is set if it passes the Bloom filter.
+    #[inline]
+    fn may_contain(&self, numbers: &[i64]) -> u64 {
+        let passes = |(&number, at): (&i64, u32)| {
+            let (word, bit) = self.bloom_bit(number);
+            u64::from(self.bloom[word] & bit != 0) << at
+        };
+        numbers.iter().zip(0..).map(passes).fold(0, |all, bit| all | bit)
     }
 
     #[inline]

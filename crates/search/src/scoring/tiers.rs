@@ -60,6 +60,8 @@ impl<'a> Tiers<'a> {
             let is_competitive = |set: &mut Set| threshold.is_none_or(|it| set.max_score >= it);
             let Some(mut set) = self.sets.pop_if(is_competitive) else { return Ok(None) };
             let has_one_score = set.untried.is_empty();
+            // Few docs match the usual term, which leaves few for the dearer clauses to test.
+            set.untried.sort_by_key(|clause| is_term(clause));
             match set.untried.pop().filter(|_| self.splits < MAX_SPLITS) {
                 Some(clause) => self.split(set, clause)?,
                 None => return Ok(Some(Tier { docs: set.docs, count: set.count, has_one_score })),
@@ -89,6 +91,11 @@ impl<'a> Tiers<'a> {
         }
         Ok(())
     }
+}
+
+fn is_term(query: &Query) -> bool {
+    let filter = if let Query::Constant { filter, .. } = query { filter } else { query };
+    matches!(filter, Query::Terms { .. } | Query::Ids(_) | Query::Word { .. })
 }
 
 /// Adds the clauses that a doc may or may not match, given that it matches `query`.

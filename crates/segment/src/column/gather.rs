@@ -88,6 +88,14 @@ mod wide {
             let span_bits = last.saturating_sub(*places.first()?) as usize * lane.stride_bits;
             let lines = (span_bits * LANES).div_ceil(places.len() * 8 * LINE_BYTES);
             let lines_ahead = if lines <= LANES { lines } else { 0 };
+            if lines > LANES {
+                // The processor has only a few gathers under way at once, but many prefetches.
+                for &place in places {
+                    let address =
+                        lane.bytes.as_ptr().wrapping_add(place as usize * lane.stride_bits / 8);
+                    _mm_prefetch::<_MM_HINT_T1>(address.wrapping_add(lane.offset_bits / 8).cast());
+                }
+            }
             (bit <= u32::MAX as usize && bit / 8 + 8 <= lane.bytes.len()).then_some(Reach {
                 lane,
                 is_narrow: lane.mask <= NARROW_MASK,

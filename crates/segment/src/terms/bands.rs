@@ -49,7 +49,10 @@ impl<'a> Bands<'a> {
     pub fn meeting(&self, range: &RangeInclusive<i128>) -> Range<usize> {
         let all = 0..self.len as usize;
         let start = partition_point(all.clone(), |band| self.bounds(band).end() < range.start());
-        start..partition_point(start..all.end, |band| self.bounds(band).start() <= range.end())
+        let begins_in_range = |band| self.bounds(band).start() <= range.end();
+        // A single value, or a narrow range, ends in the band that it starts in.
+        let is_short = start + 1 < all.end && !begins_in_range(start + 1);
+        start..partition_point(start..if is_short { start + 1 } else { all.end }, begins_in_range)
     }
 
     /// A band's least and greatest number.
