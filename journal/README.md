@@ -42,6 +42,7 @@ in the history, at the commit that its page names.
 - [What building and writing cost a replica](what-a-replica-costs.md)
 - [What a write costs a node](what-a-write-costs.md)
 - [Matching, and hits by bounds](matching-and-hits.md)
+- [Matching on bitmaps, and block-max MaxScore](bitmaps-and-max-score.md)
 - [Counting in slots](counting-in-slots.md)
 - [Cached counts](cached-counts.md)
 - [Notes from one search to the next](notes.md)
@@ -74,4 +75,5 @@ in the history, at the commit that its page names.
 - [The baseline](baseline.md)
 - [On the way to two billion rows](full-size.md)
 - [Bugs that fault checks found](bugs-found.md)
+- [Measuring the requests that we did not tune for](varied.md)
 - [The peers, and being fair to them](peers.md)

@@ -3,6 +3,8 @@
 **Decision:** a share first finds all of its matches, as cheaply as it can, and then picks hits from them by bounds. It
 does not prune while it matches, as engines do that need no exact total.
 
+The ceilings of "ORs and phrases again" have since been [replaced](bitmaps-and-max-score.md), as has the scan of a column for a range.
+
 ## The problem
 
 Without any facet, a search of the Larkspur mix cost 510 µs at 10 M rows, and a one-word search 700. The profile was

@@ -6,7 +6,7 @@ set-up as it stands. Unless it says otherwise, the machine was shared and very b
 
 ## OpenSearch
 
-It is 3.9.0, with Lucene 10.5 on JDK 25, put together from its Maven artifacts: the server and the Netty module.
+It is 3.9.0, with Lucene 10.5 on JDK 25, put together from its Maven artifacts: the server, the Netty module, and the one that has `scaled_float`.
 
 **Its database is PostgreSQL**, and not the stand-in. The stand-in can only scan for a search if Snapdex has an index on
 the table, and teams run PostgreSQL anyway. The SQL that makes PostgreSQL a peer then also referees OpenSearch. The

@@ -15,6 +15,7 @@ mod schema;
 mod writes;
 
 use std::collections::HashMap;
+use std::ops::AddAssign;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -209,24 +210,28 @@ impl Run<'_> {
         for round in ROUNDS..ROUNDS + warm_up_rounds {
             println!("warming up");
             for kind in &self.kinds {
-                self.search_flat_out(kind, round, warm_up_window, &mut Usage::default()).await?;
+                self.search_flat_out(kind, round, warm_up_window).await?;
             }
         }
 
-        let mut writes_alone = Usage::default();
         let mut usages = vec![Usage::default(); self.kinds.len()];
         // The compiler and the collector may still be busy, which is not the cost of writes.
         tokio::time::sleep(self.window).await;
-        self.measure_writes_alone(&mut writes_alone).await?;
+        let mut writes_alone = self.measure_writes_alone().await?;
+        let mut rounds = Vec::new();
         for round in 0..ROUNDS {
             println!("measuring each kind for {:?}", self.window);
+            let mut costs = Vec::new();
             for (kind, usage) in self.kinds.iter().zip(&mut usages) {
                 let is_profiled = self.options.varied.profile && round == ROUNDS - 1;
                 let profile = || Profiler::start(self.options, self.engine.node_pid()?, &kind.name);
                 let _profiler = is_profiled.then(profile).transpose()?;
-                self.search_flat_out(kind, round, self.window, usage).await?;
+                let used = self.search_flat_out(kind, round, self.window).await?;
+                costs.push((used.micros_per_search(0.0), 1.0));
+                *usage += used;
             }
-            self.measure_writes_alone(&mut writes_alone).await?;
+            rounds.push(geometric_mean(costs.into_iter()));
+            writes_alone += self.measure_writes_alone().await?;
         }
 
         let write_cores = writes_alone.cpu_seconds / writes_alone.seconds;
@@ -252,25 +257,21 @@ impl Run<'_> {
             "kinds": figures,
             "cores_busy_with_writes_alone": write_cores,
             "geometric_mean_cpu_us": geometric_mean(costs),
+            // If the first is much higher, the system had not warmed up.
+            "geometric_mean_cpu_us_with_writes_by_round": rounds,
         }))
     }
 
-    async fn measure_writes_alone(&self, usage: &mut Usage) -> Result<()> {
+    async fn measure_writes_alone(&self) -> Result<Usage> {
         let wait = async {
             tokio::time::sleep(self.window * WINDOWS_WITHOUT_SEARCHES).await;
             Ok(0)
         };
-        usage.record(self.engine.node_pid()?, wait).await
+        Usage::during(self.engine.node_pid()?, wait).await
     }
 
     /// Sends new requests of one kind for `window`, and waits for all of their answers.
-    async fn search_flat_out(
-        &self,
-        kind: &Kind,
-        round: u64,
-        window: Duration,
-        usage: &mut Usage,
-    ) -> Result<()> {
+    async fn search_flat_out(&self, kind: &Kind, round: u64, window: Duration) -> Result<Usage> {
         let first = (round + 1) << 32;
         let next = Arc::new(AtomicU64::new(first));
         let end = Instant::now() + window;
@@ -297,7 +298,7 @@ impl Run<'_> {
                 .try_for_each(|it| it)?;
             Ok(next.load(Ordering::Relaxed) - first)
         };
-        usage.record(self.engine.node_pid()?, search).await
+        Usage::during(self.engine.node_pid()?, search).await
     }
 
     /// Answers some of the requests that were measured again, at pins taken among the writes.
@@ -347,15 +348,22 @@ impl Sample {
     }
 }
 
+impl AddAssign for Usage {
+    fn add_assign(&mut self, more: Usage) {
+        self.searches += more.searches;
+        self.seconds += more.seconds;
+        self.cpu_seconds += more.cpu_seconds;
+    }
+}
+
 impl Usage {
-    /// Adds what the process uses during `work`, which returns how many searches it made.
-    async fn record(&mut self, pid: u32, work: impl Future<Output = Result<u64>>) -> Result<()> {
+    /// What the process uses during `work`, which returns how many searches it made.
+    async fn during(pid: u32, work: impl Future<Output = Result<u64>>) -> Result<Usage> {
         let began = Instant::now();
         let cpu_before = usage::exact_cpu_seconds(pid)?;
-        self.searches += work.await?;
-        self.cpu_seconds += usage::exact_cpu_seconds(pid)? - cpu_before;
-        self.seconds += began.elapsed().as_secs_f64();
-        Ok(())
+        let searches = work.await?;
+        let cpu_seconds = usage::exact_cpu_seconds(pid)? - cpu_before;
+        Ok(Usage { searches, seconds: began.elapsed().as_secs_f64(), cpu_seconds })
     }
 
     /// The CPU per search, if writes kept `write_cores` busy all the while.
