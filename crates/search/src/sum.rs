@@ -5,8 +5,11 @@
 //! 32 bits: a value touches one limb, which has room for the carries of 2^42 others. Only a finished
 //! sum becomes a big integer, to be shipped and added to those of other shares.
 
+use std::ops::Range;
+
 use num_bigint::{BigInt, Sign};
 use serde::{Deserialize, Serialize};
+use snapdex_segment::{number_to_double, vectorised};
 
 use crate::label::number_of_double;
 
@@ -25,11 +28,6 @@ const FINITE_LIMBS: usize = 64;
 pub(crate) struct Sums(Vec<Vec<i128>>);
 
 impl Sums {
-    /// Where integers of 64 bits are added, for the first `buckets` buckets.
-    pub fn integers(&mut self, buckets: usize) -> &mut [i128] {
-        self.limb(0, buckets)
-    }
-
     /// Adds any integer if `sign` is 1, and takes it away if that is −1.
     #[inline]
     pub fn add_wide_integer(&mut self, bucket: usize, integer: i128, sign: i64) {
@@ -44,11 +42,9 @@ impl Sums {
             let kind = if double.is_nan() { 2 } else { usize::from(double > 0.0) };
             return self.add(FINITE_LIMBS + kind, bucket, 1, sign);
         }
-        let exponent = (double.abs().to_bits() >> FRACTION_BITS) as usize;
-        let fraction = double.to_bits() & ((1 << FRACTION_BITS) - 1);
-        let significand = (fraction | u64::from(exponent > 0) << FRACTION_BITS) as i64;
-        let signed = if double < 0.0 { -significand } else { significand };
-        let shift = exponent.saturating_sub(1);
+        let (significand, shift) = parts_of(double);
+        let shift = shift as usize;
+        let signed = if double < 0.0 { -(significand as i64) } else { significand as i64 };
         let units = i128::from(signed * sign) * i128::from(1i64 << (shift % LIMB_BITS));
         self.add(shift / LIMB_BITS, bucket, units, 1);
     }
@@ -62,7 +58,8 @@ impl Sums {
         }
     }
 
-    fn limb(&mut self, limb: usize, buckets: usize) -> &mut [i128] {
+    /// One limb of the first `buckets` buckets. Integers of 64 bits are added to limb 0.
+    pub fn limb(&mut self, limb: usize, buckets: usize) -> &mut [i128] {
         self.0.resize(self.0.len().max(limb + 1), Vec::new());
         let sums = &mut self.0[limb];
         sums.resize(sums.len().max(buckets), 0);
@@ -110,6 +107,55 @@ impl Sums {
     pub fn size_bytes(&self) -> usize {
         self.0.iter().map(|sums| size_of_val(&sums[..])).sum()
     }
+}
+
+/// A double's magnitude is `significand × 2^shift` units.
+#[inline(always)]
+fn parts_of(double: f64) -> (u64, u64) {
+    let exponent = double.abs().to_bits() >> FRACTION_BITS;
+    let fraction = double.to_bits() & ((1 << FRACTION_BITS) - 1);
+    (fraction | u64::from(exponent > 0) << FRACTION_BITS, exponent.saturating_sub(1))
+}
+
+/// The limbs that hold all of some doubles, given as a column's numbers, if those are finite and few
+/// limbs do. The last takes up to 63 bits of each.
+pub(crate) fn limbs_of(numbers: &[i64]) -> Option<Range<usize>> {
+    const MAX_LIMBS: usize = 4;
+    /// The shift of the infinities and NaN.
+    const NOT_FINITE: u64 = 2046;
+    let (least, most) = vectorised(
+        #[inline(always)]
+        || {
+            numbers.iter().fold((u64::MAX, 0), |(least, most), &number| {
+                let (significand, shift) = parts_of(number_to_double(number));
+                (least.min(if significand == 0 { u64::MAX } else { shift }), most.max(shift))
+            })
+        },
+    );
+    let first = least.min(most) as usize / LIMB_BITS;
+    let top_bit = most as usize + FRACTION_BITS as usize;
+    let last = top_bit.saturating_sub(62).div_ceil(LIMB_BITS).max(first);
+    (most < NOT_FINITE && last < FINITE_LIMBS && last - first < MAX_LIMBS)
+        .then_some(first..last + 1)
+}
+
+/// Replaces `digits` with what each double has in one of those limbs.
+pub(crate) fn digits_of(numbers: &[i64], limb: usize, is_last: bool, digits: &mut Vec<i64>) {
+    let start = (limb * LIMB_BITS) as u64;
+    let mask = if is_last { u64::MAX } else { (1 << LIMB_BITS) - 1 };
+    digits.resize(numbers.len(), 0);
+    vectorised(
+        #[inline(always)]
+        || {
+            for (digit, &number) in digits.iter_mut().zip(numbers) {
+                let (significand, shift) = parts_of(number_to_double(number));
+                // Shifting by 63 already leaves nothing of a significand within the mask.
+                let raised = significand << shift.saturating_sub(start).min(63);
+                let bits = (raised >> start.saturating_sub(shift).min(63) & mask) as i64;
+                *digit = if number < 0 { -bits } else { bits };
+            }
+        },
+    );
 }
 
 /// The double nearest to `units / 2^shift`, with ties to even. `shift` is at most [`DOUBLE_SHIFT`].
@@ -162,6 +208,25 @@ mod tests {
         ) {
             let b = (a * ratio).clamp(f64::MIN, f64::MAX);
             prop_assert_eq!(sum_of(&[a, b]), a + b);
+        }
+
+        #[test]
+        fn digits_add_up_to_their_doubles(
+            scale in POSITIVE | NORMAL | SUBNORMAL,
+            ratios in prop::collection::vec((-1.0..1.0f64, 0..70i32), 1..9),
+        ) {
+            let doubles = ratios.iter().map(|&(ratio, shift)| scale * ratio / 2f64.powi(shift));
+            let numbers: Vec<_> = doubles.clone().map(|it| number_of_double(it) as i64).collect();
+            let Some(limbs) = limbs_of(&numbers) else { return Ok(()) };
+            let mut plain = Sums::default();
+            doubles.for_each(|double| plain.add_double(0, double, 1));
+            let mut sum = Sums::default();
+            let mut digits = Vec::new();
+            for limb in limbs.clone() {
+                digits_of(&numbers, limb, limb + 1 == limbs.end, &mut digits);
+                sum.limb(limb, 1)[0] += digits.iter().map(|&it| i128::from(it)).sum::<i128>();
+            }
+            prop_assert_eq!(sum.total(0), plain.total(0));
         }
 
         #[test]

@@ -196,6 +196,49 @@ where
     rest.iter().for_each(|&bucket| counts[bucket as usize] += sign);
 }
 
+/// The runs of equal neighbours in a block, as rows that are sorted by their keys have.
+#[derive(Default)]
+pub(super) struct Runs {
+    changes: Vec<bool>,
+    starts: Selection,
+}
+
+impl Runs {
+    /// Finds the runs of rows with the same value and the same parent, if they are long.
+    pub fn find<T: Copy + Eq>(&mut self, values: &[T], parents: Option<&[BucketOrdinal]>) -> bool {
+        // A few neighbours show most blocks to have no runs, at no cost.
+        let is_in_run =
+            |row: usize| values[row] == values[row + 1] && values[row] == values[row + 2];
+        let len = values.len();
+        if len < 4 * RUN_ROWS || ![0, len / 3, len / 2].into_iter().all(is_in_run) {
+            return false;
+        }
+        self.changes.resize(len, true);
+        vectorised(
+            #[inline(always)]
+            || {
+                let rows = self.changes[1..].iter_mut().zip(values.iter().zip(&values[1..]));
+                rows.for_each(|(change, (before, value))| *change = before != value);
+                if let Some(parents) = parents {
+                    let rows = self.changes[1..].iter_mut().zip(parents.iter().zip(&parents[1..]));
+                    rows.for_each(|(change, (before, parent))| *change |= before != parent);
+                }
+            },
+        );
+        self.starts.select(&self.changes, |change| change);
+        self.starts.positions().len() <= len / RUN_ROWS
+    }
+
+    /// The rows of each run.
+    pub fn iter(&self) -> impl Iterator<Item = Range<usize>> {
+        let starts = self.starts.positions().iter().map(|&start| start as usize);
+        starts
+            .clone()
+            .zip(starts.skip(1).chain([self.changes.len()]))
+            .map(|(start, end)| start..end)
+    }
+}
+
 /// The value that all of many rows have, if they have but one.
 #[inline]
 pub(super) fn only_value<T: Copy + Eq>(values: &[T]) -> Option<T> {

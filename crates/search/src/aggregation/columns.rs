@@ -4,7 +4,7 @@
 //! a stand-in, and a row with several is repeated.
 
 use snapdex_schema::{FieldId, FieldType};
-use snapdex_segment::{Doc, Ordinal};
+use snapdex_segment::{Doc, Ordinal, vectorised};
 
 use super::block::{Block, BucketOrdinal, Selection, count_where, gather};
 use super::scan::Scan;
@@ -62,14 +62,21 @@ impl NumberReader {
             }
         }
         column.gather(block.docs, &mut values.narrow);
-        if scan.context.mapping.field(field).kind == FieldType::Double {
-            values.narrow.iter_mut().for_each(|it| *it += i64::from(*it == NEGATIVE_ZERO));
-        }
-        if let Some(stand_in) = stand_in {
-            for (number, &flag) in values.narrow.iter_mut().zip(&*present) {
-                *number = if flag == 0 { stand_in as i64 } else { *number };
-            }
-        }
+        let is_double = scan.context.mapping.field(field).kind == FieldType::Double;
+        vectorised(
+            #[inline(always)]
+            || {
+                let numbers = &mut values.narrow[..];
+                if is_double {
+                    numbers.iter_mut().for_each(|it| *it += i64::from(*it == NEGATIVE_ZERO));
+                }
+                if let Some(stand_in) = stand_in {
+                    for (number, &flag) in numbers.iter_mut().zip(&*present) {
+                        *number = if flag == 0 { stand_in as i64 } else { *number };
+                    }
+                }
+            },
+        );
 
         values.wide.clear();
         let has_wide_values = !column.is_narrow() && {
@@ -159,12 +166,22 @@ fn gather_single_values(field: FieldId, docs: &[Doc], ordinals: &mut Vec<Ordinal
 
 /// Gives a NULL to each of `rows` rows that owns no ordinal.
 fn add_nulls(rows: usize, ordinals: &mut Vec<Ordinal>, owners: &mut Vec<u32>) {
-    let values = std::mem::take(owners).into_iter().zip(std::mem::take(ordinals));
-    let mut values = values.peekable();
-    for row in 0..rows as u32 {
-        let mut next = || values.next_if(|&(owner, _)| owner == row).map(|it| it.1);
-        ordinals.push(next().unwrap_or(Ordinal::NULL));
-        ordinals.extend(std::iter::from_fn(next));
-        owners.resize(ordinals.len(), row);
+    // Each value moves back by the number of rows before its own that get a NULL.
+    let mut nulls_before = vec![1; rows + 1];
+    nulls_before[0] = 0;
+    owners.iter().for_each(|&owner| nulls_before[owner as usize + 1] = 0);
+    (0..rows).for_each(|row| nulls_before[row + 1] += nulls_before[row]);
+    let len = ordinals.len() + nulls_before[rows];
+    let old_ordinals = std::mem::replace(ordinals, vec![Ordinal::NULL; len]);
+    let old_owners = std::mem::replace(owners, vec![u32::MAX; len]);
+    for (place, (ordinal, owner)) in old_ordinals.into_iter().zip(old_owners).enumerate() {
+        ordinals[place + nulls_before[owner as usize]] = ordinal;
+        owners[place + nulls_before[owner as usize]] = owner;
+    }
+    // A place that is still empty belongs to the row after that of the place before it.
+    let mut next = 0;
+    for owner in owners {
+        *owner = if *owner == u32::MAX { next } else { *owner };
+        next = *owner + 1;
     }
 }

@@ -8,7 +8,7 @@
 use snapdex_query::{CalendarUnit, DateInterval, DateSteps};
 use snapdex_segment::vectorised;
 
-use super::block::{BucketOrdinal, only_value};
+use super::block::{BucketOrdinal, Runs};
 use super::scan::Scan;
 use super::table::GroupTable;
 use crate::steps::stretch_around;
@@ -29,6 +29,7 @@ pub(super) struct DateRounding<'a> {
     cells: Vec<Cell>,
     row_cells: Vec<i64>,
     row_ordinals: Vec<BucketOrdinal>,
+    runs: Runs,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +58,7 @@ impl<'a> DateRounding<'a> {
             cells: Vec::new(),
             row_cells: Vec::new(),
             row_ordinals: Vec::new(),
+            runs: Runs::default(),
         }
     }
 
@@ -85,25 +87,36 @@ impl<'a> DateRounding<'a> {
         self.table.look_up(&self.row_cells, None, &mut self.row_ordinals, scan);
         self.cells.resize(self.table.len(), Cell { boundary: 0, keys: [UNKNOWN; 2], rows: 0 });
 
-        if let Some(ordinal) = only_value(&self.row_ordinals)
-            && let Cell { boundary, keys: [before, after], .. } = self.cells[ordinal as usize]
-            && before != UNKNOWN
-        {
-            return vectorised(
-                #[inline(always)]
-                || {
-                    dates
-                        .iter_mut()
-                        .for_each(|it| *it = if *it < boundary { before } else { after })
-                },
-            );
+        let mut round_each = |dates: &mut [i64], ordinals: &[BucketOrdinal], cells: &mut [Cell]| {
+            for (date, &ordinal) in dates.iter_mut().zip(ordinals) {
+                let cell = &mut cells[ordinal as usize];
+                *date = match cell.keys[usize::from(*date >= cell.boundary)] {
+                    UNKNOWN => cell.ask_calendar(*date, self.steps, shift, &mut key_of),
+                    key => key,
+                };
+            }
+        };
+        if !self.runs.find(&self.row_ordinals, None) {
+            return round_each(dates, &self.row_ordinals, &mut self.cells);
         }
-        for (date, &ordinal) in dates.iter_mut().zip(&self.row_ordinals) {
-            let cell = &mut self.cells[ordinal as usize];
-            *date = match cell.keys[usize::from(*date >= cell.boundary)] {
-                UNKNOWN => cell.ask_calendar(*date, self.steps, self.shift, &mut key_of),
-                key => key,
-            };
+        for run in self.runs.iter() {
+            // The first rows of a run resolve its cell, if that can be done.
+            let ordinal = self.row_ordinals[run.start];
+            let head = run.len().min(ROWS_BEFORE_RESOLVING as usize);
+            let (head, rest) = dates[run.clone()].split_at_mut(head);
+            round_each(head, &self.row_ordinals[run.clone()], &mut self.cells);
+            match self.cells[ordinal as usize] {
+                Cell { keys: [UNKNOWN, _], .. } => {
+                    round_each(rest, &self.row_ordinals[run], &mut self.cells)
+                }
+                Cell { boundary, keys: [before, after], .. } => vectorised(
+                    #[inline(always)]
+                    || {
+                        rest.iter_mut()
+                            .for_each(|it| *it = if *it < boundary { before } else { after })
+                    },
+                ),
+            }
         }
     }
 }

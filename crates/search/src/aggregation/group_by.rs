@@ -297,14 +297,21 @@ impl Buffers {
                 let keys = &mut numbers.narrow;
                 if !windows.is_empty() && encoder.has_keys_of_labels() {
                     // Rows outside the window take no room in the table. They are only counted.
-                    in_window.clear();
-                    in_window.extend(keys.iter().enumerate().map(|(row, &key)| {
-                        let window = &mut windows[block.bucket(row) as usize];
-                        let is_outside = (key >= FIRST_PLAIN_KEY) & !window.may_hold(key);
-                        window.total += scan.sign * i64::from(is_outside);
-                        !is_outside & (key != NO_KEY)
-                    }));
-                    selection.select(in_window, |it| it);
+                    let is_outside =
+                        |it: &Window, key| (key >= FIRST_PLAIN_KEY) & !it.may_hold(key);
+                    if let [window] = windows {
+                        let outside = count_where(keys, |key| is_outside(window, key));
+                        window.total += scan.sign * i64::from(outside);
+                        selection.select(keys, |key| !is_outside(window, key) & (key != NO_KEY));
+                    } else {
+                        in_window.clear();
+                        in_window.extend(keys.iter().enumerate().map(|(row, &key)| {
+                            let window = &mut windows[block.bucket(row) as usize];
+                            window.total += scan.sign * i64::from(is_outside(window, key));
+                            !is_outside(window, key) & (key != NO_KEY)
+                        }));
+                        selection.select(in_window, |it| it);
+                    }
                     selection.compact(keys);
                     block = selection.rows(block);
                 } else if count_where(keys, |key| key == NO_KEY) > 0 {

@@ -21,7 +21,7 @@ use crate::cache::CacheKey;
 use crate::figures::{Figure, Figures, units_in_one};
 use crate::label::{number_of, number_of_double};
 use crate::round::{Ask, Reply};
-use crate::sum::Sums;
+use crate::sum::{Sums, digits_of, limbs_of};
 
 /// One metric in each of some buckets. Only what its kind needs is kept.
 pub(super) struct Metrics {
@@ -35,6 +35,7 @@ pub(super) struct Metrics {
     greatest: Option<Vec<Extreme>>,
     numbers: NumberReader,
     lengths: Vec<u32>,
+    digits: Vec<i64>,
 }
 
 /// The greatest of some numbers.
@@ -57,6 +58,7 @@ impl Metrics {
             greatest: matches!(metric.kind, Max | Stats).then(Vec::new),
             numbers: NumberReader::default(),
             lengths: Vec::new(),
+            digits: Vec::new(),
         }
     }
 
@@ -74,12 +76,9 @@ impl Metrics {
         }
         if let Some(sums) = &mut self.sums {
             if self.field_type == FieldType::Double {
-                for (row, &number) in values.narrow.iter().enumerate() {
-                    let bucket = block.bucket(row) as usize;
-                    sums.add_double(bucket, number_to_double(number), scan.sign);
-                }
+                add_doubles(sums, len, block, &values.narrow, &mut self.digits, scan.sign);
             } else if values.wide.is_empty() {
-                add_integers(sums.integers(len), block, &values.narrow, scan.sign);
+                add_integers(sums.limb(0, len), block, &values.narrow, scan.sign);
             } else {
                 for (row, number) in values.iter().enumerate() {
                     sums.add_wide_integer(block.bucket(row) as usize, number, scan.sign);
@@ -185,6 +184,27 @@ impl Metrics {
         self.counts.iter_mut().try_for_each(|it| state.take_into(it))?;
         self.sums.iter_mut().try_for_each(|it| state.take_into(it))?;
         self.least.iter_mut().chain(&mut self.greatest).try_for_each(|it| state.take_into(it))
+    }
+}
+
+/// Doubles of like size are cut into a few digits each, which are then added as integers.
+fn add_doubles(
+    sums: &mut Sums,
+    len: usize,
+    block: Block,
+    numbers: &[i64],
+    digits: &mut Vec<i64>,
+    sign: i64,
+) {
+    let Some(limbs) = limbs_of(numbers) else {
+        for (row, &number) in numbers.iter().enumerate() {
+            sums.add_double(block.bucket(row) as usize, number_to_double(number), sign);
+        }
+        return;
+    };
+    for limb in limbs.clone() {
+        digits_of(numbers, limb, limb + 1 == limbs.end, digits);
+        add_integers(sums.limb(limb, len), block, digits, sign);
     }
 }
 

@@ -220,7 +220,7 @@ impl<'a> Collector<'a> for Node<'a> {
     }
 
     fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
-        for branch in &mut self.branches {
+        for branch in self.branches.iter_mut().filter(|_| !block.docs.is_empty()) {
             let mut rows = block;
             if let Some(parents) = block.buckets.filter(|_| branch.len < self.parents) {
                 gather(&branch.ordinals, parents, &mut self.row_buckets);

@@ -1,17 +1,24 @@
 //! A pass over some rows, and the filters that its collectors share.
 
+use std::borrow::Cow;
+use std::ops::Range;
+
 use snapdex_query::Query;
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Reader, View, push_bits};
+use snapdex_segment::{Doc, Reader, View};
 
 use super::block::{Block, Selection};
 use super::plan::{Collector, Context};
-use crate::docs::{BLOCK_WORDS, DocSet, Rows};
-use crate::matching::{Compiler, Filter};
+use crate::bitmap::Bitmap;
+use crate::docs::{DocSet, Rows};
+use crate::matching::{Compiler, find_among};
 
 /// The most slots of one table that is indexed by key, and of all such tables together.
 const MAX_DIRECT_SLOTS: u64 = 1 << 22;
 const MAX_DIRECT_SLOTS_IN_ALL: u64 = 1 << 25;
+
+/// The matches of all filters may always take this much.
+const MIN_FILTER_BYTES: usize = 256;
 
 /// A query's place among the distinct ones of a round.
 pub(super) type FilterId = usize;
@@ -44,22 +51,15 @@ pub(super) struct Scan<'a> {
     pub max_direct_slots: u64,
     /// The memory that collectors have taken for groups whose number has no other limit.
     pub group_bytes: &'a mut usize,
+    /// The rows of this scan: the part's, or some of those if the filters would take too much room.
     docs: &'a DocSet,
-    /// The block that is flowing down the tree, as it was at the top.
-    root: Vec<Doc>,
+    /// Where the block that is flowing down the tree lies in memory, as it was at the top.
+    root: Range<*const Doc>,
     queries: &'a [&'a Query],
-    filters: Vec<Option<SharedFilter<'a>>>,
+    /// Those of `docs` that each query matches, once some collector has asked.
+    filters: Vec<Option<DocSet>>,
+    members: Vec<Doc>,
     flags: Vec<bool>,
-}
-
-/// A query that is compiled once for a part and run once for a block, however many buckets use it.
-struct SharedFilter<'a> {
-    filter: Filter<'a>,
-    /// The first doc of the block that it was last run for.
-    block: Option<Doc>,
-    matches: Vec<Doc>,
-    /// The same from the word of the block's first doc on, if the rows came as a bitmap.
-    words: Vec<u64>,
 }
 
 impl<'a> Pass<'a> {
@@ -94,116 +94,112 @@ impl<'a> Pass<'a> {
         if collectors.is_empty() {
             return Ok(());
         }
-        let lengths: Vec<_> = rows.parts().map(|(_, docs)| docs.len()).collect();
-        let pass_rows = lengths.iter().sum();
-        let mut rows_to_come: u64 = pass_rows;
-        for ((view, docs), part_rows) in rows.parts().zip(lengths) {
-            self.scans += 1;
-            rows_to_come -= part_rows;
+        // A filter's matches take about as much memory as the rows do, at most.
+        let max_filter_bytes = (self.context.cache.limits().group_bytes / 4).max(MIN_FILTER_BYTES);
+        let pass_rows = rows.len();
+        let mut rows_to_come = pass_rows;
+        for (view, docs) in rows.parts() {
             let reader = view.part().reader();
-            let mut scan = Scan {
-                context: self.context,
-                view,
-                reader: &reader,
-                id: self.scans,
-                sign,
-                is_correction,
-                is_last_part: rows_to_come == 0,
-                part_rows,
-                pass_rows,
-                max_direct_slots: self.max_direct_slots,
-                group_bytes: &mut self.group_bytes,
-                docs,
-                root: Vec::new(),
-                queries: self.filters,
-                filters: self.filters.iter().map(|_| None).collect(),
-                flags: Vec::new(),
-            };
-            docs.each_block(self.context.deadline, |docs| {
-                if docs.is_empty() {
-                    return Ok(());
-                }
-                if !scan.queries.is_empty() {
-                    docs.clone_into(&mut scan.root);
-                }
-                let block = Block { docs, buckets: None };
-                collectors.iter_mut().try_for_each(|it| it.collect(block, &mut scan))
-            })?;
-            collectors.iter_mut().try_for_each(|it| it.end_part(&mut scan))?;
+            let pieces = (docs.size_bytes() * self.filters.len()).div_ceil(max_filter_bytes).max(1);
+            for piece in 0..pieces {
+                let docs = piece_of(docs, piece, pieces);
+                let part_rows = docs.len();
+                self.scans += 1;
+                rows_to_come -= part_rows;
+                let mut scan = Scan {
+                    context: self.context,
+                    view,
+                    reader: &reader,
+                    id: self.scans,
+                    sign,
+                    is_correction,
+                    is_last_part: rows_to_come == 0,
+                    part_rows,
+                    pass_rows,
+                    max_direct_slots: self.max_direct_slots,
+                    group_bytes: &mut self.group_bytes,
+                    docs: &docs,
+                    root: [].as_ptr_range(),
+                    queries: self.filters,
+                    filters: vec![None; self.filters.len()],
+                    members: Vec::new(),
+                    flags: Vec::new(),
+                };
+                docs.each_block(self.context.deadline, |docs| {
+                    scan.root = docs.as_ptr_range();
+                    let block = Block { docs, buckets: None };
+                    collectors.iter_mut().try_for_each(|it| it.collect(block, &mut scan))
+                })?;
+                collectors.iter_mut().try_for_each(|it| it.end_part(&mut scan))?;
+            }
         }
         Ok(())
     }
 }
 
-impl<'a> Scan<'a> {
-    /// The rows of a block that a filter matches.
+/// One of some pieces of a set, which take about the same memory.
+fn piece_of(docs: &DocSet, piece: usize, pieces: usize) -> Cow<'_, DocSet> {
+    let range = |len: usize| len * piece / pieces..len * (piece + 1) / pieces;
+    match docs {
+        _ if pieces == 1 => Cow::Borrowed(docs),
+        DocSet::Listed { docs, most } => {
+            Cow::Owned(DocSet::Listed { docs: docs[range(docs.len())].to_vec(), most: *most })
+        }
+        DocSet::Bits(bits) => {
+            let Range { start, end } = range(bits.span().len());
+            let [start, end] = [start, end].map(|word| 64 * (bits.span().start + word) as u64);
+            let [start, end] = [start, end].map(|doc| Doc(doc.min(u32::MAX.into()) as u32));
+            let mut piece = Bitmap::all(start..end);
+            piece.pieces_mut(1).for_each(|(first, word)| word[0] &= bits.word(first.index() / 64));
+            Cow::Owned(DocSet::Bits(piece))
+        }
+    }
+}
+
+impl Scan<'_> {
+    /// The rows of a block that a filter matches. Each filter is compiled and run once for the part,
+    /// however many aggregations and buckets use it.
     pub fn matching<'b>(
         &mut self,
         id: FilterId,
         block: Block<'b>,
         selection: &'b mut Selection,
     ) -> Result<Block<'b>> {
-        self.context.deadline.spend(block.docs.len())?;
-        let filter = match &mut self.filters[id] {
-            Some(filter) => filter,
+        let Context { mapping, deadline, .. } = self.context;
+        deadline.spend(block.docs.len())?;
+        let (Some(&first), Some(&last)) = (block.docs.first(), block.docs.last()) else {
+            return Ok(block);
+        };
+        let matches = match &mut self.filters[id] {
+            Some(matches) => matches,
             none => {
-                let compiler =
-                    Compiler::new(self.context.mapping, self.reader, self.context.deadline);
-                let filter = compiler.filter(self.queries[id])?;
-                none.insert(SharedFilter {
-                    filter,
-                    block: None,
-                    matches: Vec::new(),
-                    words: Vec::new(),
-                })
+                let filter =
+                    Compiler::new(mapping, self.reader, deadline).filter(self.queries[id])?;
+                none.insert(find_among(filter, self.docs, self.reader.len(), deadline)?)
             }
         };
-        if filter.block.replace(self.root[0]) != Some(self.root[0]) {
-            filter.run(&self.root, self.docs, self.context)?;
+        // If no collector has left rows out, all the matches from `first` to `last` are in the block.
+        let is_whole = block.buckets.is_none() && self.root.contains(&block.docs.as_ptr());
+        let members = match matches {
+            DocSet::Listed { docs, .. } => docs,
+            DocSet::Bits(bits) if is_whole => {
+                self.members.clear();
+                bits.push_docs(&mut self.members, first.index() / 64..last.index() / 64 + 1);
+                &self.members
+            }
+            DocSet::Bits(bits) => {
+                selection.select(block.docs, |doc| bits.contains(doc));
+                return Ok(selection.rows(block));
+            }
+        };
+        let members = &members[members.partition_point(|&doc| doc < first)..];
+        let members = &members[..members.partition_point(|&doc| doc <= last)];
+        if is_whole {
+            return Ok(selection.copy_of(members));
         }
-        if block.buckets.is_none() && block.docs == &self.root[..] {
-            return Ok(selection.copy_of(&filter.matches));
-        }
-        if filter.words.is_empty() {
-            mark_members(block.docs, &filter.matches, &mut self.flags);
-            selection.select(&self.flags, |it| it);
-        } else {
-            let first_word = self.root[0].index() / 64;
-            let words = &filter.words[..];
-            let last = words.len() - 1;
-            let word = |doc: Doc| words[(doc.index() / 64 - first_word).min(last)];
-            selection.select(block.docs, |doc| word(doc) >> (doc.0 % 64) & 1 == 1);
-        }
+        mark_members(block.docs, members, &mut self.flags);
+        selection.select(&self.flags, |it| it);
         Ok(selection.rows(block))
-    }
-}
-
-impl SharedFilter<'_> {
-    /// Finds the matches among `root`, which is a block of `docs`.
-    fn run(&mut self, root: &[Doc], docs: &DocSet, context: Context) -> Result<()> {
-        let DocSet::Bits(bits) = docs else {
-            root.clone_into(&mut self.matches);
-            return self.filter.retain(&mut self.matches, context.deadline);
-        };
-        // A bitmap's blocks are made of whole words.
-        let places = root[0].index() / 64..=root[root.len() - 1].index() / 64;
-        self.words.clear();
-        self.words.extend(places.clone().map(|place| bits.word(place)));
-        for (words, place) in
-            self.words.chunks_mut(BLOCK_WORDS).zip(places.clone().step_by(BLOCK_WORDS))
-        {
-            if words.iter().any(|&word| word != 0) {
-                self.filter.mask(
-                    Doc(64 * place as u32),
-                    words,
-                    &mut self.matches,
-                    context.deadline,
-                )?;
-            }
-        }
-        self.matches.clear();
-        push_bits(&mut self.matches, Doc(64 * *places.start() as u32), &self.words);
-        Ok(())
     }
 }
 

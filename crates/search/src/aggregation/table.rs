@@ -20,7 +20,7 @@ use foldhash::quality::RandomState;
 use snapdex_schema::Result;
 use snapdex_segment::{prefetch_each, vectorised};
 
-use super::block::{BucketOrdinal, NO_BUCKET, Selection, count_where, gather, only_value};
+use super::block::{BucketOrdinal, NO_BUCKET, Runs, Selection, count_where, gather};
 use super::plan::{StateReader, StateWriter};
 use super::scan::Scan;
 
@@ -63,6 +63,7 @@ pub(super) struct GroupTable {
     rows: u64,
     row_codes: Vec<u32>,
     unsettled: Selection,
+    runs: Runs,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -132,10 +133,18 @@ impl GroupTable {
         if keys.is_empty() {
             return ordinals.clear();
         }
-        // Rows in the order of their keys, as a log's are of its times, mostly come in such blocks.
-        if only_value(keys).is_some() && parents.is_none_or(|it| only_value(it).is_some()) {
-            self.look_up(&keys[..1], parents.map(|parents| &parents[..1]), ordinals, scan);
-            return ordinals.resize(keys.len(), ordinals[0]);
+        if self.runs.find(keys, parents) {
+            let runs: Vec<_> = self.runs.iter().collect();
+            let first_keys: Vec<_> = runs.iter().map(|run| keys[run.start]).collect();
+            let first_parents =
+                parents.map(|all| Vec::from_iter(runs.iter().map(|it| all[it.start])));
+            let mut groups = Vec::new();
+            self.look_up(&first_keys, first_parents.as_deref(), &mut groups, scan);
+            ordinals.clear();
+            return runs
+                .iter()
+                .zip(groups)
+                .for_each(|(run, group)| ordinals.resize(run.end, group));
         }
         let coding = self.make_room(keys, parents, scan.pass_rows, scan.max_direct_slots);
         self.look_up_in_slots(coding, keys, parents, ordinals);

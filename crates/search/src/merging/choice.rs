@@ -57,7 +57,7 @@ impl Choice {
         } else if matches!(aggregation.kind, AggregationKind::Terms(_))
             && order::keys(aggregation) == [LARGEST_FIRST]
         {
-            Stage::Top
+            Stage::Top { is_long: false }
         } else if ranking_key(aggregation).is_some_and(|key| shares == 1 || key.metric.is_some()) {
             Stage::Best
         } else {

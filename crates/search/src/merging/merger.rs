@@ -145,7 +145,11 @@ impl Context<'_> {
     fn ask_to_choose(&self, stage: &Stage, aggregation: &Aggregation, asking: &mut Asking) {
         let wanted = Wanted::of(aggregation);
         match stage {
-            Stage::Top => {
+            Stage::Top { is_long: true } => {
+                asking.portions += 1;
+                asking.list.push(Ask::Top { size: usize::MAX, spare: 0 });
+            }
+            Stage::Top { is_long: false } => {
                 let spare = if self.shares == 1 { 0 } else { SPARE_GROUPS };
                 asking.portions += 1;
                 asking.list.push(Ask::Top { size: wanted.size, spare });
@@ -240,13 +244,16 @@ impl Context<'_> {
     ) -> Result<Option<Stage>> {
         const READ_ALL: Stage = Stage::Page(Pager::After(None));
         let wanted = Wanted::of(of);
-        let (pager, found) = match mem::replace(&mut choice.stage, Stage::Top) {
-            Stage::Top => {
+        let (pager, found) = match mem::replace(&mut choice.stage, READ_ALL) {
+            Stage::Top { is_long } => {
                 let Some(tops) = replies.tops()? else {
                     return Ok(Some(READ_ALL));
                 };
                 choice.total = tops.iter().map(|top| top.total).fold(0, u64::saturating_add);
                 match judge(&tops, wanted.size, wanted.min_count) {
+                    Verdict::Unproven if !is_long && wanted.min_count > 0 && self.shares > 1 => {
+                        return Ok(Some(Stage::Top { is_long: true }));
+                    }
                     Verdict::Unproven => return Ok(Some(READ_ALL)),
                     Verdict::Among { sure, unsure } if unsure.is_empty() => {
                         (Pager::Finished, wanted.buckets(sure, of))

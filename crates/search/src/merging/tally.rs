@@ -47,8 +47,8 @@ pub(crate) struct Choice {
 /// What a [`Choice`] will ask next.
 #[derive(Debug)]
 pub(crate) enum Stage {
-    /// Each share's largest groups.
-    Top,
+    /// Each share's largest groups: a few at first, and if those prove nothing, as many as may be sent.
+    Top { is_long: bool },
     /// The true counts of the groups that might be among the largest.
     Recount { sure: Vec<Group>, unsure: Vec<Label> },
     /// Each share's first groups by a metric, or by their counts in some other way.

@@ -11,7 +11,8 @@
 //!   any other(≤ 3)     (≤ 2)         0       5      out, since two have 7 or more
 //! ```
 //!
-//! If even a group that nobody named could be in, nothing is proved, and all groups must be read.
+//! If even a group that nobody named could be in, nothing is proved, and the shares are asked
+//! for much longer tops. If those fail too, all groups must be read.
 //! This is the threshold algorithm of Fagin, Lotem and Naor, in the fixed phases of Cao and Wang's TPUT.
 
 use std::cmp::Reverse;
