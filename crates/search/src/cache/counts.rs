@@ -12,13 +12,17 @@
 //! parts are always among the added, since those parts will soon be merged away. So are those in
 //! segments newer than the entry. When too much has come and gone, the entry is made anew.
 //!
+//! It is also made anew once its corrections have together cost as much as that does. This is the rule
+//! for the ski rental problem, and never spends more than twice the least possible. So a popular query
+//! keeps a recent base, and a rare one is not recounted for nothing.
+//!
 //! If both sets are the matches of one word, only their hidden docs are compared (see [`Census`]), so
 //! neither has to be listed.
 //!
 //! By the same rule, a query for any of several words may borrow the entry of its commonest.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use snapdex_query::{Bool, Query};
 use snapdex_segment::{Part, PartId, View};
@@ -33,6 +37,8 @@ use crate::matching::Census;
 const LARGE_RATIO: u32 = 32;
 /// A base is given up when one in so many of its docs has come or gone.
 const DRIFT_RATIO: u64 = 8;
+/// Corrections are scattered, so one costs as much as counting so many docs of the base.
+const DOCS_PER_CORRECTION: u64 = 3;
 /// An entry is borrowed from one of at most so many alternatives, if it has half of the matches.
 const MOST_LENDERS: usize = 8;
 /// The most aggregations that an entry has states for. The oldest gives way.
@@ -43,6 +49,8 @@ const MAX_STATES: usize = 24;
 struct Entry {
     base: Arc<[BasePart]>,
     base_docs: u64,
+    /// What the corrections that a new base would have saved have cost so far, in docs of the base.
+    drift_cost: Arc<AtomicU64>,
     /// The newest first.
     states: Vec<Arc<(CacheKey, SavedState)>>,
 }
@@ -108,7 +116,10 @@ impl<'a> CountCache<'a> {
             Some(CountCache { caches, place, entry, views, has_changed: false, added, removed })
         };
         let place = place_of(query)?;
-        if let Some(own) = place.find(|_| true).and_then(|it| recall(it, in_large / DRIFT_RATIO)) {
+        if let Some(own) = place.find(|_| true).and_then(|it| recall(it, in_large / DRIFT_RATIO))
+            && let ((added, removed), entry) = &own
+            && !entry.charge((added.len() + removed.len()).saturating_sub(in_small))
+        {
             return opened(Some(place), own);
         }
         let has_half = |entry: &Entry| 2 * entry.base_docs >= in_large;
@@ -212,7 +223,17 @@ impl Entry {
             docs: Kept::new(docs),
             census: docs.census().cloned(),
         });
-        Entry { base: base.collect(), base_docs, states: Vec::new() }
+        Entry { base: base.collect(), base_docs, drift_cost: Arc::default(), states: Vec::new() }
+    }
+
+    /// Charges it for so many corrections, and says whether it is time for a new entry. Only the search
+    /// that crosses the limit is told so, and the others go on using this one meanwhile.
+    fn charge(&self, corrections: u64) -> bool {
+        let cost = corrections * DOCS_PER_CORRECTION;
+        let before = self.drift_cost.fetch_add(cost, Ordering::Relaxed);
+        // An entry whose renewal was cancelled crosses the next multiple in its turn.
+        let limit = self.base_docs.max(1);
+        (before + cost) / limit > before / limit
     }
 
     /// The added and the removed, unless they are over `most`, or a part of the base is gone.

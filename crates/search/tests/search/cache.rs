@@ -164,3 +164,19 @@ fn the_caches_stay_within_their_limits() {
         assert!((1..=4200).contains(&report.ordinal_bytes), "{report:?}");
     }
 }
+
+#[test]
+fn an_entry_is_renewed_once_its_corrections_have_cost_as_much_as_a_recount() {
+    let mut layout = sealed(3000, &mut Random::new(3));
+    let body = json!({"aggs": {"n": kept_shapes()["prices"]}});
+    let request = layout.request(&body.to_string()).unwrap();
+    let misses_after = |searches, layout: &Layout| {
+        for _ in 0..searches {
+            assert_eq!(layout.answer(&request), layout.scan(&request));
+        }
+        layout.caches.report().misses
+    };
+    assert_eq!(misses_after(1, &layout), 1);
+    layout.each_view(|view| view.set((0..100).map(Doc), false));
+    assert_eq!([5, 10, 30].map(|searches| misses_after(searches, &layout)), [1, 2, 2]);
+}
