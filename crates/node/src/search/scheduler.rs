@@ -23,7 +23,11 @@ use super::loads::LoadReport;
 use super::out_of_memory;
 use super::queue::{Account, BENCH_PER_CORE, Queue, Ticket, Verdict};
 
-const SLICE: Duration = Duration::from_millis(2);
+/// How long a search runs before it may have to give way. A core stands idle while the next thread wakes,
+/// so slices should be long. With one millisecond for each core, some slice still ends every millisecond.
+const SLICE_PER_CORE: Duration = Duration::from_millis(1);
+const MIN_SLICE: Duration = Duration::from_millis(2);
+const MAX_SLICE: Duration = Duration::from_millis(8);
 /// With this many searches asleep, no more give way.
 const ASLEEP_PER_CORE: usize = BENCH_PER_CORE + 8;
 /// How soon a search that is asleep notices that nobody wants it any more.
@@ -35,6 +39,7 @@ pub struct Scheduler(Arc<Shared>);
 
 struct Shared {
     state: Mutex<State>,
+    slice: Duration,
     max_asleep: usize,
     threads: Handle,
     memory: MemoryBudget,
@@ -98,7 +103,8 @@ impl Scheduler {
         let threads = Box::leak(Box::new(builder.build()?)).handle().clone();
         let state = Mutex::new(State { queue: Queue::new(cores, Instant::now()), asleep: 0 });
         let memory = MemoryBudget::new(memory_bytes);
-        Ok(Scheduler(Arc::new(Shared { state, max_asleep, threads, memory })))
+        let slice = (SLICE_PER_CORE * cores as u32).clamp(MIN_SLICE, MAX_SLICE);
+        Ok(Scheduler(Arc::new(Shared { state, slice, max_asleep, threads, memory })))
     }
 
     /// The budget that running searches are charged to.
@@ -200,7 +206,7 @@ impl Pace for CorePermit {
         let held_bytes = meter.allocations.net_bytes().try_into().unwrap_or(0);
         meter.memory.borrow_mut().resize(held_bytes).map_err(out_of_memory)?;
         let is_wanted = || !meter.signals.is_unwanted.load(Relaxed);
-        let is_over = meter.slice_began.get().elapsed() >= SLICE;
+        let is_over = meter.slice_began.get().elapsed() >= meter.scheduler.0.slice;
         if is_over && is_wanted() {
             meter.end_slice()?;
         }
