@@ -62,3 +62,10 @@
 | Health was green while PostgreSQL's disk was full. | outside review | The relay reports the room that PostgreSQL has. | `postgres::health::health_is_not_green_while_postgres_has_no_room` |
 | A test gave up waiting for a copy on a busy machine. It had four throttled moves, 65 s in all, for five deaths. A restarted node's copy of the map waits in the throttle behind two shards' read-ahead, so one wait for a node to rejoin could use up half of them. The test was at fault: holding it up for 80 s makes it fail in the same way. | a run in a fresh clone | When the moves have ended, the test makes new ones. | `nodes::a_move_survives_the_death_of_anybody_in_it` |
 | One row with 30,000 tags made a nested aggregation of those tags take 4.8 GB and 15 s without a check of its deadline or its memory budget. A block was limited in rows, but each row is repeated for each parent bucket and then for each element. `value_count` inside a `terms`, and a `composite` of two arrays, did the same. | review | Blocks are also cut by their number of array elements. `value_count` reads lengths, and a `composite` keeps only as many prefixes of a row as can fill the page. | `extremes::nesting_a_long_array_in_itself_takes_little_memory` |
+| On PostgreSQL, any role in any database could stop all searches and indexed commits for good, with one `pg_logical_emit_message` of over a gigabyte. The relay could not allocate the record, and met it again after each restart. | review | Long records of other resource managers are skipped by their headers. | `postgres::wal::the_relay_does_not_read_long_records_into_memory` |
+| On PostgreSQL, a role could give its own index another's name, by renaming its table in a `TRUNCATE` trigger. HTTP searches of that name then returned its rows. | review | Every build checks the name, and not only the first. | `postgres/refusals/another_tables_name` |
+| On PostgreSQL, a trigger's condition during `COPY`, or a domain's constraint in an SQL index, could search or write rows that were not yet captured. The search was wrong, and the write broke the shard. | review | Captured rows are counted against stored ones; see [postgres-capture.md](postgres-capture.md#rows-that-are-stored-and-not-yet-captured). | `postgres/refusals/a_condition_during_copy`, `an_index_expression_that_writes` |
+| On PostgreSQL, any role could keep a restarted relay from serving: a `COMMIT PREPARED` that failed under a savepoint kept its fence. | review | No fence is taken in a subtransaction. | `postgres/two_phase/commit_under_a_savepoint` |
+| On PostgreSQL, long bodies slowed everybody. The relay passed on searches of up to 64 MiB, and read every index's body each second. | review | The backend applies the limit, and a body is read only for its own table. | `postgres/failures/long_bodies` |
+| On PostgreSQL, `PREPARE TRANSACTION` was refused after an alteration that had been rolled back. | review | That note is rolled back too. | `postgres/two_phase/after_an_undone_alteration` |
+| On PostgreSQL, nothing could remove the triggers of a first build that had failed. | review | `drop_index` does. | `postgres/building/triggers_left_by_a_failure` |

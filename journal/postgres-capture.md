@@ -40,3 +40,20 @@ mebibyte, and only where `max_prepared_transactions` allows any to be prepared.
 both its faults: one report keeps every version since it began, and one open writer holds back every other backend's
 `xmin`. Now a REPEATABLE READ transaction registers its snapshot when it first searches, and a backend that had no
 snapshot at the last survey is known to have none older.
+
+## Rows that are stored and not yet captured
+
+We had assumed that only an earlier trigger's condition, or a function that is wrongly declared `IMMUTABLE`, could run between a row's
+change and its capture. A review found two more ways. `COPY` stores up to 1,000 rows before it evaluates any condition, so a *later* trigger's
+condition sees them too. And a cast to a domain is allowed in an SQL index, whatever its constraint calls. In both, SQL saw rows that the
+search did not, and a write from there failed the shard with "ended row 2, which has no live version".
+
+These options were weighed, and only the last was built:
+
+- Refuse tables with such triggers or indexes. That refuses much that is harmless, and `ALTER DOMAIN` can add a constraint later without locking the table.
+- Make `COPY` store rows one at a time. That leaves the index expressions.
+- Check at each capture that the new row is still live. That misses searches, and a key that is used again.
+- Compare the number of captured rows with the heap's own count for the transaction. The heap counts a row as it stores it, so this does not
+  depend on knowing where a user's code can run. It costs two lookups a row, which we have not measured, and it needs `track_counts`.
+
+`COPY`'s own captures are counted but not checked, since it is rightly ahead of them.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
-use crate::error::refuse;
+use crate::error::{no_index, raise, refuse};
 use crate::pg::{Identity, IndexesTable, Snapshot, TableId};
 use crate::shape::Shape;
 use crate::xid::{PgSnapshot, Xid};
@@ -23,8 +23,6 @@ pub struct Origin(pub u64);
 /// One row.
 pub struct Entry {
     pub table: TableId,
-    /// What `create_index` was given.
-    pub body: String,
     /// Missing if the row came from a dump, or cannot be read.
     pub descriptor: Option<Descriptor>,
 }
@@ -61,12 +59,12 @@ impl Descriptor {
 /// One entry for each table that has a row at `snapshot`. Without the extension there are none.
 pub fn read(snapshot: &Snapshot) -> Vec<Entry> {
     let mut entries = BTreeMap::<TableId, Entry>::new();
-    for (table, body, bytes) in IndexesTable::with(|it| it.rows(snapshot)).unwrap_or_default() {
+    for (table, bytes) in IndexesTable::with(|it| it.descriptors(snapshot)).unwrap_or_default() {
         let descriptor = postcard::from_bytes::<Descriptor>(&bytes).ok();
         // Restoring a dump can add rows beside the one that we wrote, which alone has a descriptor.
         if entries.get(&table).is_none_or(|other| other.descriptor.is_none()) {
             let descriptor = descriptor.filter(|it| it.table == table);
-            entries.insert(table, Entry { table, body, descriptor });
+            entries.insert(table, Entry { table, descriptor });
         }
     }
     entries.into_values().collect()
@@ -75,6 +73,13 @@ pub fn read(snapshot: &Snapshot) -> Vec<Entry> {
 /// The table's row as it is now. The caller's lock on the table keeps it so.
 pub fn find(table: TableId) -> Option<Entry> {
     read(&Snapshot::latest()).into_iter().find(|entry| entry.table == table)
+}
+
+/// What `create_index` was given for the table. It can be megabytes long, so it is no part of an
+/// [`Entry`]: the relay reads all of those every second, and so does every DDL command.
+pub fn body(table: TableId) -> String {
+    let body = IndexesTable::with(|it| it.body(table, &Snapshot::latest())).flatten();
+    body.unwrap_or_else(|| raise(no_index(&table.name().unwrap_or_default())))
 }
 
 /// Replaces the table's row, or deletes it.

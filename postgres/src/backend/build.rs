@@ -61,6 +61,7 @@ impl Build<'_> {
         let name = definition.name.clone();
         let built = Built { generation, name, cid: snapshot.cid(), scanned, in_place_of_own };
         session.transaction.edits.note(table.id(), retired, Some(built));
+        session.transaction.captured.reset(table.id());
 
         let identity = Identity::read(table.id(), &shape.places(), &snapshot);
         let descriptor = Descriptor {

@@ -2,7 +2,8 @@
 //!
 //! This runs before the statement goes on to anything else, while the row is locked. So changes
 //! reach the shards in the order in which they were made, however statements nest, and there is
-//! never a change that a search could see and the relay has not been told of.
+//! never a change that a search could see and the relay has not been told of. For the exceptions,
+//! see [`super::captured`].
 
 use snapdex_schema::Result;
 
@@ -16,6 +17,11 @@ use crate::wire::{Capture, Change};
 pub fn in_hand(Written { table, cid, old, new }: Written) {
     with_session(|session| {
         let captures = session.captures(table.id())?;
+        session.transaction.captured.count(table.id(), old.is_some(), new.is_some());
+        // `COPY` is the only command that stores rows in batches, and it does not come this way.
+        if is_followed(session, table.id(), &captures) {
+            session.transaction.captured.expect_all(table);
+        }
         send(session, table.id(), &captures, cid, old, new)
     })
     .or_raise();
@@ -25,12 +31,20 @@ pub fn in_hand(Written { table, cid, old, new }: Written) {
 pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
     let table = Table::open(table, Lock::Held).expect("it is being written");
     let captures = with_session(|session| session.captures(table.id())).or_raise();
+    with_session(|it| it.transaction.captured.count(table.id(), old.is_some(), new.is_some()));
     if !captures.is_empty() {
         let (old, ended_by) = old.map(|tid| table.ended(tid)).unzip();
         let (new, made_by) = new.map(|tid| table.made(tid)).unzip();
         let cid = made_by.or(ended_by).unwrap_or_default();
         with_session(|session| send(session, table.id(), &captures, cid, old, new)).or_raise();
     }
+}
+
+/// Whether some generation that outlives the running command hears of the table's changes.
+fn is_followed(session: &Session, table: TableId, captures: &[Capture]) -> bool {
+    let edits = &session.transaction.edits;
+    edits.replaced().all(|replaced| replaced != table)
+        && captures.iter().any(|capture| edits.retired().all(|it| it != capture.generation))
 }
 
 /// An insert has no `old`, a delete has no `new`, and an update has both.

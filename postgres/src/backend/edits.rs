@@ -15,7 +15,8 @@ pub struct Edits {
     /// The tables that a command has truncated or rewritten, and whose indexes are yet to follow.
     replaced: Vec<(Subtransaction, TableId)>,
     moves: Vec<Move>,
-    has_others: bool,
+    /// The first subtransaction that changed the catalogue in some other way.
+    other: Option<Subtransaction>,
 }
 
 /// A command such as `VACUUM FULL` has copied a table's rows, unchanged, to other storage.
@@ -90,16 +91,17 @@ impl Edits {
     }
 
     pub fn note_other(&mut self) {
-        self.has_others = true;
+        self.other.get_or_insert_with(transaction::subtransaction);
     }
 
     pub fn are_made(&self) -> bool {
-        self.has_others || !self.edits.is_empty()
+        self.other.is_some() || !self.edits.is_empty()
     }
 
     /// Forgets what a subtransaction did, and returns the generations that it made.
     pub fn roll_back(&mut self, subtransaction: Subtransaction) -> Vec<Generation> {
         self.replaced.retain(|(within, _)| *within < subtransaction);
+        self.other.take_if(|within| *within >= subtransaction);
         self.moves.retain(|it| it.subtransaction < subtransaction);
         self.edits.retain(|edit| edit.subtransaction < subtransaction);
         let undone = self.begun.extract_if(.., |(within, _)| *within >= subtransaction);

@@ -24,12 +24,10 @@ use crate::shape::Shape;
 pub fn create(name: &str, body: &str) {
     let id = find_own(name, "snapdex.create_index");
     let table = fit(id, |table| {
-        expect_namesakes(table, 0);
+        expect_no_namesake(table);
         describe(table, body);
     });
     build(&table, body, None, |_| false);
-    // The relay refuses a name that is being built. One may have committed just before we asked.
-    expect_namesakes(&table, 1);
 }
 
 /// Builds a new generation beside the old, of which it needs nothing but the body.
@@ -37,22 +35,29 @@ pub fn rebuild(name: &str, body: Option<&str>) {
     let id = find_own(name, "snapdex.rebuild_index");
     let is_untouched = !id.is_locked(Lock::Write);
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
-    let table = fit(id, |table| _ = describe(table, body.unwrap_or(&entry().body)));
+    let body = || body.map_or_else(|| catalogue::body(id), str::to_owned);
+    let table = fit(id, |table| {
+        entry();
+        describe(table, &body());
+    });
     let old = entry();
     let is_alike = |new: &IndexDefinition| {
         old.descriptor.as_ref().is_some_and(|old| old.definition.mapping == new.mapping)
     };
     let retired = live_generation(&old);
-    build(&table, body.unwrap_or(&old.body), retired, |new| {
-        is_untouched && retired.is_some() && is_alike(new)
-    });
+    build(&table, &body(), retired, |new| is_untouched && retired.is_some() && is_alike(new));
 }
 
 /// This needs neither the relay nor the cluster, so it is always a way to make a table writable.
 pub fn drop(name: &str) {
     let id = find_own(name, "snapdex.drop_index");
     let table = Table::open(id, Lock::Exclusive).unwrap_or_else(|| raise(no_index(name)));
-    forget(&catalogue::find(id).unwrap_or_else(|| raise(no_index(name))));
+    match catalogue::find(id) {
+        Some(entry) => forget(&entry),
+        // A first build that failed has left its triggers.
+        None if triggers::fitting(&table) != Fitting::Absent => {}
+        None => raise(no_index(name)),
+    }
     triggers::remove(&table);
 }
 
@@ -68,7 +73,10 @@ pub fn start_over() {
 /// Replaces the index of a table that has just been emptied.
 pub fn truncated(id: TableId) {
     let table = Table::open(id, Lock::Held).expect("it is being truncated");
-    catalogue::find(id).inspect(|entry| renew(&table, entry));
+    match catalogue::find(id) {
+        Some(entry) => renew(&table, &entry),
+        None => settle(id),
+    }
 }
 
 /// Looks over what a command has just done.
@@ -88,10 +96,10 @@ pub fn record_moves() {
     if !with_session(|session| session.transaction.edits.has_moves()) {
         return;
     }
-    for Entry { body, descriptor, .. } in catalogue::read(&Snapshot::latest()) {
+    for Entry { descriptor, .. } in catalogue::read(&Snapshot::latest()) {
         let Some(old) = descriptor else { continue };
         let identity = with_session(|session| expected_identity(&old, &session.transaction.edits));
-        update_identity(&body, &old, identity);
+        update_identity(&old, identity);
     }
 }
 
@@ -113,10 +121,11 @@ fn expected_identity(descriptor: &Descriptor, edits: &Edits) -> Identity {
     identity
 }
 
-fn update_identity(body: &str, old: &Descriptor, identity: Identity) {
+fn update_identity(old: &Descriptor, identity: Identity) {
     if identity != old.identity {
         note_edit();
-        catalogue::write(old.table, Some((body, &Descriptor { identity, ..old.clone() })));
+        let body = catalogue::body(old.table);
+        catalogue::write(old.table, Some((&body, &Descriptor { identity, ..old.clone() })));
     }
 }
 
@@ -133,7 +142,7 @@ fn review(table: &Table, entry: &Entry) {
         // This command was run by the one that is rewriting the table, which has yet to finish.
         return;
     }
-    let problem = match (table.obstacle(), Shape::parse(table, &entry.body)) {
+    let problem = match (table.obstacle(), Shape::parse(table, &catalogue::body(entry.table))) {
         (Some(obstacle), _) => format!("the table then {obstacle}"),
         _ if fitting == Fitting::Partial => "it needs all its triggers, always enabled".into(),
         (_, Err(error)) => error.reason,
@@ -142,7 +151,7 @@ fn review(table: &Table, entry: &Entry) {
             // A column may have another type that is stored in the same way, as `varchar` and
             // `text` are. Any other difference remains, and makes the index stale.
             expected.columns = found.columns;
-            return update_identity(&entry.body, old, expected);
+            return update_identity(old, expected);
         }
         _ => "the table's name, its key or a mapped column would change".into(),
     };
@@ -161,13 +170,17 @@ fn is_replaced(table: &Table) -> bool {
 /// Rebuilds the index of a table that nobody else can use just now. A stale one stays stale.
 fn renew(table: &Table, entry: &Entry) {
     if let Some(retired) = live_generation(entry) {
-        build(table, &entry.body, Some(retired), |_| false);
+        build(table, &catalogue::body(entry.table), Some(retired), |_| false);
     }
     settle(table.id());
 }
 
+/// Notes that the table's index has followed the running command, or need not.
 fn settle(table: TableId) {
-    with_session(|session| session.transaction.edits.settle(table));
+    with_session(|session| {
+        session.transaction.edits.settle(table);
+        session.transaction.captured.reset(table);
+    });
 }
 
 fn build(
@@ -179,6 +192,14 @@ fn build(
     let (definition, shape) = describe(table, body);
     let build = Build { table, body, is_alike: is_alike(&definition), definition, shape, retired };
     with_session(|session| build.run(session)).or_raise();
+    // The nodes find an index by its name alone, and a table may have been renamed since its last
+    // build. This check comes last because the relay refuses only a name that is still being built.
+    let name = table.name();
+    let mut others =
+        catalogue::read(&Snapshot::latest()).into_iter().filter_map(|it| it.descriptor);
+    if others.any(|other| other.table != table.id() && other.definition.name == name) {
+        refuse!(DUPLICATE_TABLE, "index [{name}] already exists, for a table in another schema");
+    }
 }
 
 fn forget(entry: &Entry) {
@@ -208,15 +229,19 @@ fn fit(id: TableId, check: impl Fn(&Table)) -> Table {
         // Its columns may already have their new types, while its rows are still the old ones.
         refuse!(NOT_SUPPORTED, "cannot build an index while a command rewrites its table");
     }
+    if triggers::fitting(&table) == Fitting::Whole {
+        // A row that is yet to be captured would be in the base, and then be sent again.
+        with_session(|session| session.transaction.captured.expect_all(&table));
+    }
     check(&table);
     triggers::fit(&table);
     table
 }
 
-/// Fails if more indexes than these have the table's name, in whatever schemas.
-fn expect_namesakes(table: &Table, most: usize) {
+/// Fails if some index has the table's name, in whatever schema.
+fn expect_no_namesake(table: &Table) {
     let (name, entries) = (table.name(), catalogue::read(&Snapshot::latest()));
-    if entries.iter().filter(|it| it.table.name().as_ref() == Some(&name)).count() > most {
+    if entries.iter().any(|it| it.table.name().as_ref() == Some(&name)) {
         refuse!(
             DUPLICATE_TABLE,
             "index [{name}] already exists; call snapdex.rebuild_index to replace it"

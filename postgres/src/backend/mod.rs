@@ -10,6 +10,7 @@
 
 mod build;
 pub mod capture;
+mod captured;
 mod commands;
 mod connection;
 mod edits;
@@ -79,7 +80,9 @@ pub fn rolled_back(subtransaction: Subtransaction) {
 
 /// Makes sure that the shards have the transaction's changes, and keep them until it has committed.
 pub fn committing_prepared(name: &str) {
+    // PostgreSQL refuses it in a subtransaction, whose abort would not release the fence.
     if transaction::can_prepare()
+        && !transaction::is_in_subtransaction()
         && let Some(xid) = transaction::prepared_xid(name).filter(|&xid| spool::path(xid).exists())
     {
         HELD.set((Some(with_session(|session| session.resume(xid)).or_raise()), None));

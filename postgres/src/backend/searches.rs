@@ -4,13 +4,15 @@ use serde::Deserialize;
 use snapdex_link::Token;
 use snapdex_mvcc::Position;
 use snapdex_protocol::to_database::CatalogueEntry;
-use snapdex_schema::Result;
+use snapdex_query::limits::MAX_BODY_BYTES;
+use snapdex_schema::{ErrorKind, Result};
 
 use super::connection::{brief_patience, has_relay};
 use super::session::Session;
 use super::{indexes, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
+use crate::pg::triggers::{self, Fitting};
 use crate::pg::{self, Backend, ImportError, Lock, Snapshot, Table, TableId};
 use crate::wire::{Call, Request, Target, View};
 use crate::xid::PgSnapshot;
@@ -27,6 +29,12 @@ pub fn search(name: &str, body: &str) -> String {
             "a search cannot be SERIALIZABLE, since PostgreSQL would not know what it read; use \
              REPEATABLE READ, or SERIALIZABLE READ ONLY DEFERRABLE"
         );
+    }
+    // The nodes would refuse it too, but only after it had taken up the relay's time and memory.
+    if body.len() > MAX_BODY_BYTES {
+        let reason =
+            format!("the body has {} bytes, and the limit is {MAX_BODY_BYTES}", body.len());
+        raise(ErrorKind::Invalid.because(reason));
     }
     let table = Table::open(id, Lock::Read).unwrap_or_else(|| raise(no_index(name)));
     with_session(|session| ask(session, &table, body)).or_raise()
@@ -115,6 +123,9 @@ fn ask(session: &mut Session, table: &Table, body: &str) -> Result<String> {
         && indexes::outdated(&session.transaction.edits).iter().any(|it| it.table == table.id())
     {
         return Err(stale(&table.name()));
+    }
+    if triggers::fitting(table) == Fitting::Whole {
+        session.transaction.captured.expect_all(table);
     }
     let target = match session.transaction.edits.of(table.id()) {
         None => Target::Committed(table.id(), table.name()),

@@ -11,6 +11,7 @@ use snapdex_link::Token;
 use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
 use snapdex_schema::Result;
 
+use super::captured::Captured;
 use super::commands::Commands;
 use super::connection::{Connection, Offset, brief_patience, commit_timeout, lost, shared};
 use super::edits::Edits;
@@ -47,6 +48,7 @@ pub struct Transaction {
     /// Keeps `VACUUM` away from what its tokens see. It has the least `xmin` among them.
     token_guard: Option<(Xid, SnapshotGuard)>,
     pub overwrites: Overwrites,
+    pub captured: Captured,
 }
 
 impl Transaction {
@@ -179,7 +181,8 @@ impl Session {
     }
 
     pub fn roll_back(&mut self, subtransaction: Subtransaction) {
-        let Transaction { commands, edits, overwrites, .. } = &mut self.transaction;
+        let Transaction { commands, edits, overwrites, captured, .. } = &mut self.transaction;
+        captured.roll_back(subtransaction);
         overwrites.roll_back(subtransaction);
         let (from, builds) = (commands.roll_back(subtransaction), edits.roll_back(subtransaction));
         if self.close(Some(from), builds, brief_patience())

@@ -301,8 +301,7 @@ unsafe extern "C-unwind" fn on_finish(query: *mut pg_sys::QueryDesc) {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn note_writing() {
-    // SAFETY: it reads this process's own state.
-    if unsafe { pg_sys::IsSubTransaction() } {
+    if transaction::is_in_subtransaction() {
         (installed().hooks.writing)();
     }
 }

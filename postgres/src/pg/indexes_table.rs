@@ -45,16 +45,23 @@ impl IndexesTable {
             .then(|| TableId(table.to_u32()))
     }
 
-    /// Each row's table, body and descriptor. A descriptor that does not count is empty.
-    pub fn rows(&self, snapshot: &Snapshot) -> Vec<(TableId, String, Vec<u8>)> {
-        let read = |cells: &Cells| {
-            // SAFETY: those are the columns' types.
-            let (body, stored) = unsafe { (bytes(cells.raw(1)?), bytes(cells.raw(2)?)) };
-            // SAFETY: the scan has the row's page pinned.
-            let xmin = u32::from(unsafe { pg_sys::HeapTupleHeaderGetRawXmin(cells.header()) });
-            let descriptor = stored.strip_prefix(&xmin.to_le_bytes()).unwrap_or_default();
-            Some((table_of(cells)?, String::from_utf8(body).ok()?, descriptor.to_vec()))
-        };
+    /// Each row's table and descriptor. A descriptor that does not count is empty.
+    pub fn descriptors(&self, snapshot: &Snapshot) -> Vec<(TableId, Vec<u8>)> {
+        self.rows(snapshot, |cells| Some((table_of(cells)?, descriptor_of(cells)?)))
+    }
+
+    /// The body in the table's row that has a descriptor, or else in its last.
+    pub fn body(&self, table: TableId, snapshot: &Snapshot) -> Option<String> {
+        let bodies = self.rows(snapshot, |cells| {
+            table_of(cells).filter(|&other| other == table)?;
+            // SAFETY: that is the column's type.
+            let body = String::from_utf8(unsafe { bytes(cells.raw(1)?) }).ok()?;
+            Some((!descriptor_of(cells)?.is_empty(), body))
+        });
+        bodies.into_iter().max_by_key(|(has_descriptor, _)| *has_descriptor).map(|(_, body)| body)
+    }
+
+    fn rows<T>(&self, snapshot: &Snapshot, read: impl Fn(&Cells) -> Option<T>) -> Vec<T> {
         let (mut scan, mut rows) = (self.0.scan(snapshot), Vec::new());
         while let Some(cells) = scan.next() {
             rows.extend(read(&cells));
@@ -99,4 +106,12 @@ impl IndexesTable {
 
 fn table_of(cells: &Cells) -> Option<TableId> {
     Some(TableId(cells.raw(0)?.value() as u32))
+}
+
+fn descriptor_of(cells: &Cells) -> Option<Vec<u8>> {
+    // SAFETY: that is the column's type.
+    let stored = unsafe { bytes(cells.raw(2)?) };
+    // SAFETY: the scan has the row's page pinned.
+    let xmin = u32::from(unsafe { pg_sys::HeapTupleHeaderGetRawXmin(cells.header()) });
+    Some(stored.strip_prefix(&xmin.to_le_bytes()).unwrap_or_default().to_vec())
 }

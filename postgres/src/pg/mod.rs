@@ -18,6 +18,7 @@ mod indexes_table;
 mod invalidation;
 mod planner;
 mod progress;
+mod row_counts;
 pub mod shared;
 mod shortcut;
 mod slot;
@@ -41,6 +42,7 @@ pub use self::indexes_table::IndexesTable;
 pub use self::invalidation::{Invalidated, has_altered_a_table, listen_for_invalidations};
 pub use self::planner::install_planner_hook;
 pub use self::progress::Progress;
+pub use self::row_counts::RowCounts;
 pub use self::shortcut::{Written, install_shortcut};
 pub use self::slot::Slot;
 pub use self::snapshot::{

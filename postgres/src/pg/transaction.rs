@@ -47,6 +47,11 @@ pub fn subtransaction() -> Subtransaction {
     Subtransaction(unsafe { pg_sys::GetCurrentSubTransactionId() })
 }
 
+pub fn is_in_subtransaction() -> bool {
+    // SAFETY: it reads this process's own state.
+    unsafe { pg_sys::IsSubTransaction() }
+}
+
 pub fn isolation() -> Isolation {
     // SAFETY: it is this process's own variable.
     match unsafe { pg_sys::XactIsoLevel } as u32 {

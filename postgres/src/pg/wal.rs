@@ -2,8 +2,13 @@
 //!
 //! A note is the payload of a no-op record. Recovery, standbys and logical decoding all ignore
 //! those, with or without this library, and no SQL function can write one, so none can be forged.
+//!
+//! Any role can write a record of a gigabyte or more, with `pg_logical_emit_message`. PostgreSQL's
+//! reader would copy all of it, or fail to allocate the memory, again after each restart. So a long
+//! record that does not concern us is skipped by the length in its header.
 
 use std::ffi::c_char;
+use std::mem::offset_of;
 use std::ptr::{null, null_mut};
 
 use pgrx::pg_sys::{self, RmgrIds};
@@ -19,6 +24,12 @@ const MAGIC: &[u8] = b"snapdex1";
 
 /// From `dbcommands_xlog.h`, which pgrx does not cover.
 const XLOG_DBASE_DROP: u32 = 0x20;
+
+const PAGE_BYTES: u64 = pg_sys::XLOG_BLCKSZ as u64;
+/// Records up to this long are always read, so that PostgreSQL checks them.
+const MAX_SHORT_RECORD_BYTES: u32 = 64 << 10;
+/// The resource managers whose records [`Reader::decode`] looks at.
+const MANAGERS: [u32; 3] = [RmgrIds::RM_XLOG_ID, RmgrIds::RM_XACT_ID, RmgrIds::RM_DBASE_ID];
 
 /// A place in the WAL.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,8 +56,27 @@ pub enum Record {
 pub struct Reader {
     state: *mut pg_sys::XLogReaderState,
     progress: *mut pg_sys::ReadLocalXLogPageNoWaitPrivate,
+    headers: Headers,
     /// Where the next record is.
     next: Lsn,
+}
+
+/// Reads the headers of records and pages, without the rest.
+struct Headers {
+    /// It only keeps the segment's file open.
+    state: *mut pg_sys::XLogReaderState,
+    /// The part of one page that was on disk when it was read, and where that page begins.
+    page: Vec<u8>,
+    page_start: u64,
+    /// The end of the WAL when this was made. No crash can have cut a record short after here.
+    crash_limit: u64,
+}
+
+/// Why the end of a record was not reached.
+enum Incomplete {
+    NotFlushed,
+    /// A crash cut the record short, and the WAL goes on from this page.
+    Abandoned(Lsn),
 }
 
 unsafe extern "C-unwind" {
@@ -97,25 +127,16 @@ pub fn timeline() -> Timeline {
 impl Reader {
     /// Starts where a record begins or ends. Call it outside any transaction.
     pub fn new(next: Lsn) -> Reader {
-        let progress: *mut pg_sys::ReadLocalXLogPageNoWaitPrivate = Box::into_raw(Box::default());
-        let mut routine = pg_sys::XLogReaderRoutine {
-            page_read: Some(read_local_xlog_page_no_wait),
-            segment_open: Some(wal_segment_open),
-            segment_close: Some(wal_segment_close),
+        let (state, progress) = allocate_reader();
+        // SAFETY: the reader has just been made.
+        unsafe { pg_sys::XLogBeginRead(state, next.0) };
+        let headers = Headers {
+            state: allocate_reader().0,
+            page: Vec::new(),
+            page_start: 0,
+            crash_limit: end().0,
         };
-        // SAFETY: the routine is copied, and `progress` is never freed.
-        let state = in_lasting_memory(|| unsafe {
-            let state = pg_sys::XLogReaderAllocate(
-                pg_sys::wal_segment_size,
-                null(),
-                &mut routine,
-                progress.cast(),
-            );
-            assert!(!state.is_null(), "there is no memory to read the WAL with");
-            pg_sys::XLogBeginRead(state, next.0);
-            state
-        });
-        Reader { state, progress, next }
+        Reader { state, progress, headers, next }
     }
 
     /// Everything before this has been read.
@@ -132,8 +153,16 @@ impl Reader {
         let flushed = Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) });
         let near = next_xid();
         in_lasting_memory(|| {
-            while self.next < flushed && self.advance()? {
-                self.decode(near)?.map_or(Ok(()), &mut take)?;
+            while self.next < flushed {
+                match self.headers.skip(self.next, flushed) {
+                    Ok(Some(next)) | Err(Incomplete::Abandoned(next)) => {
+                        self.next = next;
+                        // SAFETY: a record begins or ends there.
+                        unsafe { pg_sys::XLogBeginRead(self.state, next.0) };
+                    }
+                    Ok(None) if self.advance()? => self.decode(near)?.map_or(Ok(()), &mut take)?,
+                    Ok(None) | Err(Incomplete::NotFlushed) => break,
+                }
                 pgrx::check_for_interrupts!();
             }
             Ok(())
@@ -202,6 +231,105 @@ impl Reader {
             }))
         }
     }
+}
+
+impl Headers {
+    /// The end of the record at `record`, if it is a long one that does not concern us.
+    fn skip(&mut self, record: Lsn, flushed: Lsn) -> Result<Option<Lsn>, Incomplete> {
+        // Records are aligned, so the length, which comes first, is never split between pages.
+        let start = record.0 + page_header_bytes(record.0);
+        let length = u32::from_ne_bytes(self.read(start)?);
+        if length <= MAX_SHORT_RECORD_BYTES {
+            return Ok(None);
+        }
+        let through_manager = offset_of!(pg_sys::XLogRecord, xl_rmid) as u64 + 1;
+        let manager_at = self.walk(start, through_manager, flushed)? - 1;
+        let [manager] = self.read(manager_at)?;
+        // We wait for the whole record even if it is to be read, or each try would copy it again.
+        let end = self.walk(start, length.into(), flushed)?;
+        let end = Lsn(end.next_multiple_of(pg_sys::MAXIMUM_ALIGNOF.into()));
+        Ok((!MANAGERS.contains(&manager.into())).then_some(end))
+    }
+
+    /// The place after the first `bytes` of the record at `start`. Pages' headers do not count.
+    fn walk(&mut self, start: u64, mut bytes: u64, flushed: Lsn) -> Result<u64, Incomplete> {
+        let mut at = start;
+        loop {
+            let page_end = (at / PAGE_BYTES + 1) * PAGE_BYTES;
+            let step = bytes.min(page_end - at);
+            at += step;
+            bytes -= step;
+            if at > flushed.0 {
+                return Err(Incomplete::NotFlushed);
+            } else if bytes == 0 {
+                return Ok(at);
+            } else if at <= self.crash_limit {
+                let flags_at = at + offset_of!(pg_sys::XLogPageHeaderData, xlp_info) as u64;
+                let flags = u32::from(u16::from_ne_bytes(self.read(flags_at)?));
+                if flags & pg_sys::XLP_FIRST_IS_OVERWRITE_CONTRECORD != 0 {
+                    return Err(Incomplete::Abandoned(Lsn(at)));
+                }
+            }
+            at += page_header_bytes(at);
+        }
+    }
+
+    /// The bytes at a place, which must all be on one page.
+    fn read<const N: usize>(&mut self, at: u64) -> Result<[u8; N], Incomplete> {
+        let offset = (at % PAGE_BYTES) as usize;
+        let page_start = at - offset as u64;
+        if self.page_start != page_start || self.page.len() < offset + N {
+            self.page.resize(PAGE_BYTES as usize, 0);
+            let buffer = self.page.as_mut_ptr().cast();
+            // SAFETY: the buffer has room for a page. It returns how much of that is on disk, or -1.
+            let valid_bytes = unsafe {
+                pg_sys::ffi::pg_guard_ffi_boundary(|| {
+                    read_local_xlog_page_no_wait(
+                        self.state,
+                        page_start,
+                        (offset + N) as _,
+                        at,
+                        buffer,
+                    )
+                })
+            };
+            self.page.truncate(valid_bytes.try_into().unwrap_or(0));
+            self.page_start = page_start;
+        }
+        let bytes = self.page.get(offset..offset + N).ok_or(Incomplete::NotFlushed)?;
+        Ok(bytes.try_into().expect("there are N of them"))
+    }
+}
+
+/// The length of the page's header that is at this place, or 0 if no page begins there.
+fn page_header_bytes(at: u64) -> u64 {
+    // SAFETY: it is set at startup.
+    let segment_bytes = unsafe { pg_sys::wal_segment_size } as u64;
+    let bytes = if at.is_multiple_of(segment_bytes) {
+        size_of::<pg_sys::XLogLongPageHeaderData>()
+    } else if at.is_multiple_of(PAGE_BYTES) {
+        size_of::<pg_sys::XLogPageHeaderData>()
+    } else {
+        0
+    };
+    (bytes as u64).next_multiple_of(pg_sys::MAXIMUM_ALIGNOF.into())
+}
+
+/// A reader that never waits for the WAL to grow, and where it says that it has reached the end.
+fn allocate_reader() -> (*mut pg_sys::XLogReaderState, *mut pg_sys::ReadLocalXLogPageNoWaitPrivate)
+{
+    let progress: *mut pg_sys::ReadLocalXLogPageNoWaitPrivate = Box::into_raw(Box::default());
+    let mut routine = pg_sys::XLogReaderRoutine {
+        page_read: Some(read_local_xlog_page_no_wait),
+        segment_open: Some(wal_segment_open),
+        segment_close: Some(wal_segment_close),
+    };
+    // SAFETY: the routine is copied, and `progress` is never freed.
+    let state = in_lasting_memory(|| unsafe {
+        pg_sys::XLogReaderAllocate(pg_sys::wal_segment_size, null(), &mut routine, progress.cast())
+    });
+    assert!(!state.is_null(), "there is no memory to read the WAL with");
+    (state, progress)
 }
 
 /// A reader allocates its buffers as it goes, and they must outlive the transaction of the moment.

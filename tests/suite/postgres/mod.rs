@@ -6,6 +6,7 @@ mod dev;
 mod health;
 mod subscriber;
 mod vacuum;
+mod wal;
 
 use anyhow::Result;
 use snapdex_tests::{Cluster, Sql, sqlstate};

@@ -1,0 +1,64 @@
+//! Noticing rows that have been stored and are yet to be captured.
+//!
+//! A user's code can run between the two. PostgreSQL first evaluates the expressions of the table's
+//! SQL indexes. And `COPY` stores a batch of rows at once, and then evaluates the triggers'
+//! conditions row by row. A search from there would miss rows, and a write would reach the shards
+//! before the changes that it follows.
+//!
+//! So we count the rows that we capture, as PostgreSQL counts those that it stores. While the counts
+//! differ, the table can be neither searched, nor written again, nor indexed.
+
+use std::collections::BTreeMap;
+
+use crate::error::refuse;
+use crate::pg::transaction::{self, Subtransaction};
+use crate::pg::{RowCounts, Table, TableId};
+
+/// For each table, the running totals as each subtransaction left them, the latest last.
+#[derive(Default)]
+pub struct Captured(BTreeMap<TableId, Vec<(Subtransaction, RowCounts)>>);
+
+impl Captured {
+    /// Counts a change that ended a version, began one, or did both.
+    pub fn count(&mut self, table: TableId, has_old: bool, has_new: bool) {
+        let totals = self.totals(table);
+        totals.added += i64::from(has_new) - i64::from(has_old);
+        totals.updated += i64::from(has_old && has_new);
+    }
+
+    /// Takes all the table's rows so far as captured: it has been emptied, or scanned for a build.
+    pub fn reset(&mut self, table: TableId) {
+        *self.totals(table) = RowCounts::of(table).unwrap_or_default();
+    }
+
+    pub fn roll_back(&mut self, subtransaction: Subtransaction) {
+        for totals in self.0.values_mut() {
+            while totals.pop_if(|(within, _)| *within >= subtransaction).is_some() {}
+        }
+    }
+
+    /// Fails if the table, which has our triggers, has a change that they have yet to capture.
+    pub fn expect_all(&self, table: &Table) {
+        let last = self.0.get(&table.id()).and_then(|totals| totals.last());
+        let captured = last.map(|(_, totals)| *totals).unwrap_or_default();
+        if RowCounts::of(table.id()).is_some_and(|stored| stored != captured) {
+            refuse!(
+                NOT_SUPPORTED,
+                "cannot search or write \"{}\" from an expression of one of its SQL indexes, or \
+                 from a trigger's WHEN condition during COPY; do that in the trigger's function",
+                table.name()
+            );
+        }
+    }
+
+    fn totals(&mut self, table: TableId) -> &mut RowCounts {
+        let totals = self.0.entry(table).or_default();
+        let current = transaction::subtransaction();
+        // An entry of a later subtransaction will do: that one has committed into this one.
+        if totals.last().is_none_or(|(within, _)| *within < current) {
+            let so_far = totals.last().map(|(_, totals)| *totals).unwrap_or_default();
+            totals.push((current, so_far));
+        }
+        &mut totals.last_mut().expect("there is one by now").1
+    }
+}

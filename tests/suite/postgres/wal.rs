@@ -1,0 +1,78 @@
+//! Long records in the WAL, which any role can write with `pg_logical_emit_message`.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use super::{create_index, with_items};
+
+/// A record of over a gigabyte could not be allocated at all, and stopped the relay for good. A
+/// shorter one shows just as well whether the relay copies it.
+#[test]
+fn the_relay_does_not_read_long_records_into_memory() -> Result<()> {
+    const RECORD_KIB: u64 = 100 << 10;
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let relay = cluster.relay_pid()?;
+    let peak_kib = || -> Result<u64> {
+        let status = fs::read_to_string(format!("/proc/{relay}/status"))?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+        Ok(peak.context("there is no peak")?.trim_end_matches("kB").trim().parse()?)
+    };
+    let before_kib = peak_kib()?;
+    sql.run(&emit(RECORD_KIB << 10))?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 9);
+    let growth_kib = peak_kib()?.saturating_sub(before_kib);
+    assert!(growth_kib < RECORD_KIB / 2, "the relay grew by {growth_kib} KiB");
+    Ok(())
+}
+
+/// Each record is a little longer than nine pages, so they begin and end at many places in a page.
+#[test]
+fn no_commit_is_missed_among_long_records() -> Result<()> {
+    let (cluster, mut sql) = with_items(0)?;
+    create_index(&mut sql)?;
+    // After a switch, the first record begins a segment.
+    sql.run("SELECT pg_switch_wal()")?;
+    for batch in 0..32 {
+        sql.run(&format!(
+            "SELECT pg_logical_emit_message(false, '', repeat('a', 73464)) \
+             FROM generate_series(1, 32); INSERT INTO items VALUES ({batch})"
+        ))?;
+    }
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 32);
+    cluster.kill_child(cluster.relay_pid()?)?;
+    cluster.verify("items")
+}
+
+/// PostgreSQL goes on writing where the rest of such a record would have been.
+#[test]
+fn commits_follow_a_long_record_that_a_crash_cut_short() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    // The relay must not get past the record before it is cut.
+    kill(Pid::from_raw(cluster.relay_pid()?), Signal::SIGSTOP)?;
+    sql.run("SELECT pg_switch_wal()")?;
+    let first = sql.value("SELECT pg_walfile_name(pg_current_wal_insert_lsn())")?;
+    sql.run(&emit(40 << 20))?;
+    cluster.kill("store-1")?;
+    for file in fs::read_dir(cluster.process("store-1")?.dir.join("data/pg_wal"))? {
+        let path = file?.path();
+        if path.is_file() && path.file_name() > Some(first.as_ref()) {
+            fs::remove_file(path)?;
+        }
+    }
+    cluster.restart("store-1")?;
+
+    let mut sql = cluster.sql()?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 9);
+    Ok(())
+}
+
+fn emit(bytes: u64) -> String {
+    format!("SELECT pg_logical_emit_message(false, '', repeat('a', {bytes}))")
+}
