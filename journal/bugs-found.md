@@ -69,3 +69,5 @@
 | On PostgreSQL, long bodies slowed everybody. The relay passed on searches of up to 64 MiB, and read every index's body each second. | review | The backend applies the limit, and a body is read only for its own table. | `postgres/failures/long_bodies` |
 | On PostgreSQL, `PREPARE TRANSACTION` was refused after an alteration that had been rolled back. | review | That note is rolled back too. | `postgres/two_phase/after_an_undone_alteration` |
 | On PostgreSQL, nothing could remove the triggers of a first build that had failed. | review | `drop_index` does. | `postgres/building/triggers_left_by_a_failure` |
+| On PostgreSQL, a table's owner could crash the server by building an index inside a rewrite. A `drop_index` that was rolled back had made the extension forget the rewrite. | review | Forgetting is rolled back too. | `postgres/tables/rewritten_by_a_function_that_rolls_back` |
+| On PostgreSQL, an open `REINDEX` of `snapdex.indexes` stopped the relay, which waited for the index of its TOAST table. | review | The relay tries that lock first, like the others. | `postgres/failures/reindex_of_the_catalogue` |

@@ -12,11 +12,18 @@ pub struct Edits {
     edits: Vec<Edit>,
     /// Every generation that it has made, finished or not.
     begun: Vec<(Subtransaction, Generation)>,
-    /// The tables that a command has truncated or rewritten, and whose indexes are yet to follow.
-    replaced: Vec<(Subtransaction, TableId)>,
+    replacements: Vec<Replacement>,
     moves: Vec<Move>,
     /// The first subtransaction that changed the catalogue in some other way.
     other: Option<Subtransaction>,
+}
+
+/// A command has truncated or rewritten a table, or is about to.
+struct Replacement {
+    subtransaction: Subtransaction,
+    table: TableId,
+    /// Where its index followed, if it has. That can be rolled back while the command goes on.
+    settled_in: Option<Subtransaction>,
 }
 
 /// A command such as `VACUUM FULL` has copied a table's rows, unchanged, to other storage.
@@ -63,16 +70,20 @@ impl Edits {
     }
 
     pub fn note_replaced(&mut self, table: TableId) {
-        self.replaced.push((transaction::subtransaction(), table));
+        let subtransaction = transaction::subtransaction();
+        self.replacements.push(Replacement { subtransaction, table, settled_in: None });
     }
 
     /// Notes that the table's index has followed, or need not.
     pub fn settle(&mut self, table: TableId) {
-        self.replaced.retain(|(_, replaced)| *replaced != table);
+        for replacement in self.replacements.iter_mut().filter(|it| it.table == table) {
+            replacement.settled_in.get_or_insert_with(transaction::subtransaction);
+        }
     }
 
+    /// The truncated or rewritten tables whose indexes are yet to follow.
     pub fn replaced(&self) -> impl Iterator<Item = TableId> {
-        self.replaced.iter().map(|(_, table)| *table)
+        self.replacements.iter().filter(|it| it.settled_in.is_none()).map(|it| it.table)
     }
 
     pub fn note_moved(&mut self, table: TableId, from: Storage, to: Storage) {
@@ -100,7 +111,10 @@ impl Edits {
 
     /// Forgets what a subtransaction did, and returns the generations that it made.
     pub fn roll_back(&mut self, subtransaction: Subtransaction) -> Vec<Generation> {
-        self.replaced.retain(|(within, _)| *within < subtransaction);
+        self.replacements.retain(|it| it.subtransaction < subtransaction);
+        for replacement in &mut self.replacements {
+            replacement.settled_in.take_if(|within| *within >= subtransaction);
+        }
         self.other.take_if(|within| *within >= subtransaction);
         self.moves.retain(|it| it.subtransaction < subtransaction);
         self.edits.retain(|edit| edit.subtransaction < subtransaction);

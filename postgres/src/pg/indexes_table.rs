@@ -32,7 +32,7 @@ impl IndexesTable {
 
     /// Makes sure that this transaction can read it without waiting, or returns false.
     pub fn try_lock() -> bool {
-        IndexesTable::find().is_none_or(|id| id.try_lock(Lock::Read))
+        IndexesTable::find().is_none_or(try_lock_with_toast)
     }
 
     fn find() -> Option<TableId> {
@@ -102,6 +102,16 @@ impl IndexesTable {
         }
         transaction::next_command();
     }
+}
+
+/// Locks a table for reading, with the TOAST table that has its long values and that one's indexes.
+/// `REINDEX` locks only the last. It gives up and returns false instead of waiting.
+fn try_lock_with_toast(id: TableId) -> bool {
+    let open = |id: TableId| id.try_lock(Lock::Read).then(|| Table::open(id, Lock::Held)).flatten();
+    let Some(table) = open(id) else { return false };
+    table.toast().is_none_or(|toast| {
+        open(toast).is_some_and(|it| it.indexes().iter().all(|index| index.try_lock(Lock::Read)))
+    })
 }
 
 fn table_of(cells: &Cells) -> Option<TableId> {

@@ -255,6 +255,24 @@ impl Table {
         Scan { table: self, scan }
     }
 
+    /// The table that has its long values, if there is one.
+    pub(super) fn toast(&self) -> Option<TableId> {
+        let toast = self.class().reltoastrelid;
+        (toast != Oid::INVALID).then(|| TableId(toast.to_u32()))
+    }
+
+    /// Its SQL indexes.
+    pub(super) fn indexes(&self) -> Vec<TableId> {
+        // SAFETY: the list is null or our own copy, and has `length` OIDs.
+        unsafe {
+            let Some(list) = pg_sys::RelationGetIndexList(self.0).as_ref() else {
+                return Vec::new();
+            };
+            let cells = std::slice::from_raw_parts(list.elements, list.length as usize);
+            cells.iter().map(|cell| TableId(cell.oid_value.to_u32())).collect()
+        }
+    }
+
     pub(super) fn is_heap(&self) -> bool {
         let class = self.class();
         class.relkind as u8 == pg_sys::RELKIND_RELATION && class.relam == pg_sys::HEAP_TABLE_AM_OID
