@@ -54,10 +54,14 @@ fn commits_follow_a_long_record_that_a_crash_cut_short() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
     // The relay must not get past the record before it is cut.
-    kill(Pid::from_raw(cluster.relay_pid()?), Signal::SIGSTOP)?;
+    let relay = Pid::from_raw(cluster.relay_pid()?);
+    kill(relay, Signal::SIGSTOP)?;
     sql.run("SELECT pg_switch_wal()")?;
     let first = sql.value("SELECT pg_walfile_name(pg_current_wal_insert_lsn())")?;
     sql.run(&emit(40 << 20))?;
+    // Killing the postmaster resumes its children, so the relay must be dead by then.
+    cluster.pause("store-1")?;
+    kill(relay, Signal::SIGKILL)?;
     cluster.kill("store-1")?;
     for file in fs::read_dir(cluster.process("store-1")?.dir.join("data/pg_wal"))? {
         let path = file?.path();
