@@ -143,7 +143,9 @@ fn collect_through<'a>(
 ) -> Result<()> {
     for task in tasks.iter_mut().filter(|task| task.method == Method::Load) {
         match cache.find(&task.key) {
-            Some(SavedState::Bytes(state)) => task.node.load(&mut StateReader(state))?,
+            Some(SavedState::Bytes(bytes)) => {
+                task.node.load(&mut StateReader { bytes, deadline: pass.context.deadline })?
+            }
             Some(SavedState::Uncacheable) => task.method = Method::CollectMatches,
             None => task.method = Method::CollectBase,
         }

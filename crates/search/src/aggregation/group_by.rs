@@ -23,6 +23,7 @@ use super::source::{FIRST_PLAIN_KEY, Keys, NO_KEY, Source, TermKeys};
 use super::table::GroupTable;
 use super::term_counts::{MIN_PART_ROWS, TermCounts};
 use crate::cache::CacheKey;
+use crate::deadline::Deadline;
 use crate::docs::BLOCK_DOCS;
 use crate::label::Label;
 use crate::round::{Group, GroupList, inline_metrics, malformed};
@@ -156,7 +157,7 @@ impl<'a> GroupBy<'a> {
             if table.is_closed {
                 block = next_rows.rows_in_buckets(block);
             } else if depth < last_depth {
-                add_prefixes(prefixes, source, table, outer, windows);
+                add_prefixes(prefixes, source, table, outer, windows, scan.context.deadline)?;
                 let groups = block.buckets.unwrap_or_default();
                 let last = value_counts.get(depth + 1..).and_then(|later| {
                     let endings = later.iter().copied().fold(1, usize::saturating_mul);
@@ -199,9 +200,9 @@ impl<'a> GroupBy<'a> {
         self.levels.iter().map(|level| level.table.len()).sum()
     }
 
-    pub fn labels(&self, groups: &[BucketOrdinal]) -> Vec<Label> {
+    pub fn labels(&self, groups: &[BucketOrdinal], deadline: &Deadline) -> Result<Vec<Label>> {
         let (source, table) = self.last();
-        labels_of(groups.iter().map(|&it| it as usize), source, table, self.last_prefixes())
+        labels_of(groups, source, table, self.last_prefixes(), deadline)
     }
 
     pub fn describe(&self, key: &mut CacheKey) {
@@ -210,23 +211,34 @@ impl<'a> GroupBy<'a> {
     }
 }
 
+/// One long keyword may be copied into very many labels, so time and memory are checked as they are made.
 fn labels_of(
-    groups: impl Iterator<Item = usize> + Clone,
+    groups: &[BucketOrdinal],
     source: &Source,
     table: &GroupTable,
     outer: Option<&[Prefix]>,
-) -> Vec<Label> {
-    let keys: Vec<_> = groups.clone().map(|group| table.keys[group]).collect();
-    let mut labels = Vec::with_capacity(keys.len());
-    source.write_labels(&keys, &mut Label::default(), |label| labels.push(std::mem::take(label)));
-    if let Some(outer) = outer {
-        for (label, group) in labels.iter_mut().zip(groups) {
-            let last_value =
-                std::mem::replace(label, outer[table.parent(group) as usize].label.clone());
-            label.append(&last_value);
+    deadline: &Deadline,
+) -> Result<Vec<Label>> {
+    const LABELS_PER_STEP: usize = 64;
+    /// Copying this many bytes is about as much work as reading one doc.
+    const BYTES_PER_WORK: usize = 64;
+    let mut labels = Vec::with_capacity(groups.len());
+    let mut keys = Vec::new();
+    for groups in groups.chunks(LABELS_PER_STEP) {
+        let first = labels.len();
+        gather(&table.keys, groups, &mut keys);
+        source.write_labels(&keys, &mut Label::default(), |it| labels.push(std::mem::take(it)));
+        if let Some(outer) = outer {
+            for (label, &group) in labels[first..].iter_mut().zip(groups) {
+                let prefix = &outer[table.parent(group as usize) as usize];
+                let last_value = std::mem::replace(label, prefix.label.clone());
+                label.append(&last_value);
+            }
         }
+        let size_bytes: usize = labels[first..].iter().map(|label| label.bytes().len()).sum();
+        deadline.spend(size_bytes / BYTES_PER_WORK)?;
     }
-    labels
+    Ok(labels)
 }
 
 /// Gives a prefix to each group of a level that has none yet.
@@ -236,14 +248,16 @@ fn add_prefixes(
     table: &GroupTable,
     outer: Option<&[Prefix]>,
     windows: &[Window],
-) {
-    let new = prefixes.len()..table.len();
-    for (label, group) in labels_of(new.clone(), source, table, outer).into_iter().zip(new) {
-        let parent = table.parent(group);
+    deadline: &Deadline,
+) -> Result<()> {
+    let new = Vec::from_iter(prefixes.len() as BucketOrdinal..table.len() as BucketOrdinal);
+    for (label, group) in labels_of(&new, source, table, outer, deadline)?.into_iter().zip(new) {
+        let parent = table.parent(group as usize);
         let parent = outer.map_or(parent, |outer| outer[parent as usize].parent);
         let is_in_window = windows.get(parent as usize).is_none_or(|it| !it.excludes(&label));
         prefixes.push(Prefix { label, parent, is_in_window });
     }
+    Ok(())
 }
 
 /// The last of one row's prefixes that could have a group on the page, if any come after it.
@@ -530,7 +544,7 @@ impl<'a> Groups<'a> {
             source.load(state)?;
             table.load(state)?;
             if depth < last_depth {
-                add_prefixes(prefixes, source, table, outer, windows);
+                add_prefixes(prefixes, source, table, outer, windows, state.deadline)?;
                 outer = Some(prefixes);
             }
         }

@@ -156,7 +156,7 @@ impl<'a> PageCollector<'a> {
                 let new = groups.iter().map(|&it| keys.number_of(table.keys[it as usize]) as i64);
                 add_numbers(numbers, new, window);
             } else {
-                let labels = self.groups.by.labels(&groups).into_iter();
+                let labels = self.groups.by.labels(&groups, context.deadline)?.into_iter();
                 let mut inside: Vec<_> =
                     labels.zip(groups).filter(|it| window.holds(&it.0)).collect();
                 // One more than fits shows that this is not the last page.

@@ -388,12 +388,16 @@ impl StateWriter {
     }
 }
 
-pub(super) struct StateReader<'a>(pub &'a [u8]);
+pub(super) struct StateReader<'a> {
+    /// What has not been read yet.
+    pub bytes: &'a [u8],
+    pub deadline: &'a Deadline,
+}
 
 impl StateReader<'_> {
     pub fn take<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let (value, rest) = postcard::take_from_bytes(self.0).map_err(|_| malformed())?;
-        self.0 = rest;
+        let (value, rest) = postcard::take_from_bytes(self.bytes).map_err(|_| malformed())?;
+        self.bytes = rest;
         Ok(value)
     }
 

@@ -25,7 +25,7 @@ pub(super) type FilterId = usize;
 
 /// Feeds rows to collectors, any number of times.
 pub(super) struct Pass<'a> {
-    context: Context<'a>,
+    pub context: Context<'a>,
     filters: &'a [&'a Query],
     max_direct_slots: u64,
     scans: usize,

@@ -285,3 +285,27 @@ fn nesting_a_long_array_in_itself_takes_little_memory() {
         }
     }
 }
+
+/// A long keyword is copied into the key of every group that its row is in.
+#[test]
+fn copies_of_a_long_keyword_are_charged_as_they_are_made() {
+    const MAX_BYTES: isize = 32 << 20;
+    let mut row = row_with(1, "name", Value::Text("n".repeat(100_000)));
+    row.values[4] = Value::Texts((0..2000).map(|tag| Some(format!("t{tag}"))).collect());
+    let source = |field: &str| json!({field: {"terms": {"field": field}}});
+    for fields in [&["name", "tags"][..], &["tags", "name"], &["name", "tags", "code"]] {
+        let sources = Vec::from_iter(fields.iter().map(|field| source(field)));
+        let body = json!({"size": 0, "aggs": {"a": {"composite": {"sources": sources}}}});
+        for layout in both_layouts(std::slice::from_ref(&row)) {
+            let meter = AllocationMeter::start();
+            let (response, _) = search(&layout, &body, move |_| {
+                assert!(meter.net_bytes() < 2 * MAX_BYTES, "it took {} bytes", meter.net_bytes());
+                match meter.net_bytes() < MAX_BYTES {
+                    true => Ok(()),
+                    false => Err(ErrorKind::Overloaded.because("it is over its budget")),
+                }
+            });
+            assert_eq!(response.map_err(|error| error.kind), Err(ErrorKind::Overloaded), "{body}");
+        }
+    }
+}
