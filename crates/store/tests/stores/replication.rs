@@ -86,3 +86,64 @@ async fn an_emptied_store_copies_a_checkpoint_and_pins_outlive_everything() {
     assert_eq!(rig.ask(Resolve { token, keep_alive: None }).await.unwrap_err(), "72000");
     assert_eq!(session.run(SUM).await, "30");
 }
+
+#[tokio::test]
+async fn a_leader_without_a_majority_commits_no_block_and_never_says_that_a_row_is_missing() {
+    let (mut rig, empty) = Rig::with_rows().await;
+    let (leader, writer) = rig.leader().await;
+    writer.run("BEGIN; UPDATE t SET n = 0 WHERE id = 1").await;
+    empty.run("BEGIN").await;
+    for follower in (0..STORES).filter(|at| *at != leader) {
+        rig.stores[follower] = None;
+    }
+    let outcomes = tokio::join!(
+        writer.refusal("UPDATE t SET n = 0 WHERE id = 2; COMMIT"),
+        empty.refusal("UPDATE t SET n = 0 WHERE id = 3"),
+    );
+    for state in <[String; 2]>::from(outcomes) {
+        assert!(["closed", "57P01", "08007"].contains(&state.as_str()), "{state}");
+    }
+}
+
+#[tokio::test]
+async fn large_commits_are_whole_among_small_ones_builds_and_a_change_of_leader() {
+    const LARGE_ROWS: usize = 3000;
+    const LARGE_UPDATE: &str = "UPDATE t SET n = n + 1 WHERE id > 2";
+    let (mut rig, large) = Rig::with_rows().await;
+    let rows = Vec::from_iter((3..).take(LARGE_ROWS).map(|id| format!("({id}, 0)")));
+    large.run(&format!("INSERT INTO t VALUES {}", rows.join(", "))).await;
+    large.run(INDEX).await;
+    // How many large updates a search sees. The scan must agree, and none may be seen in part.
+    let updates_seen = async |session: &Session| {
+        let rows = session.search().await;
+        assert_eq!(rows.len(), 2 + LARGE_ROWS);
+        let mut counts = Vec::from_iter(rows.iter().filter(|(id, _)| *id > 2).map(|(_, n)| *n));
+        counts.dedup();
+        assert_eq!(counts.len(), 1, "a commit was seen in part");
+        counts[0]
+    };
+
+    let small = rig.connect().await;
+    let (leader, reader) = rig.leader().await;
+    let acknowledged = std::cell::Cell::new(0);
+    let large_commits = async {
+        while large.attempt(LARGE_UPDATE).await.is_ok() {
+            acknowledged.set(acknowledged.get() + 1);
+        }
+    };
+    let small_commits =
+        async { while small.attempt("UPDATE t SET n = n + 1 WHERE id = 1").await.is_ok() {} };
+    let checks = async {
+        while acknowledged.get() < 20 {
+            reader.run("SELECT snapdex.rebuild_index('t')").await;
+            let least = acknowledged.get();
+            assert!(updates_seen(&reader).await >= least);
+        }
+        rig.stores[leader] = None;
+    };
+    tokio::join!(large_commits, small_commits, checks);
+
+    // The commit that was under way may have gone either way.
+    let seen = updates_seen(&rig.connect().await).await;
+    assert!((acknowledged.get()..=acknowledged.get() + 1).contains(&seen));
+}
