@@ -91,7 +91,7 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
         .request(async |ReadLatencies| Latencies::of_this_process())
         .request_with(&database, async |db, Describe| db.describe().await)
         .request_with(&database, async |db, ReadFeed { after, shard }| {
-            if !db.is_leading() && snapdex_protocol::knob::knob("feedfrom", 0) == 0 {
+            if !db.is_leading() {
                 return Err(Refusal::NotLeading);
             }
             let _ = tokio::time::timeout(LONG_POLL, db.feed().passes(after)).await;

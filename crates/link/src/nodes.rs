@@ -126,17 +126,6 @@ impl Leader {
         Leader { subject, guess: Mutex::default() }
     }
 
-    pub async fn append(&self, nodes: &Nodes, append: &snapdex_protocol::to_node::Append) -> snapdex_protocol::to_node::Appended {
-        let relay = snapdex_protocol::knob::knob("relay", 0);
-        let guess = *self.guess.lock();
-        if let (true, Some(to)) = (relay > 0, guess) {
-            let via = MemberId::of(&format!("s{relay}"));
-            let forward = snapdex_protocol::to_node::Forward { to, append: snapdex_protocol::to_node::Append { shard: append.shard, batch: append.batch.clone() } };
-            if let Ok(Ok(Some(reply))) = timeout(Duration::from_millis(100), nodes.network.call(via, &forward)).await { return reply; }
-        }
-        self.call(nodes, append).await
-    }
-
     /// Repeats `request` until a leader answers it, however long that takes.
     pub async fn call<R, T>(&self, nodes: &Nodes, request: &R) -> T
     where

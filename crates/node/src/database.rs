@@ -106,8 +106,6 @@ impl Database {
     /// The feed after a position. If there is nothing yet, it waits a while for something.
     pub async fn read_feed(&self, after: Position, shard: Option<ShardId>) -> FeedReply {
         let request = ReadFeed { after, shard };
-        let from = snapdex_protocol::knob::knob("feedfrom", 0);
-        if from > 0 && let Ok(Ok(reply)) = self.stores.network.call(MemberId::of(&format!("s{from}")), &request).await { return reply; }
         loop {
             // A long wait looks just like a paused leader, so we rely on other calls to notice one.
             let mut guess = self.stores.guess.subscribe();

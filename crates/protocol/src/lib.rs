@@ -12,7 +12,6 @@ mod files;
 pub mod fitness;
 mod folder;
 mod grant;
-pub mod knob;
 pub mod latency;
 pub mod map;
 mod map_copy;

@@ -22,15 +22,6 @@ requests! {
     Report = 23 => NodeReport;
     Search = 24 => Result<String>;
     Ping = 39 => ();
-    Forward = 16 => Option<Appended>;
-}
-/// Asks a store that does not lead to pass a batch on to a node.
-#[derive(Serialize, Deserialize)]
-pub struct Forward {
-    /// The shard's leader.
-    pub to: MemberId,
-    /// The batch.
-    pub append: Append,
 }
 
 /// Puts a batch in a shard's log. The reply comes once a majority has it on disk.

@@ -86,7 +86,7 @@ async fn serve(
     let consensus = disk.open_log(&network, options).await?;
     let (replica, applying) = Replica::join(folder.path(), disk, &consensus, cluster).await?;
     let rationing = room::ration(member.id(), disk.clone(), replica.clone(), network.clone());
-    let store = Arc::new(Store::new(member.id(), replica, network.clone(), allowance));
+    let store = Arc::new(Store::new(member.id(), replica, network, allowance));
     let router = snapdex_link::routes(
         consensus.routes(directory.routes(Router::of(member.id()), None)),
         store.clone(),
@@ -96,7 +96,6 @@ async fn serve(
     let monitored = store.clone();
     let leads_database = move || snapdex_link::Database::is_leading(&*monitored);
     let router = monitor.routes(disk.routes(router), leads_database);
-    let router = router.request_with(&network, async |network, snapdex_protocol::to_node::Forward { to, append }| network.call(to, &append).await.ok()?.ok());
     tracing::info!("{} serves SQL on {}", member.name, sql_listener.local_addr()?);
 
     let mut parts = tokio::task::JoinSet::new();

@@ -302,7 +302,7 @@ impl Stream {
             }
             while let Some((batch, receipt)) = window.send() {
                 let append = Append { shard: self.shard, batch };
-                let call = async move { (receipt, leader.append(nodes, &append).await) };
+                let call = async move { (receipt, leader.call(nodes, &append).await) };
                 calls.push(Stage::ShardsAppend.time(call));
             }
             let (receipt, Appended { applied, logged }) = tokio::select! {
