@@ -81,3 +81,10 @@ The three ceilings that stood in for MaxScore are gone.
 
 `bench/run text` was not used for tuning. One run of the starting commit and of this change, at the same time on the same busy cores, in
 ms of CPU per search: any of 10 to 50 words, 2.36 and 1.62; any word of a sentence, 1.56 and 1.01; a phrase of 3 words, 0.90 and 0.57.
+
+## Can the tests fail?
+
+Nine mistakes were put in by hand, one at a time. `search/bounds.rs` caught eight: a block maximum 2% too low or not scaled to the mean
+length, a tier dropped on a tie, a nested clause not split on, an end bin taken as inside, an end band left out, NULLs kept by a set of
+numbers, and a count of failed clauses that was off by one. It missed collisions in the table that finds a doc in its block, which now
+has a test of its own.

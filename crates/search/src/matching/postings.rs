@@ -240,3 +240,30 @@ impl<'b> Locator<'b> {
         (place, self.block[place] == doc)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::{btree_set, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// The docs are multiples of 64, so that those of a long block collide in the table.
+        #[test]
+        fn a_locator_finds_exactly_the_docs_of_its_block(
+            blocks in vec((1..400u32).prop_flat_map(|end| btree_set(0..end, 1..=end.min(128) as usize)), 1..4),
+            lookups in 0..2 * MIN_LOOKUPS_FOR_TABLE,
+        ) {
+            let mut table = None;
+            for block in blocks {
+                let block = Vec::from_iter(block.into_iter().map(|number| Doc(64 * number)));
+                let locator = Locator::new(&block, lookups, &mut table);
+                for doc in (0..400).map(|number| Doc(64 * number)) {
+                    let (place, is_there) = locator.find(doc);
+                    prop_assert_eq!(is_there.then_some(place), block.binary_search(&doc).ok());
+                }
+            }
+        }
+    }
+}
