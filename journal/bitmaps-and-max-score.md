@@ -70,6 +70,12 @@ An [earlier entry](matching-and-hits.md#wrong-guesses) argued that MaxScore coul
 frequencies read every posting anyway. That stopped being true once a dense word was counted as a bitmap, 512 docs per instruction.
 The three ceilings that stood in for MaxScore are gone.
 
+## Sorting by a keyword
+
+After `search_after`, nearly every zone spans the page's values, so a page in the middle read every match's keyword. Such a sort now
+reads the postings of the next few terms, if they are few and hold a full page. The next page of 3.3 M products by brand went from
+15.0 ms to 1.5, with both binaries on one core.
+
 ## What is still slow
 
 - **A phrase of very common words.** Its exact total needs every position of both words. One request in a hundred costs 100 ms, and

@@ -12,7 +12,7 @@ use snapdex_query::{Nulls, Query, Request, SortBy, SortKey};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
-use super::pruning::{PartMatches, offer_by_score, offer_by_zones};
+use super::pruning::{PartMatches, offer_by_field, offer_by_score};
 use super::sort_column::{BY_PRIMARY_KEY, Scores, SortColumn, SortValue, labels};
 use super::source::write_sources;
 use super::top_k::{Boundary, TopK};
@@ -143,7 +143,7 @@ impl<'a> Collector<'a> {
                 self.cache,
             )?;
         } else {
-            offer_by_zones(&mut top, matches)?;
+            offer_by_field(&mut top, matches)?;
         }
 
         let best = top.finish()?;

@@ -11,7 +11,7 @@ use snapdex_segment::{Doc, Numbers, View};
 use super::sort_column::Scores;
 use super::top_k::TopK;
 use crate::cache::Cache;
-use crate::docs::{BLOCK_DOCS, LazyDocSet};
+use crate::docs::{BLOCK_DOCS, DocSet, LazyDocSet};
 use crate::matching::Compiler;
 use crate::scoring::{MaxScore, Weights};
 
@@ -19,6 +19,13 @@ use crate::scoring::{MaxScore, Weights};
 const MIN_MATCHES_TO_PRUNE: u64 = 256;
 /// The same is true of a zone map with fewer matches per zone than this.
 const MIN_MATCHES_PER_ZONE: u64 = 4;
+
+/// A sort by keyword reads postings instead if it has at least so many matches for each of them.
+const MATCHES_PER_POSTING: u64 = 32;
+/// The same with `search_after`, when the alternative is to read nearly every match's value.
+const MATCHES_PER_POSTING_AFTER: u64 = 2;
+/// Opening a term's list costs about as much as reading so many postings.
+const POSTINGS_PER_TERM: u64 = 16;
 
 /// Those of one part's matches that can be hits.
 #[derive(Clone, Copy)]
@@ -44,12 +51,16 @@ pub(super) trait ScoreCollector {
     fn offer_scored(&mut self, docs: &[Doc], scores: &[f32]) -> Result<()>;
 }
 
-/// Offers the matches zone by zone, the most promising zones first, if that is likely to pay.
+/// Offers only the docs of the first terms, or else the matches zone by zone with the most promising
+/// zones first, if either is likely to pay.
 /// Otherwise it offers them all.
 ///
 /// In doc order, "newest first" over rows that were written in order of time would make every doc
 /// a new best.
-pub(super) fn offer_by_zones(top: &mut TopK, matches: PartMatches) -> Result<()> {
+pub(super) fn offer_by_field(top: &mut TopK, matches: PartMatches) -> Result<()> {
+    if let Some(docs) = docs_of_first_terms(top, matches)? {
+        return docs.each_block(matches.part.deadline, |docs| top.offer(docs));
+    }
     let PartMatches { part: Compiler { deadline, .. }, docs: matches, count, .. } = matches;
     let reach = matches.reach();
     let range = reach.start.0 / Numbers::ZONE_DOCS..reach.end.0.div_ceil(Numbers::ZONE_DOCS);
@@ -78,6 +89,71 @@ pub(super) fn offer_by_zones(top: &mut TopK, matches: PartMatches) -> Result<()>
         batch_size *= 4;
     }
     Ok(())
+}
+
+/// For a sort by keyword, the matches that have any of the first few terms in the sort order, if
+/// those are sure to include every hit and are cheap to find.
+///
+/// A zone map is of little use after `search_after`, or for an array, because nearly every zone then
+/// spans the page's values. But a doc's sort value is always one of its terms, whatever the mode.
+fn docs_of_first_terms(top: &mut TopK, matches: PartMatches) -> Result<Option<DocSet>> {
+    let PartMatches { part: Compiler { reader, deadline, .. }, count, .. } = matches;
+    let Some(terms) = top.columns()[0].sorted_terms().filter(|_| count >= MIN_MATCHES_TO_PRUNE)
+    else {
+        return Ok(None);
+    };
+    let (first_key, last_key) = top.first_keys().into_inner();
+    let budget =
+        count / if first_key == i64::MIN { MATCHES_PER_POSTING } else { MATCHES_PER_POSTING_AFTER };
+
+    // A binary search for the first term that is not before `search_after`.
+    let mut first_rank = 0;
+    let mut end = terms.len();
+    while first_rank < end {
+        let middle = first_rank.midpoint(end);
+        match top.columns()[0].nth_term(&terms, middle).1 < first_key {
+            true => first_rank = middle + 1,
+            false => end = middle,
+        }
+    }
+
+    let mut ordinals = Vec::new();
+    let mut postings = 0;
+    // This should give twice the hits that are wanted, if the matches are spread evenly.
+    let mut wanted_postings = 2 * top.k() as u64 * u64::from(reader.len()) / count;
+    while wanted_postings <= budget {
+        // All the docs with a key up to `covered` have one of the terms, except those with no value.
+        let mut covered = last_key;
+        for rank in first_rank + ordinals.len() as u32..terms.len() {
+            let (ordinal, key) = top.columns()[0].nth_term(&terms, rank);
+            if key > last_key || postings >= wanted_postings {
+                covered = last_key.min(key - 1);
+                break;
+            }
+            deadline.spend(POSTINGS_PER_TERM as usize)?;
+            ordinals.push(ordinal);
+            postings += u64::from(terms.doc_count(ordinal));
+        }
+        let key_of_nulls = top.columns()[0].key_of_nulls();
+        let may_nulls_be_hits =
+            key_of_nulls.is_some_and(|key| (first_key..=covered).contains(&key));
+        if may_nulls_be_hits || postings + POSTINGS_PER_TERM * ordinals.len() as u64 > budget {
+            break;
+        }
+        let chosen = (&terms, ordinals.iter().copied());
+        let docs = DocSet::of_terms(reader.len(), postings, chosen, deadline)?;
+        let mut hits = 0;
+        let docs = docs.filtered(deadline, |docs| {
+            matches.docs.retain(docs);
+            hits += if covered < last_key { top.count_up_to(docs, covered)? } else { 0 };
+            Ok(())
+        })?;
+        if covered == last_key || hits >= top.k() {
+            return Ok(Some(docs));
+        }
+        wanted_postings = postings + wanted_postings.max(postings / 2);
+    }
+    Ok(None)
 }
 
 /// Offers the matches that may score best by `query`, in the cheapest way that applies.

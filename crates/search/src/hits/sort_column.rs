@@ -242,9 +242,26 @@ impl<'a> SortColumn<'a> {
         }
     }
 
+    /// The column's terms, if it is of keywords whose ordinals are in order.
+    pub fn sorted_terms(&self) -> Option<Terms<'a>> {
+        let Source::Keywords { terms, .. } = self.source else { return None };
+        terms.is_sorted().then_some(terms)
+    }
+
+    /// The term of those that has this rank in the sort order, and its key.
+    pub fn nth_term(&self, terms: &Terms, rank: u32) -> (Ordinal, i64) {
+        let ordinal = if self.sort_key.descending { terms.len() - 1 - rank } else { rank };
+        (Ordinal(ordinal), self.encoding().key(ordinal.into()))
+    }
+
+    /// The key of the docs that have no value, unless it is certain that there are none.
+    pub fn key_of_nulls(&self) -> Option<i64> {
+        self.zone_map.is_none_or(|zones| zones.has_nulls()).then_some(self.missing_key)
+    }
+
     /// Whether a doc may have the key `i64::MAX`.
     pub fn may_have_max_key(&self) -> bool {
-        self.missing_key == i64::MAX && self.zone_map.is_none_or(|zones| zones.has_nulls())
+        self.key_of_nulls() == Some(i64::MAX)
     }
 
     /// The key that a doc with this value would have. No doc of the part needs to have the value.

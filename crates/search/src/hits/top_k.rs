@@ -10,7 +10,7 @@
 //! doc's keys.
 
 use std::cmp::Ordering;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytemuck::cast_slice;
 use smallvec::SmallVec;
@@ -98,6 +98,19 @@ impl<'a> TopK<'a> {
 
     pub fn least_key(&self) -> Option<i64> {
         self.least_key
+    }
+
+    /// The keys in the first column that a hit can have.
+    pub fn first_keys(&self) -> RangeInclusive<i64> {
+        first_key(&self.after).unwrap_or(i64::MIN)..=first_key(&self.threshold).unwrap_or(i64::MAX)
+    }
+
+    /// How many of some docs have a first key that is beyond `search_after`, and at most `last`.
+    pub fn count_up_to(&mut self, docs: &[Doc], last: i64) -> Result<usize> {
+        let after = first_key(&self.after);
+        let Columns { list, keys, .. } = &mut self.columns;
+        list[0].keys(docs, keys)?;
+        Ok(keys.iter().filter(|&&key| after < Some(key) && key <= last).count())
     }
 
     /// Considers a block of ascending docs.

@@ -135,6 +135,19 @@ pub fn body(random: &mut Random) -> Json {
             body["search_after"] =
                 json!([skewed(random, 40), random.below(ROWS as u64).to_string()]);
         }
+    } else if random.percent(30) {
+        let field = pick(random, &["code", "code", "tags", "name"]);
+        let order = json!({
+            "order": pick(random, &["asc", "desc"]),
+            "mode": pick(random, &["min", "max"]),
+            "missing": pick(random, &["_first", "_last", "_last", "a common head", "the"]),
+        });
+        body["sort"] = json!([{field: order}, "_id"]);
+        if random.percent(60) {
+            let value =
+                pick(random, &["", "a common", "a common headb", "b", "the last head", "z"]);
+            body["search_after"] = json!([value, random.below(ROWS as u64).to_string()]);
+        }
     } else if random.percent(20) {
         body["sort"] = json!([{"_id": pick(random, &["asc", "desc"])}]);
         body["search_after"] = json!([random.below(ROWS as u64).to_string()]);
