@@ -12,13 +12,15 @@ use super::sort_column::Scores;
 use super::top_k::TopK;
 use crate::cache::Cache;
 use crate::docs::{BLOCK_DOCS, DocSet, LazyDocSet};
-use crate::matching::Compiler;
+use crate::matching::{Compiler, Filter, find_among};
 use crate::scoring::{MaxScore, Weights};
 
 /// With fewer matches than this, reading bounds costs more than it saves.
 const MIN_MATCHES_TO_PRUNE: u64 = 256;
 /// The same is true of a zone map with fewer matches per zone than this.
 const MIN_MATCHES_PER_ZONE: u64 = 4;
+/// With fewer zones left than this, reading them costs less than making a filter.
+const MIN_ZONES_TO_FILTER: usize = 16;
 
 /// A sort by keyword reads postings instead if it has at least so many matches for each of them.
 const MATCHES_PER_POSTING: u64 = 32;
@@ -61,29 +63,58 @@ pub(super) fn offer_by_field(top: &mut TopK, matches: PartMatches) -> Result<()>
     if let Some(docs) = docs_of_first_terms(top, matches)? {
         return docs.each_block(matches.part.deadline, |docs| top.offer(docs));
     }
-    let PartMatches { part: Compiler { deadline, .. }, docs: matches, count, .. } = matches;
+    let PartMatches { part, docs: matches, count, .. } = matches;
+    let deadline = part.deadline;
     let reach = matches.reach();
     let range = reach.start.0 / Numbers::ZONE_DOCS..reach.end.0.div_ceil(Numbers::ZONE_DOCS);
     let min_matches = MIN_MATCHES_TO_PRUNE.max(MIN_MATCHES_PER_ZONE * range.len() as u64);
     if count < min_matches || !top.columns()[0].has_zone_map() {
         return matches.each_block(deadline, |docs| top.offer(docs));
     }
-    let mut zones = top.zones(range);
+    let mut zones = top.zones(range.clone());
     // The best k zones usually hold the best k docs. But if neighbouring docs have close values, far
     // fewer do, so a large k starts small. The batches grow fast, since each reads all the bounds.
     let mut batch_size = top.k().min(24 + top.k() / 32);
     let mut docs = Vec::new();
+    let mut offered = 0;
+    let mut narrowed: Option<DocSet> = None;
     while !zones.is_empty() {
         deadline.spend(zones.len())?;
+        top.prune_zones(&mut zones)?;
+
+        // In the middle of an order, nearly every zone has values on both sides of the page. The
+        // threshold then becomes a filter, which the field's index can answer (dynamic filter
+        // pushdown). About k in every `offered` docs pass it, so the work is least if this waits
+        // until the square root of k times the matches have been offered.
+        if narrowed.is_none()
+            && offered * offered >= top.k() as u64 * count
+            && zones.len() >= MIN_ZONES_TO_FILTER.max(range.len() / 16)
+            && let Some(floor) = zones.iter().map(|zone| zone.key).min()
+            && let filter = top.filter(floor, part)?
+            && !matches!(filter, Filter::All)
+        {
+            let passed = narrowed.insert(find_among(filter, matches, part.reader.len(), deadline)?);
+            if passed.len() < MIN_MATCHES_PER_ZONE * zones.len() as u64 {
+                let mut is_left = vec![false; range.end as usize];
+                zones.iter().for_each(|zone| is_left[zone.doc.index()] = true);
+                return passed.each_block(deadline, |block| {
+                    block.clone_into(&mut docs);
+                    Doc::retain(&mut docs, |doc| is_left[(doc.0 / Numbers::ZONE_DOCS) as usize]);
+                    top.offer(&docs)
+                });
+            }
+        }
+
         let mut batch = top.take_best_zones(&mut zones, batch_size)?;
         batch.sort_unstable();
         for block in batch.chunks(BLOCK_DOCS / Numbers::ZONE_DOCS as usize) {
             docs.clear();
             for &zone in block {
                 let [start, end] = [zone, zone + 1].map(|at| Doc(at * Numbers::ZONE_DOCS));
-                matches.push_docs(&mut docs, start..end);
+                narrowed.as_ref().unwrap_or(matches).push_docs(&mut docs, start..end);
             }
             deadline.spend(docs.len())?;
+            offered += docs.len() as u64;
             top.offer(&docs)?;
         }
         batch_size *= 4;

@@ -15,6 +15,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 
 use snapdex_query::{Nulls, Query, Scalar, SortBy, SortKey};
 use snapdex_schema::{FieldType, Result};
@@ -24,7 +25,7 @@ use snapdex_segment::{
 };
 
 use crate::label::{Datum, Label, number_of, number_of_double};
-use crate::matching::Compiler;
+use crate::matching::{Compiler, Filter};
 use crate::scoring::{Scorer, Weights};
 
 /// The primary key breaks every tie.
@@ -257,6 +258,33 @@ impl<'a> SortColumn<'a> {
     /// The key of the docs that have no value, unless it is certain that there are none.
     pub fn key_of_nulls(&self) -> Option<i64> {
         self.zone_map.is_none_or(|zones| zones.has_nulls()).then_some(self.missing_key)
+    }
+
+    /// A filter that passes at least the docs whose keys are in a range, which may be all docs.
+    pub fn filter<'p>(&self, keys: RangeInclusive<i64>, part: Compiler<'p>) -> Result<Filter<'p>> {
+        const MAX_TERMS: i64 = 4096;
+        let SortBy::Field { values, .. } = &self.sort_key.by else { return Ok(Filter::All) };
+        if self.zone_map.is_none_or(|zones| zones.has_nulls() && keys.contains(&self.missing_key)) {
+            return Ok(Filter::All);
+        }
+        let Encoding { inversion, shift, is_double } = self.encoding();
+        let mut ends = [keys.start() ^ inversion, keys.end() ^ inversion];
+        ends.sort_unstable();
+        let [least, greatest] = ends;
+        if let Source::Keywords { terms, .. } = &self.source {
+            let first = (least >> shift).max(0);
+            let last = (greatest >> shift).min(i64::from(terms.len()) - 1);
+            return match last - first < MAX_TERMS {
+                true => part
+                    .ordinals(values.field, (first..=last).map(|it| Ordinal(it as u32)).collect()),
+                false => Ok(Filter::All),
+            };
+        }
+        // The keys at the ends stand for all the numbers beyond them, and that of 0 for −0 too.
+        let least = if is_double && least == 0 { NEGATIVE_ZERO } else { least };
+        let least = if least <= LEAST_VALUE_KEY { i128::MIN } else { least.into() };
+        let greatest = if greatest >= GREATEST_VALUE_KEY { i128::MAX } else { greatest.into() };
+        Ok(part.numbers(values.field, vec![least..=greatest]))
     }
 
     /// Whether a doc may have the key `i64::MAX`.

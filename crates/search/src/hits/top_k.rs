@@ -19,6 +19,7 @@ use snapdex_segment::{Doc, vectorised};
 
 use super::pruning::ScoreCollector;
 use super::sort_column::{SortColumn, SortValue};
+use crate::matching::{Compiler, Filter};
 
 /// So many docs may tie with the threshold before the next column is read to tell them apart. Most
 /// ties never need that, because better docs push them out.
@@ -205,13 +206,38 @@ impl<'a> TopK<'a> {
         entries.filter(|zone| zone.key <= last).collect()
     }
 
-    /// Drops the zones that lie beyond the threshold, and then removes and returns the best `count`
-    /// of the others.
-    pub fn take_best_zones(&mut self, zones: &mut Vec<Entry>, count: usize) -> Result<Vec<u32>> {
+    /// A filter that every hit passes, if no first key is below `floor`.
+    pub fn filter<'p>(&self, mut floor: i64, part: Compiler<'p>) -> Result<Filter<'p>> {
+        let mut after = self.after.as_ref().map_or(&[][..], |after| &after.keys).iter();
+        let threshold = self.threshold.iter().flat_map(|threshold| &threshold.keys);
+        let mut clauses = Vec::new();
+        for (column, &(last, _)) in self.columns.list.iter().zip(threshold) {
+            let after_key = after.next().map(|&(key, _)| key);
+            let first = floor.max(after_key.unwrap_or(i64::MIN));
+            clauses.push(column.filter(first..=last, part)?);
+            // The next column is bounded only if all hits tie on this one.
+            if first != last || !column.is_exact(last) {
+                break;
+            }
+            if after_key != Some(last) {
+                after = [].iter();
+            }
+            floor = i64::MIN;
+        }
+        Ok(Filter::and(clauses))
+    }
+
+    /// Drops the zones that lie beyond the threshold.
+    pub fn prune_zones(&mut self, zones: &mut Vec<Entry>) -> Result<()> {
         self.cut_back(0)?;
         if let Some(threshold) = &self.threshold {
             self.columns.retain(zones, threshold, Ordering::Less, Unit::Zones)?;
         }
+        Ok(())
+    }
+
+    /// Removes and returns the best `count` zones.
+    pub fn take_best_zones(&mut self, zones: &mut Vec<Entry>, count: usize) -> Result<Vec<u32>> {
         if zones.len() > count {
             self.columns.select(zones, count, 0, Unit::Zones)?;
         }

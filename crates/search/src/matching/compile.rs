@@ -159,7 +159,7 @@ impl<'a> Compiler<'a> {
         Ok(Filter::Set(docs))
     }
 
-    fn numbers(self, field: FieldId, mut ranges: Vec<RangeInclusive<i128>>) -> Filter<'a> {
+    pub fn numbers(self, field: FieldId, mut ranges: Vec<RangeInclusive<i128>>) -> Filter<'a> {
         let column = self.reader.numbers(field);
         let bounds = column.bounds();
         ranges.retain(|range| !range.is_empty());
@@ -178,7 +178,7 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    fn ordinals(self, field: FieldId, mut ordinals: Vec<Ordinal>) -> Result<Filter<'a>> {
+    pub fn ordinals(self, field: FieldId, mut ordinals: Vec<Ordinal>) -> Result<Filter<'a>> {
         let terms = self.reader.terms(field);
         Ok(match ordinals[..] {
             [] => Filter::None,

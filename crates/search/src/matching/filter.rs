@@ -60,7 +60,7 @@ impl<'a> Filter<'a> {
         }
     }
 
-    pub(super) fn and(mut clauses: Vec<Filter<'a>>) -> Self {
+    pub fn and(mut clauses: Vec<Filter<'a>>) -> Self {
         if clauses.iter().any(|clause| matches!(clause, Filter::None)) {
             return Filter::None;
         }
