@@ -149,7 +149,9 @@ impl<'a> TopCollector<'a> {
     ) -> Result<Option<Reply>> {
         let allowance = replies.allowance;
         let sent = ranking.worth_sending(size.clamp(1, allowance), spare).min(allowance);
-        if ranking.bound > 0 && ranking.known.len() <= sent {
+        // A top whose rest is not well behind would be true, but would prove nothing to the gatherer.
+        let is_weak = || spare > 0 && 2 * ranking.bound > ranking.nth_largest(size.max(1));
+        if ranking.bound > 0 && (ranking.known.len() <= sent || is_weak()) {
             return Ok(None);
         }
         // The floor is the count of the best of the rest, or 0 if there is no rest.

@@ -13,7 +13,7 @@ use snapdex_search::{CacheLimits, Caches, Pace};
 use crate::cache::changed;
 use crate::layout::{EAGER, Layout, NO_CACHES};
 use crate::requests::Requests;
-use crate::rows::{SPRING_MILLIS, Table, mapping, pick, row_with};
+use crate::rows::{SPRING_MILLIS, Table, mapping, pick, row_with, skewed};
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 60, max_shrink_iters: 0, ..Default::default() })]
@@ -158,4 +158,100 @@ fn metrics_come_with_their_groups_in_the_same_round() {
     assert_eq!(rounds(json!({"terms": {"field": "name", "order": {"s": "desc"}}, "aggs": sum})), 1);
     assert_eq!(rounds(json!({"terms": {"field": "name", "min_doc_count": 0}})), 1);
     assert_eq!(rounds(json!({"terms": {"field": "name"}, "aggs": {"days": days}})), 2);
+}
+
+/// Rows in some hundreds of groups, whose values have a long tail in one direction or in both.
+fn rows_with_skewed_values(size: i64, random: &mut Random) -> Vec<Row> {
+    let negative_percent = pick(random, &[0, 10, 100]);
+    let null_percent = pick(random, &[0, 30, 95]);
+    let spread_bits = pick(random, &[2, 8, 20]);
+    let row = |id| {
+        let mut row = row_with(id, "count", Value::Int(skewed(random, 700) as i64));
+        let bound = 2 << skewed(random, spread_bits);
+        let magnitude = 1 + random.below(bound) as i64;
+        let value = if random.percent(negative_percent) { -magnitude } else { magnitude };
+        if !random.percent(null_percent) {
+            row.values[6] = Value::Int(value);
+            row.values[7] = Value::Double(value as f64 / 10.0);
+        }
+        row
+    };
+    (0..size).map(row).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 40, max_shrink_iters: 0, ..Default::default() })]
+
+    /// There are groups enough for every share to leave some out.
+    #[test]
+    fn the_first_groups_by_a_metric_are_true_however_the_shares_disagree(seed: u64) {
+        let random = &mut Random::new(seed);
+        let rows = rows_with_skewed_values(3000, random);
+        let shares: Vec<_> = rows.chunks(pick(random, &[300, 1000, 1500])).collect();
+        let layout = Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &shares);
+        for figure in ["sum", "avg", "min", "max", "value_count"] {
+            for direction in ["asc", "desc"] {
+                let order = pick(random, &[json!({"m": direction}), json!([{"m": direction}, {"_count": "asc"}])]);
+                let terms = json!({"field": "count", "size": pick(random, &[1, 5, 40]), "order": order,
+                    "min_doc_count": pick(random, &[1, 1, 8])});
+                let metric = json!({figure: {"field": pick(random, &["small", "ratio"])}});
+                let body = json!({"size": 0, "aggs": {"a": {"terms": terms, "aggs": {"m": metric}}}});
+                let request = layout.request(&body.to_string()).unwrap();
+                let scanned = layout.scan(&request);
+                assert_eq!(layout.answer(&request), scanned, "in one share: {body}");
+                assert_eq!(layout.gather(&request).map(|it| it.json), scanned, "in rounds: {body}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_group_that_no_share_names_may_have_the_greatest_sum() {
+    // Each share has 200 groups of its own that sum to 10, and 9 in group 0. Only one has group −1.
+    let rounds_and_winner = |rival: i64| {
+        let row = |id: i64, group, value| {
+            let mut row = row_with(id, "count", Value::Int(group));
+            row.values[6] = Value::Int(value);
+            row
+        };
+        let share = |share: i64| {
+            let own = (1..=200).map(|at| row(1000 * share + at, 1000 * share + at, 10));
+            let mut rows = Vec::from_iter(own.chain([row(1000 * share, 0, 9)]));
+            rows.extend((share == 0).then(|| row(999, -1, rival)));
+            rows
+        };
+        let shares = [0, 1, 2].map(share);
+        let layout = Layout::plain(
+            &Arc::new(mapping(KeyType::Int, None)),
+            &shares.each_ref().map(Vec::as_slice),
+        );
+        let terms = json!({"field": "count", "size": 1, "order": {"s": "desc"}});
+        let body = json!({"size": 0, "aggs": {"a": {"terms": terms, "aggs": {"s": {"sum": {"field": "small"}}}}}});
+        let outcome = layout.gather(&layout.request(&body.to_string()).unwrap()).unwrap();
+        let response: Json = outcome.json.parse().unwrap();
+        (outcome.rounds, response["aggregations"]["a"]["buckets"][0]["key"].as_i64().unwrap())
+    };
+    assert_eq!(rounds_and_winner(31), (2, -1));
+    assert_eq!(rounds_and_winner(28), (3, -1));
+    assert_eq!(rounds_and_winner(26), (3, 0));
+}
+
+#[test]
+fn a_group_that_no_share_names_may_have_the_greatest_mean() {
+    let row = |id: i64, group, value| {
+        let mut row = row_with(id, "count", Value::Int(group));
+        row.values[6] = Value::Int(value);
+        row
+    };
+    // The other share halves the means of all that come before group 0.
+    let high = Vec::from_iter((0..200).map(|it| row(it, it, if it == 0 { 90 } else { 100 })));
+    let low = Vec::from_iter((1..200).map(|group| row(1000 + group, group, 0)));
+    let terms = json!({"field": "count", "size": 1, "order": {"m": "desc"}});
+    let aggs = json!({"a": {"terms": terms, "aggs": {"m": {"avg": {"field": "small"}}}}});
+    for shares in [[&high[..], &low], [&low, &high]] {
+        let layout = Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &shares);
+        let request = layout.request(&json!({"size": 0, "aggs": aggs}).to_string()).unwrap();
+        let response: Json = layout.gather(&request).unwrap().json.parse().unwrap();
+        assert_eq!(response["aggregations"]["a"]["buckets"][0]["key"], 0);
+    }
 }
