@@ -72,3 +72,4 @@
 | On PostgreSQL, a table's owner could crash the server by building an index inside a rewrite. A `drop_index` that was rolled back had made the extension forget the rewrite. | review | Forgetting is rolled back too. | `postgres/tables/rewritten_by_a_function_that_rolls_back` |
 | On PostgreSQL, an open `REINDEX` of `snapdex.indexes` stopped the relay, which waited for the index of its TOAST table. | review | The relay tries that lock first, like the others. | `postgres/failures/reindex_of_the_catalogue` |
 | A `composite` of a long keyword and an array copied the keyword into the key of every group, all in one step. One row could so exhaust a node's memory before its budget was checked. | review | Keys are made a few at a time, and their bytes count as work, so the search is refused with a 429. | `extremes::copies_of_a_long_keyword_are_charged_as_they_are_made` |
+| Writing `_source`, copying sort values and testing arrays counted their work only in docs. With rows of megabytes, a search could run for seconds, or take gigabytes, between two checks. | review | They count bytes and elements too. | `extremes::the_work_of_large_values_is_counted_by_their_size` |

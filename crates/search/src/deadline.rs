@@ -7,6 +7,8 @@ use snapdex_schema::{ErrorKind, Result};
 
 /// About how many docs or terms are handled between two checks.
 const WORK_BETWEEN_CHECKS: usize = 8192;
+/// Copying this many bytes is about as much work as handling one doc.
+const BYTES_PER_WORK: usize = 64;
 
 /// Whoever decides when a share may work. An [`Instant`] lets it work until then.
 pub trait Pace: 'static {
@@ -54,5 +56,11 @@ impl Deadline {
     pub fn spend(&self, work: usize) -> Result<()> {
         self.unchecked.set(self.unchecked.get() + work + 1);
         if self.unchecked.get() < WORK_BETWEEN_CHECKS { Ok(()) } else { self.check() }
+    }
+
+    /// The same for a step that copies so many bytes. One value may have megabytes.
+    #[inline]
+    pub fn spend_bytes(&self, size_bytes: usize) -> Result<()> {
+        self.spend(size_bytes / BYTES_PER_WORK)
     }
 }

@@ -220,8 +220,6 @@ fn labels_of(
     deadline: &Deadline,
 ) -> Result<Vec<Label>> {
     const LABELS_PER_STEP: usize = 64;
-    /// Copying this many bytes is about as much work as reading one doc.
-    const BYTES_PER_WORK: usize = 64;
     let mut labels = Vec::with_capacity(groups.len());
     let mut keys = Vec::new();
     for groups in groups.chunks(LABELS_PER_STEP) {
@@ -236,7 +234,7 @@ fn labels_of(
             }
         }
         let size_bytes: usize = labels[first..].iter().map(|label| label.bytes().len()).sum();
-        deadline.spend(size_bytes / BYTES_PER_WORK)?;
+        deadline.spend_bytes(size_bytes)?;
     }
     Ok(labels)
 }

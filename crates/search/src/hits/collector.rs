@@ -165,7 +165,7 @@ impl<'a> Collector<'a> {
         }
 
         part.deadline.spend(docs.len())?;
-        let labels = labels(self.sort, part, &docs, &best_scores);
+        let labels = labels(self.sort, part, &docs, &best_scores)?;
         for ((label, score), doc) in labels.into_iter().zip(best_scores).zip(docs) {
             self.best.push(Candidate { label, score, view, doc });
         }

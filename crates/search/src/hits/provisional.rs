@@ -232,7 +232,7 @@ impl Finalists<'_> {
         own.retain(|it| it.score >= self.least_hit_score);
         let (docs, scores): (Vec<_>, Vec<_>) = own.iter().map(|it| (it.doc, it.score)).unzip();
         for (scored, label) in
-            own.into_iter().zip(labels(&self.request.sort[1..], part, &docs, &scores))
+            own.into_iter().zip(labels(&self.request.sort[1..], part, &docs, &scores)?)
         {
             scored.label = label;
         }

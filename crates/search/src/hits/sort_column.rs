@@ -379,7 +379,12 @@ impl<'a> SortColumn<'a> {
 }
 
 /// The labels of some docs of one part: their values for `sort`, and then their primary keys.
-pub(super) fn labels(sort: &[SortKey], part: Compiler, docs: &[Doc], scores: &[f32]) -> Vec<Label> {
+pub(super) fn labels(
+    sort: &[SortKey],
+    part: Compiler,
+    docs: &[Doc],
+    scores: &[f32],
+) -> Result<Vec<Label>> {
     let mut labels = vec![Label::default(); docs.len()];
     // Reading a column at a time lets the cache misses of different docs overlap.
     let mut values = Vec::with_capacity(docs.len());
@@ -392,11 +397,14 @@ pub(super) fn labels(sort: &[SortKey], part: Compiler, docs: &[Doc], scores: &[f
             match value {
                 SortValue::Null => label.push_null(sort_key.nulls),
                 SortValue::Number(number) => label.push_number(number, sort_key.descending),
-                SortValue::Text(text) => label.push_text(&text, sort_key.descending),
+                SortValue::Text(text) => {
+                    part.deadline.spend_bytes(text.len())?;
+                    label.push_text(&text, sort_key.descending);
+                }
             }
         }
     }
-    labels
+    Ok(labels)
 }
 
 /// The keys of values lie between these two, which leaves the ends of `i64` for NULL.

@@ -40,6 +40,7 @@ pub(super) fn write_sources(
                 }
             });
             hit.source = json.finish();
+            deadline.spend_bytes(hit.source.len())?;
             size_bytes = hit.source.len() + hit.source.len() / 2;
         }
     }

@@ -129,7 +129,7 @@ impl<'a> Filter<'a> {
             Filter::Term(cursor) => cursor.retain(docs),
             Filter::Phrase(phrase) => phrase.retain(docs, deadline)?,
             Filter::Set(set) => set.retain(docs),
-            Filter::Keywords(set) => set.retain(docs),
+            Filter::Keywords(set) => set.retain(docs, deadline)?,
             Filter::Numbers(set) => set.retain(docs),
             Filter::Range(range) => range.0.retain(docs),
             Filter::HasText(lengths) => Doc::retain(docs, |doc| lengths.has(doc)),

@@ -44,19 +44,22 @@ struct NumberTable {
 }
 
 impl KeywordSet<'_> {
-    pub fn retain(&self, docs: &mut Vec<Doc>) {
+    pub fn retain(&self, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {
         let contains = |Ordinal(at)| overlaps(&self.ordinals, &(at..=at));
-        if self.column.is_array() {
-            return Doc::retain(docs, |doc| {
+        if let Some(lengths) = self.column.array_lengths(docs) {
+            deadline.spend(lengths.iter().map(|&length| length as usize).sum())?;
+            Doc::retain(docs, |doc| {
                 let mut found = false;
                 self.column.each(doc, |ordinal| found |= contains(ordinal));
                 found
             });
+            return Ok(());
         }
         let mut ordinals = Vec::new();
         self.column.gather(docs, &mut ordinals);
         let mut ordinals = ordinals.into_iter();
         Doc::retain(docs, |_| ordinals.next().is_some_and(contains));
+        Ok(())
     }
 
     pub fn each_ordinal(&self) -> impl Iterator<Item = Ordinal> {

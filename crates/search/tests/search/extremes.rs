@@ -309,3 +309,27 @@ fn copies_of_a_long_keyword_are_charged_as_they_are_made() {
         }
     }
 }
+
+/// A row may have megabytes, so work that is counted only in docs can go unchecked for seconds.
+#[test]
+fn the_work_of_large_values_is_counted_by_their_size() {
+    const ROWS: usize = 8;
+    let large_row = |id| {
+        let mut row = row_with(id, "name", Value::Text("n".repeat(1 << 20)));
+        row.values[4] = Value::Texts((0..20_000).map(|at| Some(format!("t{}", at % 50))).collect());
+        row
+    };
+    let any_tag = json!({"prefix": {"tags": "t"}});
+    let bodies = [
+        json!({"_source": ["name"]}),
+        json!({"_source": false, "sort": ["name"]}),
+        json!({"size": 0, "query": {"bool": {"filter": vec![any_tag; 2 * ROWS]}}}),
+    ];
+    for layout in both_layouts(&Vec::from_iter((0..ROWS as i64).map(large_row))) {
+        for body in &bodies {
+            let (response, checks) = search(&layout, body, |_| Ok(()));
+            assert_eq!(response.unwrap()["hits"]["total"]["value"], ROWS);
+            assert!(checks >= ROWS, "only {checks} checks in {body}");
+        }
+    }
+}
