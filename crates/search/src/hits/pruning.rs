@@ -23,9 +23,7 @@ const MIN_MATCHES_PER_ZONE: u64 = 4;
 const MIN_ZONES_TO_FILTER: usize = 16;
 
 /// A sort by keyword reads postings instead if it has at least so many matches for each of them.
-const MATCHES_PER_POSTING: u64 = 32;
-/// The same with `search_after`, when the alternative is to read nearly every match's value.
-const MATCHES_PER_POSTING_AFTER: u64 = 2;
+const MATCHES_PER_POSTING: u64 = 16;
 /// Opening a term's list costs about as much as reading so many postings.
 const POSTINGS_PER_TERM: u64 = 16;
 
@@ -134,8 +132,7 @@ fn docs_of_first_terms(top: &mut TopK, matches: PartMatches) -> Result<Option<Do
         return Ok(None);
     };
     let (first_key, last_key) = top.first_keys().into_inner();
-    let budget =
-        count / if first_key == i64::MIN { MATCHES_PER_POSTING } else { MATCHES_PER_POSTING_AFTER };
+    let budget = count / MATCHES_PER_POSTING;
 
     // A binary search for the first term that is not before `search_after`.
     let mut first_rank = 0;

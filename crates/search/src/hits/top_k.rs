@@ -202,8 +202,15 @@ impl<'a> TopK<'a> {
             }
         }
         let last = first_key(&self.threshold).unwrap_or(i64::MAX);
-        let entries = keys.iter().zip(zones).map(|(&key, zone)| Entry { key, doc: Doc(zone) });
-        entries.filter(|zone| zone.key <= last).collect()
+        // No branch depends on a key, since which zones pass cannot be predicted.
+        let mut entries = vec![Entry { key: 0, doc: Doc(0) }; zones.len()];
+        let mut kept = 0;
+        for (&key, zone) in keys.iter().zip(zones) {
+            entries[kept] = Entry { key, doc: Doc(zone) };
+            kept += usize::from(key <= last);
+        }
+        entries.truncate(kept);
+        entries
     }
 
     /// A filter that every hit passes, if no first key is below `floor`.
