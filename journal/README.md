@@ -43,7 +43,8 @@ in the history, at the commit that its page names.
 - [What a write costs a node](what-a-write-costs.md)
 - [Matching, and hits by bounds](matching-and-hits.md)
 - [Matching on bitmaps, and block-max MaxScore](bitmaps-and-max-score.md)
-- [Counting in slots](counting-in-slots.md)
+- [One aggregation engine](one-aggregation-engine.md)
+- [Counting in slots](counting-in-slots.md), which that replaced
 - [Cached counts](cached-counts.md)
 - [Notes from one search to the next](notes.md)
 - [Exact top terms](exact-top-terms.md)

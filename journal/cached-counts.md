@@ -23,6 +23,8 @@ has more, less what it has fewer, are the counts of the other: for an older snap
 
 ## What is kept
 
+*Facets and cubes are gone. [Every aggregation now has a state](one-aggregation-engine.md#the-design) that is kept in this way.*
+
 - The matches in large segments, as packed gaps or as a bitmap. Small segments and the tail are soon merged away, so theirs are counted every time: 2% of the matches here.
 - For a facet, its largest 150 or so counts and a bound on the rest. If the corrected top is not above the bound, the facet is counted in full. That happened to 82 of
   40,300 facets that were found, on queries with some 750 matches and many ties.

@@ -1,5 +1,7 @@
 # Counting in slots
 
+*This has been replaced by [one engine for all aggregations](one-aggregation-engine.md). Glossaries remain, as `GlobalOrdinals`.*
+
 **Decision:** a keyword gets one number in all of an index's parts, from a *glossary* that a node fills as terms turn up.
 Facets are counted in arrays by that number, all in one pass. Aggregations inside each other are counted as one *cube*.
 

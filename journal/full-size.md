@@ -61,7 +61,7 @@ the seconds around a checkpoint then had 50 to 115 ms, which again is another cl
 **The sellers' facet leaves the fast path at 419 M rows,** where `seller_id` comes to span more than the 2²² slots of a counter. No run on one machine could have shown it. We tried
 allowing 2²⁵, with room for one such counter to each thread, in the engine's own benchmark with 20 M rows and 20 M sellers. The mean search went from 386 and 381 µs to 2,649 and 2,638, with the same
 answers. We suppose that arrays of 128 MiB were being made and cleared again and again, but did not profile it. The change was three lines, and was never committed. What is wanted is a counter
-that hashes slots beyond some number, so that such a facet can have its counts cached like any other.
+that hashes slots beyond some number, so that such a facet can have its counts cached like any other. [That has since been built](one-aggregation-engine.md).
 
 ## Wrong guesses
 

@@ -414,6 +414,29 @@ mod tests {
         prop_oneof![200 => -20..90i64, 1 => 0..1i64 << 31, 1 => any::<i64>(), 1 => ends]
     }
 
+    /// Among so many groups, some dozens have the same hash.
+    #[test]
+    fn groups_with_the_same_hash_are_told_apart() {
+        const GROUPS: u32 = 1 << 19;
+        let scatter = |number: u32| RandomState::default().hash_one(number);
+        let sparse_keys = (0..GROUPS).map(|number| (0, scatter(number) as i64));
+        let sparse_parents =
+            (0..GROUPS).map(|it| ((scatter(it) >> 45) as u32 * 4096 + it % 4096, 0));
+        let outliers = [(0, i64::MIN), (0, i64::MAX)];
+        for rows in [Vec::from_iter(sparse_keys), Vec::from_iter(sparse_parents)] {
+            let rows = [&outliers[..], &rows].concat();
+            let mut table = GroupTable::default();
+            let mut ordinals = Vec::new();
+            for block in rows.chunks(1024) {
+                let (parents, keys): (Vec<_>, Vec<_>) = block.iter().copied().unzip();
+                let coding = table.make_room(&keys, Some(&parents), 0, 0);
+                table.look_up_in_slots(coding, &keys, Some(&parents), &mut ordinals);
+                let group = |&it: &u32| (table.parent(it as usize), table.keys[it as usize]);
+                assert!(ordinals.iter().map(group).eq(block.iter().copied()));
+            }
+        }
+    }
+
     proptest! {
         #[test]
         fn groups_are_numbered_as_they_turn_up(

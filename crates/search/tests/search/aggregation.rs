@@ -255,3 +255,39 @@ fn a_group_that_no_share_names_may_have_the_greatest_mean() {
         assert_eq!(response["aggregations"]["a"]["buckets"][0]["key"], 0);
     }
 }
+
+#[test]
+fn rows_are_never_taken_out_of_a_page_that_has_been_flushed() {
+    let row = |id: i64, group| row_with(id, "count", Value::Int(group));
+    let mut layout = sealed(&Vec::from_iter((0..3000).map(|id| row(id, id % 4))));
+    layout.caches = Caches::new(CacheLimits { group_bytes: 0, ..EAGER });
+    let check = |layout: &Layout, size: usize| {
+        let sources = json!([{"x": {"terms": {"field": "count"}}}]);
+        let body =
+            json!({"size": 0, "aggs": {"a": {"composite": {"sources": sources, "size": size}}}});
+        let request = layout.request(&body.to_string()).unwrap();
+        assert_eq!(layout.answer(&request), layout.scan(&request), "size {size}");
+    };
+    // A page of two has room for the four groups, so its state is cached.
+    check(&layout, 2);
+    // The corrections bring enough groups for a flush, and then take a row out.
+    let newer = Vec::from_iter((3000..3050).map(|id| row(id, id)));
+    layout.shares.extend(Layout::plain(&layout.mapping, &[&newer]).shares);
+    hide(&mut layout, 0);
+    check(&layout, 2);
+    // A page of one is flushed while it is collected over the entry's docs, which include that row.
+    check(&layout, 1);
+}
+
+#[test]
+fn a_log_s_rows_on_the_boundaries_of_steps_are_in_the_later_step() {
+    let row = |id: i64| row_with(id, "at", Value::Date((SPRING_MILLIS + id * 10_000) * 1000));
+    let layout = sealed(&Vec::from_iter((0..20_000).map(row)));
+    for interval in ["hour", "day"] {
+        let steps =
+            json!({"field": "at", "calendar_interval": interval, "time_zone": "Europe/Paris"});
+        let body = json!({"size": 0, "aggs": {"a": {"date_histogram": steps}}});
+        let request = layout.request(&body.to_string()).unwrap();
+        assert_eq!(layout.answer(&request), layout.scan(&request));
+    }
+}

@@ -106,6 +106,11 @@ impl Keywords<'_> {
         Some(self.spans.as_ref()?.lengths(cast_slice(docs)))
     }
 
+    /// How many elements the arrays from one doc to another have in all.
+    pub fn elements_between(&self, first: Doc, last: Doc) -> usize {
+        self.span(last).end.saturating_sub(self.span(first).start)
+    }
+
     /// An array as it was written.
     #[inline]
     pub(crate) fn elements(&self, doc: Doc) -> impl Iterator<Item = Element> {
