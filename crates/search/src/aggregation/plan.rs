@@ -231,15 +231,18 @@ impl<'a> Collector<'a> for Node<'a> {
             // Arrays make blocks longer at every level, unless they are cut again.
             for rows in rows.chunks(2 * BLOCK_DOCS) {
                 let array = self.array.map(|field| scan.reader.keywords(field));
-                // In one bucket no doc is repeated, so the block's ends often show that it is small.
-                let [first, last] = [0, rows.docs.len() - 1].map(|row| rows.docs[row]);
-                let array = array.filter(|it| {
-                    rows.buckets.is_some() || it.elements_between(first, last) > MAX_BLOCK_ELEMENTS
-                });
-                let Some(lengths) = array.and_then(|it| it.array_lengths(rows.docs)) else {
+                let Some(array) = array.filter(|it| it.is_array()) else {
                     branch.collector.collect(rows, scan)?;
                     continue;
                 };
+                // In one bucket no doc is repeated, so the block's ends often show that it is small.
+                let elements = array.elements_between(rows.docs[0], rows.docs[rows.docs.len() - 1]);
+                if rows.buckets.is_none() && elements <= MAX_BLOCK_ELEMENTS {
+                    scan.context.deadline.spend(elements)?;
+                    branch.collector.collect(rows, scan)?;
+                    continue;
+                }
+                let lengths = array.array_lengths(rows.docs).expect("the field is an array");
                 for (rows, elements) in rows.chunks_by_weight(&lengths, MAX_BLOCK_ELEMENTS) {
                     scan.context.deadline.spend(elements)?;
                     branch.collector.collect(rows, scan)?;
