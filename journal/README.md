@@ -16,6 +16,7 @@ in the history, at the commit that its page names.
 - [Who holds the horizon, and how the stand-in cleans up](horizon.md)
 - [What cleanup remembers, and when it rewrites](cleanup-policy.md)
 - [What dead versions cost, and what a long report holds](dead-versions.md)
+- [Views for many pins, and for a writer with many changes](cached-views.md)
 - [Giving space back](giving-space-back.md)
 
 **Replication**
@@ -42,6 +43,8 @@ in the history, at the commit that its page names.
 - [What building and writing cost a replica](what-a-replica-costs.md)
 - [What a write costs a node](what-a-write-costs.md)
 - [Matching, and hits by bounds](matching-and-hits.md)
+- [One top-k for every sort](sorting.md)
+- [An index that is larger than memory](larger-than-memory.md)
 - [Matching on bitmaps, and block-max MaxScore](bitmaps-and-max-score.md)
 - [One aggregation engine](one-aggregation-engine.md)
 - [Counting in slots](counting-in-slots.md), which that replaced
