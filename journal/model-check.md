@@ -50,6 +50,8 @@ treat a commit as running. The replica may checkpoint, crash and clean up at any
 Three larger runs were stopped unfinished, having found nothing: 3 + 1 with two changes and a deletion
 after ten minutes, and five members with a proposal, or with two losses, after five.
 
+The model has since gained [pledges](two-of-three.md#the-model), with three more guards.
+
 ## Can they fail?
 
 Each guard is taken out in turn, and the checker must find a history that breaks a promise. It does for

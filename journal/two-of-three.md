@@ -45,11 +45,29 @@ time, whether or not the third is down, so safety does not rest on the failure d
 | 3 | 1 | 0 | 2, in turn | 0 | 29,626,784 |
 | 3 | 2 | 0 | 1 | 0 | 45,810,602 |
 | 2, with a spare | 1 | 0 | 1 | 2 | 51,917,336 |
+| 2, with a learner | 1 | 0 | 1 | 1 | 11,032,967 |
+| 2, with a learner and a pledged leader | 1 | 0 | 1 | 2 | 49,791,088 |
+| 3, with a learner and a pledged leader | 1 | 0 | 1 | 1 | 211,559,163 |
 
-Those marked * run with the tests. Without any one of three guards the checker loses a committed entry in 8 or 9 steps: a member keeps its
+Those marked * run with the tests. The row with a spare is from before pledges were allowed beside a learner. Without any one of three guards the checker loses a committed entry in 8 or 9 steps: a member keeps its
 pledge; a later boot inherits it; and the pledge's own term and log count. The model gives and releases a pledge in one step. Late and repeated
 messages are left to the seeded simulation in `crates/consensus`, in which the failure detector now often lies. 6,000 seeds pass with three
-members, and 6,000 with three that move.
+members, and 6,000 with three that move. A fourth guard, that a change of membership ends a pledge, is needed by the argument, but the search for a
+history that needs it ran out of memory.
+
+### Wrong guesses
+
+- *"A group that has a learner can do without pledges."* Five minutes after a hardware failure the replacement is a learner, for as long as its copy
+  takes, which is just when a rolling restart would meet it. A pledged leader now goes on sending its log to learners.
+- *"The seeded simulation will notice a broken pledge."* We broke the code by hand in five ways, and 300 seeds lost no entry by any. It now checks the invariant itself at every step:
+
+| what was broken | failing seeds of 600 | a scripted test fails |
+|---|---|---|
+| a new boot inherits the pledge | 23 | yes |
+| a withdrawn pledge is forgotten | 63 | yes |
+| a release names its pledge | 1 | no |
+| a pledged member ignores the third | none | yes |
+| the pledge's own term and log count | none | yes |
 
 ## Two lost disks
 
