@@ -37,6 +37,15 @@ pub fn take_over(bytes: usize) {
     add(bytes as isize);
 }
 
+/// Runs `work` without charging the current thread for what it allocates, or crediting what it frees.
+/// It is for filling a cache that has a limit of its own and outlives the request.
+pub fn uncharged<T>(work: impl FnOnce() -> T) -> T {
+    let balance = BALANCE.get();
+    let result = work();
+    BALANCE.set(balance);
+    result
+}
+
 #[inline]
 fn add(bytes: isize) {
     BALANCE.set(BALANCE.get().wrapping_add(bytes));
@@ -70,5 +79,18 @@ unsafe impl GlobalAlloc for Allocator {
         add(new_size as isize - layout.size() as isize);
         // SAFETY: the caller makes the same promises to us.
         unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uncharged_work_leaves_the_meter_as_it_was() {
+        let meter = AllocationMeter::start();
+        take_over(100);
+        uncharged(|| take_over(1 << 30));
+        assert_eq!(meter.net_bytes(), 100);
     }
 }

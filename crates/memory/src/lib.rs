@@ -23,7 +23,7 @@ use nix::time::{ClockId, clock_gettime};
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-pub use self::allocator::{AllocationMeter, Allocator, take_over};
+pub use self::allocator::{AllocationMeter, Allocator, take_over, uncharged};
 pub use self::budget::{BudgetExceeded, MemoryBudget, Reservation};
 
 /// How often a thread should release.

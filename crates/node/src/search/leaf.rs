@@ -363,7 +363,9 @@ impl Drop for Running<'_> {
 fn views_at(states: &[State], snapshot: &Snapshot) -> Result<Vec<View>> {
     let mut views = Vec::new();
     for state in states {
-        views.extend(state.views(snapshot).map_err(refusal)?);
+        // The replica keeps what it works out for pins and for writers. To charge that to the search
+        // would refuse the first search of a writer that has made a very large edit.
+        views.extend(snapdex_memory::uncharged(|| state.views(snapshot)).map_err(refusal)?);
     }
     Ok(views)
 }
