@@ -95,12 +95,12 @@ counted by a part's own ordinals (`term_counts.rs`).
 | question | tried | result |
 |---|---|---|
 | the hash table | slots of ordinals that point to keys (`468202d`) | sellers of all rows: 361 ms |
-| | slots that also hold a code, so that probing and growing never read the keys (`0ac9be8`) | 493 ms, and 345 with prefetching. **Almost no gain:** both wait for memory. Kept, since it grows sequentially. |
+| | slots that also hold a code, so that probing and growing never read the keys (`0ac9be8`) | 493 ms in the same run; with prefetching, 345 against 390. **Almost no gain:** both wait for memory. Kept, since it grows sequentially. |
 | | **256 to 1,024 partitions, each added up in the cache** (`05133da`) | 149 ms, against 309 in the same run. Distinct dates: 580 to 152 |
 | distinct values in partitions | sets, with no counts (not committed) | 114 ms against 152, but a second mechanism, and one that no top can use |
 | small lookup tables | scalar loads in place of AVX-512 gathers (not committed) | the mix: 571 µs against 539 |
 | reading a column from end to end | **prefetching 4 KiB ahead** | a `sum` of all rows: 20.5 ms to 7.5. The processor does not prefetch across pages. |
-| a top on the wire | a list of groups, each with a label and a list of metrics (`468202d`) | making, decoding and dropping them was a quarter of a search on 4 shares |
+| a top on the wire | a list of groups, each with a label and a list of metrics (`468202d`) | making, decoding and dropping them was about a fifth of a search on 4 shares |
 | | **columns, which the gatherer compares in place** | in a profile on 14 shares, the proof is 2% |
 
 ## Ordering by a metric
@@ -111,7 +111,7 @@ round, and the rests bound all others (`merging/best.rs`). If that proves nothin
 
 ## Wrong guesses
 
-- *That the code would be smaller.* It has about 4,800 lines with its unit tests, where the two paths had 2,600. There is one path, but it does
+- *That the code would be smaller.* It has about 4,900 lines with its unit tests, where the two paths had 2,600. There is one path, but it does
   well what the general one did slowly, and each collector can save, load and describe itself.
 - *That a better hash table would mend sparse ids.* See above: only partitioning did.
 

@@ -261,7 +261,7 @@ impl<'a> Collector<'a> for Node<'a> {
     }
 
     fn describe(&self, key: &mut CacheKey) {
-        (discriminant(&self.of.kind), self.of.subs.len()).hash(key);
+        (discriminant(&self.of.kind), self.of.subs.len(), self.branches.len()).hash(key);
         self.branches.iter().for_each(|branch| branch.collector.describe(key));
     }
 

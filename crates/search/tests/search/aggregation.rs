@@ -259,7 +259,7 @@ fn a_group_that_no_share_names_may_have_the_greatest_mean() {
 #[test]
 fn rows_are_never_taken_out_of_a_page_that_has_been_flushed() {
     let row = |id: i64, group| row_with(id, "count", Value::Int(group));
-    let mut layout = sealed(&Vec::from_iter((0..3000).map(|id| row(id, id % 4))));
+    let mut layout = sealed(&Vec::from_iter((0..3000).map(|id| row(id, id / 750))));
     layout.caches = Caches::new(CacheLimits { group_bytes: 0, ..EAGER });
     let check = |layout: &Layout, size: usize| {
         let sources = json!([{"x": {"terms": {"field": "count"}}}]);
