@@ -73,7 +73,8 @@ The responses' digests were equal throughout. "Repeated" is with the cache and w
 | of nearly 10 M dates | 244 | 139 | 265 | 162 |
 | the finance report | 108 | 117 | 27 | 24 |
 
-"After" is `9a16e3a`, which also has faster matching. Top tags, the plain histograms and the cold finance report gained nothing, and `date_histogram`
+"After" is `9a16e3a`, which also has faster matching. Top tags then read their lengths twice, and took 65 ms once that was mended.
+The plain `histogram` and the cold finance report gained nothing, and `date_histogram`
 over unsorted dates is slower: slots looked a step up in one table made from the column's bounds, which is just what an outlier spoils.
 
 `bench/run cliffs` measures a whole node with the caches off, on 3 M rows. One run on the same busy machine, in ms of CPU per search:
@@ -111,7 +112,7 @@ round, and the rests bound all others (`merging/best.rs`). If that proves nothin
 
 ## Wrong guesses
 
-- *That the code would be smaller.* It has about 4,900 lines with its unit tests, where the two paths had 2,600. There is one path, but it does
+- *That the code would be smaller.* It has about 4,800 lines with its unit tests, where the two paths had 2,600. There is one path, but it does
   well what the general one did slowly, and each collector can save, load and describe itself.
 - *That a better hash table would mend sparse ids.* See above: only partitioning did.
 
