@@ -32,6 +32,7 @@ in the history, at the commit that its page names.
 - [Disks that fill, fail and change files](disks.md)
 - [Many commits a second](many-commits.md)
 - [Commits that wait less](commits-without-waiting.md)
+- [Why commits stalled](commit-stalls.md)
 - [Hedging, and failing over in a second](hedging-and-failover.md)
 - [Overload and hostile clients](overload.md)
 - [What grew with the number of nodes](many-nodes.md)

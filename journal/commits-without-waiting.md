@@ -1,5 +1,7 @@
 # Commits that wait less
 
+*This is the second round. [The third](commit-stalls.md) measured each stage, and built two of the designs that are set aside below.*
+
 [The first round](many-commits.md) held 11,651 commits a second, against a target of 25,000 with p99 ≤ 25 ms. Now **26,000 transactions
 a second, of which 98% commit, hold for the minute with p99 at 18 to 22 ms, provided that the machine has its cores to itself**. When its
 host was busy they did not. The margin is thin, and the last section says why.
