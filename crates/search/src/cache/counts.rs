@@ -12,9 +12,9 @@
 //! parts are always among the added, since those parts will soon be merged away. So are those in
 //! segments newer than the entry. When too much has come and gone, the entry is made anew.
 //!
-//! It is also made anew once its corrections have together cost as much as that does. This is the rule
-//! for the ski rental problem, and never spends more than twice the least possible. So a popular query
-//! keeps a recent base, and a rare one is not recounted for nothing.
+//! It is also made anew once searches have together corrected it by as many docs as it has. This is the
+//! usual rule for the ski rental problem. A popular query thus keeps a recent base, and a rare one is not
+//! recounted for nothing.
 //!
 //! If both sets are the matches of one word, only their hidden docs are compared (see [`Census`]), so
 //! neither has to be listed.
@@ -37,8 +37,6 @@ use crate::matching::Census;
 const LARGE_RATIO: u32 = 32;
 /// A base is given up when one in so many of its docs has come or gone.
 const DRIFT_RATIO: u64 = 8;
-/// Corrections are scattered, so one costs as much as counting so many docs of the base.
-const DOCS_PER_CORRECTION: u64 = 3;
 /// An entry is borrowed from one of at most so many alternatives, if it has half of the matches.
 const MOST_LENDERS: usize = 8;
 /// The most aggregations that an entry has states for. The oldest gives way.
@@ -49,8 +47,8 @@ const MAX_STATES: usize = 24;
 struct Entry {
     base: Arc<[BasePart]>,
     base_docs: u64,
-    /// What the corrections that a new base would have saved have cost so far, in docs of the base.
-    drift_cost: Arc<AtomicU64>,
+    /// How many corrections a new base would have saved so far.
+    avoidable_corrections: Arc<AtomicU64>,
     /// The newest first.
     states: Vec<Arc<(CacheKey, SavedState)>>,
 }
@@ -223,17 +221,21 @@ impl Entry {
             docs: Kept::new(docs),
             census: docs.census().cloned(),
         });
-        Entry { base: base.collect(), base_docs, drift_cost: Arc::default(), states: Vec::new() }
+        Entry {
+            base: base.collect(),
+            base_docs,
+            avoidable_corrections: Arc::default(),
+            states: Vec::new(),
+        }
     }
 
     /// Charges it for so many corrections, and says whether it is time for a new entry. Only the search
     /// that crosses the limit is told so, and the others go on using this one meanwhile.
     fn charge(&self, corrections: u64) -> bool {
-        let cost = corrections * DOCS_PER_CORRECTION;
-        let before = self.drift_cost.fetch_add(cost, Ordering::Relaxed);
+        let before = self.avoidable_corrections.fetch_add(corrections, Ordering::Relaxed);
         // An entry whose renewal was cancelled crosses the next multiple in its turn.
         let limit = self.base_docs.max(1);
-        (before + cost) / limit > before / limit
+        (before + corrections) / limit > before / limit
     }
 
     /// The added and the removed, unless they are over `most`, or a part of the base is gone.

@@ -178,5 +178,5 @@ fn an_entry_is_renewed_once_its_corrections_have_cost_as_much_as_a_recount() {
     };
     assert_eq!(misses_after(1, &layout), 1);
     layout.each_view(|view| view.set((0..100).map(Doc), false));
-    assert_eq!([5, 10, 30].map(|searches| misses_after(searches, &layout)), [1, 2, 2]);
+    assert_eq!([20, 20, 40].map(|searches| misses_after(searches, &layout)), [1, 2, 2]);
 }
