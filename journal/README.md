@@ -58,6 +58,7 @@ in the history, at the commit that its page names.
 - [What a search pays for writes, and what a seller waits for](searching-under-writes.md)
 - [A search over many nodes](many-shares.md)
 - [A scored search in one round](one-round.md)
+- [What a search costs a cluster](cluster-cost.md)
 - [Keeping the nodes equally busy](even-covers.md)
 
 **PostgreSQL**
