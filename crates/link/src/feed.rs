@@ -17,6 +17,9 @@ use tokio::sync::watch;
 use crate::records::Records;
 
 const MAX_BATCH_RECORDS: usize = 8192;
+/// A batch ends once its commits have this many marks and rolled-back ranges between them. A reply
+/// that is too long for a frame would never arrive, and its reader would never catch up.
+const MAX_BATCH_ITEMS: usize = 1 << 18;
 /// Commits wait while the feed is trimmed, and to free an old record is to fetch it from memory.
 const MAX_CHUNKS_FREED_INLINE: usize = 4;
 
@@ -148,7 +151,17 @@ impl Feed {
             return FeedReply::Trimmed(floor);
         }
         let mut rest = image.records.after(after).flatten();
-        let records: Vec<_> = rest.by_ref().take(MAX_BATCH_RECORDS).cloned().collect();
+        let mut records = Vec::new();
+        let mut items = 0;
+        while records.len() < MAX_BATCH_RECORDS
+            && items < MAX_BATCH_ITEMS
+            && let Some(record) = rest.next()
+        {
+            if let Event::Commit(commit) = &record.event {
+                items += commit.marks.iter().count() + commit.rolled_back.range_count();
+            }
+            records.push(record.clone());
+        }
         let is_cut = rest.next().is_some();
         let through = match records.last() {
             Some(last) if is_cut => last.position,
@@ -172,7 +185,7 @@ fn is_horizon(record: &FeedRecord) -> bool {
 mod tests {
     use proptest::prelude::*;
     use snapdex_mvcc::{
-        Commit, Generation, Horizon, Incarnation, Marks, Serial, Succession, Writer,
+        Command, Commit, Generation, Horizon, Incarnation, Marks, Serial, Succession, Writer,
     };
 
     use super::*;
@@ -198,6 +211,25 @@ mod tests {
             after = batch.through;
         }
         assert!(read.into_iter().eq((2..=20_000).map(|n| 3 * n)));
+    }
+
+    #[test]
+    fn a_batch_ends_after_a_very_long_commit() {
+        let long = |position| {
+            let mut record = commit(position, 0);
+            let Event::Commit(commit) = &mut record.event else { unreachable!() };
+            for n in 0..MAX_BATCH_ITEMS as u32 {
+                commit.rolled_back.add(Command(2 * n)..Command(2 * n + 1));
+            }
+            record
+        };
+        let feed = Feed::default();
+        feed.append([commit(1, 0), long(2), long(3), commit(4, 0)], Position(5));
+        let through = |after| match feed.read(Position(after), None) {
+            FeedReply::Batch(batch) => batch.through.0,
+            FeedReply::Trimmed(_) => panic!("nothing was trimmed"),
+        };
+        assert_eq!([0, 2, 3].map(through), [2, 3, 5]);
     }
 
     #[test]

@@ -25,6 +25,9 @@ use crate::{Database, Index, Transaction, Trim};
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A generation is its incarnation followed by this many bits of counter.
 const GENERATION_BITS: u32 = 20;
+/// Each replica costs a node about 350 KiB even when it is empty. This leaves room to rebuild an
+/// index that has the most shards allowed.
+const MAX_REPLICAS_PER_NODE: usize = 4096;
 
 /// The database's end of the cluster, for one incarnation. It runs until [`Link::stop`].
 #[derive(Clone)]
@@ -106,6 +109,12 @@ impl Link {
             return Err(ErrorKind::Overloaded
                 .because("too many indexes were created since the database started; restart it"));
         }
+        let nodes = self.0.nodes.map.get().roster.len().max(self.0.nodes.network.nodes().len());
+        let size = |definition: &IndexDefinition| (definition.shards, definition.replicas);
+        let mut sizes: Vec<_> =
+            self.0.indexes.lock().values().map(|index| size(index.definition())).collect();
+        sizes.push(size(&definition));
+        expect_room(&sizes, nodes)?;
         *last = generation;
         let start = self.0.database.feed().head();
         let add = ChangeMap::Add { generation, definition: definition.clone(), start };
@@ -230,5 +239,34 @@ impl Shared {
         });
         let unwanted = unwanted.map(|(generation, _)| generation).collect();
         (map, unwanted)
+    }
+}
+
+/// Fails if indexes with these numbers of shards and of extra copies are too much for the nodes.
+fn expect_room(sizes: &[(u16, u16)], nodes: usize) -> Result<()> {
+    let copies = |extra: u16| (usize::from(extra) + 1).min(nodes);
+    let replicas: usize =
+        sizes.iter().map(|&(shards, extra)| usize::from(shards) * copies(extra)).sum();
+    if replicas > nodes * MAX_REPLICAS_PER_NODE {
+        return Err(ErrorKind::Overloaded.because(format!(
+            "the cluster would have {replicas} replicas of shards, and its {nodes} nodes may hold \
+             {MAX_REPLICAS_PER_NODE} each; use fewer shards, drop indexes or add nodes"
+        )));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_nodes_limit_the_replicas_of_all_indexes_together() {
+        assert!(expect_room(&[(1024, 2); 4], 3).is_ok());
+        assert!(expect_room(&[(1024, 2); 5], 3).is_err());
+        assert!(expect_room(&[(1024, 2); 5], 4).is_ok());
+        assert!(expect_room(&[(1024, 0); 12], 3).is_ok());
+        // A node has at most one copy of a shard.
+        assert!(expect_room(&[(1024, 9); 4], 1).is_ok());
     }
 }

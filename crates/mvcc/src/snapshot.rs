@@ -161,6 +161,11 @@ impl RolledBack {
         self.0.push(commands);
     }
 
+    /// How many separate ranges of commands were undone.
+    pub fn range_count(&self) -> usize {
+        self.0.len()
+    }
+
     /// Whether `command` was undone.
     pub fn contains(&self, command: Command) -> bool {
         let at = self.0.partition_point(|range| range.end <= command);
