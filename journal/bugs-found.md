@@ -73,3 +73,10 @@
 | On PostgreSQL, an open `REINDEX` of `snapdex.indexes` stopped the relay, which waited for the index of its TOAST table. | review | The relay tries that lock first, like the others. | `postgres/failures/reindex_of_the_catalogue` |
 | A `composite` of a long keyword and an array copied the keyword into the key of every group, all in one step. One row could so exhaust a node's memory before its budget was checked. | review | Keys are made a few at a time, and their bytes count as work, so the search is refused with a 429. | `extremes::copies_of_a_long_keyword_are_charged_as_they_are_made` |
 | Writing `_source`, copying sort values and testing arrays counted their work only in docs. With rows of megabytes, a search could run for seconds, or take gigabytes, between two checks. | review | They count bytes and elements too. | `extremes::the_work_of_large_values_is_counted_by_their_size` |
+| On PostgreSQL, a `COPY` from an SQL index's expression reached the shards before the change that called it, and the index kept the wrong row. | review | Uncaptured rows are looked for when any writing statement begins. | `postgres/refusals/a_copy_from_an_index_expression` |
+| On PostgreSQL, a token that was taken between a row's change and its capture lacked that row. | review | It is refused, as a search is. | `postgres/refusals/a_token_from_an_index_expression` |
+| On PostgreSQL with `track_counts` off, such a search was wrong. Turning the setting on within a transaction refused an ordinary write. | review | Writing an indexed table turns it on, and only the rows that PostgreSQL counted are counted. | `postgres/writes/without_track_counts` |
+| On PostgreSQL, a row that an index expression inserted during `CLUSTER` was lost with the old storage, and stayed in the index. | review | Writes are refused while the table's rows are being moved. | `postgres/refusals/a_write_during_cluster` |
+| On PostgreSQL, a column's default could duplicate a key while one `ALTER TABLE` dropped the primary key and added it again. The index kept the wrong row. | review | Writes are refused while there is no key. | `postgres/refusals/a_write_without_the_key` |
+| Six commits with seven million rolled-back ranges each made a batch of the feed too long for a frame, and a node that was behind never caught up. On PostgreSQL any role that could write one indexed row could do that. | review | A batch is limited by its contents too. The extension lists only ranges that changed an index, and at most a million. | `feed::a_batch_ends_after_a_very_long_commit`, `postgres/writes/many_rollbacks_elsewhere`, `commands::too_many_undone_changes_are_refused` |
+| Nothing limited the shards of all indexes together. One role that created indexes of 1,024 shards took each node to 1.4 GB in 22 s, and could have gone on. | review | A cluster takes 4,096 replicas for each node. | `link::the_nodes_limit_the_replicas_of_all_indexes_together`, for the rule only |

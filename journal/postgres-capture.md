@@ -54,6 +54,8 @@ These options were weighed, and only the last was built:
 - Make `COPY` store rows one at a time. That leaves the index expressions.
 - Check at each capture that the new row is still live. That misses searches, and a key that is used again.
 - Compare the number of captured rows with the heap's own count for the transaction. The heap counts a row as it stores it, so this does not
-  depend on knowing where a user's code can run. It costs two lookups a row, which we have not measured, and it needs `track_counts`.
+  depend on knowing where a user's code can run. Its cost has not been measured.
 
-`COPY`'s own captures are counted but not checked, since it is rightly ahead of them.
+At first the counts were compared at each capture. `COPY` is rightly ahead of its captures, so it was exempt, and a nested `COPY` gave a wrong
+answer. They are now compared once, when a writing statement begins, in the one hook that both the executor and `COPY` call. That hook also turns
+`track_counts` on for the transaction if it is off. Refusing such writes would have been simpler, but would let one setting stop an application.

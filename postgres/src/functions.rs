@@ -26,6 +26,7 @@ pub extern "C-unwind" fn _PG_init() {
         ending: backend::ending,
         rolled_back: backend::rolled_back,
         writing: backend::note_writing,
+        before_writing: backend::capture::before_writing,
         committing_prepared: backend::committing_prepared,
         importing: searches::import,
         imported: searches::imported,

@@ -9,19 +9,45 @@ use snapdex_schema::Result;
 
 use super::session::Session;
 use super::with_session;
-use crate::error::OrRaise;
-use crate::pg::{Cells, Cid, Lock, Table, TableId, Tid, Written};
+use crate::error::{OrRaise, refuse};
+use crate::pg::triggers::{self, Fitting};
+use crate::pg::{self, Cells, Cid, Lock, Table, TableId, Tid, Written};
 use crate::wire::{Capture, Change};
+
+/// Fails unless the changes of a statement that is about to write the table can be captured in
+/// order, and will stay in the table.
+pub fn before_writing(id: TableId) {
+    let Some(table) = Table::open(id, Lock::Held) else { return };
+    if triggers::fitting(&table) == Fitting::Absent {
+        return;
+    }
+    // Only with this lock can the statement be running within a command that changes the table.
+    let is_exclusive = id.is_locked(Lock::Exclusive);
+    // The change could go to the old storage after that has been copied.
+    if is_exclusive && pg::is_moving_rows() {
+        refuse!(
+            NOT_SUPPORTED,
+            "cannot write \"{}\" while CLUSTER or VACUUM FULL moves its rows",
+            table.name()
+        );
+    }
+    with_session(|session| {
+        // One ALTER TABLE can drop the key, call a user's function, and add the key again.
+        if is_exclusive && table.key_place().is_none() && is_followed(session, id).or_raise() {
+            refuse!(NOT_SUPPORTED, "cannot write \"{}\" while it has no primary key", table.name());
+        }
+        session.transaction.captured.watch(&table);
+        if !session.transaction.captured.has_all(id) && is_followed(session, id).or_raise() {
+            session.transaction.captured.expect_all(&table);
+        }
+    });
+}
 
 /// Captures a row that the executor has handed over.
 pub fn in_hand(Written { table, cid, old, new }: Written) {
     with_session(|session| {
         let captures = session.captures(table.id())?;
-        session.transaction.captured.count(table.id(), old.is_some(), new.is_some());
-        // `COPY` is the only command that stores rows in batches, and it does not come this way.
-        if is_followed(session, table.id(), &captures) {
-            session.transaction.captured.expect_all(table);
-        }
+        session.transaction.captured.count(table, old.is_some(), new.is_some());
         send(session, table.id(), &captures, cid, old, new)
     })
     .or_raise();
@@ -31,7 +57,7 @@ pub fn in_hand(Written { table, cid, old, new }: Written) {
 pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
     let table = Table::open(table, Lock::Held).expect("it is being written");
     let captures = with_session(|session| session.captures(table.id())).or_raise();
-    with_session(|it| it.transaction.captured.count(table.id(), old.is_some(), new.is_some()));
+    with_session(|it| it.transaction.captured.count(&table, old.is_some(), new.is_some()));
     if !captures.is_empty() {
         let (old, ended_by) = old.map(|tid| table.ended(tid)).unzip();
         let (new, made_by) = new.map(|tid| table.made(tid)).unzip();
@@ -41,10 +67,11 @@ pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
 }
 
 /// Whether some generation that outlives the running command hears of the table's changes.
-fn is_followed(session: &Session, table: TableId, captures: &[Capture]) -> bool {
+fn is_followed(session: &mut Session, table: TableId) -> Result<bool> {
+    let captures = session.captures(table)?;
     let edits = &session.transaction.edits;
-    edits.replaced().all(|replaced| replaced != table)
-        && captures.iter().any(|capture| edits.retired().all(|it| it != capture.generation))
+    Ok(edits.replaced().all(|replaced| replaced != table)
+        && captures.iter().any(|capture| edits.retired().all(|it| it != capture.generation)))
 }
 
 /// An insert has no `old`, a delete has no `new`, and an update has both.

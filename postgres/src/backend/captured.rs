@@ -6,29 +6,40 @@
 //! before the changes that it follows.
 //!
 //! So we count the rows that we capture, as PostgreSQL counts those that it stores. While the counts
-//! differ, the table can be neither searched, nor written again, nor indexed.
+//! differ, no statement may begin to write the table, it can be neither searched nor indexed, and no
+//! token can be taken.
 
 use std::collections::BTreeMap;
 
 use crate::error::refuse;
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{RowCounts, Table, TableId};
+use crate::pg::triggers::{self, Fitting};
+use crate::pg::{Lock, RowCounts, Table, TableId};
 
 /// For each table, the running totals as each subtransaction left them, the latest last.
 #[derive(Default)]
 pub struct Captured(BTreeMap<TableId, Vec<(Subtransaction, RowCounts)>>);
 
 impl Captured {
-    /// Counts a change that ended a version, began one, or did both.
-    pub fn count(&mut self, table: TableId, has_old: bool, has_new: bool) {
-        let totals = self.totals(table);
+    /// Notes that a statement is about to write the table, which has our triggers.
+    pub fn watch(&mut self, table: &Table) {
+        RowCounts::keep_for(table);
+        self.0.entry(table.id()).or_default();
+    }
+
+    /// Counts a change that ended a version, began one, or did both, if PostgreSQL has counted it.
+    pub fn count(&mut self, table: &Table, has_old: bool, has_new: bool) {
+        if !RowCounts::are_kept_for(table) {
+            return;
+        }
+        let totals = self.totals(table.id());
         totals.added += i64::from(has_new) - i64::from(has_old);
         totals.updated += i64::from(has_old && has_new);
     }
 
     /// Takes all the table's rows so far as captured: it has been emptied, or scanned for a build.
     pub fn reset(&mut self, table: TableId) {
-        *self.totals(table) = RowCounts::of(table).unwrap_or_default();
+        *self.totals(table) = RowCounts::of(table);
     }
 
     pub fn roll_back(&mut self, subtransaction: Subtransaction) {
@@ -37,11 +48,24 @@ impl Captured {
         }
     }
 
-    /// Fails if the table, which has our triggers, has a change that they have yet to capture.
+    /// Whether every change to the table has been captured.
+    pub fn has_all(&self, table: TableId) -> bool {
+        let last = self.0.get(&table).and_then(|totals| totals.last());
+        RowCounts::of(table) == last.map(|(_, totals)| *totals).unwrap_or_default()
+    }
+
+    /// As [`Captured::expect_all`], for every table that the transaction has written.
+    pub fn expect_all_tables(&self) {
+        for &id in self.0.keys().filter(|&&id| !self.has_all(id) && id.is_locked(Lock::Write)) {
+            if let Some(table) = Table::open(id, Lock::Held) {
+                self.expect_all(&table);
+            }
+        }
+    }
+
+    /// Fails if the table has our triggers, and a change that they have yet to capture.
     pub fn expect_all(&self, table: &Table) {
-        let last = self.0.get(&table.id()).and_then(|totals| totals.last());
-        let captured = last.map(|(_, totals)| *totals).unwrap_or_default();
-        if RowCounts::of(table.id()).is_some_and(|stored| stored != captured) {
+        if !self.has_all(table.id()) && triggers::fitting(table) == Fitting::Whole {
             refuse!(
                 NOT_SUPPORTED,
                 "cannot search or write \"{}\" from an expression of one of its SQL indexes, or \

@@ -14,9 +14,13 @@
 use std::ops::Range;
 
 use snapdex_mvcc::{Command, RolledBack};
+use snapdex_schema::{ErrorKind, Result};
 
 use crate::pg::Cid;
 use crate::pg::transaction::Subtransaction;
+
+/// Every shard that a transaction has changed gets its list of undone commands.
+const MAX_UNDONE_RANGES: usize = 1_000_000;
 
 /// One transaction's commands, in the order of their changes.
 #[derive(Default)]
@@ -26,6 +30,10 @@ pub struct Commands {
     is_open: bool,
     /// In order, and apart.
     undone: Vec<Range<u32>>,
+    /// Those of `undone` in which a change was sent. The shards need to hear of no others.
+    undone_changes: Vec<Range<u32>>,
+    /// The last command that sent a change.
+    last_sent: Option<Command>,
 }
 
 struct Run {
@@ -36,8 +44,15 @@ struct Run {
 }
 
 impl Commands {
-    /// The command for a change that is made now.
+    /// The command for a change that is sent now.
     pub fn stamp(&mut self, cid: Cid, subtransaction: Subtransaction) -> Command {
+        let command = self.number(cid, subtransaction);
+        self.last_sent = Some(command);
+        command
+    }
+
+    /// The command for something that is done now, and may send nothing.
+    pub fn number(&mut self, cid: Cid, subtransaction: Subtransaction) -> Command {
         let last = self.runs.last();
         if !(self.is_open
             && last.is_some_and(|run| (run.cid, run.subtransaction) == (cid, subtransaction)))
@@ -55,11 +70,15 @@ impl Commands {
         let range = (self.runs.len() - inside.count()) as u32..self.runs.len() as u32;
         while self.undone.pop_if(|inner| inner.start >= range.start).is_some() {}
         self.undone.extend(Some(range.clone()).filter(|range| !range.is_empty()));
+        if self.last_sent >= Some(Command(range.start)) {
+            while self.undone_changes.pop_if(|inner| inner.start >= range.start).is_some() {}
+            self.undone_changes.push(range.clone());
+        }
         Command(range.start)
     }
 
     pub fn rolled_back(&self) -> RolledBack {
-        gather(self.undone.clone())
+        gather(self.undone_changes.clone())
     }
 
     /// What a snapshot at `cid` sees now: the commands before one, except some. No later change is
@@ -69,7 +88,8 @@ impl Commands {
         let end = self.end_for(cid);
         let all_seen = self.runs[..end].partition_point(|run| run.highest < cid);
         let later = (all_seen..end).filter(|&at| self.runs[at].cid >= cid);
-        let hidden = later.map(|at| at as u32..at as u32 + 1).chain(self.undone.iter().cloned());
+        let hidden =
+            later.map(|at| at as u32..at as u32 + 1).chain(self.undone_changes.iter().cloned());
         (Command(end as u32), gather(hidden.collect()))
     }
 
@@ -88,6 +108,17 @@ impl Commands {
     }
 }
 
+/// Fails if the list is too long to be sent to the shards.
+pub fn expect_short(undone: &RolledBack) -> Result<()> {
+    if undone.range_count() > MAX_UNDONE_RANGES {
+        return Err(ErrorKind::Overloaded.because(format!(
+            "this transaction has rolled back changes to indexed tables in more than \
+             {MAX_UNDONE_RANGES} separate places; split it into several transactions"
+        )));
+    }
+    Ok(())
+}
+
 fn gather(mut ranges: Vec<Range<u32>>) -> RolledBack {
     ranges.sort_by_key(|range| range.start);
     let mut all = RolledBack::default();
@@ -101,11 +132,22 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn too_many_undone_changes_are_refused() {
+        let mut commands = Commands::default();
+        for n in 0..=MAX_UNDONE_RANGES as u32 {
+            commands.stamp(Cid(n), Subtransaction(1));
+            commands.stamp(Cid(n), Subtransaction(n + 2));
+            commands.roll_back(Subtransaction(n + 2));
+        }
+        assert!(expect_short(&commands.rolled_back()).is_err());
+    }
+
     proptest! {
         /// Against PostgreSQL's rule, for any order of numbers, savepoints and searches.
         #[test]
         fn a_snapshot_sees_the_changes_that_postgresql_would_show_it(
-            steps in prop::collection::vec((0..6_u8, 0..6_u32), 0..60),
+            steps in prop::collection::vec((0..7_u8, 0..6_u32), 0..60),
         ) {
             let (mut commands, mut open, mut last) = (Commands::default(), vec![(1, 0)], 1);
             let mut changes: Vec<(Command, u32, bool)> = Vec::new();
@@ -130,6 +172,7 @@ mod tests {
                             prop_assert_eq!(commands.rolled_back().contains(command), is_undone);
                         }
                     }
+                    4 => _ = commands.number(Cid(0), Subtransaction(open.last().unwrap().0)),
                     _ => {
                         let within = Subtransaction(open.last().unwrap().0);
                         changes.push((commands.stamp(Cid(cid), within), cid, false));

@@ -229,10 +229,8 @@ fn fit(id: TableId, check: impl Fn(&Table)) -> Table {
         // Its columns may already have their new types, while its rows are still the old ones.
         refuse!(NOT_SUPPORTED, "cannot build an index while a command rewrites its table");
     }
-    if triggers::fitting(&table) == Fitting::Whole {
-        // A row that is yet to be captured would be in the base, and then be sent again.
-        with_session(|session| session.transaction.captured.expect_all(&table));
-    }
+    // A row that is yet to be captured would be in the base, and then be sent again.
+    with_session(|session| session.transaction.captured.expect_all(&table));
     check(&table);
     triggers::fit(&table);
     table

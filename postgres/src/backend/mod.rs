@@ -91,7 +91,7 @@ pub fn committing_prepared(name: &str) {
 
 /// Notes a command that may send nothing. Rolling it back still closes the tokens that include it.
 pub fn note_writing() {
-    with_session(|it| it.transaction.commands.stamp(Cid(0), transaction::subtransaction()));
+    with_session(|it| it.transaction.commands.number(Cid(0), transaction::subtransaction()));
 }
 
 /// Notes that the catalogue is changed by other means than ours.

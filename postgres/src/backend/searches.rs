@@ -9,10 +9,9 @@ use snapdex_schema::{ErrorKind, Result};
 
 use super::connection::{brief_patience, has_relay};
 use super::session::Session;
-use super::{indexes, with_session};
+use super::{commands, indexes, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::triggers::{self, Fitting};
 use crate::pg::{self, Backend, ImportError, Lock, Snapshot, Table, TableId};
 use crate::wire::{Call, Request, Target, View};
 use crate::xid::PgSnapshot;
@@ -61,6 +60,7 @@ pub fn export() -> String {
     let token = with_session(|session| -> Result<Token> {
         let snapshot = Snapshot::executing();
         let view = view(session, &snapshot, None);
+        session.transaction.captured.expect_all_tables();
         let edits = &session.transaction.edits;
         let mut own_drops: Vec<_> = edits.retired().collect();
         if pg::has_altered_a_table() {
@@ -124,9 +124,7 @@ fn ask(session: &mut Session, table: &Table, body: &str) -> Result<String> {
     {
         return Err(stale(&table.name()));
     }
-    if triggers::fitting(table) == Fitting::Whole {
-        session.transaction.captured.expect_all(table);
-    }
+    session.transaction.captured.expect_all(table);
     let target = match session.transaction.edits.of(table.id()) {
         None => Target::Committed(table.id(), table.name()),
         Some(edit) => {
@@ -157,6 +155,7 @@ fn view(session: &mut Session, snapshot: &Snapshot, table: Option<TableId>) -> V
         );
     }
     let (command, hidden) = session.transaction.commands.seen_by(snapshot.cid());
+    commands::expect_short(&hidden).or_raise();
     let seen = snapshot.seen();
     // A foreign key's action, and any trigger that it fires, can have a later one.
     let is_only = transaction::isolation() != Isolation::ReadCommitted

@@ -12,7 +12,7 @@ use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
 use snapdex_schema::Result;
 
 use super::captured::Captured;
-use super::commands::Commands;
+use super::commands::{self, Commands};
 use super::connection::{Connection, Offset, brief_patience, commit_timeout, lost, shared};
 use super::edits::Edits;
 use super::overwrites::Overwrites;
@@ -148,6 +148,7 @@ impl Session {
             return Ok(None);
         };
         let rolled_back = self.transaction.commands.rolled_back();
+        commands::expect_short(&rolled_back)?;
         let connection = self.connection()?;
         let commit: Option<Commit> = connection
             .call_within(Call::Prepare(rolled_back), timeout.saturating_sub(began.elapsed()))?;

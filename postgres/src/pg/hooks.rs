@@ -20,6 +20,8 @@ pub struct Hooks {
     pub rolled_back: fn(Subtransaction),
     /// A subtransaction has changed rows of some table, or is about to.
     pub writing: fn(),
+    /// A statement, which may be a `COPY`, has locked this table and is about to write it.
+    pub before_writing: fn(TableId),
     /// `COMMIT PREPARED` is about to run, with this name.
     pub committing_prepared: fn(&str),
     /// `SET TRANSACTION SNAPSHOT` was given something that PostgreSQL did not export.
@@ -49,6 +51,7 @@ struct Installed {
     next_utility: pg_sys::ProcessUtility_hook_type,
     next_access: pg_sys::object_access_hook_type,
     next_finish: pg_sys::ExecutorFinish_hook_type,
+    next_permissions: pg_sys::ExecutorCheckPerms_hook_type,
 }
 
 /// A utility command that is running.
@@ -81,7 +84,11 @@ pub fn install_hooks(hooks: Hooks) {
     unsafe {
         let (next_utility, next_access) = (pg_sys::ProcessUtility_hook, pg_sys::object_access_hook);
         let next_finish = pg_sys::ExecutorFinish_hook;
-        if INSTALLED.set(Installed { hooks, next_utility, next_access, next_finish }).is_ok() {
+        let next_permissions = pg_sys::ExecutorCheckPerms_hook;
+        let installed =
+            Installed { hooks, next_utility, next_access, next_finish, next_permissions };
+        if INSTALLED.set(installed).is_ok() {
+            pg_sys::ExecutorCheckPerms_hook = Some(on_permissions);
             pg_sys::ProcessUtility_hook = Some(on_utility);
             pg_sys::object_access_hook = Some(on_access);
             pg_sys::ExecutorFinish_hook = Some(on_finish);
@@ -89,6 +96,11 @@ pub fn install_hooks(hooks: Hooks) {
             pg_sys::RegisterSubXactCallback(Some(on_subtransaction), null_mut());
         }
     }
+}
+
+/// Whether a command such as `CLUSTER` is running, which may be copying a table to new storage.
+pub fn is_moving_rows() -> bool {
+    COMMANDS.with_borrow(|all| all.iter().any(|it| it.only_moves_rows))
 }
 
 /// The table that the running `table_rewrite` event is for.
@@ -217,6 +229,23 @@ unsafe extern "C-unwind" fn on_access(
         && COMMANDS.with_borrow(|all| all.last().is_some_and(|it| it.only_moves_rows))
     {
         report_move(TableId(object.to_u32()));
+    }
+}
+
+/// The executor and `COPY` both call this with their tables locked, before they touch a row.
+#[pg_guard]
+unsafe extern "C-unwind" fn on_permissions(tables: *mut pg_sys::List, must_raise: bool) -> bool {
+    // SAFETY: the list is a range table, and the next in line is given what we were.
+    unsafe {
+        for entry in elements::<pg_sys::RangeTblEntry>(tables) {
+            if (*entry).rtekind == pg_sys::RTEKind::RTE_RELATION
+                && (*entry).rellockmode == Lock::Write as c_int
+            {
+                (installed().hooks.before_writing)(TableId((*entry).relid.to_u32()));
+            }
+        }
+        let next = installed().next_permissions;
+        next.is_none_or(|next| pg_sys::ffi::pg_guard_ffi_boundary(|| next(tables, must_raise)))
     }
 }
 
