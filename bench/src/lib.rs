@@ -16,6 +16,7 @@ mod cleanup;
 mod cliffs;
 mod cores;
 mod full;
+mod hostile;
 mod options;
 mod peak;
 mod profile;
@@ -89,6 +90,7 @@ fn run_through(
         }
         (Scenario::Full, SystemName::Snapdex) => full::run(options, seed, &mut report)?,
         (Scenario::Cliffs, SystemName::Snapdex) => cliffs::run(options, seed, &mut report)?,
+        (Scenario::Hostile, SystemName::Snapdex) => hostile::run(options, seed, &mut report)?,
         (Scenario::Varied, _) => varied::run(options, seed, &mut report)?,
         (Scenario::Text, _) => text::run(options, seed, &mut report)?,
         _ => run_script(options, seed, wrap, &mut report)?,

@@ -27,9 +27,9 @@ pub struct Options {
     /// Give Snapdex PostgreSQL with the extension as its database, in slice or writes
     #[arg(long, conflicts_with_all = ["system", "store_dir"])]
     pub(crate) postgres: bool,
-    /// How many listings to load. For dead it is 33000000 unless given, for text and wide 2000000, for cliffs 3000000, and for report 200000
+    /// How many listings to load. For dead it is 33000000 unless given, for text and wide 2000000, for cliffs 3000000, for hostile 1000000, and for report 200000
     #[arg(long, value_name = "N", default_value_t = 10_000_000)]
-    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000"), ("scenario", "wide", "2000000"), ("scenario", "text", "2000000"), ("scenario", "cliffs", "3000000")])]
+    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000"), ("scenario", "wide", "2000000"), ("scenario", "text", "2000000"), ("scenario", "cliffs", "3000000"), ("scenario", "hostile", "1000000")])]
     #[arg(value_parser = value_parser!(u64).range(20_000..=1 << 40))]
     pub(crate) rows: u64,
     /// Turn off whatever the system keeps of earlier results
@@ -44,6 +44,9 @@ pub struct Options {
     /// What slice measures besides its peak with writes
     #[arg(long, value_delimiter = ',', default_value = "quiet,sellers")]
     pub(crate) parts: Vec<Part>,
+    /// The attacks that hostile runs [default: all]
+    #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
+    pub(crate) attacks: Vec<String>,
     /// Only load a peer, and save its folder here
     #[arg(long, value_name = "PATH", conflicts_with = "start_from")]
     pub(crate) save_to: Option<PathBuf>,
@@ -101,6 +104,8 @@ pub enum Scenario {
     Cliffs,
     /// Slice at 60% of its peak, while a node and then the leading store is killed, paused, cut off
     Failover,
+    /// The write mix, beside each kind of hostile client in turn: do commits suffer?
+    Hostile,
     /// Many small nodes on one machine: what each costs when idle, under load, and when one fails
     Wide,
     /// The target itself, in stages on a list of hosts, or else small on this machine

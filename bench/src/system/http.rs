@@ -39,6 +39,10 @@ impl Http {
         }
     }
 
+    pub fn address(&self, node: usize) -> &str {
+        &self.nodes[node].address
+    }
+
     /// The body of a successful response from the next node in turn.
     pub async fn post(&self, path: &str, body: String) -> Result<Bytes> {
         let turn = self.turn.fetch_add(1, Ordering::Relaxed);

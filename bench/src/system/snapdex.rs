@@ -13,7 +13,7 @@ use bytes::Bytes;
 use hyper::Method;
 use serde_json::{Value, json};
 use snapdex_tests::Machines;
-use snapdex_tests::{Cluster, Process};
+use snapdex_tests::{Cluster, Process, Role};
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
@@ -37,6 +37,23 @@ impl Snapdex {
     /// Starts a cluster on the stores' cores, and then starts each node again on its own.
     pub fn start(options: &Options, shape: Shape, cores: &Cores) -> Result<Self> {
         Snapdex::start_with(options, shape, cores, None, |_| Ok(()))
+    }
+
+    /// The same, with limits on each node's open files and on the memory for its requests.
+    pub fn start_limited(
+        options: &Options,
+        shape: Shape,
+        cores: &Cores,
+        open_files: usize,
+        request_memory_mib: u32,
+    ) -> Result<Self> {
+        Snapdex::start_with(options, shape, cores, None, |cluster| {
+            for node in cluster.processes_mut().iter_mut().filter(|it| it.role == Role::Node) {
+                node.command.splice(..0, ["prlimit".into(), format!("--nofile={open_files}")]);
+                node.command.push(format!("--request-memory={request_memory_mib}"));
+            }
+            Ok(())
+        })
     }
 
     /// The same, with a chance to `prepare` the cluster before its nodes are moved.

@@ -1,0 +1,242 @@
+//! `hostile`: the write mix and a few ordinary searches, alone and then beside each kind of hostile
+//! client in turn. No commit may fail, and commit p99 may be at most three times the normal one.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use flate2::{Compression, write::GzEncoder};
+use hyper::Method;
+use parking_lot::Mutex;
+use serde_json::{Map, Value, json};
+use snapdex_larkspur::Catalogue;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+use crate::cores::{self, Cores};
+use crate::options::Options;
+use crate::report::Report;
+use crate::scenarios::wait_until_idle;
+use crate::system::{Shape, Snapdex, System, Table};
+use crate::traffic::{Goal, Rates, Second, Traffic};
+use crate::{drive, usage};
+
+const SHAPE: Shape = Shape { nodes: 3, stores: 3, shards: 3, copies: 3 };
+const SEARCHES_PER_SECOND: f64 = 50.0;
+const WRITES_PER_SECOND: u32 = 1_000;
+const REQUEST_MEMORY_MIB: u32 = 512;
+/// The nodes' limit on open files. It is low, so that one driver can reach it at every node.
+const OPEN_FILES: usize = 2_048;
+const MAX_P99_RATIO: f64 = 3.0;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const LONG_ROW: &str = "INSERT INTO listings (id, title) VALUES (-1, repeat('b ', 200000))";
+
+/// What one hostile client does, over and over.
+#[derive(Clone)]
+enum Action {
+    /// Sends an HTTP request, and reads the response.
+    Request(Bytes),
+    /// Sends these bytes to the HTTP port, and then neither reads nor writes.
+    Stall(Bytes),
+    /// Connects to the HTTP port, and says nothing until it is closed.
+    IdleHttp,
+    /// Does the same at the port for peers.
+    IdlePeer,
+    Sql(String),
+}
+
+/// The name of each attack, its number of clients, and what they do.
+fn attacks() -> Result<Vec<(&'static str, usize, Action)>> {
+    let search = |body: Value| Action::Request(post("/listings/_search", body.to_string()));
+    let prefixes = (0..300).map(|at| json!({"prefix": {"title": &"abcdefghij"[at % 10..][..1]}}));
+    let large_searches = "{}\n{\"size\": 10000}\n".repeat(1000);
+    let unfinished = post("/listings/_search", " ".repeat(4_000_000)).slice(..4_000_000);
+    let mut zipper = GzEncoder::new(Vec::new(), Compression::default());
+    zipper.write_all(&vec![b' '; 256 << 20])?;
+    let zipped = request("POST /listings/_search", "content-encoding: gzip\r\n", &zipper.finish()?);
+    let long_url = format!("/listings/_msearch?{}size=x", "size=1&".repeat(8_000));
+    let tokens = json!({"pit_id": vec!["a"; 900_000]}).to_string();
+    let unpin = request("DELETE /_search/point_in_time", "", tokens.as_bytes());
+    let sql_search = r#"SELECT length(snapdex.search('listings', '{"size": 10000}')::text)"#;
+    let slow_rows = "SELECT sum(length(upper(repeat('x', 1000000 + g)))) \
+        FROM generate_series(1, 500) g";
+    let phrase = json!({"query": {"match_phrase": {"title": "b ".repeat(1000)}}});
+    Ok(vec![
+        ("long_phrase", 12, search(phrase)),
+        ("prefixes", 12, search(json!({"query": {"bool": {"should": Vec::from_iter(prefixes)}}}))),
+        ("large_msearch", 12, Action::Request(post("/listings/_msearch", large_searches))),
+        ("unread_responses", 300, Action::Stall(post("/listings/_search?size=10000", "".into()))),
+        ("unfinished_bodies", 300, Action::Stall(unfinished)),
+        ("long_pattern", 12, search(json!({"_source": ["*".repeat(4_000_000)]}))),
+        ("idle_connections", 3 * (OPEN_FILES + 500), Action::IdleHttp),
+        ("idle_peer_connections", 3 * (OPEN_FILES + 500), Action::IdlePeer),
+        ("gzip_bomb", 24, Action::Request(zipped)),
+        ("long_url", 24, Action::Request(post(&long_url, "{}\n{}\n".repeat(1000)))),
+        ("status_flood", 900, Action::Request(request("GET /_status", "", b""))),
+        ("long_token", 48, search(json!({"pit": {"id": "a".repeat(4_000_000)}}))),
+        ("many_tokens", 24, Action::Request(unpin)),
+        ("large_sql_searches", 48, Action::Sql(sql_search.into())),
+        ("slow_sql_rows", 12, Action::Sql(slow_rows.into())),
+    ])
+}
+
+fn post(path: &str, body: String) -> Bytes {
+    request(&format!("POST {path}"), "", body.as_bytes())
+}
+
+fn request(line: &str, headers: &str, body: &[u8]) -> Bytes {
+    let length = format!("content-length: {}", body.len());
+    let head = format!("{line} HTTP/1.1\r\nconnection: close\r\n{headers}{length}\r\n\r\n");
+    [head.as_bytes(), body].concat().into()
+}
+
+pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
+    let mut attacks = attacks()?;
+    for name in &options.attacks {
+        ensure!(attacks.iter().any(|attack| attack.0 == name), "there is no attack named {name}");
+    }
+    attacks.retain(|it| options.attacks.is_empty() || options.attacks.contains(&it.0.into()));
+    let cores = Cores::share_out(&cores::allowed()?, SHAPE.nodes);
+    let shape = Shape { shards: options.shards.unwrap_or(SHAPE.shards), ..SHAPE };
+    println!("{shape}\n{cores}");
+    let snapdex = Snapdex::start_limited(options, shape, &cores, OPEN_FILES, REQUEST_MEMORY_MIB)?;
+    let snapdex = Arc::new(snapdex);
+    drive(&cores.driver, || snapdex.logs(), async {
+        let catalogue = Catalogue::new(seed, options.rows);
+        report.add(snapdex.load(&Table::listings(&catalogue)).await?);
+        wait_until_idle(&*snapdex, options.hold()).await?;
+        snapdex.session().await?.batch_execute(LONG_ROW).await?;
+        let traffic = Traffic::start(snapdex.clone(), catalogue, seed, options.hold()).await?;
+        let writes = options.rate.unwrap_or(WRITES_PER_SECOND).into();
+        let rates = Rates { searches: SEARCHES_PER_SECOND, writes };
+        let length = options.hold() / 8;
+        traffic.begin_part("normal");
+        traffic.step(rates, length / 2, Goal::None).await?;
+        let normal = measure(&traffic, rates, length * 2).await?;
+        let p99 = |figures: &Value| figures["commit_p99_ms"].as_f64().unwrap_or(f64::INFINITY);
+
+        let mut results = Map::new();
+        for (name, clients, action) in attacks {
+            traffic.begin_part(name);
+            // The attackers have their own thread, so that they do not hold up the driver's tasks.
+            let attackers = Attackers::start(&snapdex, clients, action).await?;
+            let mut figures = measure(&traffic, rates, length).await?;
+            let ratio = p99(&figures) / p99(&normal);
+            figures["commit_p99_ratio"] = ratio.into();
+            figures["met"] = (figures["failed_commits"] == 0 && ratio <= MAX_P99_RATIO).into();
+            figures["attackers_saw"] = json!(*attackers.outcomes.lock());
+            drop(attackers);
+            println!("       {figures}");
+            results.insert(name.into(), figures);
+            wait_until_idle(&*snapdex, length).await?;
+        }
+        let is_met = results.values().all(|figures| figures["met"] == true);
+        report.add(json!({"target_met": is_met, "normal": normal, "attacks": results}));
+        traffic.during(rates, traffic.sample_fresh_searches()).await?;
+        report.add(traffic.stop().await);
+        report.add(traffic.evidence().judge(&*snapdex, length).await?);
+        Ok(())
+    })
+}
+
+/// Runs the ordinary traffic for `length`, and watches the heaps of the nodes and stores meanwhile.
+async fn measure(traffic: &Traffic, rates: Rates, length: Duration) -> Result<Value> {
+    let processes = traffic.system().processes()?;
+    let mut peak_bytes = [0; 2];
+    let mut stepping = std::pin::pin!(traffic.step(rates, length, Goal::None));
+    let step = loop {
+        for (peak, pids) in peak_bytes.iter_mut().zip([&processes.nodes, &processes.stores]) {
+            for &pid in pids {
+                let [_, heap_bytes] = usage::resident_bytes(pid)?;
+                *peak = heap_bytes.max(*peak);
+            }
+        }
+        tokio::select! {
+            step = &mut stepping => break step?,
+            () = sleep(SAMPLE_INTERVAL) => {}
+        }
+    };
+    let total = Second::sum(&step.timeline.0);
+    Ok(json!({
+        "failed_commits": total.failed_writes,
+        "commit_p99_ms": step.is_whole.then(|| step.commit_millis.percentile(99)),
+        "failed_searches": total.failed_searches,
+        "search_p99_ms": step.search_millis.percentile(99),
+        "node_peak_heap_mib": peak_bytes[0] >> 20,
+        "store_peak_heap_mib": peak_bytes[1] >> 20,
+        "driver_lateness_p99_ms": step.lateness_millis.percentile(99),
+    }))
+}
+
+/// Hostile clients, spread evenly over the nodes. Dropping this ends them.
+struct Attackers {
+    runtime: Option<tokio::runtime::Runtime>,
+    /// How often they met each HTTP status or other outcome, which shows that an attack still works.
+    outcomes: Arc<Mutex<BTreeMap<String, u64>>>,
+}
+
+impl Attackers {
+    async fn start(snapdex: &Arc<Snapdex>, count: usize, action: Action) -> Result<Attackers> {
+        let status = snapdex.http().ask(Method::GET, "/_status", Value::Null).await?;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).enable_all().build()?;
+        let outcomes = Arc::<Mutex<BTreeMap<String, u64>>>::default();
+        for node in (0..SHAPE.nodes).cycle().take(count) {
+            let address = match action {
+                Action::IdlePeer => status["nodes"][node]["address"].as_str().unwrap_or_default(),
+                _ => snapdex.http().address(node),
+            };
+            let address = address.to_owned();
+            let (snapdex, action, outcomes) = (snapdex.clone(), action.clone(), outcomes.clone());
+            let client = async move {
+                loop {
+                    let outcome = action.perform(&snapdex, &address).await;
+                    if outcome.is_err() {
+                        sleep(RETRY_PAUSE).await;
+                    }
+                    *outcomes.lock().entry(outcome.unwrap_or("error".into())).or_default() += 1;
+                }
+            };
+            runtime.spawn(client);
+        }
+        Ok(Attackers { runtime: Some(runtime), outcomes })
+    }
+}
+
+impl Drop for Attackers {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(|runtime| runtime.shutdown_background());
+    }
+}
+
+impl Action {
+    async fn perform(&self, snapdex: &Snapdex, address: &str) -> Result<String> {
+        let bytes = match self {
+            Action::Sql(statement) => {
+                snapdex.session().await?.batch_execute(statement).await?;
+                return Ok("done".into());
+            }
+            Action::Request(bytes) | Action::Stall(bytes) => &bytes[..],
+            Action::IdleHttp | Action::IdlePeer => &[],
+        };
+        let mut stream = TcpStream::connect(address).await?;
+        stream.write_all(bytes).await?;
+        let mut status_line = *b"HTTP/1.1 000";
+        match self {
+            Action::Stall(_) => std::future::pending().await,
+            Action::Request(_) => _ = stream.read_exact(&mut status_line).await?,
+            _ => {}
+        }
+        copy(&mut stream, &mut sink()).await?;
+        if bytes.is_empty() {
+            sleep(10 * RETRY_PAUSE).await;
+            return Ok("closed".into());
+        }
+        Ok(str::from_utf8(&status_line[9..]).context("the response is not HTTP")?.into())
+    }
+}
