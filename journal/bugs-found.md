@@ -80,3 +80,9 @@
 | On PostgreSQL, a column's default could duplicate a key while one `ALTER TABLE` dropped the primary key and added it again. The index kept the wrong row. | review | Writes are refused while there is no key. | `postgres/refusals/a_write_without_the_key` |
 | Six commits with seven million rolled-back ranges each made a batch of the feed too long for a frame, and a node that was behind never caught up. On PostgreSQL any role that could write one indexed row could do that. | review | A batch is limited by its contents too. The extension lists only ranges that changed an index, and at most a million. | `feed::a_batch_ends_after_a_very_long_commit`, `postgres/writes/many_rollbacks_elsewhere`, `commands::too_many_undone_changes_are_refused` |
 | Nothing limited the shards of all indexes together. One role that created indexes of 1,024 shards took each node to 1.4 GB in 22 s, and could have gone on. | review | A cluster takes 4,096 replicas for each node. | `link::the_nodes_limit_the_replicas_of_all_indexes_together`, for the rule only |
+| Silent connections to a node's port for peers took all its files. The node concluded that its disk had failed and restarted, and commits stalled for 4 s. | review | At most 128 connections may be ungreeted, and the oldest makes way. | `hostile::silent_connections_to_the_port_for_peers_do_not_take_the_nodes_files` |
+| 8,192 silent connections to a store's SQL port kept new sessions out for a minute at a time. | review | The same, with a limit of 1,024. | `hostile::silent_connections_to_the_sql_port_make_way_for_others` |
+| A statement gave up its thread only every 1,024 rows. Twelve sessions with slow rows held every commit for seconds, and `statement_timeout` could not stop them. | review | A turn also ends after 1 ms, and long statements leave one thread free. | `hostile::a_statement_of_a_few_slow_rows_gives_way`, `turns::tests::long_statements_leave_a_thread_free` |
+| A client's token of 4 MB, or a million tokens to release, went to the store over the connection that carries the feed. Commit p99 rose 15 times. | review | The node refuses what cannot be a token, and limits its calls for clients. | `hostile::what_cannot_be_a_token_is_not_sent_to_the_database` |
+| Each request for health or status asked every member, on the threads that carry commits. With 900 clients, commit p99 rose 9 times. | review | Waiting clients share a survey, and at most 40 start in a second. | `hostile::clients_that_ask_for_the_status_together_share_a_survey` |
+| An `_msearch` whose searches were all refused ran in one step, outside the memory budget. A request of 66 kB built 280 MB of errors. | review | It yields after each search. | `hostile::the_errors_of_an_msearch_count_against_the_memory` |

@@ -1,11 +1,13 @@
 //! Clients that take all the memory or connections that they can get, and stop nobody else.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use snapdex_tests::{Cluster, Http, wait_for};
+use serde_json::json;
+use snapdex_tests::{Cluster, Http, sqlstate, wait_for};
 
 use crate::shop;
 
@@ -136,4 +138,98 @@ fn idle_connections_take_neither_the_nodes_files_nor_other_clients_places() -> R
     expect_service(&cluster, 2)?;
     ensure!(cluster.http(0).metric("snapdex_disk_failed")? == 0);
     Ok(())
+}
+
+#[test]
+fn silent_connections_to_the_port_for_peers_do_not_take_the_nodes_files() -> Result<()> {
+    const MAX_OPEN_FILES: usize = 400;
+    let cluster = start()?;
+    cluster.kill("node-1")?;
+    let mut node = Command::new("prlimit");
+    node.arg(format!("--nofile={MAX_OPEN_FILES}")).args(&cluster.process("node-1")?.command);
+    cluster.spawn("node-1", &mut node)?;
+    cluster.wait_for_green()?;
+
+    let status = cluster.status()?;
+    let address = status["nodes"][0]["address"].as_str().context("the node has no address")?;
+    let silent = (0..MAX_OPEN_FILES + 100).map(|_| TcpStream::connect(address));
+    let silent = silent.collect::<Result<Vec<_>, _>>()?;
+    // The node greets each connection that it accepts.
+    for mut connection in &silent {
+        connection.read_exact(&mut [0])?;
+    }
+    let logs = cluster.logs();
+    ensure!(!logs.contains("Too many open files") && !logs.contains("cannot accept"), "{logs}");
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn what_cannot_be_a_token_is_not_sent_to_the_database() -> Result<()> {
+    let cluster = start()?;
+    let http = cluster.http(0);
+    cluster.kill("store-1")?;
+    let search = json!({"pit": {"id": "a".repeat(1 << 20)}}).to_string();
+    let response = http.post("/listings/_search?timeout=1s", &search)?;
+    ensure!(response.status == 404, "{response:?}");
+    let release = json!({"pit_id": vec!["a".repeat(32); 10_001]}).to_string();
+    let response = http.request("DELETE", "/_search/point_in_time?timeout=1s", &release)?;
+    ensure!(response.status == 400 && response.text.contains("at most 10000"), "{response:?}");
+    Ok(())
+}
+
+#[test]
+fn clients_that_ask_for_the_status_together_share_a_survey() -> Result<()> {
+    const CLIENTS: u64 = 32;
+    const REQUESTS_PER_CLIENT: u64 = 10;
+    let cluster = start()?;
+    let messages = || cluster.http(0).metric("snapdex_peer_messages_total");
+    let before = messages()?;
+    let ask = || {
+        let http = cluster.http(0);
+        (0..REQUESTS_PER_CLIENT).try_for_each(|_| http.get("/_status")?.ok().map(drop))
+    };
+    std::thread::scope(|scope| {
+        let clients: Vec<_> = (0..CLIENTS).map(|_| scope.spawn(ask)).collect();
+        clients.into_iter().try_for_each(|client| client.join().expect("the client panicked"))
+    })?;
+    // A survey of this cluster brings the node nine messages.
+    let received = messages()? - before;
+    ensure!(received < 6 * CLIENTS * REQUESTS_PER_CLIENT, "the node got {received} messages");
+    Ok(())
+}
+
+#[test]
+fn the_errors_of_an_msearch_count_against_the_memory() -> Result<()> {
+    let cluster = start()?;
+    let before_mib = peak_memory_mib(&cluster)?;
+    // Each error names the parameter twice, and JSON takes six bytes for each of these characters.
+    let path = format!("/listings/_msearch?{}", "%01".repeat(20_000));
+    let response = cluster.http(0).post(&path, &"{}\n{}\n".repeat(1000))?;
+    let growth_mib = peak_memory_mib(&cluster)? - before_mib;
+    ensure!(growth_mib < REQUEST_MEMORY_MIB, "{}, and {growth_mib} MiB more", response.status);
+    Ok(())
+}
+
+#[test]
+fn a_statement_of_a_few_slow_rows_gives_way() -> Result<()> {
+    let cluster = start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("SET statement_timeout = 20")?;
+    // A statement can be interrupted only when it lets other sessions have its thread.
+    let slow = "SELECT sum(length(upper(repeat('x', 4000000 + g)))) FROM generate_series(1, 500) g";
+    let error = sql.run(slow).err().context("the statement ran to its end in one turn")?;
+    ensure!(sqlstate(&error) == Some("57014"), "{error}");
+    Ok(())
+}
+
+#[test]
+fn silent_connections_to_the_sql_port_make_way_for_others() -> Result<()> {
+    let cluster = start()?;
+    let address = &cluster.process("store-1")?.address;
+    // The store goes by how many have come since, so the others need not stay.
+    let mut first = TcpStream::connect(address)?;
+    (0..1100).try_for_each(|_| TcpStream::connect(address).map(drop))?;
+    first.set_read_timeout(Some(Duration::from_secs(30)))?;
+    ensure!(first.read(&mut [0])? == 0, "the oldest silent connection is still open");
+    expect_service(&cluster, 1)
 }

@@ -7,11 +7,11 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use snapdex_protocol::to_database::MAX_PINS;
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::Token;
 
-const MAX_PINS: usize = 10_000;
 const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// When each open pin expires.

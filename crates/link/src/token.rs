@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use snapdex_protocol::to_database::{TOKEN_BYTES, token_is_not_open};
 use snapdex_schema::{Error, ErrorKind, Result};
 
 /// 128 random bits. They mean nothing until they are looked up, so there is nothing to forge.
@@ -26,15 +27,12 @@ impl Token {
 
     /// The one answer for a token that is not open, whatever the reason.
     pub fn refusal() -> Error {
-        ErrorKind::SnapshotClosed.because(
-            "the snapshot is not open: its transaction has ended or rolled back, its pin has \
-             expired or been released, or the token is not one of ours",
-        )
+        token_is_not_open()
     }
 }
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:032x}", self.0)
+        write!(f, "{:0TOKEN_BYTES$x}", self.0)
     }
 }

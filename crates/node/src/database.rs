@@ -8,19 +8,23 @@ use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
     FeedReply, Fresh, Grant, Lease, ListPins, Pin, ReadFeed, Refusal, ReleasePin, Resolve,
-    SetCleanup, SettleHorizon, Terms, Unpin,
+    SetCleanup, SettleHorizon, TOKEN_BYTES, Terms, Unpin, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
 use snapdex_protocol::{Canvass, Member, MemberId, Network, Request};
 use snapdex_schema::{ErrorKind, Result};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::sleep;
 
 /// How long a store may take before the others are asked as well. It may have been paused.
 const PATIENCE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const MAX_WAITING: usize = 4096;
-const MAX_RESOLVING: usize = 256;
+/// Calls that clients ask for share a connection with the feed, and the stores' threads with Raft.
+/// So only this many are in flight, and each is small.
+const MAX_CLIENT_CALLS: usize = 128;
+/// How many of those the release of many pins may take.
+const MAX_RESOLVING: usize = 8;
 
 type Waiter = oneshot::Sender<Result<Grant>>;
 
@@ -36,12 +40,21 @@ struct Stores {
     members: Vec<MemberId>,
     /// Which of them is thought to lead.
     guess: watch::Sender<MemberId>,
+    client_calls: Semaphore,
+    /// Calls that may concern every pin take turns.
+    bulk_call: Mutex<()>,
 }
 
 impl Database {
     pub fn new(network: Network) -> Self {
         let members: Vec<_> = network.cluster().stores.iter().map(Member::id).collect();
-        let stores = Arc::new(Stores { network, guess: watch::Sender::new(members[0]), members });
+        let stores = Arc::new(Stores {
+            network,
+            guess: watch::Sender::new(members[0]),
+            members,
+            client_calls: Semaphore::new(MAX_CLIENT_CALLS),
+            bulk_call: Mutex::new(()),
+        });
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
         tokio::spawn(grant_in_rounds(stores.clone(), waiters));
         Database { stores, waiting }
@@ -56,35 +69,41 @@ impl Database {
 
     /// The snapshot behind a token, if it is open.
     pub async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant> {
-        self.stores.call(&Resolve { token: token.into(), keep_alive }, PATIENCE).await
+        if token.len() != TOKEN_BYTES {
+            return Err(token_is_not_open());
+        }
+        self.stores.call_for_client(&Resolve { token: token.into(), keep_alive }).await
     }
 
     /// Pins a fresh snapshot, and returns its token.
     pub async fn pin(&self, index: String, keep_alive: Duration) -> Result<String> {
-        self.stores.call(&Pin { index, keep_alive }, PATIENCE).await
+        self.stores.call_for_client(&Pin { index, keep_alive }).await
     }
 
     /// Releases pins, and says of each whether it was open. That is asked first, because a release
     /// whose reply is lost gets sent again, and then finds its own work.
-    pub async fn unpin(&self, tokens: Vec<String>) -> Result<Vec<bool>> {
+    pub async fn unpin(&self, mut tokens: Vec<String>) -> Result<Vec<bool>> {
+        let _turn = if tokens.len() > 1 { Some(self.stores.bulk_call.lock().await) } else { None };
         let mut were_open = Vec::with_capacity(tokens.len());
         for some in tokens.chunks(MAX_RESOLVING) {
             let grants = join_all(some.iter().map(|token| self.resolve(token, None))).await;
             were_open.extend(grants.into_iter().map(|g| g.is_ok_and(|g| g.pinned_index.is_some())));
         }
-        self.stores.call(&Unpin { tokens }, PATIENCE).await?;
+        tokens.retain(|token| token.len() == TOKEN_BYTES);
+        self.stores.call_for_client(&Unpin { tokens }).await?;
         Ok(were_open)
     }
 
     /// The open pins.
     pub async fn list_pins(&self) -> Result<Vec<PinStatus>> {
-        self.stores.call(&ListPins, PATIENCE).await
+        let _turn = self.stores.bulk_call.lock().await;
+        self.stores.call_for_client(&ListPins).await
     }
 
     /// Releases the pin with this id, and says whether it was open.
     pub async fn release_pin(&self, id: u64) -> Result<bool> {
         let was_open = self.list_pins().await?.iter().any(|pin| pin.id == id);
-        self.stores.call(&ReleasePin { id }, PATIENCE).await?;
+        self.stores.call_for_client(&ReleasePin { id }).await?;
         Ok(was_open)
     }
 
@@ -133,6 +152,14 @@ async fn grant_in_rounds(stores: Arc<Stores>, mut waiters: mpsc::Receiver<Waiter
 }
 
 impl Stores {
+    async fn call_for_client<R, T>(&self, request: &R) -> Result<T>
+    where
+        R: Request<Reply = Result<T, Refusal>>,
+    {
+        let _permit = self.client_calls.acquire().await;
+        self.call(request, PATIENCE).await
+    }
+
     async fn call<R, T>(&self, request: &R, patience: Duration) -> Result<T>
     where
         R: Request<Reply = Result<T, Refusal>>,

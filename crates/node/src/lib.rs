@@ -155,6 +155,7 @@ async fn serve(
         shards: shards.clone(),
         coordinator,
         metrics,
+        status: status::StatusService::start(directory.clone(), me),
     });
     tracing::info!("{} serves HTTP on {}", node.name, http.socket.local_addr()?);
 

@@ -19,6 +19,7 @@ use crate::map::{ChangeRoster, Keeper};
 use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline, out_of_memory};
 use crate::shards::Shards;
+use crate::status::StatusService;
 
 /// How long a replica may take to open, or to reach a position, before it is reported as it is.
 const MOMENT: Duration = Duration::from_millis(200);
@@ -31,6 +32,7 @@ pub struct Node {
     pub shards: Arc<Shards>,
     pub coordinator: Arc<Coordinator>,
     pub metrics: Metrics,
+    pub status: StatusService,
 }
 
 impl Node {

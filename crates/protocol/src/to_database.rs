@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedBatch, Position, ShardId};
-use snapdex_schema::{Error, Result};
+use snapdex_schema::{Error, ErrorKind, Result};
 
 pub use crate::grant::{CatalogueEntry, Grant};
 use crate::status::{CleanupStatus, PinStatus, StoreReport};
@@ -33,6 +33,19 @@ requests! {
 /// Asks for a snapshot with every commit that anybody could have seen before now.
 #[derive(Serialize, Deserialize)]
 pub struct Fresh;
+
+/// The length of every token.
+pub const TOKEN_BYTES: usize = 32;
+/// How many pins may be open.
+pub const MAX_PINS: usize = 10_000;
+
+/// The one answer for a token that is not open, whatever the reason.
+pub fn token_is_not_open() -> Error {
+    ErrorKind::SnapshotClosed.because(
+        "the snapshot is not open: its transaction has ended or rolled back, its pin has \
+         expired or been released, or the token is not one of ours",
+    )
+}
 
 /// Asks for the snapshot behind a token, if it is still open.
 #[derive(Serialize, Deserialize)]

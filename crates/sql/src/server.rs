@@ -1,10 +1,13 @@
 //! Accepting connections, and giving each a task.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Host;
 use crate::backends::{Backends, MAX_SESSIONS};
@@ -16,6 +19,9 @@ use crate::wire::{Connection, Greeting};
 /// Beyond the sessions, there is room to turn clients away and to hear requests to cancel.
 const MAX_CONNECTIONS: usize = 2 * MAX_SESSIONS;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(60);
+/// Connections that have yet to greet. At this limit, the oldest is closed once it has had its grace.
+const MAX_UNGREETED: usize = 1024;
+const GREETING_GRACE: Duration = Duration::from_millis(500);
 /// Accepting fails when the process is out of descriptors, which takes a while to change.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -23,12 +29,22 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) {
     let backends = Arc::new(Backends::default());
     let mut connections = JoinSet::new();
+    // For each recent connection, the end of its grace, and a channel that closes when it has greeted.
+    // Dropping the channel before then closes the connection.
+    let mut recent = VecDeque::<(Instant, oneshot::Receiver<()>)>::new();
     loop {
+        if recent.len() >= MAX_UNGREETED
+            && let Some((grace_end, greeted)) = recent.pop_front()
+        {
+            let _ = timeout_at(grace_end, greeted).await;
+        }
         tokio::select! {
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((stream, _)) => {
-                    connections.spawn(attend(stream, host.clone(), backends.clone()));
+                    let (ungreeted, greeted) = oneshot::channel();
+                    recent.push_back((Instant::now() + GREETING_GRACE, greeted));
+                    connections.spawn(attend(stream, ungreeted, host.clone(), backends.clone()));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a SQL connection");
@@ -39,20 +55,33 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) {
     }
 }
 
-async fn attend(stream: TcpStream, host: Arc<dyn Host>, backends: Arc<Backends>) {
+async fn attend(
+    stream: TcpStream,
+    ungreeted: oneshot::Sender<()>,
+    host: Arc<dyn Host>,
+    backends: Arc<Backends>,
+) {
     let mut connection = Connection::new(stream);
-    if let Err(error) = converse(&mut connection, &*host, &backends).await {
+    if let Err(error) = converse(&mut connection, ungreeted, &*host, &backends).await {
         connection.close_with(&error).await;
     }
 }
 
 async fn converse(
     connection: &mut Connection,
+    mut ungreeted: oneshot::Sender<()>,
     host: &dyn Host,
     backends: &Arc<Backends>,
 ) -> Result<()> {
-    let greeting = tokio::time::timeout(GREETING_TIMEOUT, Greeting::read(connection)).await;
-    match greeting.unwrap_or(Ok(Greeting::Silence))? {
+    let greeting = tokio::select! {
+        biased;
+        greeting = timeout(GREETING_TIMEOUT, Greeting::read(connection)) => {
+            greeting.unwrap_or(Ok(Greeting::Silence))?
+        }
+        () = ungreeted.closed() => Greeting::Silence,
+    };
+    drop(ungreeted);
+    match greeting {
         Greeting::Silence => Ok(()),
         Greeting::Cancel { pid, secret } => {
             backends.cancel(pid, secret);

@@ -79,7 +79,9 @@ async fn serve(
     peer_listener: TcpListener,
     sql_listener: TcpListener,
 ) -> Result<()> {
-    let network = Network::new(cluster);
+    let sessions = sessions::Threads::start()?;
+    // Clients decide how large the replies to their searches are, so Raft's threads do not read them.
+    let network = Network::with_search_runtime(cluster, sessions.handle().clone());
     let directory = Directory::open(folder.path(), network.clone());
     // A change of leader ends every session, so the lead is never moved for tidiness.
     let options = Options { return_to_preferred: false, ..Options::default() };
@@ -102,7 +104,7 @@ async fn serve(
     parts.spawn(router.serve(peer_listener, cluster));
     parts.spawn(directory.run());
     parts.spawn(monitor.run(consensus));
-    parts.spawn(sessions::serve(sql_listener, store.clone())?);
+    parts.spawn(sessions.serve(sql_listener, store.clone()));
     parts.spawn(rationing);
     parts.spawn(snapdex_protocol::latency::log_stalls());
     parts.spawn(store.clone().keep_clean());

@@ -11,14 +11,14 @@ use std::time::Duration;
 use snapdex_priority::Priority;
 use snapdex_sql::Host;
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A scan that is under way is not waited for longer than this.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 const CORES_A_WORKER: usize = 4;
 
 /// Ends the sessions when it is dropped.
-struct Threads(Option<Runtime>);
+pub struct Threads(Option<Runtime>);
 
 /// How many workers the runtime that is given to [`run`](crate::run) needs. Sessions have others.
 pub fn workers() -> usize {
@@ -35,21 +35,22 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Serves SQL until the future is dropped.
-pub fn serve(
-    listener: TcpListener,
-    host: Arc<dyn Host>,
-) -> io::Result<impl Future<Output = ()> + use<>> {
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(session_workers());
-    builder.on_thread_start(|| Priority::Ordinary.adopt());
-    let runtime = snapdex_memory::runtime(builder.thread_name("session").enable_all())?;
-    let serving = runtime.spawn(snapdex_sql::serve(listener, host));
-    let threads = Threads(Some(runtime));
-    Ok(async move {
-        let _threads = threads;
-        let _ = serving.await;
-    })
+impl Threads {
+    pub fn start() -> io::Result<Threads> {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(session_workers());
+        builder.on_thread_start(|| Priority::Ordinary.adopt());
+        Ok(Threads(Some(snapdex_memory::runtime(builder.thread_name("session").enable_all())?)))
+    }
+
+    pub fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("the runtime is taken only on drop").handle()
+    }
+
+    /// Serves SQL until the future is dropped.
+    pub async fn serve(self, listener: TcpListener, host: Arc<dyn Host>) {
+        let _ = self.handle().spawn(snapdex_sql::serve(listener, host)).await;
+    }
 }
 
 impl Drop for Threads {

@@ -108,6 +108,8 @@ async fn read(body: Body) -> Result<Vec<u8>> {
         if size_bytes <= MAX_BODY_BYTES {
             kept.extend_from_slice(&chunk);
         }
+        // A compressed body can yield a thousand times its size without waiting for the socket.
+        tokio::task::coop::consume_budget().await;
     }
     if size_bytes > MAX_BODY_BYTES {
         let reason = format!("the body is over the limit of {MAX_BODY_BYTES} bytes");

@@ -7,7 +7,6 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
-use snapdex_protocol::MemberId;
 use snapdex_protocol::latency::ReadLatencies;
 use snapdex_protocol::status::{ClusterStatus, Health, MemberStatus};
 use snapdex_protocol::to_node::Report;
@@ -17,7 +16,6 @@ use tokio::time::sleep;
 use super::call::{Call, Reply};
 use crate::node::Node;
 use crate::search::Deadline;
-use crate::status::gather;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(30);
 const STORE_METRICS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -69,7 +67,7 @@ pub async fn health(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let will_do =
         |status: &ClusterStatus| status.health >= wanted && (status.settled || !wants_rest);
     let status = loop {
-        let status = gather(&node.directory, MemberId::of(&node.name)).await;
+        let status = node.status.get().await?;
         if will_do(&status) || deadline.has_passed() {
             break status;
         }
@@ -111,8 +109,8 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
 
 pub async fn status(State(node): State<Arc<Node>>, call: Call) -> Reply {
     call.expect_no_more()?;
-    let status = gather(&node.directory, MemberId::of(&node.name)).await;
-    call.reply(json!(status).to_string())
+    let status = node.status.get().await?;
+    call.reply(json!(*status).to_string())
 }
 
 pub async fn metrics(State(node): State<Arc<Node>>) -> Response {

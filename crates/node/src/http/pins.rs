@@ -6,11 +6,15 @@ use std::time::SystemTime;
 use axum::extract::{Path, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use snapdex_protocol::to_database::MAX_PINS;
 use snapdex_schema::ErrorKind;
 
 use super::call::{Call, Reply, all_shards};
 use crate::node::Node;
 use crate::search::Deadline;
+
+/// It leaves room for every pin's token, in any layout.
+const MAX_UNPIN_BYTES: usize = 64 * MAX_PINS;
 
 pub async fn pin(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let deadline = Deadline::after(call.take_duration("timeout")?);
@@ -43,11 +47,19 @@ pub async fn unpin(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
 
     let deadline = Deadline::after(call.take_duration("timeout")?);
     call.expect_no_more()?;
+    let too_many =
+        || ErrorKind::Invalid.because(format!("release at most {MAX_PINS} pins at once"));
+    if call.body.len() > MAX_UNPIN_BYTES {
+        Err(too_many())?;
+    }
     let tokens = match serde_json::from_str(&call.body) {
         Ok(Unpin { pit_id: Tokens::One(token) }) => vec![token],
         Ok(Unpin { pit_id: Tokens::Many(tokens) }) if !tokens.is_empty() => tokens,
         _ => Err(ErrorKind::Invalid.because(r#"the body must be {"pit_id": ["TOKEN", ...]}"#))?,
     };
+    if tokens.len() > MAX_PINS {
+        Err(too_many())?;
+    }
     let were_open = deadline.database(node.coordinator.database.unpin(tokens.clone())).await?;
     if !were_open.contains(&true) {
         Err(ErrorKind::SnapshotClosed.because("no such pin: it has been released, or has expired"))?;

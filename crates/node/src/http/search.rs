@@ -60,6 +60,8 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: Call) -> Repl
     while let Some(response) = responses.next().await {
         json.push_str(if json.is_empty() { "" } else { "," });
         json.push_str(&response);
+        // Searches that are refused never wait. The memory budget is checked only at a wait.
+        tokio::task::yield_now().await;
     }
     json.insert_str(0, &format!(r#"{{"took":{},"responses":["#, began.elapsed().as_millis()));
     call.reply(json + "]}")

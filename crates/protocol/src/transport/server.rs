@@ -1,6 +1,6 @@
 //! The answering side: a table of handlers, and a task for each connection.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -10,9 +10,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::frame::{self, Frame, Kind};
@@ -27,6 +27,10 @@ const BACKLOG: u32 = 4096;
 /// A process that has just been killed may let go of its folder before its ports.
 const PORT_PATIENCE: Duration = Duration::from_secs(2);
 const PORT_RETRY: Duration = Duration::from_millis(20);
+/// Connections that have yet to greet. Anybody can make them, and each takes a file descriptor.
+const MAX_UNGREETED: usize = 128;
+/// At that limit, the oldest is closed once it has had this long. A member greets as it connects.
+const GREETING_GRACE: Duration = Duration::from_millis(50);
 /// Requests that one connection may have in progress.
 const MAX_REQUESTS: usize = 16 << 10;
 
@@ -139,13 +143,23 @@ impl Router {
         let (router, cluster) = (Arc::new(self), cluster.name.clone());
         async move {
             let mut connections = JoinSet::new();
+            // For each recent connection, the end of its grace, and a channel that closes when it has
+            // greeted. Dropping the channel before then closes the connection.
+            let mut recent = VecDeque::<(Instant, oneshot::Receiver<()>)>::new();
             loop {
                 while connections.try_join_next().is_some() {}
+                if recent.len() >= MAX_UNGREETED
+                    && let Some((grace_end, greeted)) = recent.pop_front()
+                {
+                    let _ = timeout_at(grace_end, greeted).await;
+                }
                 match listener.accept().await {
                     Ok((stream, from)) => {
                         let (router, cluster) = (router.clone(), cluster.clone());
+                        let (ungreeted, greeted) = oneshot::channel();
+                        recent.push_back((Instant::now() + GREETING_GRACE, greeted));
                         connections.spawn(async move {
-                            if let Err(error) = router.accept(stream, &cluster).await
+                            if let Err(error) = router.accept(stream, &cluster, ungreeted).await
                                 && error.kind() == io::ErrorKind::InvalidData
                             {
                                 tracing::warn!("refused a connection from {from}: {error}");
@@ -162,8 +176,18 @@ impl Router {
     }
 
     /// Greets a caller, and serves it on the runtime of its channel until the connection fails.
-    async fn accept(self: Arc<Self>, mut stream: TcpStream, cluster: &str) -> io::Result<()> {
-        let channel = frame::greet(&mut stream, cluster, self.member, Channel::Control).await?;
+    async fn accept(
+        self: Arc<Self>,
+        mut stream: TcpStream,
+        cluster: &str,
+        mut ungreeted: oneshot::Sender<()>,
+    ) -> io::Result<()> {
+        let channel = tokio::select! {
+            biased;
+            channel = frame::greet(&mut stream, cluster, self.member, Channel::Control) => channel?,
+            () = ungreeted.closed() => return Err(io::ErrorKind::TimedOut.into()),
+        };
+        drop(ungreeted);
         let Some(runtime) = self.search_runtime.clone().filter(|_| channel == Channel::Search)
         else {
             return Err(self.serve_connection(stream, channel).await);

@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use super::connection::Received;
+use super::turns::take_turns;
 use super::{Connection, Severity};
 use crate::error::{Error, Result, SqlState};
 use crate::{Notices, Tenure};
@@ -108,7 +109,8 @@ impl<'a> Client<'a> {
         self.check()?;
         let cancelled =
             |cause| SqlState::QUERY_CANCELED.because(format!("canceling statement due to {cause}"));
-        let mut work = pin!(work);
+        let work = pin!(work);
+        let mut work = pin!(take_turns(work));
         loop {
             if self.cancellations.has_changed().unwrap_or(false) {
                 return Err(cancelled("user request"));
