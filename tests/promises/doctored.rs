@@ -12,6 +12,10 @@ static RECORD: LazyLock<Record> = LazyLock::new(|| super::check(6, &[Fault::Kill
 /// Of a run with a large table, and both questions.
 static WIDE: LazyLock<Record> = LazyLock::new(|| super::check(10_018, &[Fault::KillOne]));
 
+/// Of a run with reports, many pins and routing by zone.
+static REPORTS: LazyLock<Record> =
+    LazyLock::new(|| super::check(200_007, &[Fault::StalePledge, Fault::StalePledge]));
+
 #[track_caller]
 fn expect(promise: Promise, words: &str, doctor: impl FnOnce(&mut Record)) {
     expect_of(&RECORD, promise, words, doctor);
@@ -309,6 +313,23 @@ fn a_ranked_answer_with_a_wrong_order_score_or_count() {
     expect_of(&WIDE, Promise::Exact, "scores", |it| hits(it)[0].1 += 1e-4);
     expect_of(&WIDE, Promise::Exact, "lane 7 has", |record| {
         ranked(record).lanes.get_mut(&7).unwrap().rows += 1
+    });
+}
+
+#[test]
+fn a_report_that_is_wrong_in_any_part() {
+    fn report(record: &mut Record) -> &mut ReportAnswer {
+        let answered = record.reads.iter_mut().filter(|read| read.reply.is_ok());
+        let mut answers = answered.filter_map(|read| read.report.as_mut()?.1.as_mut().ok());
+        answers
+            .find(|it| it.page.hits.len() > 1 && it.aggregations.contains("doc_count\":"))
+            .unwrap()
+    }
+    expect_of(&REPORTS, Promise::Exact, "the total", |it| report(it).page.total += 1);
+    expect_of(&REPORTS, Promise::Exact, "the hits", |it| report(it).page.hits.swap(0, 1));
+    expect_of(&REPORTS, Promise::Exact, "the aggregations", |record| {
+        let text = &mut report(record).aggregations;
+        *text = text.replacen("doc_count\":", "doc_count\":1", 1);
     });
 }
 

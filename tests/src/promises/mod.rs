@@ -20,6 +20,7 @@
 pub mod aside;
 mod judge;
 pub mod record;
+pub mod report;
 mod run;
 pub mod table;
 mod tally;

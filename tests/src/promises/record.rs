@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::aside::Aside;
+use super::report::Report;
 use super::table::{Edit, Lane, Row};
 
 /// Microseconds since the run began, on the one monotonic clock that all clients share.
@@ -57,6 +58,9 @@ pub struct Record {
     /// The fewest answers to asides that do.
     #[serde(default)]
     pub asides_due: usize,
+    /// The fewest answers to reports that do.
+    #[serde(default)]
+    pub reports_due: usize,
     /// Whatever the cluster failed to do in time: to make progress, to turn green, to verify.
     pub failures: Vec<String>,
     /// The database's rows when all was over.
@@ -204,6 +208,18 @@ pub struct Read {
     /// What else it asked at the same snapshot and within the same span, and what came of that.
     #[serde(default)]
     pub aside: Option<(Aside, Result<Page, Refusal>)>,
+    /// The same for a report.
+    #[serde(default)]
+    pub report: Option<(Report, Result<ReportAnswer, Refusal>)>,
+}
+
+/// What a report was told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportAnswer {
+    /// Its total and its hits.
+    pub page: Page,
+    /// Its aggregations, as JSON.
+    pub aggregations: String,
 }
 
 /// The things to ask. Each sums, lane by lane, the rows that it matches, and the heads match.
@@ -213,6 +229,8 @@ pub enum Question {
     Sorted,
     /// The rows with any of some words, with the hits in order of score.
     Ranked,
+    /// Only the heads, by their keys. Where the key picks the shard, most shards need not be visited.
+    Heads,
 }
 
 impl Question {
@@ -221,6 +239,7 @@ impl Question {
         match self {
             Question::Sorted => &["red"],
             Question::Ranked => &["red", "wool", "hat"],
+            Question::Heads => &[],
         }
     }
 }

@@ -65,6 +65,7 @@ impl Tally {
                 transaction.steps.iter().for_each(|step| tally.count_step(step));
             }
         }
+        tally.count_overtaken_commits(record);
         record.reads.iter().for_each(|read| tally.count_read(record, read));
         record.postgres.iter().for_each(|postgres| tally.count_postgres(record, postgres));
         tally
@@ -113,6 +114,17 @@ impl Tally {
         }
     }
 
+    /// Counts the large commits within which a whole other commit was sent and acknowledged.
+    fn count_overtaken_commits(&mut self, record: &Record) {
+        let commits =
+            || record.transactions.iter().filter(|it| it.outcome == Outcome::Acknowledged);
+        let is_bulk = |step: &Step| matches!(step, Step::Edit(_, BULK_ROWS..));
+        for large in commits().filter(|it| it.steps.iter().any(is_bulk)) {
+            let is_within = |span: Span| large.end.from < span.from && span.until < large.end.until;
+            self.count("bulk commits overtaken", commits().any(|it| is_within(it.end)));
+        }
+    }
+
     fn count_step(&mut self, step: &Step) {
         self.count("committed rollbacks to savepoints", matches!(step, Step::RollBack));
         if let Step::Edit(edit, rows @ 1..) = step {
@@ -123,7 +135,9 @@ impl Tally {
     }
 
     fn count_read(&mut self, record: &Record, read: &Read) {
+        let has_report = matches!(read.report, Some((_, Ok(_))));
         if let Err(refusal) = &read.reply {
+            self.count("reports answered though their read was refused", has_report);
             self.count("closed tokens refused", read.token.is_some() && refusal.is_not_found());
             let behind = matches!(refusal, Refusal::Http(503, _)) || refusal.is("57014");
             return self.count("reads that timed out", behind);
@@ -132,6 +146,9 @@ impl Tally {
         let (http, own) = (matches!(read.via, Via::Http(_)), read.snapshot.own.is_some());
         self.count("answers", true);
         self.count("asides", matches!(read.aside, Some((_, Ok(_)))));
+        self.count("reports", has_report);
+        self.count("own-write reports", has_report && own);
+        self.count("answers by key", read.question == Question::Heads);
         self.count("ranked answers", read.question == Question::Ranked);
         self.count("pinned answers across a cleanup", cleaned && pinned);
         self.count("transactions' answers across a cleanup", cleaned && !pinned);

@@ -25,10 +25,7 @@ fn check_answer(model: &Model, read: &Read, answer: &Answer) -> Result<(), (Prom
     }
     let mut states = Vec::new();
     for (&lane, sums) in &answer.lanes {
-        let own = read.snapshot.own.filter(|(stamp, _)| {
-            model.transactions.get(stamp).is_some_and(|own| own.parents.contains_key(&lane))
-        });
-        let (promise, state) = match own {
+        let (promise, state) = match model.own_steps(read.snapshot, lane) {
             Some((stamp, steps)) => (Promise::OwnWrites, model.state(lane, stamp, Some(steps))),
             None => (Promise::Exact, model.state(lane, sums.head, None)),
         };

@@ -1,7 +1,7 @@
 //! Holds a record against each promise. Nothing here touches a cluster or a clock.
 //!
-//! [`model`] replays the clients' statements, and [`contents`] and [`asides`] compare every answer
-//! with it.
+//! [`model`] replays the clients' statements, and [`contents`], [`asides`] and [`reports`] compare
+//! every answer with it.
 //! [`chains`] finds which transactions committed, and [`order`] asks whether each answer shows the
 //! right ones. [`refusals`] looks at everything that was not an answer, and [`postgres`] at what
 //! only that database promises.
@@ -13,6 +13,7 @@ mod model;
 mod order;
 mod postgres;
 mod refusals;
+mod reports;
 
 use std::fmt;
 
@@ -68,6 +69,7 @@ pub fn judge(record: &Record) -> Vec<Violation> {
     let mut verdict = Verdict::default();
     let model = model::Model::replay(record, &mut verdict);
     contents::check(record, &model, &mut verdict);
+    reports::check(record, &model, &mut verdict);
     if let Some(chains) = chains::Chains::find(record, &model, &mut verdict) {
         order::check(record, &model, &chains, &mut verdict);
     }
@@ -75,9 +77,10 @@ pub fn judge(record: &Record) -> Vec<Violation> {
     record.postgres.iter().for_each(|it| postgres::check(record, it, &mut verdict));
     record.failures.iter().for_each(|failure| verdict.broken(Promise::Recovers, failure));
     let tally = Tally::of(record);
-    if tally.get("asides") < record.asides_due {
-        let evidence = format!("asides: {}, not {}", tally.get("asides"), record.asides_due);
-        verdict.broken(Promise::Enough, evidence);
+    for (name, due) in [("asides", record.asides_due), ("reports", record.reports_due)] {
+        if tally.get(name) < due {
+            verdict.broken(Promise::Enough, format!("{name}: {}, not {due}", tally.get(name)));
+        }
     }
     tally.shortfalls().iter().for_each(|shortfall| verdict.broken(Promise::Enough, shortfall));
     if record.cache_hits < record.cache_hits_due {

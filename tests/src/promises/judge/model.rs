@@ -3,11 +3,14 @@
 //! A transaction starts from the rows that its parent left. A parent sent its `COMMIT` before its
 //! child could lock the head, so replaying them in the order of their ends finds every parent done.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
 use super::asides::{Class, classes};
 use super::{Promise, Verdict};
-use crate::promises::record::{Outcome, Question, Record, Stamp, Step, Sums, Transaction};
+use crate::promises::record::{
+    Outcome, Question, Record, Snapshot, Stamp, Step, Sums, Transaction,
+};
 use crate::promises::run::HITS;
 use crate::promises::table::{LANES, Lane, Row, Rows, TITLES, ZONES, head_key};
 
@@ -16,6 +19,8 @@ pub struct State {
     pub all: Summary,
     /// Of the rows that [`Question::Ranked`] matches.
     pub ranked: Summary,
+    /// Of the head alone.
+    pub head: Summary,
     pub classes: Vec<Class>,
 }
 
@@ -61,6 +66,33 @@ impl<'a> Model<'a> {
         steps.map_or(states.last(), |steps| states.get(steps))
     }
 
+    /// The transaction whose own writes to `lane` a snapshot includes, and how many of its steps.
+    pub fn own_steps(&self, snapshot: Snapshot, lane: Lane) -> Option<(Stamp, usize)> {
+        snapshot.own.filter(|(stamp, _)| {
+            self.transactions.get(stamp).is_some_and(|own| own.parents.contains_key(&lane))
+        })
+    }
+
+    /// All the rows of a lane: after the steps of `own` if that is given, or else as `head` left them.
+    pub fn rows(
+        &self,
+        lane: Lane,
+        head: Stamp,
+        own: Option<(Stamp, usize)>,
+    ) -> Option<Cow<'_, Rows>> {
+        let Some((stamp, steps)) = own else {
+            return self.left.get(&(lane, head)).map(Cow::Borrowed);
+        };
+        let transaction = self.transactions[&stamp];
+        let mut rows = self.left.get(&(lane, transaction.parents[&lane]))?.clone();
+        rows.insert(head_key(lane), Row::head(lane, stamp));
+        let mut savepoints = Vec::new();
+        for step in transaction.steps.get(..steps)? {
+            replay_step(step, lane, &mut rows, &mut savepoints);
+        }
+        Some(Cow::Owned(rows))
+    }
+
     fn replay_lane(&mut self, of: &Transaction, lane: Lane, parent: Stamp, verdict: &mut Verdict) {
         let stamp = of.stamp;
         let Some(mut rows) = self.left.get(&(lane, parent)).cloned() else {
@@ -72,18 +104,11 @@ impl<'a> Model<'a> {
         let mut states = vec![State::of(&rows)];
         let mut savepoints = Vec::new();
         for step in &of.steps {
-            match step {
-                Step::Edit(edit, touched) if edit.lane() == lane => {
-                    let expected = edit.apply(&mut rows);
-                    if expected != *touched {
-                        let evidence = format!("{stamp}: {step:?} should touch {expected} rows");
-                        verdict.broken_at(Promise::Exact, of.began, evidence);
-                    }
-                }
-                Step::Edit(..) => {}
-                Step::Savepoint => savepoints.push(rows.clone()),
-                Step::RollBack => rows = savepoints.last().cloned().unwrap_or(rows),
-                Step::Release => _ = savepoints.pop(),
+            if let Some(expected) = replay_step(step, lane, &mut rows, &mut savepoints)
+                && !matches!(step, Step::Edit(_, touched) if *touched == expected)
+            {
+                let evidence = format!("{stamp}: {step:?} should touch {expected} rows");
+                verdict.broken_at(Promise::Exact, of.began, evidence);
             }
             states.push(State::of(&rows));
         }
@@ -92,6 +117,22 @@ impl<'a> Model<'a> {
             self.left.insert((lane, stamp), rows);
         }
     }
+}
+
+/// Does a step to the rows of `lane`. If it edits that lane, returns how many rows it touches.
+fn replay_step(
+    step: &Step,
+    lane: Lane,
+    rows: &mut Rows,
+    savepoints: &mut Vec<Rows>,
+) -> Option<u64> {
+    match step {
+        Step::Edit(edit, _) => return (edit.lane() == lane).then(|| edit.apply(rows)),
+        Step::Savepoint => savepoints.push(rows.clone()),
+        Step::RollBack => savepoints.last().into_iter().for_each(|saved| rows.clone_from(saved)),
+        Step::Release => _ = savepoints.pop(),
+    }
+    None
 }
 
 impl State {
@@ -106,7 +147,8 @@ impl State {
         let matching = || rows.values().filter(|row| matches[row.title as usize]);
         let firsts = |title| matching().filter(move |row| row.title == title).take(HITS);
         let ranked = Summary::of(matching(), (0..TITLES.len() as u8).flat_map(firsts));
-        State { all, ranked, classes: classes(rows) }
+        let head = Summary::of(rows.values().take(1), rows.values().take(1));
+        State { all, ranked, head, classes: classes(rows) }
     }
 
     /// The rows that `question` matches.
@@ -114,6 +156,7 @@ impl State {
         match question {
             Question::Sorted => &self.all,
             Question::Ranked => &self.ranked,
+            Question::Heads => &self.head,
         }
     }
 }

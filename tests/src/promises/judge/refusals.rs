@@ -8,7 +8,9 @@ use crate::promises::record::{
 pub fn check(record: &Record, verdict: &mut Verdict) {
     record.reads.iter().for_each(|read| check_read(record, read, verdict));
     for read in &record.reads {
-        if let Some((_, Err(refusal))) = &read.aside {
+        let of_aside = read.aside.as_ref().and_then(|(_, reply)| reply.as_ref().err());
+        let of_report = read.report.as_ref().and_then(|(_, reply)| reply.as_ref().err());
+        for refusal in of_aside.into_iter().chain(of_report) {
             check_read(record, &Read { reply: Err(refusal.clone()), ..read.clone() }, verdict);
         }
     }

@@ -20,10 +20,13 @@ use crate::promises::aside::Aside;
 use crate::promises::record::{
     Answer, Micros, Postgres, Question, Read, Record, Refusal, Request, Snapshot, Span, Via,
 };
-use crate::promises::table::LANES;
+use crate::promises::report::Report;
+use crate::promises::table::{LANES, Lane};
 use crate::{Cluster, Http, Process, binary, wait_for};
 
 const TOKENS_OFFERED: usize = 8;
+/// The chance that a read with an aside also has a report.
+const REPORT_CHANCE: f64 = 0.25;
 
 /// The state of a run.
 pub struct Shared<'a> {
@@ -186,6 +189,7 @@ impl<'a> Shared<'a> {
             span,
             reply,
             aside: None,
+            report: None,
         });
     }
 
@@ -272,11 +276,34 @@ impl<'a> Client<'a> {
         let lane = self.dice.random_range(0..LANES);
         let ranked = via != Via::Select && self.shared.plan.is_wide() && self.dice.random();
         let question = if ranked { Question::Ranked } else { Question::Sorted };
+        self.ask(question, lane, via, token, snapshot)
+    }
+
+    /// Asks a node for the heads alone, at a fresh snapshot.
+    pub fn read_heads(&mut self) {
+        let shared = self.shared;
+        let lane = self.dice.random_range(0..LANES);
+        let via = Via::Http(self.any_node());
+        _ = self.ask(Question::Heads, lane, via, None, |from| shared.snapshot_since(from));
+    }
+
+    fn ask(
+        &mut self,
+        question: Question,
+        lane: Lane,
+        via: Via,
+        token: Option<&Held>,
+        snapshot: impl FnOnce(Micros) -> Snapshot,
+    ) -> Result<Answer, Refusal> {
         let (search, from) = (question::search(question, lane), self.shared.now());
         // Two requests share a snapshot only by a token, and two calls by being in one statement.
         let shares = via == Via::Search || token.is_some();
         let aside = (shares && self.shared.plan.is_varied()).then(|| Aside::draw(&mut self.dice));
-        let searches = [Some(search), aside.map(|aside| aside.body())].into_iter().flatten();
+        let reports = shares && self.shared.plan.has_reports();
+        let report = reports && self.dice.random_bool(REPORT_CHANCE);
+        let report = report.then(|| Report::draw(&mut self.dice));
+        let others = [aside.map(|aside| aside.body()), report.as_ref().map(Report::body)];
+        let searches = std::iter::once(search).chain(others.into_iter().flatten());
         let responses = match via {
             Via::Http(node) => searches.map(|it| self.ask_node(node, it, token)).collect(),
             Via::Search => self.ask_store(&Vec::from_iter(searches)),
@@ -288,9 +315,20 @@ impl<'a> Client<'a> {
             None => self.try_sql(question::SELECT).and_then(|it| question::selected(&it)),
         };
         let aside = aside.zip(responses.next().map(|it| question::paged(&it?)));
+        let report = report.zip(responses.next().map(|it| question::reported(&it?)));
         let (span, snapshot) = (self.shared.since(from), snapshot(from));
         let token = token.map(|token| token.number);
-        let read = Read { via, snapshot, token, question, lane, span, reply: reply.clone(), aside };
+        let read = Read {
+            via,
+            snapshot,
+            token,
+            question,
+            lane,
+            span,
+            reply: reply.clone(),
+            aside,
+            report,
+        };
         self.shared.record().reads.push(read);
         reply
     }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 0 to 4 | four clients that contend for them, one or two lanes at a time, in short transactions |
 //! | 5, 6 | a client each, in long transactions with many savepoints and searches |
-//! | 7 | a client that edits thousands of rows at a time, of up to 72,000 in a large run |
+//! | 7 | a client that edits thousands of rows at a time, of up to 72,000 in a large run; in a run with reports, also one that waits for its lock |
 //! | 8 | the saboteur, to learn whether the cluster can commit |
 //!
 //! Some clients are hasty, and move on to a new leader. Others are patient, and stay with the old.
@@ -50,6 +50,7 @@ const PROBE_LANE: Lane = 8;
 
 const LARGE_CACHE_HITS: u64 = 20;
 const VARIED_ASIDES: usize = 500;
+const REPORTS_DUE: usize = 200;
 
 const SHORT: Habit = Habit {
     keys: 30,
@@ -71,6 +72,8 @@ const BULK: Habit = Habit {
     mishaps: 0.35,
     ..SHORT
 };
+/// Searches again and again between large edits and rollbacks of them.
+const LONG_BULK: Habit = Habit { steps: 14, think_ms: 50, searches: 0.9, ..BULK };
 const PROBE: Habit = Habit { steps: 1, searches: 0.0, mishaps: 0.0, ventures: false, ..SHORT };
 
 /// Carries out `plan`. It fails only if it cannot begin: later trouble goes in the record.
@@ -98,6 +101,7 @@ pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
     }
     shared.record().cache_hits_due = if plan.is_large() { LARGE_CACHE_HITS } else { 0 };
     shared.record().asides_due = if plan.is_varied() { VARIED_ASIDES } else { 0 };
+    shared.record().reports_due = if plan.has_reports() { REPORTS_DUE } else { 0 };
 
     if let Err(failure) = janitor::beside(&shared, || exercise(&shared, &network, &machines)) {
         let mut failures = vec![format!("{failure:#}")];
@@ -164,7 +168,13 @@ fn start_writers<'a>(scope: &'a Scope<'a, '_>, shared: &'a Shared, plan: &Plan) 
             }
         });
     }
-    let bulk = Habit { keys: plan.filling().unwrap_or(BULK.keys), ..BULK };
+    let bulk = if plan.has_reports() { LONG_BULK } else { BULK };
+    let bulk = Habit { keys: plan.filling().unwrap_or(BULK.keys), ..bulk };
+    if plan.has_reports() {
+        // It gets the lock just after a large commit, and must find all of that commit in effect.
+        let rival = Habit { keys: bulk.keys, searches: 0.8, ..SHORT };
+        start(scope, client(9, PATIENT), 1000, move |it| _ = it.write(&[BULK_LANE], rival));
+    }
     for (lane, patience, habit) in
         [(5, HASTY, LONG), (6, PATIENT, LONG), (BULK_LANE, PATIENT, bulk)]
     {
@@ -196,6 +206,13 @@ fn start_readers<'a>(
     start(scope, client(23, HASTY), 40, |client| client.tend_pins(pins, 4, plan.keeps_a_pin()));
     if plan.is_varied() {
         start(scope, client(28, HASTY), 10, |client| client.browse());
+    }
+    if plan.has_reports() {
+        start(scope, client(29, HASTY), 30, |client| client.read_heads());
+    }
+    if plan.has_reports() && plan.keeps_a_pin() {
+        let mut pins = Vec::new();
+        start(scope, client(30, HASTY), 30, move |client| client.tend_many_pins(&mut pins));
     }
     if plan.postgres {
         start(scope, client(27, PATIENT), 1500, |client| client.vacuum());
@@ -239,6 +256,7 @@ fn sabotage(mut saboteur: Saboteur) -> Result<()> {
         ensure!(record.cache_hits >= record.cache_hits_due);
         let tally = Tally::of(&record);
         ensure!(tally.shortfalls().is_empty() && tally.get("asides") >= record.asides_due);
+        ensure!(tally.get("reports") >= record.reports_due);
         Ok(())
     });
     shared.command(&["verify", "items"]).context("verify, under load")

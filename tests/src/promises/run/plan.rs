@@ -13,6 +13,8 @@ const FIRST_WIDE_SEED: u64 = 10_000;
 const FIRST_VARIED_SEED: u64 = 30_000;
 /// And those below this, the meaning that they had before there were faults that last.
 const FIRST_LASTING_SEED: u64 = 100_000;
+/// And those below this, the meaning that they had before there were reports.
+const FIRST_REPORT_SEED: u64 = 200_000;
 
 /// One run.
 #[derive(Clone, Debug)]
@@ -126,6 +128,9 @@ pub enum Fault {
     RestartWhileDown,
     /// Two of a shard's three nodes come back empty, and the third has missed some commits.
     TwoLostDisks,
+    /// Two members pledge while the third is away. Then one gets an older or empty disk, and can
+    /// reach only a member that has missed commits.
+    StalePledge,
     /// `kill -9` of any of PostgreSQL's backends. This and the rest are for PostgreSQL alone.
     KillBackend,
     /// `kill -9` of a backend that is in the middle of a commit.
@@ -202,6 +207,11 @@ impl Plan {
         self.seed >= FIRST_VARIED_SEED
     }
 
+    /// Whether its reads have reports. Such a run also has more clients, and one more fault.
+    pub(super) fn has_reports(&self) -> bool {
+        self.seed >= FIRST_REPORT_SEED
+    }
+
     /// How many rows its bulk lane is filled with at the start, if it is.
     pub(super) fn filling(&self) -> Option<u64> {
         match self.seed % 4 {
@@ -220,6 +230,7 @@ impl Plan {
         };
         let lasting = Fault::PartialCut..=Fault::TwoLostDisks;
         faults.retain(|fault| self.seed >= FIRST_LASTING_SEED || !lasting.contains(fault));
+        faults.retain(|fault| self.has_reports() || *fault != Fault::StalePledge);
         // PostgreSQL's own are in the deck twice, since the others are also run without it.
         let own = Fault::value_variants().iter().filter(|fault| !fault.applies(false));
         faults.extend(own);

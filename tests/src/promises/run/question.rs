@@ -7,8 +7,8 @@ use serde_json::{Value, json};
 
 use super::wire::Reply;
 use crate::Response;
-use crate::promises::record::{Answer, NO_SCORE, Page, Question, Refusal, Sums};
-use crate::promises::table::{LANES, Lane, Row, TITLES};
+use crate::promises::record::{Answer, NO_SCORE, Page, Question, Refusal, ReportAnswer, Sums};
+use crate::promises::table::{LANES, Lane, Row, TITLES, head_key};
 
 /// How many hits a search asks for.
 pub const HITS: usize = 6;
@@ -39,6 +39,10 @@ pub fn search(question: Question, lane: Lane) -> Value {
         search["sort"] = json!([{"amount": "desc"}]);
         search["track_scores"] = true.into();
     }
+    if question == Question::Heads {
+        let keys = Value::from_iter((0..LANES).map(|lane| head_key(lane).to_string()));
+        search["query"] = json!({"bool": {"filter": {"ids": {"values": keys}}}});
+    }
     search
 }
 
@@ -65,6 +69,12 @@ pub fn searched(response: &Value) -> Result<Answer, Refusal> {
 /// The answer to an aside.
 pub fn paged(response: &Value) -> Result<Page, Refusal> {
     parse_page(response).ok_or_else(|| Refusal::Malformed(response.to_string()))
+}
+
+/// The answer to a report.
+pub fn reported(response: &Value) -> Result<ReportAnswer, Refusal> {
+    let aggregations = response.get("aggregations").map_or("{}".into(), Value::to_string);
+    Ok(ReportAnswer { page: paged(response)?, aggregations })
 }
 
 pub fn selected(reply: &Reply) -> Result<Answer, Refusal> {

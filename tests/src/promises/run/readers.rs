@@ -8,6 +8,9 @@ use super::client::{Client, Held};
 use super::question;
 use crate::promises::record::{Micros, Refusal, Request, Snapshot, Token, Via};
 
+/// More pins than a node caches the views of.
+const MANY_PINS: usize = 100;
+
 impl Client<'_> {
     /// Reads in SQL: one statement, or several at one REPEATABLE READ snapshot.
     pub fn read_by_sql(&mut self) {
@@ -94,6 +97,21 @@ impl Client<'_> {
         }
         if let Some(pin) = pins.choose(&mut self.dice) {
             self.read_somehow(pin);
+        }
+    }
+
+    /// Keeps many pins open. It reads and releases them in no order, so that cleanup has to keep
+    /// scattered snapshots, and each search has to move between distant ones.
+    pub fn tend_many_pins(&mut self, pins: &mut Vec<Held>) {
+        pins.extend(self.pin());
+        if pins.len() > MANY_PINS {
+            let released = pins.swap_remove(self.dice.random_range(0..pins.len()));
+            self.release(&released);
+        }
+        for _ in 0..3 {
+            if let Some(pin) = pins.choose(&mut self.dice) {
+                self.read_somehow(pin);
+            }
         }
     }
 

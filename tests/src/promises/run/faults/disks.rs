@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 
 use anyhow::Result;
@@ -70,9 +70,21 @@ impl Saboteur<'_> {
         self.cut([ways(&[laggard], all), ways(all, &[laggard])].concat());
         self.progress(&[laggard])?;
         self.idle(1000);
+        self.forget(laggard, forgetter, keepers, copy, all)
+    }
 
+    /// Cuts off the `keepers`, and gives `forgetter` the folder `copy` or else an empty one. It can
+    /// then reach only `laggard`, which has missed commits, and is started if it is down.
+    pub(super) fn forget(
+        &mut self,
+        laggard: &str,
+        forgetter: &str,
+        keepers: &[&str],
+        copy: Option<PathBuf>,
+        all: &[&str],
+    ) -> Result<()> {
         let (witness, rest) = (self.witness(), without(all, keepers));
-        self.note(Fault::Amnesia, &[if empty { "empty" } else { "older" }, forgetter]);
+        self.note(Fault::Amnesia, &[if copy.is_none() { "empty" } else { "older" }, forgetter]);
         let apart = [ways(keepers, &rest), ways(&rest, keepers)].concat();
         self.cut(apart.clone());
         self.kill(forgetter).and_then(|()| self.cluster.wipe(forgetter))?;
@@ -82,6 +94,9 @@ impl Saboteur<'_> {
         self.network.heal_all_but(&apart, true);
         self.mark(laggard, Condition::Sound);
         self.restart(forgetter)?;
+        if !self.cluster.process(laggard)?.is_alive() {
+            self.restart(laggard)?;
+        }
         thread::sleep(HASTY);
         let undo = |this: &mut Self| {
             this.heal();

@@ -1,11 +1,13 @@
 //! Faults that the cluster must work around by itself. None is undone until it has.
 
+use std::fs;
+
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use serde_json::Value;
 
-use super::{Saboteur, ways, without};
+use super::{Saboteur, copy_folder, ways, without};
 use crate::promises::record::Condition;
 use crate::promises::run::Fault;
 use crate::promises::run::network::Flaws;
@@ -38,7 +40,8 @@ impl<'a> Saboteur<'a> {
             self.mark(victim, Condition::BadNetwork);
             self.network.spoil(ways(&[victim], all).into_iter().map(|way| (way, SLOW_LINK)));
         }
-        let outcome = self.works_around(victim, "slow");
+        // A member that is only slow must itself go on answering.
+        let outcome = self.works_around(victim, "slow").and_then(|()| self.progress(&[]));
         self.idle(2000);
         self.network.spoil([]);
         self.set_disk(victim, Disk::Sound).and(outcome)
@@ -52,8 +55,7 @@ impl<'a> Saboteur<'a> {
         self.note(Fault::RestartWhileDown, &["down", victim]);
         self.kill(victim)?;
         for (turn, &other) in others[..2].iter().enumerate() {
-            self.progress(&[victim])?;
-            self.wait_until_paired(victim)?;
+            self.goes_on_without(victim)?;
             let is_emptied = loses_disk && turn == 0;
             self.note(
                 Fault::RestartWhileDown,
@@ -85,6 +87,84 @@ impl<'a> Saboteur<'a> {
         self.restart_slowly(losers)
     }
 
+    /// A pledge lets one member answer for another. It must not let a member that has lost commits
+    /// vote with one that never had them, whether the pledge still stands or has been released.
+    pub(super) fn stale_pledge(&mut self, all: &[&str]) -> Result<()> {
+        let absent = self.some_leader()?;
+        let peers = self.peers_of(absent);
+        let mut others = without(&peers, &[absent]);
+        others.shuffle(&mut self.dice);
+        let forgetter = others[0];
+        let isolating = |name| [ways(&[name], all), ways(all, &[name])].concat();
+        let is_killed = self.dice.random_bool(0.7);
+        self.note(Fault::StalePledge, &[if is_killed { "down" } else { "cut off" }, absent]);
+        match is_killed {
+            true => self.kill(absent)?,
+            false => self.cut(isolating(absent)),
+        }
+        self.goes_on_without(absent)?;
+
+        self.note(Fault::StalePledge, &["copying", forgetter]);
+        let copy = self.cluster.dir().join(format!("{forgetter}.pledged"));
+        _ = fs::remove_dir_all(&copy);
+        self.kill(forgetter)?;
+        copy_folder(&self.cluster.process(forgetter)?.dir, &copy)?;
+        self.restart(forgetter)?;
+        self.goes_on_without(absent)?;
+
+        let mut laggard = absent;
+        if self.dice.random() {
+            // The pledges are released, and the forgetter's former partner is the one to lag.
+            match is_killed {
+                true => self.restart(absent)?,
+                false => self.heal(),
+            }
+            self.shared.wait_for_green()?;
+            laggard = others[1];
+            self.note(Fault::StalePledge, &["lagging", laggard]);
+            self.cut(isolating(laggard));
+            self.progress(&[laggard])?;
+        }
+        self.idle(1000);
+        let copy = self.dice.random_bool(0.7).then_some(copy);
+        self.forget(laggard, forgetter, &without(&peers, &[laggard, forgetter]), copy, all)
+    }
+
+    /// Waits until the status no longer says that a member is down or has a broken link.
+    pub(super) fn wait_until_nobody_is_blamed(&self) -> Result<()> {
+        wait_for("the status to stop naming sound members", || {
+            let status = self.status()?;
+            let is_blamed = |name: &&str| {
+                ["down", "broken_link"].iter().any(|kind| has_problem(&status, kind, name))
+            };
+            ensure!(!self.members().iter().any(is_blamed), "{}", status["problems"]);
+            Ok(())
+        })
+    }
+
+    /// Waits until clients are served without `absent`, which was a leader, the status names it, and
+    /// its peers have paired up. Once commits go on without it, no node may say that health is green.
+    fn goes_on_without(&mut self, absent: &str) -> Result<()> {
+        self.progress(&[absent])?;
+        for (number, node) in self.shared.serving() {
+            if node.name != absent {
+                let ask = || self.cluster.http(number).get("/_cluster/health")?.json();
+                let health = wait_for("the health", ask)?;
+                ensure!(
+                    health["status"] != "green",
+                    "without {absent}, {} says {health}",
+                    node.name
+                );
+            }
+        }
+        wait_for(&format!("{absent} to be named as down"), || {
+            let status = self.status_without(absent)?;
+            ensure!(has_problem(&status, "down", absent), "{}", status["problems"]);
+            Ok(())
+        })?;
+        self.wait_until_paired(absent)
+    }
+
     /// The leading store, unless that is PostgreSQL, or else the leader of a shard.
     fn some_leader(&mut self) -> Result<&'a str> {
         let store = self.store_leader()?;
@@ -100,8 +180,7 @@ impl<'a> Saboteur<'a> {
     fn works_around(&mut self, victim: &str, kind: &str) -> Result<()> {
         wait_for(&format!("{victim} to be named and replaced"), || {
             let status = self.status_without(victim)?;
-            let names_it = |it: &Value| it["kind"] == kind && it["members"][0] == victim;
-            ensure!(each(&status["problems"]).any(names_it), "{}", status["problems"]);
+            ensure!(has_problem(&status, kind, victim), "{}", status["problems"]);
             ensure!(kind == "slow" || status["health"] != "green", "health is green");
             let stores = each(&status["stores"]).filter(|it| it["group"]["leading"] == true);
             let shards = each(&status["indexes"][0]["shards"]).map(|shard| &shard["leader"]);
@@ -142,6 +221,10 @@ impl<'a> Saboteur<'a> {
     fn member(&self, name: &Value) -> Result<&'a str> {
         Ok(&self.cluster.process(name.as_str().context("the status names nobody")?)?.name)
     }
+}
+
+fn has_problem(status: &Value, kind: &str, member: &str) -> bool {
+    each(&status["problems"]).any(|it| it["kind"] == kind && it["members"][0] == member)
 }
 
 fn each(array: &Value) -> impl Iterator<Item = &Value> {

@@ -133,6 +133,7 @@ impl<'a> Saboteur<'a> {
             Fault::SlowMember => self.slow_member(&all),
             Fault::RestartWhileDown => self.restart_while_down(),
             Fault::TwoLostDisks => self.lose_two_disks(&all),
+            Fault::StalePledge => self.stale_pledge(&all),
             _ => self.strike_postgres(fault, leader, &all),
         }
         .and_then(|()| self.recover())
@@ -143,6 +144,9 @@ impl<'a> Saboteur<'a> {
     pub fn recover(&mut self) -> Result<()> {
         self.shared.wait_for_green()?;
         self.progress(&[])?;
+        if self.shared.plan.has_reports() {
+            self.wait_until_nobody_is_blamed()?;
+        }
         self.idle(700);
         self.note_relay()?;
         self.shared.note_cache_hits();
