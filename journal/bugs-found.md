@@ -86,3 +86,6 @@
 | A client's token of 4 MB, or a million tokens to release, went to the store over the connection that carries the feed. Commit p99 rose 15 times. | review | The node refuses what cannot be a token, and limits its calls for clients. | `hostile::what_cannot_be_a_token_is_not_sent_to_the_database` |
 | Each request for health or status asked every member, on the threads that carry commits. With 900 clients, commit p99 rose 9 times. | review | Waiting clients share a survey, and at most 40 start in a second. | `hostile::clients_that_ask_for_the_status_together_share_a_survey` |
 | An `_msearch` whose searches were all refused ran in one step, outside the memory budget. A request of 66 kB built 280 MB of errors. | review | It yields after each search. | `hostile::the_errors_of_an_msearch_count_against_the_memory` |
+| Grouping by a keyword copied the new texts of a whole block of rows, up to gigabytes, with no check of the deadline or the memory budget. So did listing values for `min_doc_count` 0. | review | Texts are copied a few hundred kilobytes at a time, and counted by their size. | `extremes::many_long_keywords_are_charged_as_they_are_read` |
+| A nested `terms` copied one long keyword into the top of every parent bucket, hundreds of times between two checks. | review | The one function that writes labels counts their bytes. | `extremes::copies_of_a_long_keyword_in_many_tops_are_charged_as_they_are_made` |
+| The matches of a common word had a size of 0 until they were listed. A `filters` over them was then not cut into pieces, and held a whole bitmap for each filter. | review | The method that hid the set's own `size_bytes` has another name. | `extremes::many_filters_over_a_common_word_keep_to_the_memory_for_groups` |

@@ -411,7 +411,8 @@ impl LazyDocSet {
         self.census.as_ref().map(|(census, _)| census)
     }
 
-    pub fn size_bytes(&self) -> usize {
+    /// The memory that it takes now, which is none until it is listed.
+    pub fn held_bytes(&self) -> usize {
         self.docs.get().map_or(0, DocSet::size_bytes)
     }
 

@@ -55,7 +55,7 @@ impl Findings {
     pub fn size_bytes(&self) -> usize {
         let narrowed = self.candidates.iter().flat_map(|part| &part.narrowed);
         let sets = self.matches.iter().map(|(_, docs)| docs).chain(narrowed);
-        size_of_val(&self.candidates[..]) + sets.map(LazyDocSet::size_bytes).sum::<usize>()
+        size_of_val(&self.candidates[..]) + sets.map(LazyDocSet::held_bytes).sum::<usize>()
     }
 }
 

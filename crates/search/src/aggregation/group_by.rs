@@ -152,7 +152,7 @@ impl<'a> GroupBy<'a> {
             let Level { source, table, buffers, prefixes, next_rows } = level;
             let own_windows =
                 if depth == 0 && self.has_bounded_windows { &mut *windows } else { &mut [] };
-            block = buffers.assign(source, table, block, own_windows, scan);
+            block = buffers.assign(source, table, block, own_windows, scan)?;
             scan.context.deadline.spend(block.docs.len())?;
             if table.is_closed {
                 block = next_rows.rows_in_buckets(block);
@@ -219,22 +219,20 @@ fn labels_of(
     outer: Option<&[Prefix]>,
     deadline: &Deadline,
 ) -> Result<Vec<Label>> {
-    const LABELS_PER_STEP: usize = 64;
     let mut labels = Vec::with_capacity(groups.len());
     let mut keys = Vec::new();
-    for groups in groups.chunks(LABELS_PER_STEP) {
-        let first = labels.len();
+    for groups in groups.chunks(BLOCK_DOCS) {
+        deadline.spend(groups.len())?;
         gather(&table.keys, groups, &mut keys);
-        source.write_labels(&keys, &mut Label::default(), |it| labels.push(std::mem::take(it)));
-        if let Some(outer) = outer {
-            for (label, &group) in labels[first..].iter_mut().zip(groups) {
-                let prefix = &outer[table.parent(group as usize) as usize];
-                let last_value = std::mem::replace(label, prefix.label.clone());
-                label.append(&last_value);
-            }
-        }
-        let size_bytes: usize = labels[first..].iter().map(|label| label.bytes().len()).sum();
-        deadline.spend_bytes(size_bytes)?;
+        let keep = |label: &mut Label| labels.push(std::mem::take(label));
+        source.write_labels(&keys, &mut Label::default(), deadline, keep)?;
+    }
+    let Some(outer) = outer else { return Ok(labels) };
+    for (label, &group) in labels.iter_mut().zip(groups) {
+        let prefix = &outer[table.parent(group as usize) as usize];
+        let last_value = std::mem::replace(label, prefix.label.clone());
+        label.append(&last_value);
+        deadline.spend_bytes(label.bytes().len())?;
     }
     Ok(labels)
 }
@@ -284,7 +282,7 @@ impl Buffers {
         block: Block<'b>,
         windows: &mut [Window],
         scan: &Scan,
-    ) -> Block<'b> {
+    ) -> Result<Block<'b>> {
         let Buffers { keywords, numbers, selection, in_window, keys, groups, term_groups } = self;
         let values = source.values;
         let keeps_nulls = source.keeps_nulls();
@@ -293,13 +291,14 @@ impl Buffers {
             Keys::Terms(terms) => {
                 let (block, ordinals) = keywords.read(values.field, keeps_nulls, block, scan);
                 let mut look_up = |terms: &mut TermKeys, ordinals: &[Ordinal], groups: &mut _| {
-                    terms.encode(values, ordinals, keys, scan);
+                    terms.encode(values, ordinals, keys, scan)?;
                     table.look_up(keys, block.buckets, groups, scan);
+                    Ok(())
                 };
                 if block.buckets.is_none() && term_groups.prepare(values.field, scan) {
-                    term_groups.look_up(ordinals, groups, |it, found| look_up(terms, it, found));
+                    term_groups.look_up(ordinals, groups, |it, found| look_up(terms, it, found))?;
                 } else {
-                    look_up(terms, ordinals, groups);
+                    look_up(terms, ordinals, groups)?;
                 }
                 block.docs
             }
@@ -335,7 +334,7 @@ impl Buffers {
                 block.docs
             }
         };
-        Block { docs, buckets: Some(groups) }
+        Ok(Block { docs, buckets: Some(groups) })
     }
 }
 
@@ -359,15 +358,15 @@ impl TermGroups {
         &mut self,
         ordinals: &mut Vec<Ordinal>,
         groups: &mut Vec<BucketOrdinal>,
-        find: impl FnOnce(&[Ordinal], &mut Vec<BucketOrdinal>),
-    ) {
+        find: impl FnOnce(&[Ordinal], &mut Vec<BucketOrdinal>) -> Result<()>,
+    ) -> Result<()> {
         gather(&self.groups, bytemuck::cast_slice(ordinals), groups);
         if count_where(groups, |group| group == UNSEEN) == 0 {
-            return;
+            return Ok(());
         }
         self.unseen.select(groups, |group| group == UNSEEN);
         self.unseen.compact(ordinals);
-        find(ordinals, &mut self.found);
+        find(ordinals, &mut self.found)?;
         let null_place = self.groups.len() - 1;
         for ((&row, ordinal), &group) in
             self.unseen.positions().iter().zip(&*ordinals).zip(&self.found)
@@ -375,6 +374,7 @@ impl TermGroups {
             groups[row as usize] = group;
             self.groups[ordinal.index().min(null_place)] = group;
         }
+        Ok(())
     }
 }
 
@@ -427,7 +427,7 @@ impl<'a> Groups<'a> {
             scan.context.deadline.spend(counts.len())?;
             let rows = block * BLOCK_DOCS..block * BLOCK_DOCS + counts.len();
             let parents = counted.parents.as_ref().map(|parents| &parents[rows.clone()]);
-            terms.encode(source.values, &counted.ordinals[rows], &mut buffers.keys, scan);
+            terms.encode(source.values, &counted.ordinals[rows], &mut buffers.keys, scan)?;
             table.look_up(&buffers.keys, parents, &mut buffers.groups, scan);
             self.counts.resize(table.len(), 0);
             for (&group, &count) in buffers.groups.iter().zip(counts) {
@@ -467,24 +467,25 @@ impl<'a> Groups<'a> {
     }
 
     /// The same for some groups of an aggregation with one source.
-    pub fn list(&self, groups: &[BucketOrdinal]) -> Option<GroupList> {
+    pub fn list(&self, groups: &[BucketOrdinal], deadline: &Deadline) -> Result<Option<GroupList>> {
         let (source, table) = self.by.last();
         let mut list = GroupList::default();
         list.labels.reserve(16 * groups.len());
         list.label_lengths.reserve(groups.len());
         let keys: Vec<_> = groups.iter().map(|&group| table.keys[group as usize]).collect();
         let mut end = 0;
-        source.write_labels(&keys, &mut list.labels, |labels| {
+        source.write_labels(&keys, &mut list.labels, deadline, |labels| {
             let start = std::mem::replace(&mut end, labels.bytes().len());
             list.label_lengths.push((end - start) as u32);
-        });
+        })?;
         list.counts.extend(groups.iter().map(|&group| self.counts[group as usize] as u64));
         for &group in groups.iter().filter(|_| !self.metrics.is_empty()) {
             for metrics in &self.metrics {
-                list.metrics.push(metrics.figures(group)?);
+                let Some(figures) = metrics.figures(group) else { return Ok(None) };
+                list.metrics.push(figures);
             }
         }
-        Some(list)
+        Ok(Some(list))
     }
 
     /// Forgets all groups and the meaning of their keys, and gives their memory back.

@@ -249,8 +249,11 @@ impl<'a> Collector<'a> for PageCollector<'a> {
             if let Some(visible) = &mut self.visible_values {
                 let labels =
                     visible.first(window.after.as_ref(), window.limit + 1, replies.context)?;
-                let inside = labels.iter().filter(|label| window.holds(label));
-                let empty = inside.map(|label| Group::new(label.clone(), 0)).collect();
+                let mut empty = Vec::new();
+                for label in labels.iter().filter(|label| window.holds(label)) {
+                    replies.context.deadline.spend_bytes(label.bytes().len())?;
+                    empty.push(Group::new(label.clone(), 0));
+                }
                 add_groups(&mut groups, empty, window);
             }
             let sent = groups_that_fit(&groups, replies.allowance);

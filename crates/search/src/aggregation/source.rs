@@ -24,7 +24,8 @@ use super::columns::NumberValues;
 use super::dates::DateRounding;
 use super::plan::{Context, StateReader, StateWriter};
 use super::scan::Scan;
-use crate::cache::{CacheKey, NULL_ORDINAL, OrdinalsHandle};
+use crate::cache::{CacheKey, NULL_ORDINAL, OrdinalsHandle, first_batch};
+use crate::deadline::Deadline;
 use crate::figures::units_in_one;
 use crate::label::{Datum, Label, number_of, number_of_double};
 use crate::round::malformed;
@@ -151,22 +152,30 @@ impl<'a> Source<'a> {
     /// Appends each key's value to `label`, and calls `finish` after each.
     pub fn write_labels(
         &self,
-        keys: &[i64],
+        mut keys: &[i64],
         label: &mut Label,
+        deadline: &Deadline,
         mut finish: impl FnMut(&mut Label),
-    ) {
+    ) -> Result<()> {
         match &self.keys {
             Keys::Terms(terms) => {
-                // Texts are seldom in the processor's cache. Loops of their own let the misses overlap.
-                let all = terms.ordinals.texts();
-                let texts: Vec<_> = keys.iter().map(|&key| all.get(key as u32)).collect();
-                black_box(texts.iter().fold(0, |bits, text| bits | text.first().unwrap_or(&0)));
-                for (&key, text) in keys.iter().zip(texts) {
-                    match self.nulls {
-                        Some(nulls) if key == i64::from(NULL_ORDINAL) => label.push_null(nulls),
-                        _ => label.push_text(text, self.descending),
+                while !keys.is_empty() {
+                    // Texts are seldom in the processor's cache. Loops of their own let the misses overlap.
+                    let all = terms.ordinals.texts();
+                    let texts = keys.iter().map(|&key| all.get(key as u32));
+                    let (len, size_bytes) = first_batch(texts.clone());
+                    let texts: Vec<_> = texts.take(len).collect();
+                    black_box(texts.iter().fold(0, |bits, text| bits | text.first().unwrap_or(&0)));
+                    for (&key, text) in keys.iter().zip(texts) {
+                        match self.nulls {
+                            Some(nulls) if key == i64::from(NULL_ORDINAL) => label.push_null(nulls),
+                            _ => label.push_text(text, self.descending),
+                        }
+                        finish(label);
                     }
-                    finish(label);
+                    drop(all);
+                    deadline.spend_bytes(size_bytes)?;
+                    keys = &keys[len..];
                 }
             }
             Keys::Numbers(numbers) => {
@@ -179,6 +188,7 @@ impl<'a> Source<'a> {
                 }
             }
         }
+        Ok(())
     }
 
     /// Keeps the `wanted` groups whose labels come first, and puts the last of those last. It makes
@@ -308,9 +318,10 @@ impl TermKeys {
         ordinals: &[Ordinal],
         keys: &mut Vec<i64>,
         scan: &Scan,
-    ) {
+    ) -> Result<()> {
         let terms = || scan.reader.terms(values.field);
-        self.ordinals.translate(scan.view.part(), terms, ordinals, &mut self.buffer);
+        let deadline = scan.context.deadline;
+        self.ordinals.translate(scan.view.part(), terms, ordinals, &mut self.buffer, deadline)?;
         let missing = self.missing;
         keys.resize(ordinals.len(), 0);
         vectorised(
@@ -321,6 +332,7 @@ impl TermKeys {
                 }
             },
         );
+        Ok(())
     }
 }
 

@@ -167,7 +167,9 @@ impl<'a> TopCollector<'a> {
         source.keep_first(&mut tied, &table.keys, tied_sent + 1);
         let best_of_rest = tied.pop();
         chosen.extend(tied);
-        let Some(mut top) = self.top_of(&chosen, best_of_rest, ranking.total) else {
+        let Some(mut top) =
+            self.top_of(&chosen, best_of_rest, ranking.total, replies.context.deadline)?
+        else {
             return Ok(None);
         };
 
@@ -180,6 +182,7 @@ impl<'a> TopCollector<'a> {
             let with_rows: HashSet<_> = top.groups.iter().map(|(label, _)| label).collect();
             let empty = labels.iter().filter(|label| !with_rows.contains(label.bytes()));
             for label in Vec::from_iter(empty.take(size - chosen.len())) {
+                replies.context.deadline.spend_bytes(label.bytes().len())?;
                 top.groups.push_empty(label, self.groups.metrics.len());
             }
         }
@@ -192,9 +195,12 @@ impl<'a> TopCollector<'a> {
         groups: &[BucketOrdinal],
         rest: Option<BucketOrdinal>,
         total: i64,
-    ) -> Option<Top> {
-        let best_of_rest = self.groups.list(rest.as_slice())?.to_groups().pop();
-        Some(Top { groups: self.groups.list(groups)?, best_of_rest, total: total as u64 })
+        deadline: &Deadline,
+    ) -> Result<Option<Top>> {
+        let Some(rest) = self.groups.list(rest.as_slice(), deadline)? else { return Ok(None) };
+        let best_of_rest = rest.to_groups().pop();
+        let groups = self.groups.list(groups, deadline)?;
+        Ok(groups.map(|groups| Top { groups, best_of_rest, total: total as u64 }))
     }
 
     /// The reply to [`Ask::Best`], unless a metric is no longer known.
@@ -204,8 +210,10 @@ impl<'a> TopCollector<'a> {
         key: RankingKey,
         size: usize,
         min_count: u64,
-        allowance: usize,
-    ) -> Option<Reply> {
+        replies: &Replies,
+    ) -> Result<Option<Reply>> {
+        let allowance = replies.allowance;
+        let deadline = replies.context.deadline;
         let count = |group: BucketOrdinal| self.groups.counts[group as usize];
         let size = size.clamp(1, allowance + 1);
         // The greater rank comes first, and `None` last. Most groups fall below the floor at once.
@@ -217,7 +225,12 @@ impl<'a> TopCollector<'a> {
                 None => Some(count(group).into()),
                 Some((metric, figure)) => match self.groups.metrics[metric].rank(group, figure) {
                     Some(rank) => rank,
-                    None => return self.groups.list(&[group]).map(|_| Reply::TooManyGroups),
+                    None => {
+                        return Ok(self
+                            .groups
+                            .list(&[group], deadline)?
+                            .map(|_| Reply::TooManyGroups));
+                    }
                 },
             };
             let rank = rank.map(|rank| if key.descending { rank } else { !rank });
@@ -249,12 +262,13 @@ impl<'a> TopCollector<'a> {
         }
         let has_omitted = chosen.len() == ranked.len() && floor.is_some();
         if chosen.len() > allowance {
-            return Some(Reply::TooManyGroups);
+            return Ok(Some(Reply::TooManyGroups));
         }
         let total = groups.iter().map(|&group| count(group)).sum();
         // If all that passed the floor are sent, the last of them bounds those that did not.
         let last_sent = has_omitted.then(|| ranked.iter().max().map(|it| it.1)).flatten();
-        Some(reply_with(self.top_of(&chosen, best_of_rest.or(last_sent), total)?, allowance))
+        let top = self.top_of(&chosen, best_of_rest.or(last_sent), total, deadline)?;
+        Ok(top.map(|top| reply_with(top, allowance)))
     }
 }
 
@@ -301,7 +315,7 @@ impl<'a> Collector<'a> for TopCollector<'a> {
                 self.top(&self.ranking(parent, groups), size, spare, replies)?
             } else if let &Ask::Best { size, min_count } = ask {
                 let key = self.ranking_key.ok_or_else(malformed)?;
-                self.best(groups, key, size, min_count, replies.allowance)
+                self.best(groups, key, size, min_count, replies)?
             } else {
                 let has_rows = |&&group: &&BucketOrdinal| self.groups.counts[group as usize] > 0;
                 Some(Reply::Count(groups.iter().filter(has_rows).count() as u64))

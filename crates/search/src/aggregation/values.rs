@@ -97,6 +97,7 @@ impl<'a> VisibleValues<'a> {
             for place in places {
                 context.deadline.spend(16)?;
                 let label = label(place);
+                context.deadline.spend_bytes(label.bytes().len())?;
                 let is_beyond = labels.len() >= limit && labels.last() < Some(&label);
                 if is_beyond && terms.is_sorted() {
                     break;

@@ -32,7 +32,7 @@ use snapdex_schema::FieldId;
 pub(crate) use self::counts::{CountCache, SavedState};
 pub(crate) use self::key::CacheKey;
 pub use self::key::of_query as query_key;
-pub(crate) use self::ordinals::{GlobalOrdinals, NULL_ORDINAL};
+pub(crate) use self::ordinals::{GlobalOrdinals, NULL_ORDINAL, first_batch};
 pub(crate) use self::recall::Recall;
 
 /// About what global ordinals take for each term.

@@ -20,13 +20,24 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard};
+use snapdex_schema::Result;
 use snapdex_segment::{Ordinal, Part, PartId, Terms, vectorised};
+
+use crate::deadline::Deadline;
 
 /// What a part's table has for an ordinal that has not turned up yet.
 const UNKNOWN: u32 = u32::MAX;
 
 /// The global ordinal that stands for NULL.
 pub(crate) const NULL_ORDINAL: u32 = 0;
+
+/// Texts are copied under a lock, where a search cannot be stopped. So the lock is released, and the
+/// work is counted, after about this many bytes.
+const MAX_BYTES_PER_LOCK: usize = 256 << 10;
+
+/// A term that has no global ordinal yet: its place in its part's table, its text, and where the
+/// global ordinal is wanted.
+type NewTerm<'a> = (usize, &'a [u8], &'a mut u32);
 
 /// The global ordinals of one keyword field.
 pub(crate) struct GlobalOrdinals {
@@ -84,7 +95,8 @@ impl GlobalOrdinals {
         terms: impl FnOnce() -> Terms<'a>,
         ordinals: &[Ordinal],
         globals: &mut Vec<u32>,
-    ) {
+        deadline: &Deadline,
+    ) -> Result<()> {
         globals.resize(ordinals.len(), UNKNOWN);
         let contents = self.contents.read();
         let table = contents.tables.get(&part.address()).map_or(&[UNKNOWN][..], Vec::as_slice);
@@ -94,27 +106,47 @@ impl GlobalOrdinals {
         );
         drop(contents);
         if highest == UNKNOWN {
-            self.learn(part, &terms(), ordinals, globals);
+            self.learn(part, &terms(), ordinals, globals, deadline)?;
         }
+        Ok(())
     }
 
     #[cold]
-    fn learn(&self, part: &Part, terms: &Terms, ordinals: &[Ordinal], globals: &mut [u32]) {
+    fn learn(
+        &self,
+        part: &Part,
+        terms: &Terms,
+        ordinals: &[Ordinal],
+        globals: &mut [u32],
+        deadline: &Deadline,
+    ) -> Result<()> {
         // A text is seldom in the processor's cache, and nobody should wait while it is fetched.
         let new = ordinals.iter().zip(globals).filter(|(_, global)| **global == UNKNOWN);
         let text = |at| if at == Ordinal::NULL { &[][..] } else { terms.bytes(at) };
-        let new: Vec<_> = new.map(|(&at, global)| (place(at), text(at), global)).collect();
+        let mut new: Vec<_> = new.map(|(&at, global)| (place(at), text(at), global)).collect();
         std::hint::black_box(new.iter().fold(0, |all, new| all | new.1.first().unwrap_or(&0)));
 
+        let mut rest = &mut new[..];
+        while !rest.is_empty() {
+            let (len, size_bytes) = first_batch(rest.iter().map(|&(_, text, _)| text));
+            let batch;
+            (batch, rest) = rest.split_at_mut(len);
+            self.add_terms(part, terms, batch);
+            deadline.spend_bytes(size_bytes)?;
+        }
+        Ok(())
+    }
+
+    fn add_terms(&self, part: &Part, terms: &Terms, new: &mut [NewTerm]) {
         let mut contents = self.contents.write();
         if !self.has_tables {
-            for (place, text, global) in new {
+            for &mut (place, text, &mut ref mut global) in new {
                 *global = if place == 0 { NULL_ORDINAL } else { contents.intern(text) };
             }
             return self.size_bytes.store(contents.size_bytes(), atomic::Ordering::Relaxed);
         }
         let mut table = contents.take_table(part, terms.len() as usize + 2);
-        for (place, text, global) in new {
+        for &mut (place, text, &mut ref mut global) in new {
             let Some(known) = table[..=terms.len() as usize].get_mut(place) else {
                 *global = NULL_ORDINAL;
                 continue;
@@ -199,6 +231,20 @@ impl Texts {
         self.entries.push((u64::from_be_bytes(head), self.bytes.len()));
         self.entries.len() as u32 - 1
     }
+}
+
+/// How many of the first texts may be copied under one lock, and their size. The first always may.
+pub(crate) fn first_batch<'a>(texts: impl Iterator<Item = &'a [u8]>) -> (usize, usize) {
+    let mut len = 0;
+    let mut size_bytes = 0;
+    for text in texts {
+        len += 1;
+        size_bytes += text.len();
+        if size_bytes >= MAX_BYTES_PER_LOCK {
+            break;
+        }
+    }
+    (len, size_bytes)
 }
 
 /// Fills `globals` from a table whose last place stands for all later ones, and gives the highest.

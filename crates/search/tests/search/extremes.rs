@@ -12,10 +12,10 @@ use serde_json::{Value as Json, json};
 use snapdex_larkspur::Random;
 use snapdex_memory::{AllocationMeter, Allocator};
 use snapdex_schema::{ErrorKind, KeyType, Result, Row, Value};
-use snapdex_search::Pace;
+use snapdex_search::{CacheLimits, Caches, Pace};
 
 use crate::bounds::Rows;
-use crate::layout::{Layout, append_unseen};
+use crate::layout::{EAGER, Layout, append_unseen};
 use crate::requests::Requests;
 use crate::rows::{Table, long_text, mapping, pick, row_with};
 
@@ -332,4 +332,91 @@ fn the_work_of_large_values_is_counted_by_their_size() {
             assert!(checks >= ROWS, "only {checks} checks in {body}");
         }
     }
+}
+
+/// A common word's matches are listed only when they are needed. Their filters must be limited all the same.
+#[test]
+fn many_filters_over_a_common_word_keep_to_the_memory_for_groups() {
+    const FILTERS: i64 = 1000;
+    const MAX_BYTES: isize = 4 << 20;
+    let row = |id| {
+        let mut row = row_with(id, "title", Value::Text("red".into()));
+        row.values[6] = Value::Int(id % 2000);
+        row
+    };
+    let rows = Vec::from_iter((0..64_000).map(row));
+    let mut layout = Layout::sealed(&Arc::new(mapping(KeyType::Int, None)), &rows);
+    let filters = Vec::from_iter((0..FILTERS).map(|at| json!({"range": {"small": {"gt": at}}})));
+    let aggregations = json!({"a": {"filters": {"filters": filters}}});
+    // With most matches in a tail the counts are not cached, so nothing else lists the segment's.
+    layout.shares.extend(Layout::plain(&layout.mapping, &[&rows, &rows[..10]]).shares);
+    for query in [json!({"match_all": {}}), json!({"match": {"title": "red"}})] {
+        layout.caches = Caches::new(CacheLimits { group_bytes: 4 << 20, ..EAGER });
+        let request = json!({"size": 0, "query": query, "aggs": aggregations});
+        let request = layout.request(&request.to_string()).unwrap();
+        let meter = AllocationMeter::start();
+        let action = move |_| {
+            assert!(meter.net_bytes() < MAX_BYTES, "it took {} bytes", meter.net_bytes());
+            Ok(())
+        };
+        let response = layout.answer_by(&request, OnCheck { checks: Rc::default(), action });
+        let response: Json = response.unwrap().parse().unwrap();
+        assert_eq!(response["aggregations"]["a"]["buckets"][999]["doc_count"], 64_000);
+    }
+}
+
+/// Each parent bucket's top names the best group that it leaves out, and that may be one long keyword.
+#[test]
+fn copies_of_a_long_keyword_in_many_tops_are_charged_as_they_are_made() {
+    let tags = Value::Texts((0..300).map(|tag| Some(format!("t{tag}"))).collect());
+    let row = |id, name: &str| {
+        let mut row = row_with(id, "name", Value::Text(name.into()));
+        row.values[4] = tags.clone();
+        row
+    };
+    let rows = [row(1, "a"), row(2, "a"), row(3, &"n".repeat(1 << 20))];
+    let most = json!({"m": {"max": {"field": "count"}}});
+    for order in [json!({"_count": "desc"}), json!({"m": "desc"})] {
+        let names = json!({"terms": {"field": "name", "size": 1, "order": order}, "aggs": most});
+        let by_tag = json!({"terms": {"field": "tags", "size": 300}, "aggs": {"b": names}});
+        for layout in both_layouts(&rows) {
+            assert_is_stopped_in_time(&layout, &json!({"size": 0, "aggs": {"a": by_tag}}));
+        }
+    }
+}
+
+/// Grouping by a keyword copies each distinct text, and one block of rows may have gigabytes of them.
+#[test]
+fn many_long_keywords_are_charged_as_they_are_read() {
+    let row = |id| row_with(id, "name", Value::Text(format!("{id}{}", "n".repeat(1 << 19))));
+    let rows = Vec::from_iter((0..100).map(row));
+    let all = json!({"match_all": {}});
+    let none = json!({"match_none": {}});
+    let cases = [
+        (&all, json!({"terms": {"field": "name", "size": 1}})),
+        (&all, json!({"terms": {"field": "name"}, "aggs": {"m": {"max": {"field": "count"}}}})),
+        (&all, json!({"cardinality": {"field": "name"}})),
+        (&none, json!({"terms": {"field": "name", "size": 100, "min_doc_count": 0}})),
+    ];
+    for mut layout in both_layouts(&rows) {
+        for (query, aggregation) in &cases {
+            layout.caches = Caches::new(EAGER);
+            let body = json!({"size": 0, "query": query, "aggs": {"a": aggregation}});
+            assert_is_stopped_in_time(&layout, &body);
+        }
+    }
+}
+
+/// Checks that a search which outgrows a budget is stopped before it has taken much more.
+fn assert_is_stopped_in_time(layout: &Layout, body: &Json) {
+    const MAX_BYTES: isize = 8 << 20;
+    let meter = AllocationMeter::start();
+    let (response, _) = search(layout, body, move |_| {
+        assert!(meter.net_bytes() < 3 * MAX_BYTES, "it took {} bytes", meter.net_bytes());
+        match meter.net_bytes() < MAX_BYTES {
+            true => Ok(()),
+            false => Err(ErrorKind::Overloaded.because("it is over its budget")),
+        }
+    });
+    assert_eq!(response.err().map(|error| error.kind), Some(ErrorKind::Overloaded), "{body}");
 }
