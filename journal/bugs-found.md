@@ -89,3 +89,4 @@
 | Grouping by a keyword copied the new texts of a whole block of rows, up to gigabytes, with no check of the deadline or the memory budget. So did listing values for `min_doc_count` 0. | review | Texts are copied a few hundred kilobytes at a time, and counted by their size. | `extremes::many_long_keywords_are_charged_as_they_are_read` |
 | A nested `terms` copied one long keyword into the top of every parent bucket, hundreds of times between two checks. | review | The one function that writes labels counts their bytes. | `extremes::copies_of_a_long_keyword_in_many_tops_are_charged_as_they_are_made` |
 | The matches of a common word had a size of 0 until they were listed. A `filters` over them was then not cut into pieces, and held a whole bitmap for each filter. | review | The method that hid the set's own `size_bytes` has another name. | `extremes::many_filters_over_a_common_word_keep_to_the_memory_for_groups` |
+| Every 20 to 40 s under writes, all three stores copied the old part of their Raft logs at full speed, which freed nothing and took their cores from commits. The log was purged for being long, though it is cut only at a checkpoint. | CPU time per thread, second by second, in `bench/run writes` | The log is purged only when it holds garbage. | `disk::tests::a_long_log_is_not_copied_and_is_freed_once_it_is_cut` |

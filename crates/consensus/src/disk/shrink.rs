@@ -1,7 +1,7 @@
 //! Giving the log's space back.
 //!
-//! While the log is busy, the engine frees old files once there are many, by when it seldom has to
-//! move anything out of them. That leaves hundreds of megabytes behind when writes stop. So a log
+//! While the log is busy, the engine frees old files once they hold much garbage, by when it seldom has
+//! to move anything out of them. That leaves hundreds of megabytes behind when writes stop. So a log
 //! that has come to rest is *shrunk*: what is still wanted is copied, and every other file goes.
 //!
 //! The engine's steps for that assume that nobody writes meanwhile. They could free a file whose
@@ -20,10 +20,13 @@ use raft_engine::internals::LogQueue;
 use super::{Disk, OUTLINE_KEY};
 use crate::member::Outline;
 
-/// A purge copies the entries that are still needed, and a busy group has many. So the log is left
-/// to grow by this much for each group, up to a limit, before it is purged.
-const UNPURGED_BYTES_A_GROUP: usize = 32 << 20;
-const MOST_UNPURGED_BYTES: usize = 512 << 20;
+/// A purge copies the entries that are still needed, and a busy group has many. So the log may hold
+/// this much garbage for each group, up to a limit, before it is purged.
+const GARBAGE_BYTES_PER_GROUP: u64 = 32 << 20;
+const MAX_GARBAGE_BYTES: u64 = 512 << 20;
+/// Headers and hard states are written with the entries. Up to one part in this many of the entries'
+/// size, they do not count as garbage: a purge would have to copy every entry to remove them.
+const OVERHEAD_DIVISOR: u64 = 4;
 const PURGE_PERIOD: Duration = Duration::from_secs(2);
 /// The log is at rest after this many periods without a write.
 const REST_PERIODS: u64 = 2;
@@ -40,7 +43,9 @@ impl Disk {
         // A restart begins the engine's count again, so short lives would never free anything.
         let (mut purges, mut noted) = (PURGES_TO_INSIST, 0);
         while stop.recv_timeout(PURGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
-            (0..std::mem::replace(&mut purges, 1)).for_each(|_| self.purge());
+            let groups = self.groups().count() as u64;
+            let allowed_bytes = MAX_GARBAGE_BYTES.min(groups * GARBAGE_BYTES_PER_GROUP);
+            (0..std::mem::replace(&mut purges, 1)).for_each(|_| self.purge(allowed_bytes));
             self.attempt("keep track of", || Ok(self.note_reach(&mut noted)?));
             snapdex_memory::release();
             let earlier = std::mem::replace(&mut writes, *self.writes.lock());
@@ -53,11 +58,9 @@ impl Disk {
 
     /// Shrinks the log, if that would free more than it copies.
     pub fn shrink(&self) {
-        let outlines = self.groups().filter_map(|group| self.record(group, OUTLINE_KEY).ok());
-        let wanted_bytes: u64 = outlines.map(|outline: Outline| outline.size_bytes()).sum();
         let size_bytes: u64 =
             self.files().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
-        if size_bytes > 2 * wanted_bytes + NEGLIGIBLE_BYTES {
+        if size_bytes > 2 * self.wanted_bytes() + NEGLIGIBLE_BYTES {
             self.attempt("shrink", || {
                 self.rewrite();
                 Ok(())
@@ -86,12 +89,24 @@ impl Disk {
         }
     }
 
-    fn purge(&self) {
+    /// Frees old files, if the log holds more garbage than is allowed.
+    ///
+    /// A log that is merely long must be left alone. The engine would take its old entries to be in
+    /// the way, and copy them all at full speed, which frees nothing. A store's log is like that: it
+    /// is cut only at a checkpoint, and those are minutes apart.
+    pub(super) fn purge(&self, allowed_garbage_bytes: u64) {
         let _purging = self.purging.lock();
-        let allowed = MOST_UNPURGED_BYTES.min(self.groups().count() * UNPURGED_BYTES_A_GROUP);
-        if self.engine.get_used_size() > allowed {
+        let wanted_bytes = self.wanted_bytes();
+        let needed_bytes = wanted_bytes + wanted_bytes / OVERHEAD_DIVISOR;
+        if self.engine.get_used_size() as u64 > needed_bytes + allowed_garbage_bytes {
             self.attempt("tidy", || self.engine.purge_expired_files().map(drop));
         }
+    }
+
+    /// About the size of all the entries that have not been cut.
+    fn wanted_bytes(&self) -> u64 {
+        let outlines = self.groups().filter_map(|group| self.record(group, OUTLINE_KEY).ok());
+        outlines.map(|outline: Outline| outline.size_bytes()).sum()
     }
 
     fn files(&self) -> impl Iterator<Item = PathBuf> {

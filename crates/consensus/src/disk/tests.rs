@@ -129,6 +129,41 @@ fn entries_that_were_moved_and_then_overwritten_never_come_back() {
 }
 
 #[test]
+fn a_long_log_is_not_copied_and_is_freed_once_it_is_cut() {
+    const GARBAGE_BYTES: u64 = 2 << 20;
+    const ENTRIES: u64 = 128;
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Disk::open_sized(dir.path(), 256 << 10).unwrap();
+    let group = GroupId(0);
+    let mut log = Model::load(&disk, group, Vec::new()).log;
+    let write = |log: &mut Log, entries| {
+        let outline = log.take_outline();
+        let change = Change::Write(log.write(false, entries, outline));
+        disk.write(vec![(group, change, ())], drop).unwrap();
+    };
+    let mut random = SmallRng::seed_from_u64(0);
+    let data = bytes::Bytes::from_iter((0..64 << 10).map(|_| random.random::<u8>()));
+    for index in 1..=ENTRIES {
+        let entries = vec![Entry { index, term: 1, data: data.clone(), ..Entry::default() }];
+        log.append(&entries);
+        write(&mut log, entries);
+    }
+    let oldest_file = || disk.engine.file_span(raft_engine::internals::LogQueue::Append).0;
+    let oldest_file_before = oldest_file();
+    assert!(disk.engine.get_used_size() as u64 > 3 * GARBAGE_BYTES);
+
+    // The engine would move the entries at the tenth attempt, and then free their files.
+    (0..20).for_each(|_| disk.purge(GARBAGE_BYTES));
+    assert_eq!(oldest_file(), oldest_file_before);
+
+    log.hard.commit = ENTRIES;
+    log.cut(ENTRIES - 1);
+    write(&mut log, Vec::new());
+    disk.purge(GARBAGE_BYTES);
+    assert!((disk.engine.get_used_size() as u64) < GARBAGE_BYTES);
+}
+
+#[test]
 fn crashes_leave_no_files_behind_for_good() {
     let files = |dir: &Path| fs::read_dir(dir).unwrap().map(|file| file.unwrap());
     let (mut dir, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
