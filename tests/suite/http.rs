@@ -39,7 +39,10 @@ fn every_node_serves_every_endpoint() -> Result<()> {
         assert_eq!(http.get("/_cluster/health")?.ok()?["active_shards"], 3);
         assert!(http.get("/_console")?.text.contains("<title>"));
         assert!(http.get("/metrics")?.text.contains(r#"snapdex_searches_total{outcome="ok"} 7"#));
-        assert!(http.get("/metrics/stores")?.text.contains(&stage("log_apply")));
+        let store_metrics = http.get("/metrics/stores")?.text;
+        assert!(store_metrics.contains(&stage("log_apply")));
+        assert!(store_metrics.contains(&stage("session_queue")));
+        assert!(store_metrics.contains(&stage("statement")));
         all_metrics += &http.get("/metrics")?.text;
     }
     // Only a node that leads a shard has this stage.

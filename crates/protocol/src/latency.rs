@@ -3,6 +3,8 @@
 //! ```text
 //!   on the leading store                                on a node
 //!
+//!   session_queue
+//!   statement ── lock_wait
 //!   commit ┬ shards ┬ shards_queue
 //!          │        └ shards_append ── the network ──►  append ┬ replicate ── fsync
 //!          │                                                   └ (waiting for the replica's thread)
@@ -65,6 +67,13 @@ pub enum Stage {
     Replicate,
     /// One write to this process's Raft log, with its fsync.
     Fsync,
+    /// A task that has become ready, such as a session with a new statement, waits for a thread.
+    /// This is sampled, so it is counted even when no client is connected.
+    SessionQueue,
+    /// A statement that writes runs, with its waits for locks but without its commit.
+    Statement,
+    /// Such a statement waits for other transactions' locks. Only those that wait are counted.
+    LockWait,
 }
 
 /// The histograms of one process, in the order of [`Stage::ALL`].
@@ -85,7 +94,7 @@ struct Counters {
 
 impl Stage {
     /// Every stage, in the order of their declaration.
-    pub const ALL: [Stage; 12] = [
+    pub const ALL: [Stage; 15] = [
         Stage::Confirm,
         Stage::Commit,
         Stage::Shards,
@@ -98,6 +107,9 @@ impl Stage {
         Stage::Append,
         Stage::Replicate,
         Stage::Fsync,
+        Stage::SessionQueue,
+        Stage::Statement,
+        Stage::LockWait,
     ];
 
     /// Its name in metrics and in the log.
@@ -115,6 +127,9 @@ impl Stage {
             Stage::Append => "append",
             Stage::Replicate => "replicate",
             Stage::Fsync => "fsync",
+            Stage::SessionQueue => "session_queue",
+            Stage::Statement => "statement",
+            Stage::LockWait => "lock_wait",
         }
     }
 

@@ -5,6 +5,7 @@
 //! exists only through the order of a queue is broken by letting someone jump it.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -71,6 +72,7 @@ pub(crate) struct Locks {
     table: Arc<Mutex<LockTable>>,
     owner: Owner,
     held: Vec<(Name, Mode)>,
+    waited: Duration,
 }
 
 /// A place in a queue. Dropping it gives up the place, or the lock if that came meanwhile.
@@ -94,11 +96,16 @@ impl Claim {
 
 impl Locks {
     pub fn new(table: Arc<Mutex<LockTable>>, owner: Owner) -> Locks {
-        Locks { table, owner, held: Vec::new() }
+        Locks { table, owner, held: Vec::new(), waited: Duration::ZERO }
     }
 
     pub fn owner(&self) -> Owner {
         self.owner
+    }
+
+    /// How long it has waited for locks so far.
+    pub fn waited(&self) -> Duration {
+        self.waited
     }
 
     /// How many are held: a point that [`Locks::release_from`] can return to.
@@ -140,7 +147,9 @@ impl Locks {
                     return Ok(false);
                 }
                 self.table.lock().keep_waiting(self.owner, handovers);
+                let began = Instant::now();
                 wake.notified().await;
+                self.waited += began.elapsed();
             }
             std::mem::forget(queued);
         }

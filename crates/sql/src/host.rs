@@ -13,6 +13,7 @@
 //! request, a timeout or the client's death. A rollback, to a savepoint or entire, then follows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use snapdex_rows::{Database, Error, Result, Savepoint, Snapshot, SqlState, Transaction};
@@ -49,6 +50,10 @@ pub trait Escort: Send {
     /// The transaction may have new changes. Called after each statement that writes, and about
     /// every thousand rows within one, which waits meanwhile.
     async fn advance(&mut self, transaction: &Transaction) -> Result<()>;
+
+    /// A statement has changed rows or found none to change, and has no rows to return. It `took` this long, and `lock_wait`
+    /// was the part that it spent waiting for other transactions. This is only for metrics.
+    fn record_write(&self, _took: Duration, _lock_wait: Duration) {}
 
     /// The transaction has just rolled back to `savepoint`. A statement that fails after a
     /// savepoint does that at once, so this may come twice.

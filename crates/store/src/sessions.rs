@@ -9,13 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_priority::Priority;
+use snapdex_protocol::latency::Stage;
 use snapdex_sql::Host;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::time::{Instant, sleep_until};
 
 /// A scan that is under way is not waited for longer than this.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 const CORES_A_WORKER: usize = 4;
+const QUEUE_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Ends the sessions when it is dropped.
 pub struct Threads(Option<Runtime>);
@@ -49,7 +52,18 @@ impl Threads {
 
     /// Serves SQL until the future is dropped.
     pub async fn serve(self, listener: TcpListener, host: Arc<dyn Host>) {
+        self.handle().spawn(sample_queue());
         let _ = self.handle().spawn(snapdex_sql::serve(listener, host)).await;
+    }
+}
+
+/// Measures how late a timer's task runs. A session whose socket has become readable is woken in the
+/// same way, and so waits as long. Timers are up to a millisecond late by themselves.
+async fn sample_queue() {
+    loop {
+        let due = Instant::now() + QUEUE_SAMPLE_INTERVAL;
+        sleep_until(due).await;
+        Stage::SessionQueue.record(due.elapsed());
     }
 }
 

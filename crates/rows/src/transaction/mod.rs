@@ -8,6 +8,7 @@ mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 
@@ -79,6 +80,11 @@ impl Transaction {
     /// What [`Database::blockers`] calls it.
     pub fn lock_owner(&self) -> Owner {
         self.locks.owner()
+    }
+
+    /// How long it has waited for other transactions' locks so far.
+    pub fn lock_wait(&self) -> Duration {
+        self.locks.waited()
     }
 
     /// Its isolation level.

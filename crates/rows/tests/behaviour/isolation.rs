@@ -46,6 +46,21 @@ fn read_committed_follows_a_row_to_its_new_key() {
 }
 
 #[test]
+fn only_a_transaction_that_waited_has_a_lock_wait() {
+    let (_database, [mut first, mut second, _]) = three();
+    now(add(&mut first, 1, 1)).unwrap();
+    now(add(&mut second, 2, 1)).unwrap();
+    assert!(second.lock_wait().is_zero());
+
+    let waiting = blocked(add(&mut second, 1, 1));
+    let began = std::time::Instant::now();
+    first.commit().unwrap();
+    let least = began.elapsed();
+    assert_eq!(now(waiting), Ok(1));
+    assert!(second.lock_wait() >= least);
+}
+
+#[test]
 fn a_deleted_and_reinserted_key_is_another_row() {
     let (_database, [mut first, mut second, _]) = three();
     now(delete(&mut first, 1)).unwrap();

@@ -1,6 +1,7 @@
 //! Prepared statements, and portals: a statement with its parameters, on its way to its last row.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
@@ -177,6 +178,8 @@ impl<'a> Session<'a> {
         let (mut execution, client) = self.execution()?;
         let mut plan = cached.lock().clone();
         let running = async {
+            let began = Instant::now();
+            let earlier_lock_wait = execution.work.transaction.lock_wait();
             let purpose = execution.begin(&plan, is_alone).await?;
             loop {
                 if let Some(tables) = execution.open(&plan).await? {
@@ -184,6 +187,10 @@ impl<'a> Session<'a> {
                     // A client that hears "no such row" may act on that, and never commit.
                     if purpose == Some(Purpose::Write) && matches!(outcome, Outcome::Changed(0)) {
                         execution.work.escort.confirm(Purpose::Read).await?;
+                    }
+                    if matches!(outcome, Outcome::Changed(_)) {
+                        let lock_wait = execution.work.transaction.lock_wait() - earlier_lock_wait;
+                        execution.work.escort.record_write(began.elapsed(), lock_wait);
                     }
                     return Ok((outcome, plan.verb()));
                 }

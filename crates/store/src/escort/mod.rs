@@ -57,6 +57,13 @@ impl snapdex_sql::Escort for Escort {
         self.relay.catch_up(&self.leader, transaction).await
     }
 
+    fn record_write(&self, took: Duration, lock_wait: Duration) {
+        Stage::Statement.record(took);
+        if !lock_wait.is_zero() {
+            Stage::LockWait.record(lock_wait);
+        }
+    }
+
     fn rolled_back(&mut self, transaction: &Transaction, savepoint: Savepoint) {
         self.exports.close_from(Some(savepoint.first_command()));
         self.relay.rolled_back(transaction, savepoint);
