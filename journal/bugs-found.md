@@ -60,7 +60,7 @@
 | A member with a slow network or disk kept its leadership, and health stayed green. | outside review | The same. | `slow-link`, `slow-disk`; `SlowMember` |
 | With one member down, a restart of another stopped their groups until an operator vouched. | outside review | The survivors give each other [pledges](two-of-three.md). | `restart-while-down`; `RestartWhileDown` |
 | Health was green while PostgreSQL's disk was full. | outside review | The relay reports the room that PostgreSQL has. | `postgres::health::health_is_not_green_while_postgres_has_no_room` |
-| A test gave up waiting for a copy on a busy machine. It had four throttled moves, 65 s in all, for five deaths. A restarted node's copy of the map waits in the throttle behind two shards' read-ahead, so one wait for a node to rejoin could use up half of them. The test was at fault: holding it up for 80 s makes it fail in the same way. | a run in a fresh clone | When the moves have ended, the test makes new ones. | `nodes::a_move_survives_the_death_of_anybody_in_it` |
+| A test gave up waiting for a copy on a busy machine. It had four throttled moves, 65 s in all, for five deaths. A restarted node's copy of the map waits in the throttle behind two shards' read-ahead, so one wait for a node to rejoin could use up half of them. Holding the test up for 80 s makes it fail in the same way. The wait itself was a bug too, which has its own row. | a run in a fresh clone | When the moves have ended, the test makes new ones. | `nodes::a_move_survives_the_death_of_anybody_in_it` |
 | One row with 30,000 tags made a nested aggregation of those tags take 4.8 GB and 15 s without a check of its deadline or its memory budget. A block was limited in rows, but each row is repeated for each parent bucket and then for each element. `value_count` inside a `terms`, and a `composite` of two arrays, did the same. | review | Blocks are also cut by their number of array elements. `value_count` reads lengths, and a `composite` keeps only as many prefixes of a row as can fill the page. | `extremes::nesting_a_long_array_in_itself_takes_little_memory` |
 | On PostgreSQL, any role in any database could stop all searches and indexed commits for good, with one `pg_logical_emit_message` of over a gigabyte. The relay could not allocate the record, and met it again after each restart. | review | Long records of other resource managers are skipped by their headers. | `postgres::wal::the_relay_does_not_read_long_records_into_memory` |
 | On PostgreSQL, a role could give its own index another's name, by renaming its table in a `TRUNCATE` trigger. HTTP searches of that name then returned its rows. | review | Every build checks the name, and not only the first. | `postgres/refusals/another_tables_name` |
@@ -90,3 +90,4 @@
 | A nested `terms` copied one long keyword into the top of every parent bucket, hundreds of times between two checks. | review | The one function that writes labels counts their bytes. | `extremes::copies_of_a_long_keyword_in_many_tops_are_charged_as_they_are_made` |
 | The matches of a common word had a size of 0 until they were listed. A `filters` over them was then not cut into pieces, and held a whole bitmap for each filter. | review | The method that hid the set's own `size_bytes` has another name. | `extremes::many_filters_over_a_common_word_keep_to_the_memory_for_groups` |
 | Every 20 to 40 s under writes, all three stores copied the old part of their Raft logs at full speed, which freed nothing and took their cores from commits. The log was purged for being long, though it is cut only at a checkpoint. | CPU time per thread, second by second, in `bench/run writes` | The log is purged only when it holds garbage. | `disk::tests::a_long_log_is_not_copied_and_is_freed_once_it_is_cut` |
+| A node that came back with an empty disk did not vote in the map until shards had been copied. Its copy of the map waited for the same four slots and the same throttle as theirs. | review of the test of deaths during a move | Copies of the map take no slot and are not throttled. | `transfer::an_urgent_copy_does_not_wait_behind_throttled_ones` |

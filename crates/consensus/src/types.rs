@@ -11,6 +11,16 @@ use snapdex_protocol::{MemberId, Membership};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u64);
 
+impl GroupId {
+    /// Groups from this one up are *urgent*: their state is small, and other groups depend on them.
+    /// Their checkpoints are copied at once, however many other copies are waiting or throttled.
+    pub const FIRST_URGENT: GroupId = GroupId(1 << 63);
+
+    pub(crate) fn is_urgent(self) -> bool {
+        self >= GroupId::FIRST_URGENT
+    }
+}
+
 impl fmt::Display for GroupId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:x}", self.0)

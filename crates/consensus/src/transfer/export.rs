@@ -26,7 +26,7 @@ const TRANSFERS_AT_ONCE: usize = 16;
 pub struct Export {
     parent: PathBuf,
     at_least: u64,
-    slot: OwnedSemaphorePermit,
+    slot: Option<OwnedSemaphorePermit>,
     reply: oneshot::Sender<io::Result<Held>>,
 }
 
@@ -35,7 +35,8 @@ struct Held {
     offer: Offer,
     links: Scratch,
     was_read: AtomicBool,
-    _slot: OwnedSemaphorePermit,
+    /// An urgent copy takes no slot, and is not throttled.
+    slot: Option<OwnedSemaphorePermit>,
 }
 
 pub struct Exporter {
@@ -61,7 +62,7 @@ impl Export {
 
 fn hold(
     parent: &Path,
-    slot: OwnedSemaphorePermit,
+    slot: Option<OwnedSemaphorePermit>,
     index: u64,
     files: &[PathBuf],
 ) -> io::Result<Held> {
@@ -73,7 +74,7 @@ fn hold(
         fs::hard_link(file, &link)?;
         offer.files.push(OfferedFile { name, size_bytes: link.metadata()?.len() });
     }
-    Ok(Held { offer, links, was_read: AtomicBool::new(false), _slot: slot })
+    Ok(Held { offer, links, was_read: AtomicBool::new(false), slot })
 }
 
 impl Held {
@@ -114,7 +115,10 @@ impl Exporter {
         ask: Arc<impl Fn(GroupId, Export)>,
     ) -> Result<Offer, String> {
         let providing = async {
-            let slot = self.slots.clone().acquire_owned().await.ok()?;
+            let slot = match group.is_urgent() {
+                true => None,
+                false => Some(self.slots.clone().acquire_owned().await.ok()?),
+            };
             let (reply, provided) = oneshot::channel();
             ask(group, Export { parent: self.dir.clone(), at_least, slot, reply });
             provided.await.ok()
@@ -135,7 +139,7 @@ impl Exporter {
         let file = held.offer.files.get(read.file).ok_or("it has offered no such file")?.clone();
         held.was_read.store(true, Relaxed);
         let passing = self.throttle.pass(file.chunk_bytes(read.offset_bytes));
-        if timeout(self.patience.chunk / 4, passing).await.is_err() {
+        if held.slot.is_some() && timeout(self.patience.chunk / 4, passing).await.is_err() {
             return Ok(None);
         }
         let chunk = spawn_blocking(move || held.read(&file, read.offset_bytes)).await;

@@ -24,7 +24,7 @@ use super::throttle::Throttle;
 use crate::types::{Error, GroupId};
 
 /// Transfers share connections and disks with the log, so only a few run at once.
-const TRANSFERS_AT_ONCE: usize = 4;
+pub const TRANSFERS_AT_ONCE: usize = 4;
 /// Of all transfers together.
 pub const CHUNKS_IN_FLIGHT: usize = 16;
 /// One huge fsync at the end would hold up the log's.
@@ -56,6 +56,7 @@ pub struct Fetcher {
 struct Transfer {
     peer: Peer,
     offer: Offer,
+    is_urgent: bool,
 }
 
 impl Fetcher {
@@ -90,9 +91,10 @@ impl Fetcher {
     async fn pull(&self, from: MemberId, open: Open) -> Result<Fetched, Problem> {
         let peer = self.network.peer(from).ok_or("it is not a member")?;
         let _turn = self.turn(open.group).acquire_owned().await?;
-        let _slot = self.slots.acquire().await?;
+        let is_urgent = open.group.is_urgent();
+        let _slot = if is_urgent { None } else { Some(self.slots.acquire().await?) };
         let offer = call(&peer, &open, self.patience.provide + self.patience.chunk).await?;
-        let transfer = Transfer { peer, offer };
+        let transfer = Transfer { peer, offer, is_urgent };
         let Offer { index, files, .. } = &transfer.offer;
         transfer.offer.check()?;
         if *index < open.at_least {
@@ -144,8 +146,10 @@ impl Fetcher {
         file: usize,
         offset_bytes: u64,
     ) -> Result<Chunk, Problem> {
-        let Transfer { peer, offer } = transfer;
-        self.throttle.pass(offer.files[file].chunk_bytes(offset_bytes)).await;
+        let Transfer { peer, offer, is_urgent } = transfer;
+        if !is_urgent {
+            self.throttle.pass(offer.files[file].chunk_bytes(offset_bytes)).await;
+        }
         let read = Read { transfer: offer.transfer, file, offset_bytes };
         loop {
             if let Some(chunk) = call(peer, &read, self.patience.chunk).await? {

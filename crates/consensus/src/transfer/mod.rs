@@ -15,7 +15,7 @@
 //! Copies must not crowd out Raft. A chunk is a reply, so it travels against the direction in which
 //! a connection carries Raft's messages, and never waits in front of one. It does share the wire and
 //! the disks, so a process has only a few copies and a few megabytes on their way, and each side has
-//! a throttle.
+//! a throttle. Only [urgent](crate::GroupId::FIRST_URGENT) groups, which are small, are exempt from both limits.
 
 mod export;
 mod fetch;

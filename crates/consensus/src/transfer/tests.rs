@@ -5,14 +5,14 @@ use std::future::pending;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use snapdex_protocol::{Cluster, Member, MemberId, Router};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::fetch::CHUNKS_IN_FLIGHT;
+use super::fetch::{CHUNKS_IN_FLIGHT, TRANSFERS_AT_ONCE};
 use super::messages::{CHUNK_BYTES, Chunk, Offer, OfferedFile, Open, Read};
 use super::*;
 use crate::types::GroupId;
@@ -212,4 +212,21 @@ async fn only_a_few_chunks_are_ever_on_their_way() {
     });
     assert!(join_all((0..8).map(|_| bench.fetch(0))).await.iter().all(Result::is_ok));
     assert!((1..=CHUNKS_IN_FLIGHT).contains(&seen.load(SeqCst)));
+}
+
+#[tokio::test]
+async fn an_urgent_copy_does_not_wait_behind_throttled_ones() {
+    let mut bench = Bench::new(Patience::default()).await;
+    bench.export().throttle.set(1);
+    bench.fetcher.throttle.set(1);
+    let fetch = |group| bench.fetcher.fetch(MemberId::of("peer"), group, 9);
+    let others = select_all((1..=8).map(|number| Box::pin(fetch(GroupId(number)))));
+    let urgent = async {
+        until(|| bench.transfers("in") == TRANSFERS_AT_ONCE).await;
+        fetch(GroupId::FIRST_URGENT).await
+    };
+    tokio::select! {
+        _ = others => panic!("a throttled copy ended first"),
+        fetched = urgent => bench.assert_is_a_copy(&fetched.unwrap()),
+    }
 }

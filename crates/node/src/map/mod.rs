@@ -37,9 +37,8 @@ use crate::group;
 /// Each founding has a group of its own. Otherwise a disk from before every copy of the map was lost
 /// would bring back a log with the same terms and indexes, and other entries.
 fn group_id(founding: u32) -> GroupId {
-    /// Above every shard's.
-    const FIRST: u64 = 1 << 63;
-    GroupId(FIRST + u64::from(founding))
+    // This is above every shard's, and a copy of the map does not wait for theirs.
+    GroupId(GroupId::FIRST_URGENT.0 + u64::from(founding))
 }
 
 /// This node's part in keeping the map, whenever it has one.
