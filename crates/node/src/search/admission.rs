@@ -164,6 +164,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_burst_is_served_in_full_up_to_the_lower_limit() {
+        let control = AdmissionControl::new(8);
+        let search = async |place: u32| {
+            let delay = MIN_DELAY * place / 4000;
+            control.admit(|| delay)?;
+            sleep_until(Instant::now() + delay + Duration::from_millis(1)).await;
+            Ok(())
+        };
+        let outcomes = join_all((0..4000).map(|place| control.track(search(place)))).await;
+        assert!(outcomes.iter().all(Result::is_ok));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_backlog_after_a_stall_is_served_in_full() {
         assert_eq!(simulate(5, 1000..3000).await.len(), 30_000 / 5);
     }

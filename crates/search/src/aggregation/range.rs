@@ -236,3 +236,38 @@ impl Edges {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn number() -> impl Strategy<Value = i64> {
+        prop_oneof![4 => -300..300i64, 1 => Just(i64::MIN), 1 => Just(i64::MAX), 1 => any::<i64>()]
+    }
+
+    proptest! {
+        /// Edges may lie just outside 64 bits, and there may be too many for a pass each.
+        #[test]
+        fn the_passes_and_the_binary_search_agree_with_a_plain_count(
+            edges in vec((number(), -1..=1i128), 0..3 * FEW_EDGES),
+            numbers in vec(number(), 0..200),
+        ) {
+            let edges = edges.into_iter().map(|(edge, offset)| i128::from(edge) + offset);
+            let edges = Edges::new(edges.collect());
+            let slice_of = |&number: &i64| edges.all.iter().filter(|&&edge| edge <= number.into()).count();
+            let mut expected = vec![0; edges.slices()];
+            numbers.iter().for_each(|number| expected[slice_of(number)] += 1);
+            let mut counts = vec![0; edges.slices()];
+            edges.count(&numbers, &mut counts, 1);
+            prop_assert_eq!(counts, expected);
+
+            let expected: Vec<_> = numbers.iter().map(|number| slice_of(number) as u32).collect();
+            let mut slices = Vec::new();
+            edges.slices_of(&NumberValues { narrow: numbers, ..Default::default() }, &mut slices);
+            prop_assert_eq!(slices, expected);
+        }
+    }
+}
