@@ -28,7 +28,8 @@ fn simulate(arguments: &[&str]) -> Report {
 fn the_first_seeds_keep_every_promise() {
     let Report { has_passed, story, summary } = simulate(&["0..40"]);
     assert!(has_passed, "{story}{summary}");
-    for done in ["commits", "searches of own writes", "searches at old snapshots", "faults"] {
+    let searches = ["searches of own writes", "searches at old snapshots"];
+    for done in ["commits", "large transactions", "faults"].into_iter().chain(searches) {
         assert!(summary.contains(done), "there were no {done}:\n{summary}");
     }
 }

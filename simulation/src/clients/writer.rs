@@ -11,6 +11,8 @@ use crate::model::{ACCOUNTS, Item, KEYS_AN_ACCOUNT, Moment, Rows, TurnId, head};
 use crate::story::{count, tell};
 
 const SHELVES: i64 = 8;
+/// More than half of the changes that a store applies at once.
+const LARGE_ROWS: i64 = 251;
 
 struct Transaction<'a> {
     shop: &'a Shop,
@@ -33,6 +35,9 @@ impl Shop {
                 1 => transaction.look().await?,
                 _ => transaction.change_any().await?,
             }
+        }
+        if random_bool(0.03) {
+            transaction.make_large().await?;
         }
         match random_range(0..12) {
             0 => self.sql(session, "ROLLBACK").await.map(|_| count("rollbacks")),
@@ -98,6 +103,17 @@ impl<'a> Transaction<'a> {
             Some(_) => format!("UPDATE items SET shelf = {shelf}, turn = {turn} WHERE id = {key}"),
         };
         self.run(&statement).await
+    }
+
+    /// Inserts and deletes so many rows that the commit reserves a later position.
+    async fn make_large(&mut self) -> Outcome<()> {
+        let first = head(ACCOUNTS) + self.account as i64 * LARGE_ROWS;
+        let last = first + LARGE_ROWS - 1;
+        let rows = format!("SELECT id, 0, 0, '' FROM generate_series({first}, {last}) AS id");
+        self.run(&format!("INSERT INTO items {rows}")).await?;
+        self.run(&format!("DELETE FROM items WHERE id BETWEEN {first} AND {last}")).await?;
+        count("large transactions");
+        Ok(())
     }
 
     async fn change_and_roll_back(&mut self) -> Outcome<()> {
