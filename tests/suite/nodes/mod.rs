@@ -3,9 +3,11 @@
 mod bank;
 mod shuffle;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Command, Output};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
@@ -119,21 +121,25 @@ fn a_move_survives_the_death_of_anybody_in_it() -> Result<()> {
     };
     // There are only four shards to move, and they go on moving while we wait for a node to rejoin.
     // If they have all arrived, the spare gives them back, so that the next death has a move to hit.
+    let moves_began = Cell::new(Instant::now());
     let copy_under_way = || {
         if let Some(copy) = copying_unless_settled(&cluster)? {
             return Ok(copy);
         }
+        // At this rate the four take over a minute, unless a death has lifted the limit.
+        let took = moves_began.get().elapsed();
+        ensure!(took > Duration::from_secs(30), "the throttled moves took only {took:?}");
         operate(&cluster, &["settings", "--copy-rate", "1GB"])?;
         operate(&cluster, &["drain", &spare])?;
         operate(&cluster, &["settings", "--copy-rate", "64KiB"])?;
+        moves_began.set(Instant::now());
         operate(&cluster, &["drain", &spare, "--undo"])?;
         copying(&cluster)
     };
     under_traffic(&cluster, || {
         cluster.restart(&spare)?;
-        let source = copying(&cluster)?["from"].as_str().context("a source")?.to_string();
-        bounce(&spare, false)?;
-        copy_under_way().and_then(|_| bounce(&source, false))?;
+        copying(&cluster).and_then(|_| bounce(&spare, false))?;
+        bounce(copy_under_way()?["from"].as_str().context("a source")?, false)?;
         copy_under_way().and_then(|_| bounce(&spare, true))?;
         copy_under_way().and_then(|_| bounce(&map_leader(&status(&cluster)?)?, false))
     })?;
