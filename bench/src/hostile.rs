@@ -82,6 +82,7 @@ fn attacks() -> Result<Vec<(&'static str, usize, Action)>> {
         ("many_tokens", 24, Action::Request(unpin)),
         ("large_sql_searches", 48, Action::Sql(sql_search.into())),
         ("slow_sql_rows", 12, Action::Sql(slow_rows.into())),
+        ("long_sql_text", 6, Action::Sql(format!("SELECT 1 IN ({}1)", "2,".repeat(300_000)))),
     ])
 }
 

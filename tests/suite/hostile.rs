@@ -177,24 +177,51 @@ fn what_cannot_be_a_token_is_not_sent_to_the_database() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn clients_that_ask_for_the_status_together_share_a_survey() -> Result<()> {
-    const CLIENTS: u64 = 32;
-    const REQUESTS_PER_CLIENT: u64 = 10;
+/// How many messages the node receives for each request, when many clients ask for `path` at once.
+fn messages_per_request(path: &str) -> Result<f64> {
+    const CLIENTS: u32 = 32;
+    const REQUESTS_PER_CLIENT: u32 = 10;
     let cluster = start()?;
     let messages = || cluster.http(0).metric("snapdex_peer_messages_total");
     let before = messages()?;
     let ask = || {
         let http = cluster.http(0);
-        (0..REQUESTS_PER_CLIENT).try_for_each(|_| http.get("/_status")?.ok().map(drop))
+        (0..REQUESTS_PER_CLIENT).try_for_each(|_| {
+            ensure!(http.get(path)?.status == 200);
+            Ok(())
+        })
     };
     std::thread::scope(|scope| {
         let clients: Vec<_> = (0..CLIENTS).map(|_| scope.spawn(ask)).collect();
         clients.into_iter().try_for_each(|client| client.join().expect("the client panicked"))
     })?;
+    Ok((messages()? - before) as f64 / f64::from(CLIENTS * REQUESTS_PER_CLIENT))
+}
+
+#[test]
+fn clients_that_ask_for_the_status_together_share_a_survey() -> Result<()> {
     // A survey of this cluster brings the node nine messages.
-    let received = messages()? - before;
-    ensure!(received < 6 * CLIENTS * REQUESTS_PER_CLIENT, "the node got {received} messages");
+    let received = messages_per_request("/_status")?;
+    ensure!(received < 6.0, "the node got {received} messages for each request");
+    Ok(())
+}
+
+#[test]
+fn clients_that_ask_for_the_stores_metrics_together_share_a_survey() -> Result<()> {
+    let received = messages_per_request("/metrics/stores")?;
+    ensure!(received < 1.0, "the node got {received} messages for each request");
+    Ok(())
+}
+
+#[test]
+fn a_body_that_is_too_large_does_not_leave_the_store() -> Result<()> {
+    let cluster = start()?;
+    let received_bytes = || cluster.http(0).metric("snapdex_peer_bytes_total");
+    let before = received_bytes()?;
+    let searched = cluster.sql()?.run("SELECT snapdex.search('shop', repeat(' ', 20000000))");
+    let error = searched.err().context("the body was accepted")?;
+    ensure!(format!("{error:#}").contains("the limit is 4194304"), "{error:#}");
+    ensure!(received_bytes()? - before < 20_000_000, "the node received the body");
     Ok(())
 }
 

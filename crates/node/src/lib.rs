@@ -21,6 +21,7 @@ mod placement;
 mod problems;
 mod search;
 mod shards;
+mod shared_survey;
 mod status;
 
 use std::path::PathBuf;
@@ -44,6 +45,7 @@ use crate::map::Keeper;
 use crate::node::Node;
 use crate::search::{Coordinator, SearchResources};
 use crate::shards::Shards;
+use crate::shared_survey::SharedSurvey;
 
 /// What a node needs to start.
 #[derive(Clone, Debug)]
@@ -148,6 +150,13 @@ async fn serve(
         resources,
         &metrics,
     )?);
+    let surveyed = directory.clone();
+    let status = SharedSurvey::start(move || {
+        let directory = surveyed.clone();
+        async move { status::gather(&directory, me).await }
+    });
+    let surveyed = network.clone();
+    let store_metrics = SharedSurvey::start(move || metrics::fetch_from_stores(surveyed.clone()));
     let node = Arc::new(Node {
         name,
         directory: directory.clone(),
@@ -155,7 +164,8 @@ async fn serve(
         shards: shards.clone(),
         coordinator,
         metrics,
-        status: status::StatusService::start(directory.clone(), me),
+        status,
+        store_metrics,
     });
     tracing::info!("{} serves HTTP on {}", node.name, http.socket.local_addr()?);
 

@@ -1,6 +1,7 @@
 //! What a node counts, for `/metrics`.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 use std::time::Instant;
 
 use prometheus_client::collector::Collector;
@@ -12,10 +13,10 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use snapdex_mvcc::FeedBatch;
-use snapdex_protocol::RECEIVED;
-use snapdex_protocol::latency::Latencies;
+use snapdex_protocol::latency::{Latencies, ReadLatencies};
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::{CleanupStatus, DiskReport, DiskState, ReplicaReport};
+use snapdex_protocol::{Network, RECEIVED};
 use snapdex_schema::Result;
 use snapdex_search::CacheReport;
 
@@ -207,8 +208,18 @@ impl Metrics {
     }
 }
 
+/// Stores serve no HTTP, so any node fetches their metrics. A store that is silent is left out.
+pub async fn fetch_from_stores(network: Network) -> String {
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    let stores = &network.cluster().stores;
+    let mut replies = network.survey(stores, &ReadLatencies, TIMEOUT).await;
+    render_stores(
+        stores.iter().filter_map(|store| Some((store.name.clone(), replies.remove(&store.id())?))),
+    )
+}
+
 /// The stages of commits on each of the named stores, in Prometheus's text format.
-pub fn render_stores(stores: impl Iterator<Item = (String, Latencies)>) -> String {
+fn render_stores(stores: impl Iterator<Item = (String, Latencies)>) -> String {
     let mut registry = Registry::with_prefix("snapdex");
     let stores = stores.map(|(name, latencies)| (Some(label(&name)), latencies));
     registry.register_collector(Box::new(CommitStages(stores.collect())));

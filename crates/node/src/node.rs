@@ -7,7 +7,7 @@ use futures::future::join_all;
 use snapdex_protocol::Router;
 use snapdex_protocol::directory::Directory;
 use snapdex_protocol::map::ClusterMap;
-use snapdex_protocol::status::NodeReport;
+use snapdex_protocol::status::{ClusterStatus, NodeReport};
 use snapdex_protocol::to_node::{
     Append, Appended, ChangeMap, Committed, LONG_POLL, NotLeader, Ping, Report, Search, WatchMap,
 };
@@ -19,7 +19,7 @@ use crate::map::{ChangeRoster, Keeper};
 use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline, out_of_memory};
 use crate::shards::Shards;
-use crate::status::StatusService;
+use crate::shared_survey::SharedSurvey;
 
 /// How long a replica may take to open, or to reach a position, before it is reported as it is.
 const MOMENT: Duration = Duration::from_millis(200);
@@ -32,7 +32,9 @@ pub struct Node {
     pub shards: Arc<Shards>,
     pub coordinator: Arc<Coordinator>,
     pub metrics: Metrics,
-    pub status: StatusService,
+    pub status: SharedSurvey<ClusterStatus>,
+    /// The stores' metrics, in Prometheus's format.
+    pub store_metrics: SharedSurvey<String>,
 }
 
 impl Node {

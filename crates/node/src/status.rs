@@ -5,7 +5,6 @@
 //! has been drained or replaced holds nothing, so its silence does not count.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_mvcc::{Position, ShardId};
@@ -20,52 +19,14 @@ use snapdex_protocol::to_database::{CatalogueEntry, Describe, Grant};
 use snapdex_protocol::to_node::Report;
 use snapdex_protocol::upkeep::CheckDisk;
 use snapdex_protocol::{Member, MemberId, Network};
-use snapdex_schema::{ErrorKind, Result};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
 
 use crate::placement::{self, Survey};
 use crate::problems;
 
 const PATIENCE: Duration = Duration::from_secs(1);
-/// The least time between the starts of two surveys.
-const SURVEY_INTERVAL: Duration = Duration::from_millis(25);
-const MAX_WAITING: usize = 16 << 10;
-
-/// Surveys the cluster for any number of clients.
-///
-/// A survey costs every member work on the threads that carry commits, so clients must not decide
-/// how many there are. All who wait share the next one. It begins after they asked, so it is fresh.
-pub struct StatusService(mpsc::Sender<oneshot::Sender<Arc<ClusterStatus>>>);
-
-impl StatusService {
-    pub fn start(directory: Directory, me: MemberId) -> Self {
-        let (service, mut waiters) = mpsc::channel::<oneshot::Sender<_>>(MAX_WAITING);
-        tokio::spawn(async move {
-            let mut waiting = Vec::new();
-            while waiters.recv_many(&mut waiting, MAX_WAITING).await > 0 {
-                let directory = directory.clone();
-                let clients = std::mem::take(&mut waiting);
-                // Surveys may overlap, so that one which waits for a silent member delays no other.
-                tokio::spawn(async move {
-                    let status = Arc::new(gather(&directory, me).await);
-                    clients.into_iter().for_each(|client| _ = client.send(status.clone()));
-                });
-                sleep(SURVEY_INTERVAL).await;
-            }
-        });
-        StatusService(service)
-    }
-
-    pub async fn get(&self) -> Result<Arc<ClusterStatus>> {
-        let (client, status) = oneshot::channel();
-        let _ = self.0.send(client).await;
-        status.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))
-    }
-}
 
 /// Asks every store and node how it is.
-async fn gather(directory: &Directory, me: MemberId) -> ClusterStatus {
+pub async fn gather(directory: &Directory, me: MemberId) -> ClusterStatus {
     let members: Vec<_> = directory.cluster().members().cloned().collect();
     let (mut status, mut disks, links) = tokio::join!(
         gather_groups(directory, me),

@@ -7,7 +7,6 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
-use snapdex_protocol::latency::ReadLatencies;
 use snapdex_protocol::status::{ClusterStatus, Health, MemberStatus};
 use snapdex_protocol::to_node::Report;
 use snapdex_schema::ErrorKind;
@@ -18,7 +17,6 @@ use crate::node::Node;
 use crate::search::Deadline;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(30);
-const STORE_METRICS_TIMEOUT: Duration = Duration::from_secs(1);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Clients read `version` to learn which dialect to speak.
@@ -124,14 +122,8 @@ pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
     prometheus_response(text)
 }
 
-/// Stores serve no HTTP, so any node fetches their metrics. A store that is silent is left out.
-pub async fn store_metrics(State(node): State<Arc<Node>>) -> Response {
-    let network = &node.coordinator.network;
-    let stores = &network.cluster().stores;
-    let mut replies = network.survey(stores, &ReadLatencies, STORE_METRICS_TIMEOUT).await;
-    let named =
-        stores.iter().filter_map(|store| Some((store.name.clone(), replies.remove(&store.id())?)));
-    prometheus_response(crate::metrics::render_stores(named))
+pub async fn store_metrics(State(node): State<Arc<Node>>) -> Reply {
+    Ok(prometheus_response(node.store_metrics.get().await?.to_string()))
 }
 
 fn prometheus_response(text: String) -> Response {

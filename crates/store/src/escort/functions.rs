@@ -2,6 +2,7 @@
 
 use snapdex_mvcc as mvcc;
 use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_rows::{Error, Position, Result, SqlState, Table, Transaction};
 use snapdex_schema::{ErrorKind, IndexDefinition};
 use snapdex_sql::Notices;
@@ -75,6 +76,12 @@ impl Escort {
         loop {
             let table = transaction.open(name).await?;
             let (generation, position) = self.locate(transaction, &table)?;
+            // A node would refuse it too, but only after it had been copied several times and sent.
+            if body.len() > MAX_BODY_BYTES {
+                let reason =
+                    format!("the body has {} bytes, and the limit is {MAX_BODY_BYTES}", body.len());
+                return Err(ErrorKind::Invalid.because(reason).into());
+            }
             self.relay.catch_up(&self.leader, transaction).await?;
             let snapshot = self.leader.sign(position, self.relay.own(transaction));
             let error = match self.leader.link.search(generation, snapshot, body).await {
