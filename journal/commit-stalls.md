@@ -5,7 +5,7 @@ even in good seconds. Nothing said where the time went.
 
 **Every backlog that we reproduced came from a machine that was out of capacity, and nearly always from the leading store's.** That machine
 now has more room, but not much. On these virtual machines the network alone rules out a p99 of 25 ms. On one machine the target is
-still not held dependably.
+still not held dependably. We later found and removed one cause there: [the stores copied their Raft logs for nothing](#the-stores-copied-their-logs).
 
 Unless it says otherwise, a figure is from one run of `bench/run full` on 40 nodes of 2 cores, 3 stores of 8 and 3 drivers of 4, with 40 M
 rows in 60 shards and 500 searches per second. The small nodes give the store the same traffic as the target does. The hosts were shared,
@@ -102,6 +102,52 @@ These are runs of `bench/run writes` at 26,000 transactions per second for 60 s,
 
 **So the target was missed in three runs of three.** A busy host may explain two of them, but hardly the third. Its quiet seconds had a p99 of 12 to 16 ms, and from second 23 it
 had a backlog for six seconds. The `commit` stage had a p99 of only 22 ms, so that time was spent before the commit: in statements, or waiting for a session thread.
-The bad spells of all four runs began between seconds 6 and 27, and the three stores' checkpoints fall due together. So we suspect the checkpoint's hold on the
-table's lock, or its share of the stores' ten cores, but have not shown it. Nor have we ruled out that a change between the two commits made it worse.
-A histogram for a statement's time is the next measure to add.
+The bad spells of all four runs began between seconds 6 and 27. We suspected the three stores' checkpoints, which fall due together, and we were wrong.
+We have not ruled out that a change between the two commits made it worse.
+
+## The stores copied their logs
+
+We added histograms for a statement's time, its lock waits and the wait for a session thread, and read each thread's CPU time once per second.
+The runs below are of `bench/run writes` on virtual machines of 8 cores, scaled down to fit, with one copy of each shard.
+
+**No store writes a checkpoint during the benchmark's minute.** With 10 M rows the last one has over a gigabyte, the next is due after as much log, and the
+log grows by about 5 MB per second at the target's rate. Locks were not the cause either: with cores to spare, one statement in 2,000 waited for one.
+
+What did show was the thread that purges the Raft log. It ran whenever the log was over a fixed size. A store's log is cut only at a checkpoint, so all of it is
+still needed. But at the tenth attempt, 20 s later, the engine copies old entries out of the way. All three stores did so in the same second, at the
+highest priority, and nothing was freed. Each copy of about 60 MB took half a second of CPU, and it came again 35 to 50 s later.
+
+With cores to spare this did not show in p99. So we gave three stores four cores and 16,000 transactions per second, which kept them 75% busy. In the full
+benchmark they are about 70% busy. Each row is one run of 70 s, on its own machine.
+
+| | the purging threads' CPU, s | p99 in seconds 43 to 50, ms | p99 of the run, ms |
+|---|---|---|---|
+| purged when the log is long | 1.65, from second 44 | 15, 205, 562, 639, 460, 292, 126, 86 | 474 |
+| **purged when it holds garbage** (d7f3bff) | none seen | 29, 28, 19, 12, 15, 13, 15, 13 | 170 |
+
+The first row looks like the run that had 355 ms: a backlog of six seconds, most of it outside the commit. At its worst, p99 was 114 ms for a session thread
+and 3 ms for a statement. At the target's rate the first copy should come 20 to 35 s into the hold, which also fits the
+[unexplained spell of the second round](commits-without-waiting.md#steps). That is an inference: we did not watch the threads in those runs.
+An earlier pair of runs, in which all processes shared seven saturated cores, showed no gain: p99 was 53 ms before and 94 after, with medians of 10 and 14.
+
+A log is still freed after a checkpoint. One went from 147 MB to 43 under load, for 0.05 s of CPU among the three stores.
+
+### What is left
+
+- **The second row is still far from 25 ms.** It had a backlog in its first eight seconds. The `log` stage then took 19 ms on average while its parts took 3,
+  so sessions whose commits were done were waiting for a thread, with their locks held. Tokio puts a task that another runtime wakes in a global queue, and a
+  busy worker seldom looks there. A short `global_queue_interval` for the sessions is the first thing to try.
+- It also had one stall of 300 ms on the node, near the end of a merge. `append` was slow and `replicate` was not. That run had a single shard, which took every write.
+- **The first touch of a huge page takes 4 to 5 ms on these machines**, and up to 23, against 0.05 for the quickest. Any thread that grows a heap may pay that, even under a lock.
+  We have not measured its share of p99.
+
+### Indexing is not what writes cost a node
+
+`crates/index/examples/writes.rs` counts CPU time. With 30 replicas, as in this benchmark, a version costs 12.1 µs: 7.8 to take it in, 2.2 to seal and 2.2 to merge.
+That is about 1.2 of the 9 to 10 cores that the nodes use, and 0.03 of a core for each node of `slice`. Its profile is flat, and the allocator has the most, with 6%.
+We tried two small things with 8 replicas, three runs each on a busy machine, and kept neither:
+
+| trial | µs per version | without it |
+|---|---|---|
+| Collecting the tail's probes with `push` in place of `extend` | 8.7 to 9.2 | 9.0 to 9.2 |
+| Also beginning each of its lists at 64 bytes and not 16, for 10% more heap | 8.7 to 10.2 | 8.9 to 9.8 |
