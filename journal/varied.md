@@ -32,3 +32,12 @@ the starting commit (7927e99) a geometric mean of 2.5, with 37 kinds below 3 and
 - Both get the same index sorting. That hurts OpenSearch when a request sorts against it, as `workload/next_page_by_time` does half the time.
 - OpenSearch begins with one segment per shard, which is its best case. Snapdex has whatever its build and merges leave.
 - There is one node, so nothing is measured of what a search costs a cluster. A run is too short for the writes to age either index.
+
+## Results
+
+At commit 1f5f1a8 and 10 M rows, the geometric mean was 7.7 against a goal of 10.
+This is **one run of each system on a very busy machine**, with a seed that was not used for tuning, so it is only an indication.
+These kinds were below 3: `workload/number_range` (1.48), `shop/sort_by_array` (1.60), `workload/term_or_range` (1.60), `random/composite` (2.07), `shop/by_sku` (2.15), `text/phrase` (2.38), `workload/match_all` (2.55), `report/orders_of_a_customer` (2.96).
+[docs/performance.md](../docs/performance.md#varied-requests) has the table. Only seed 1 was used for tuning.
+
+The starting commit was not measured at this size, so its 2.5 at 1 M rows is not comparable: fixed costs weigh more on a smaller table.
