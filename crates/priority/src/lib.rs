@@ -5,8 +5,11 @@
 //! node that is busy with searches and merges, a commit spends most of its time waiting for a core.
 //!
 //! But since Linux 6.12 a thread that asks for short slices may interrupt one with longer ones, and
-//! asking needs no privilege. So there are three lengths. Only background work is also *nicer*, and
-//! only a little: niceness counts against other programs too, and seals must not starve.
+//! asking needs no privilege. So there are three lengths.
+//!
+//! A short slice gives a thread no larger share of a core. So searches, which can keep every core busy,
+//! are also *nicer* than the threads that carry commits, and background work is nicer still. The
+//! differences are small: niceness counts against other programs too, and seals must not starve.
 
 use std::io;
 use std::time::Duration;
@@ -16,16 +19,19 @@ use tokio::sync::oneshot;
 /// The system's usual slice lies between these, at one to three milliseconds.
 const SHORT_SLICE: Duration = Duration::from_micros(300);
 const LONG_SLICE: Duration = Duration::from_millis(10);
-/// Such a thread gets half as much of a core as one that it shares the core with.
-const BACKGROUND_NICENESS: i32 = 3;
+/// A thread's share of a contended core halves with every three steps of niceness.
+const SEARCH_NICENESS: i32 = 5;
+const BACKGROUND_NICENESS: i32 = SEARCH_NICENESS + 3;
 
 /// What a thread is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// It passes things on, and many wait for it: the network, and Raft.
     Prompt,
-    /// It works for somebody who waits: a search, a statement, a replica.
+    /// It works for somebody who waits: a statement or a replica.
     Ordinary,
+    /// It executes searches. However many there are, they must not delay commits.
+    Search,
     /// Nobody waits for it yet: a seal, or a merge.
     Background,
 }
@@ -37,6 +43,7 @@ impl Priority {
         match self {
             Priority::Prompt => schedule(0, SHORT_SLICE),
             Priority::Ordinary => schedule(0, Duration::ZERO),
+            Priority::Search => schedule(SEARCH_NICENESS, Duration::ZERO),
             Priority::Background => schedule(BACKGROUND_NICENESS, LONG_SLICE),
         }
     }

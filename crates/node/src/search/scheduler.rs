@@ -98,7 +98,7 @@ impl Scheduler {
         let max_asleep = ASLEEP_PER_CORE * cores;
         let mut builder = Builder::new_current_thread();
         builder.thread_name("search").thread_keep_alive(snapdex_memory::PERIOD);
-        builder.on_thread_start(|| Priority::Ordinary.adopt());
+        builder.on_thread_start(|| Priority::Search.adopt());
         builder.max_blocking_threads(max_asleep + (BENCH_PER_CORE + 2) * cores);
         let threads = Box::leak(Box::new(builder.build()?)).handle().clone();
         let state = Mutex::new(State { queue: Queue::new(cores, Instant::now()), asleep: 0 });
