@@ -13,6 +13,9 @@
 //! finish, and afterwards they all arrive at once. Those must be served. So the time for which
 //! searches were in progress and none finished is added to both limits. This *stall allowance* then
 //! runs out slowly, so that a cluster with a tenth of its capacity to spare has time to catch up.
+//!
+//! A node that is refusing searches earns no allowance. Its own refusals leave gaps in which nothing
+//! finishes, and to count those as stalls would let the queue grow, and cause more gaps.
 
 use std::time::Duration;
 
@@ -34,6 +37,8 @@ const MIN_STALL: Duration = Duration::from_millis(100);
 const MAX_STALL_ALLOWANCE: Duration = Duration::from_secs(3);
 /// The allowance shrinks by one second in this many.
 const STALL_RECOVERY_FACTOR: u32 = 10;
+/// A gap that a refusal causes comes one search's latency later, which is less than this.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
 
 /// Watches the searches that one node has received, and decides on new ones.
 pub struct AdmissionControl {
@@ -47,6 +52,7 @@ struct State {
     last_progress: Instant,
     /// The stall allowance as of `last_progress`.
     allowance: Duration,
+    last_refusal: Option<Instant>,
 }
 
 /// Counts a search as in progress until it is dropped.
@@ -54,8 +60,12 @@ struct InProgress<'a>(&'a AdmissionControl);
 
 impl AdmissionControl {
     pub fn new(cores: usize) -> Self {
-        let state =
-            State { in_progress: 0, last_progress: Instant::now(), allowance: Duration::ZERO };
+        let state = State {
+            in_progress: 0,
+            last_progress: Instant::now(),
+            allowance: Duration::ZERO,
+            last_refusal: None,
+        };
         AdmissionControl { cores, state: Mutex::new(state) }
     }
 
@@ -80,6 +90,7 @@ impl AdmissionControl {
         let has_too_many =
             allowance.is_zero() && in_progress > MAX_CONCURRENCY_PER_CORE * self.cores;
         if has_too_many || rand::random::<f32>() < excess.div_duration_f32(MAX_DELAY - MIN_DELAY) {
+            self.state.lock().last_refusal = Some(Instant::now());
             return Err(ErrorKind::Overloaded
                 .because("the cluster has more searches than it can serve; try again shortly"));
         }
@@ -90,7 +101,8 @@ impl AdmissionControl {
 impl State {
     fn allowance_at(&self, now: Instant) -> Duration {
         let elapsed = now.saturating_duration_since(self.last_progress);
-        if self.in_progress > 0 && elapsed >= MIN_STALL {
+        let is_refusing = self.last_refusal.is_some_and(|at| now < at + REFUSAL_MEMORY);
+        if self.in_progress > 0 && elapsed >= MIN_STALL && !is_refusing {
             (self.allowance + elapsed).min(MAX_STALL_ALLOWANCE)
         } else {
             self.allowance.saturating_sub(elapsed / STALL_RECOVERY_FACTOR)
@@ -179,6 +191,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_backlog_after_a_stall_is_served_in_full() {
         assert_eq!(simulate(5, 1000..3000).await.len(), 30_000 / 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_gaps_that_refusals_leave_are_not_stalls() {
+        let control = AdmissionControl::new(1);
+        let _waiting: Vec<_> = (0..100).map(|_| InProgress::begin(&control)).collect();
+        for _ in 0..20 {
+            assert!(control.admit(|| MAX_DELAY).is_err());
+            tokio::time::advance(3 * MIN_STALL).await;
+            control.track(async { Ok(()) }).await.unwrap();
+        }
     }
 
     #[tokio::test(start_paused = true)]
