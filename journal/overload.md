@@ -36,7 +36,12 @@ at the cost of one addition to a thread-local integer for each allocation.
 Two things need care. Memory that changes threads must be handed over explicitly, which happens in two places: a search's result and a
 peer's reply. And one step can allocate much before it is charged: 4 MiB of `[1,1,…]` parses into 2 million JSON values. That got a limit of its own.
 
-## A wrong guess
+## Wrong guesses
+
+That any gap between finished searches is a stall. The unit tests passed, but at full size, with 11,000 searches per second offered,
+the accepted ones took 3.7 s at the median. A node's own refusals leave gaps in which nothing finishes. Each gap raised its tolerance,
+which lengthened the queue, until the allowance was at its limit of 3 s. Now a node that has lately refused a search earns no allowance.
+[docs/scaling.md](../docs/scaling.md#overload) has the figures from before and after.
 
 That a node's own queue could now refuse simply by how long its first search had waited. A unit test showed the cores running dry:
 that figure lags, so the node refused everything until the queue was empty. It still goes by the work that is queued.
