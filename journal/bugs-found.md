@@ -78,6 +78,13 @@
 | On PostgreSQL with `track_counts` off, such a search was wrong. Turning the setting on within a transaction refused an ordinary write. | review | Writing an indexed table turns it on, and only the rows that PostgreSQL counted are counted. | `postgres/writes/without_track_counts` |
 | On PostgreSQL, a row that an index expression inserted during `CLUSTER` was lost with the old storage, and stayed in the index. | review | Writes are refused while the table's rows are being moved. | `postgres/refusals/a_write_during_cluster` |
 | On PostgreSQL, a column's default could duplicate a key while one `ALTER TABLE` dropped the primary key and added it again. The index kept the wrong row. | review | Writes are refused while there is no key. | `postgres/refusals/a_write_without_the_key` |
+| On PostgreSQL, `COPY FREEZE` after `CLUSTER` showed its rows to older snapshots, and their searches lacked them. | review | It is refused after a move. | `postgres/refusals/copy_freeze_after_a_move` |
+| On PostgreSQL, a STABLE trigger function saw the rows of its own `COPY FREEZE`, and its search did not. | review | A frozen row belongs to the first command. | `postgres/searching/within_copy_freeze` |
+| On PostgreSQL, `CLUSTER` on an index that had been built concurrently discarded rows that a pin saw. SQL at that pin then differed from the search. | review | `CLUSTER` sorts instead of scanning a B-tree that is newer than some snapshot. GiST is a known limit. | `postgres/searching/a_pin_and_cluster` |
+| On PostgreSQL with `track_counts` off, a write from an SQL index's expression went unnoticed and broke the shard, under logical replication or after a `RESET ALL` within the statement. | review | The setting becomes the process's default, which neither a reload nor a reset changes. | `subscriber::a_subscriber_without_track_counts_refuses_a_write_from_an_index_expression`, `subscriber::reset_all_does_not_turn_track_counts_off_in_a_statement` |
+| On PostgreSQL, a build from a function that `ALTER TABLE` called read old rows with the new column types, and so followed numbers as lengths and pointers. | review | No build begins within an `ALTER TABLE` of its table. | `postgres/refusals/a_build_within_an_alteration` |
+| On PostgreSQL, a REPEATABLE READ transaction that had searched, and then truncated or rebuilt a table, had its searches refused (72000) from the next cleanup on. | review | Cleanup keeps a base until its builder ends. | `postgres/tables/truncate_and_cleanup` |
+| On PostgreSQL, all of a transaction's searches were refused if a table lost its name or its index while that transaction's `TRUNCATE` waited for it. | review | The note of a truncation ends with its command. | `postgres/tables/truncate_waits_for_a_swap` |
 | Six commits with seven million rolled-back ranges each made a batch of the feed too long for a frame, and a node that was behind never caught up. On PostgreSQL any role that could write one indexed row could do that. | review | A batch is limited by its contents too. The extension lists only ranges that changed an index, and at most a million. | `feed::a_batch_ends_after_a_very_long_commit`, `postgres/writes/many_rollbacks_elsewhere`, `commands::too_many_undone_changes_are_refused` |
 | Nothing limited the shards of all indexes together. One role that created indexes of 1,024 shards took each node to 1.4 GB in 22 s, and could have gone on. | review | A cluster takes 4,096 replicas for each node. | `link::the_nodes_limit_the_replicas_of_all_indexes_together`, for the rule only |
 | Silent connections to a node's port for peers took all its files. The node concluded that its disk had failed and restarted, and commits stalled for 4 s. | review | At most 128 connections may be ungreeted, and the oldest makes way. | `hostile::silent_connections_to_the_port_for_peers_do_not_take_the_nodes_files` |

@@ -59,3 +59,4 @@ These options were weighed, and only the last was built:
 At first the counts were compared at each capture. `COPY` is rightly ahead of its captures, so it was exempt, and a nested `COPY` gave a wrong
 answer. They are now compared once, when a writing statement begins, in the one hook that both the executor and `COPY` call. That hook also turns
 `track_counts` on for the transaction if it is off. Refusing such writes would have been simpler, but would let one setting stop an application.
+That missed logical replication, which has no statements, and `RESET ALL` within one. So `on` also becomes the default of each process that writes.

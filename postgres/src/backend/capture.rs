@@ -61,6 +61,17 @@ pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
     if !captures.is_empty() {
         let (old, ended_by) = old.map(|tid| table.ended(tid)).unzip();
         let (new, made_by) = new.map(|tid| table.made(tid)).unzip();
+        // `COPY FREEZE` shows its rows to every snapshot. That follows a `TRUNCATE` or a rewrite,
+        // whose new generation refuses older snapshots, or else a move, which keeps the generation.
+        if new.as_ref().is_some_and(Cells::is_frozen)
+            && with_session(|session| session.transaction.edits.has_moved(table.id()))
+        {
+            refuse!(
+                NOT_SUPPORTED,
+                "cannot COPY FREEZE into \"{}\" after CLUSTER or SET TABLESPACE; leave FREEZE out",
+                table.name()
+            );
+        }
         let cid = made_by.or(ended_by).unwrap_or_default();
         with_session(|session| send(session, table.id(), &captures, cid, old, new)).or_raise();
     }

@@ -3,7 +3,7 @@
 use snapdex_mvcc::{Generation, Snapshot};
 
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{Cid, Storage, TableId};
+use crate::pg::{self, Cid, Storage, TableId};
 use crate::xid::PgSnapshot;
 
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub struct Edits {
 struct Replacement {
     subtransaction: Subtransaction,
     table: TableId,
+    /// How many commands were running, that one included.
+    command_depth: usize,
     /// Where its index followed, if it has. That can be rolled back while the command goes on.
     settled_in: Option<Subtransaction>,
 }
@@ -71,7 +73,19 @@ impl Edits {
 
     pub fn note_replaced(&mut self, table: TableId) {
         let subtransaction = transaction::subtransaction();
-        self.replacements.push(Replacement { subtransaction, table, settled_in: None });
+        let command_depth = pg::command_depth();
+        self.replacements.push(Replacement {
+            subtransaction,
+            table,
+            command_depth,
+            settled_in: None,
+        });
+    }
+
+    /// Forgets the replacements of commands that have ended. One can be unsettled even then: while
+    /// `TRUNCATE` waited for its lock, the table may have lost its index or its name.
+    pub fn end_commands(&mut self) {
+        self.replacements.retain(|it| it.command_depth <= pg::command_depth());
     }
 
     /// Notes that the table's index has followed, or need not.
@@ -92,6 +106,10 @@ impl Edits {
 
     pub fn has_moves(&self) -> bool {
         !self.moves.is_empty()
+    }
+
+    pub fn has_moved(&self, table: TableId) -> bool {
+        self.moves.iter().any(|it| it.table == table)
     }
 
     /// Where the rows are now that were in `storage`. A move from any other storage does not

@@ -18,7 +18,7 @@ use super::{fitter, note_edit, note_writing, with_session};
 use crate::catalogue::{self, Descriptor, Entry};
 use crate::error::{OrRaise, no_index, raise, refuse};
 use crate::pg::triggers::{self, Fitting};
-use crate::pg::{Identity, Lock, Snapshot, Table, TableId, transaction};
+use crate::pg::{self, Identity, Lock, Snapshot, Table, TableId, transaction};
 use crate::shape::Shape;
 
 pub fn create(name: &str, body: &str) {
@@ -225,9 +225,12 @@ fn fit(id: TableId, check: impl Fn(&Table)) -> Table {
     let table = Table::open(id, Lock::Manage).unwrap_or_else(|| {
         refuse!(UNDEFINED_TABLE, "the table has just been dropped");
     });
-    if is_replaced(&table) {
+    if is_replaced(&table) || (pg::is_altering_a_table() && id.is_locked(Lock::Exclusive)) {
         // Its columns may already have their new types, while its rows are still the old ones.
-        refuse!(NOT_SUPPORTED, "cannot build an index while a command rewrites its table");
+        refuse!(
+            NOT_SUPPORTED,
+            "cannot build an index while a command alters or truncates its table"
+        );
     }
     // A row that is yet to be captured would be in the base, and then be sent again.
     with_session(|session| session.transaction.captured.expect_all(&table));

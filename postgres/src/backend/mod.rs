@@ -103,6 +103,10 @@ pub fn note_moved(table: TableId, from: Storage, to: Storage) {
     with_session(|session| session.transaction.edits.note_moved(table, from, to));
 }
 
+pub fn command_ended() {
+    with_session_if_free(|session| session.transaction.edits.end_commands());
+}
+
 /// Notes that the running command truncates or rewrites a table.
 pub fn note_replaced(table: TableId) {
     // Without the triggers there is no index to follow, and nothing would take the note back.

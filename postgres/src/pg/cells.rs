@@ -148,6 +148,14 @@ impl<'a> Cells<'a> {
         pgrx::itemptr::item_pointer_get_both(self.tuple.t_self)
     }
 
+    /// Whether every snapshot sees the beginning of this stored version, whenever that was taken.
+    pub fn is_frozen(&self) -> bool {
+        assert!(!self.header().is_null(), "only a stored row can be frozen");
+        // SAFETY: the row's page is pinned.
+        let flags = u32::from(unsafe { (*self.header()).t_infomask });
+        flags & pg_sys::HEAP_XMIN_FROZEN == pg_sys::HEAP_XMIN_FROZEN
+    }
+
     /// The other (sub)transaction that made this stored version, if the snapshot of the outermost
     /// running statement does not include it.
     pub fn concurrent_maker(&self) -> Option<Xid> {

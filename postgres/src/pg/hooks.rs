@@ -10,7 +10,7 @@ use pgrx::{is_a, pg_guard};
 
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, Fitting};
-use super::{Lock, Storage, Table, TableId, c_string, elements, planner, string};
+use super::{Lock, RowCounts, Storage, Table, TableId, c_string, elements, planner, string};
 use crate::error::refuse;
 
 /// What to call.
@@ -28,7 +28,11 @@ pub struct Hooks {
     pub importing: fn(&str),
     /// It was given something that PostgreSQL did, and has succeeded.
     pub imported: fn(),
+    /// A command may be about to truncate this table. It has yet to lock it, and by then the name
+    /// may mean another table.
     pub truncating: fn(TableId),
+    /// A utility command has succeeded, and [`command_depth`] no longer counts it.
+    pub command_ended: fn(),
     /// A table with our triggers has had its rows moved, unchanged, from one storage to another.
     pub moved: fn(TableId, Storage, Storage),
     pub dropping_extension: fn(),
@@ -59,6 +63,7 @@ struct RunningCommand {
     subtransaction: Subtransaction,
     /// Whether it is known to keep every row as it is, if it gives a table new storage.
     only_moves_rows: bool,
+    is_alter_table: bool,
 }
 
 static INSTALLED: OnceLock<Installed> = OnceLock::new();
@@ -101,6 +106,16 @@ pub fn install_hooks(hooks: Hooks) {
 /// Whether a command such as `CLUSTER` is running, which may be copying a table to new storage.
 pub fn is_moving_rows() -> bool {
     COMMANDS.with_borrow(|all| all.iter().any(|it| it.only_moves_rows))
+}
+
+/// Whether an `ALTER TABLE` is running. It changes the types of columns first, and the rows later.
+pub fn is_altering_a_table() -> bool {
+    COMMANDS.with_borrow(|all| all.iter().any(|it| it.is_alter_table))
+}
+
+/// How many utility commands are running, one within another.
+pub fn command_depth() -> usize {
+    COMMANDS.with_borrow(Vec::len)
 }
 
 /// The table that the running `table_rewrite` event is for.
@@ -173,6 +188,11 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
     use pg_sys::XactEvent::*;
     if matches!(event, XACT_EVENT_ABORT | XACT_EVENT_PARALLEL_ABORT) {
         forget_commands(Subtransaction(0));
+    }
+    // No hook precedes the rows that logical replication applies, but each of its workers commits a
+    // transaction while it starts.
+    if event == XACT_EVENT_PRE_COMMIT && transaction::is_replication_worker() {
+        RowCounts::keep_by_default();
     }
     (installed().hooks.ending)(match event {
         XACT_EVENT_PRE_COMMIT => Ending::BeforeCommit,
@@ -276,11 +296,21 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
             _ => false,
         }
     };
-    let command = RunningCommand { subtransaction: transaction::subtransaction(), only_moves_rows };
+    // SAFETY: it is a node.
+    let is_alter_table = unsafe { is_a(command, NodeTag::T_AlterTableStmt) };
+    let subtransaction = transaction::subtransaction();
+    let command = RunningCommand { subtransaction, only_moves_rows, is_alter_table };
     COMMANDS.with_borrow_mut(|all| {
         all.push(command);
         all.len() - 1
     })
+}
+
+/// Notes that a command has succeeded. `depth` is what [`begin_command`] returned for it.
+#[pg_guard]
+unsafe extern "C-unwind" fn end_command(depth: usize) {
+    COMMANDS.with_borrow_mut(|all| all.truncate(depth));
+    (installed().hooks.command_ended)();
 }
 
 /// Not guarded as a whole, so that other commands' errors pass through it untouched. It has nothing
@@ -310,7 +340,7 @@ unsafe extern "C-unwind" fn on_utility(
                 destination,
                 completion,
             );
-            COMMANDS.with_borrow_mut(|all| all.truncate(depth));
+            end_command(depth);
         }
     }
 }

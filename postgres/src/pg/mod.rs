@@ -35,8 +35,8 @@ use pgrx::pg_sys;
 
 pub use self::cells::{Cells, Column, Kind, Tid};
 pub use self::hooks::{
-    Ending, Hooks, Invocation, install_hooks, is_moving_rows, is_preloading, reserve_settings,
-    rewritten_table,
+    Ending, Hooks, Invocation, command_depth, install_hooks, is_altering_a_table, is_moving_rows,
+    is_preloading, reserve_settings, rewritten_table,
 };
 pub use self::identity::{DatabaseId, Identity, Storage, try_lock_system_catalogues};
 pub use self::indexes_table::IndexesTable;
@@ -54,12 +54,15 @@ pub use self::table::{Attribute, Lock, Table, TableId};
 /// Whether an object is a member of the extension. A name in its schema proves nothing, because
 /// the schema can be renamed, and any role that may create schemas can then make another.
 fn is_in_extension(class: pg_sys::Oid, object: pg_sys::Oid) -> bool {
-    // SAFETY: these only read the catalogues.
-    unsafe {
-        let extension = pg_sys::get_extension_oid(c"snapdex".as_ptr(), true);
-        extension != pg_sys::Oid::INVALID
-            && pg_sys::getExtensionOfObject(class, object) == extension
-    }
+    // SAFETY: it only reads the catalogues.
+    extension().is_some_and(|ours| unsafe { pg_sys::getExtensionOfObject(class, object) } == ours)
+}
+
+/// The extension's OID, if it has been created in this database.
+fn extension() -> Option<pg_sys::Oid> {
+    // SAFETY: it only reads the catalogues.
+    let extension = unsafe { pg_sys::get_extension_oid(c"snapdex".as_ptr(), true) };
+    (extension != pg_sys::Oid::INVALID).then_some(extension)
 }
 
 /// Text that came from SQL, and so has no NUL.

@@ -8,13 +8,16 @@
 //! PostgreSQL has the same problem with broken HOT chains, and this is its solution
 //! (`indcheckxmin`): the planner ignores an index whose row in `pg_index` is not older than the
 //! transaction's `xmin`.
+//!
+//! `CLUSTER` can copy a table by scanning such an index, and the pin's rows would then be gone for
+//! good. It asks the planner about a B-tree, and sorts the table if the planner ignores that.
 
 use std::cell::Cell;
 use std::sync::OnceLock;
 
 use pgrx::{pg_guard, pg_sys};
 
-use super::{Lock, elements, transaction};
+use super::{Lock, TableId, elements, extension, is_moving_rows, transaction};
 
 static NEXT_HOOK: OnceLock<pg_sys::get_relation_info_hook_type> = OnceLock::new();
 
@@ -46,6 +49,16 @@ fn may_have_imported() -> bool {
             && transaction::isolation() != transaction::Isolation::ReadCommitted)
 }
 
+/// If only the table's older SQL indexes may be used, the id that they must precede.
+fn index_horizon(table: TableId) -> Option<pg_sys::TransactionId> {
+    if is_moving_rows() && table.is_locked(Lock::Exclusive) && extension().is_some() {
+        // SAFETY: without a table, it returns the oldest `xmin` of all backends and slots.
+        return Some(unsafe { pg_sys::GetOldestNonRemovableTransactionId(std::ptr::null_mut()) });
+    }
+    // SAFETY: it is this process's own variable.
+    may_have_imported().then_some(unsafe { pg_sys::TransactionXmin })
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn on_relation_info(
     planner: *mut pg_sys::PlannerInfo,
@@ -56,12 +69,12 @@ unsafe extern "C-unwind" fn on_relation_info(
     // SAFETY: the planner has locked each index in the list, and an open index has its row of
     // `pg_index`. The next in line is given what we were.
     unsafe {
-        if may_have_imported() {
+        if let Some(horizon) = index_horizon(TableId(table.to_u32())) {
             for index in elements::<pg_sys::IndexOptInfo>((*info).indexlist) {
                 let relation = pg_sys::index_open((*index).indexoid, Lock::Held as _);
                 let xmin = pg_sys::HeapTupleHeaderGetXmin((*(*relation).rd_indextuple).t_data);
                 pg_sys::index_close(relation, Lock::Held as _);
-                if !pg_sys::TransactionIdPrecedes(xmin, pg_sys::TransactionXmin) {
+                if !pg_sys::TransactionIdPrecedes(xmin, horizon) {
                     (*info).indexlist = pg_sys::list_delete_ptr((*info).indexlist, index.cast());
                     // A cached plan is then made again when `TransactionXmin` has changed.
                     (*(*planner).glob).transientPlan = true;

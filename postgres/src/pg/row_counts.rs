@@ -2,9 +2,16 @@
 //!
 //! The heap counts a row as it stores it, before any other code can run.
 
+use std::cell::Cell;
+
 use pgrx::pg_sys;
 
 use super::{Lock, Table, TableId};
+
+thread_local! {
+    /// Whether [`RowCounts::keep_by_default`] has been called.
+    static IS_DEFAULT: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Changes to one table since the transaction began or last truncated it, without those that were
 /// rolled back.
@@ -39,25 +46,32 @@ impl RowCounts {
         table.relation().pgstat_enabled
     }
 
-    /// Has the table's changes counted, by turning `track_counts` on for this transaction if need be.
+    /// Has the table's changes counted, by turning `track_counts` on if need be.
     pub fn keep_for(table: &Table) {
-        if RowCounts::are_kept_for(table) {
-            return;
+        RowCounts::keep_by_default();
+        if !RowCounts::are_kept_for(table) {
+            // This is `SET LOCAL`, in case a superuser has turned it off for the session.
+            track_counts(pg_sys::GucSource::PGC_S_SESSION, pg_sys::GucAction::GUC_ACTION_LOCAL);
+            // PostgreSQL looks at the setting whenever a table is opened.
+            drop(Table::open(table.id(), Lock::Held));
         }
-        // SAFETY: this is `SET LOCAL`, in a transaction. Both strings are copied.
-        unsafe {
-            pg_sys::set_config_option(
-                c"track_counts".as_ptr(),
-                c"on".as_ptr(),
-                pg_sys::GucContext::PGC_SUSET,
-                pg_sys::GucSource::PGC_S_SESSION,
-                pg_sys::GucAction::GUC_ACTION_LOCAL,
-                true,
-                0,
-                false,
-            );
+    }
+
+    /// Makes `on` this process's default for `track_counts`. Neither a reload of the configuration
+    /// nor `RESET ALL`, which any role may run in the middle of a statement, then turns it off.
+    pub fn keep_by_default() {
+        if !IS_DEFAULT.get() {
+            track_counts(pg_sys::GucSource::PGC_S_OVERRIDE, pg_sys::GucAction::GUC_ACTION_SET);
+            IS_DEFAULT.set(true);
         }
-        // PostgreSQL looks at the setting whenever a table is opened.
-        drop(Table::open(table.id(), Lock::Held));
+    }
+}
+
+fn track_counts(source: pg_sys::GucSource::Type, action: pg_sys::GucAction::Type) {
+    let context = pg_sys::GucContext::PGC_SUSET;
+    // SAFETY: we are in a transaction, and both strings are copied.
+    unsafe {
+        let (name, value) = (c"track_counts".as_ptr(), c"on".as_ptr());
+        pg_sys::set_config_option(name, value, context, source, action, true, 0, false);
     }
 }

@@ -223,6 +223,8 @@ impl Table {
             assert!(pg_sys::TransactionIdIsCurrentTransactionId(maker), "another made this row");
             Cid(pg_sys::HeapTupleHeaderGetCmin(cells.header()))
         };
+        // Even the snapshot of the `COPY FREEZE` itself sees its rows.
+        let cid = if cells.is_frozen() { Cid(0) } else { cid };
         (cells, cid)
     }
 

@@ -10,6 +10,7 @@ use crate::xid::Xid;
 
 unsafe extern "C" {
     static max_prepared_xacts: std::ffi::c_int;
+    fn IsLogicalWorker() -> bool;
     fn ShareSerializableXact() -> *mut std::ffi::c_void;
 }
 
@@ -113,6 +114,12 @@ pub fn is_superuser() -> bool {
 pub fn is_parallel_worker() -> bool {
     // SAFETY: it is this process's own variable.
     unsafe { pg_sys::ParallelWorkerNumber >= 0 }
+}
+
+/// Whether this process applies a subscription's changes, or copies its tables.
+pub fn is_replication_worker() -> bool {
+    // SAFETY: it reads this process's own state.
+    unsafe { IsLogicalWorker() }
 }
 
 /// A client's `statement_timeout`, if it has set one. Background workers do not obey that.

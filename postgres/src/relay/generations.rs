@@ -4,6 +4,8 @@
 //! its base is scanned until no row names it and its builder has ended, or until its table no
 //! longer has the identity that the row records.
 
+use std::ops::RangeInclusive;
+
 use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::{ErrorKind, Result};
@@ -31,6 +33,16 @@ pub struct Build {
     pub table: TableId,
     pub name: String,
     pub capture: Capture,
+    pub base: Base,
+}
+
+/// What cleanup must keep for a build. A REPEATABLE READ builder may search at the base in place of
+/// its own snapshot, which is older.
+pub enum Base {
+    /// Its snapshot is yet to be placed, and includes every commit up to here.
+    After(Position),
+    /// Its snapshot has this span.
+    At(RangeInclusive<Position>),
 }
 
 impl Generations {
@@ -85,6 +97,30 @@ impl Generations {
         }
         self.builds.push(build);
         Ok(())
+    }
+
+    /// Notes where a build's base is in the feed.
+    pub fn place_base(&mut self, generation: Generation, span: RangeInclusive<Position>) {
+        if let Some(build) = self.builds.iter_mut().find(|it| it.capture.generation == generation) {
+            build.base = Base::At(span);
+        }
+    }
+
+    /// Everything from here on must be kept, for the bases that are being scanned.
+    pub fn floor(&self) -> Option<Position> {
+        let floor = |build: &Build| match build.base {
+            Base::After(position) => Some(position),
+            Base::At(_) => None,
+        };
+        self.builds.iter().filter_map(floor).min()
+    }
+
+    /// The spans of the other bases whose builders are still open.
+    pub fn spans(&self) -> impl Iterator<Item = RangeInclusive<Position>> {
+        self.builds.iter().filter_map(|build| match &build.base {
+            Base::After(_) => None,
+            Base::At(span) => Some(span.clone()),
+        })
     }
 
     /// Forgets a build that its transaction has rolled back.

@@ -24,8 +24,12 @@ impl Clerk {
         // rest.
         let (last, last_change) = (&self.log.chronicle.horizon, self.log.chronicle.last_change);
         let leased = self.relay.leases.oldest(Instant::now()).map(|lease| lease.oldest);
-        let bounds = [Some(self.settled()), self.backends.floor(), leased].into_iter().flatten();
+        let bounds =
+            [Some(self.settled()), self.backends.floor(), self.generations.floor(), leased]
+                .into_iter()
+                .flatten();
         let open = self.holds.iter().map(|hold| hold.placed.span()).chain(self.backends.spans());
+        let open = open.chain(self.generations.spans());
         let horizon =
             Horizon::new(bounds.fold(last_change, Position::min), open).intersection(last);
         if horizon != *last {

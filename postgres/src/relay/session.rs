@@ -16,7 +16,7 @@ use tokio::net::UnixStream;
 use super::Relay;
 use super::clerk::Clerk;
 use super::frames::Frames;
-use super::generations::Build;
+use super::generations::{Base, Build};
 use super::holds::{Hold, Holder};
 use super::writer::{self, Writer};
 use crate::catalogue::Origin;
@@ -270,10 +270,11 @@ impl Session {
         let index = link.create_generation(definition).await?;
         let generation = index.generation();
         self.base = Ok(Some((index.clone(), index.base())));
-        let build =
-            Build { builder: self.xid, table, name, capture: Capture { generation, shape } };
+        let builder = self.xid;
+        let capture = Capture { generation, shape };
         let begin = move |clerk: &mut Clerk| {
-            let begun = clerk.generations.begin(build);
+            let base = Base::After(clerk.settled());
+            let begun = clerk.generations.begin(Build { builder, table, name, capture, base });
             begun.inspect_err(|_| clerk.drop_generations(&[generation]))?;
             clerk.note(&Note::CaptureStarted(generation, DatabaseId::current()));
             clerk.relay.shared.captures_changed();
@@ -287,7 +288,11 @@ impl Session {
             return Err(ErrorKind::Invalid.because("no build has begun"));
         };
         base.finish().await?;
-        let place = move |clerk: &mut Clerk| clerk.history.place_base(&scanned, &clerk.present);
+        let generation = index.generation();
+        let place = move |clerk: &mut Clerk| {
+            let placed = clerk.history.place_base(&scanned, &clerk.present);
+            placed.inspect(|placed| clerk.generations.place_base(generation, placed.span()))
+        };
         let snapshot = self.relay.ask(place).await?;
         index.complete_base(&snapshot).await.map(|()| snapshot)
     }
