@@ -230,7 +230,12 @@ impl Member {
         }
         let is_up = |peer: &MemberId| !down.contains(peer) || self.has_heard(*peer, HEARD_TICKS);
         let mut up = self.peers().filter(|&peer| self.is_voter(peer)).filter(is_up);
-        up.next().filter(|_| up.next().is_none())
+        match (up.next(), up.next()) {
+            (Some(only), None) => Some(only),
+            (Some(_), Some(_)) => None,
+            // The partner is down too. Its pledge is what will let it rejoin, so it must be kept.
+            (None, _) => self.pairing.asked.as_ref().map(|asked| asked.partner),
+        }
     }
 
     fn has_heard(&self, peer: MemberId, within_ticks: u32) -> bool {

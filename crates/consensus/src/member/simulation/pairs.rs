@@ -37,6 +37,19 @@ fn either_survivor_may_restart_with_any_disk_again_and_again() {
     world.recover();
 }
 
+/// A machine that reboots is away for long enough to be called down itself.
+#[test]
+fn a_survivor_may_stay_down_for_a_long_time_before_it_restarts() {
+    let mut world = without_c();
+    world.commit();
+    world.machines[B].crash(0);
+    world.member(A).unwrap().set_down(&[id(B), id(C)]);
+    world.run(30);
+    world.start(B);
+    assert!(world.commit() < 3000);
+    world.recover();
+}
+
 #[test]
 fn a_new_boot_keeps_the_pledge_until_its_partner_releases_it() {
     let mut world = without_c();
