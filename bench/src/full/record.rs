@@ -20,6 +20,8 @@ use serde_json::{Value, json};
 use crate::check::Verdicts;
 use crate::traffic::{Edit, Rates, Seat, Still, Timeline};
 
+const MAX_LATE_START_SECONDS: u64 = 10;
+
 /// A folder of records.
 pub struct Records(pub PathBuf);
 
@@ -172,16 +174,28 @@ impl Records {
 
     /// Every round in order, each with the records of all its drivers.
     pub fn rounds(&self) -> Result<Vec<Vec<Record>>> {
-        let mut rounds = BTreeMap::<u64, Vec<Record>>::new();
-        for name in self.names("record")? {
-            let record: Record = self.read(name)?;
-            rounds.entry(record.start_seconds).or_default().push(record);
+        let names = self.names("record")?.into_iter();
+        let mut all = names.map(|name| self.read(name)).collect::<Result<Vec<Record>>>()?;
+        all.sort_by_key(|record| record.start_seconds);
+        let mut rounds = Vec::<Vec<Record>>::new();
+        for record in all {
+            // A driver that was started a little late belongs to the same round. The judge goes by
+            // the times that each has recorded, so it only has fewer samples that it can be sure of.
+            let is_same = |round: &&mut Vec<Record>| {
+                (round.len() as u64) < round[0].seat.of
+                    && record.start_seconds <= round[0].start_seconds + MAX_LATE_START_SECONDS
+            };
+            match rounds.last_mut().filter(is_same) {
+                Some(round) => round.push(record),
+                None => rounds.push(vec![record]),
+            }
         }
-        for (start, records) in &rounds {
-            let (found, of) = (records.len(), records[0].seat.of);
-            ensure!(found as u64 == of, "the round of {start} has {found} records of {of}");
+        for records in &rounds {
+            let Record { start_seconds, seat, .. } = &records[0];
+            let (found, of) = (records.len(), seat.of);
+            ensure!(found as u64 == of, "the round of {start_seconds} has {found} records of {of}");
         }
-        Ok(rounds.into_values().collect())
+        Ok(rounds)
     }
 
     /// Each process's readings, in order. A line that is still being written is left out.
