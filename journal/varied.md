@@ -35,9 +35,14 @@ the starting commit (7927e99) a geometric mean of 2.5, with 37 kinds below 3 and
 
 ## Results
 
-At commit 1f5f1a8 and 10 M rows, the geometric mean was 7.7 against a goal of 10.
-This is **one run of each system on a very busy machine**, with a seed that was not used for tuning, so it is only an indication.
-These kinds were below 3: `workload/number_range` (1.48), `shop/sort_by_array` (1.60), `workload/term_or_range` (1.60), `random/composite` (2.07), `shop/by_sku` (2.15), `text/phrase` (2.38), `workload/match_all` (2.55), `report/orders_of_a_customer` (2.96).
+At commit 1f5f1a8 and 10 M rows, the geometric mean was 5.1 against a goal of 10.
+These are 3 runs of each system in turn, on a machine of 32 AMD EPYC cores that ran nothing else. Each pair had a new seed. A kind's
+ratio is its median over the pairs. Pair by pair, the geometric means were 4.8; 5.2; 4.9.
+These kinds were below 3: `workload/number_range` (0.36), `workload/match_all` (0.84), `workload/term_or_range` (0.85), `text/phrase` (1.47), `random/composite` (2.11), `shop/sort_by_array` (2.53), `shop/any_of_1000_sellers` (2.67), `report/orders_of_a_customer` (2.68), `shop/by_sku` (2.77), `text/all_words` (2.80), `workload/term` (2.84), `dashboard/heatmap` (2.91), `shop/shopware_search` (2.92), `dashboard/unique_hosts_over_time` (2.92).
 [docs/performance.md](../docs/performance.md#varied-requests) has the table. Only seed 1 was used for tuning.
+
+One pair of runs on a very busy machine, with another seed, gave 7.7 and eight kinds below 3. That figure is too kind: OpenSearch cost about
+the same on both machines, but Snapdex cost much more on the quiet one. We do not know why. There, all eight cores really search at once, so
+memory bandwidth or shared hardware threads may be the limit. A profile on such a machine is the next step.
 
 The starting commit was not measured at this size, so its 2.5 at 1 M rows is not comparable: fixed costs weigh more on a smaller table.
