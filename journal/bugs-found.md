@@ -103,3 +103,4 @@
 | Once or twice a minute under writes, all three stores copied the old part of their Raft logs at full speed, which freed nothing and took their cores from commits. The log was purged for being long, though it is cut only at a checkpoint. | CPU time per thread, second by second, in `bench/run writes` | The log is purged only when it holds garbage. | `disk::tests::a_long_log_is_not_copied_and_is_freed_once_it_is_cut` |
 | Under overload, accepted searches waited for 3.7 s, because admission control took the gaps left by its own refusals for stalls. | `bench/run full` at twice the peak | A node that is refusing searches earns no stall allowance. | `admission::the_gaps_that_refusals_leave_are_not_stalls` |
 | With one of three members down, a second could restart only if it was back within about a second. After that the survivor called it down too and forgot its pledge, so the group waited for an operator. | the check of the promises, seed 100011, on a very busy machine | A member keeps its partner's pledge while both others are down. | `pairs::a_survivor_may_stay_down_for_a_long_time_before_it_restarts` |
+| After the leading store was killed, admission control refused part of the backlog, because slow nodes had a longer queue than the stall. | `bench/run full` with a fault | The allowance is twice the stall. | `admission::after_a_stall_a_slow_node_may_have_a_longer_queue_than_the_stall` |

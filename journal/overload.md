@@ -43,5 +43,8 @@ the accepted ones took 3.7 s at the median. A node's own refusals leave gaps in 
 which lengthened the queue, until the allowance was at its limit of 3 s. Now a node that has lately refused a search earns no allowance.
 [docs/scaling.md](../docs/scaling.md#overload) has the figures from before and after.
 
+That the backlog after a stall is no longer than the stall. When the leading store was killed at four fifths of the peak, commits paused for 1.1 s,
+but the slowest machines then had queues of about 1.6 s, and 970 searches were refused. The allowance is now twice the stall.
+
 That a node's own queue could now refuse simply by how long its first search had waited. A unit test showed the cores running dry:
 that figure lags, so the node refused everything until the queue was empty. It still goes by the work that is queued.

@@ -10,7 +10,7 @@
 //! start and stop refusing together.
 //!
 //! A long queue does not always mean overload. While the database elects a leader no search can
-//! finish, and afterwards they all arrive at once. Those must be served. So the time for which
+//! finish, and afterwards they all arrive at once. Those must be served. So twice the time for which
 //! searches were in progress and none finished is added to both limits. This *stall allowance* then
 //! runs out slowly, so that a cluster with a tenth of its capacity to spare has time to catch up.
 //!
@@ -34,9 +34,11 @@ const MAX_CONCURRENCY_PER_CORE: usize = 512;
 
 /// A shorter time between two finished searches is not a stall.
 const MIN_STALL: Duration = Duration::from_millis(100);
+/// The backlog falls unevenly, so the slowest nodes get a longer queue than the stall itself.
+const ALLOWANCE_PER_STALL: u32 = 2;
 const MAX_STALL_ALLOWANCE: Duration = Duration::from_secs(3);
 /// The allowance shrinks by one second in this many.
-const STALL_RECOVERY_FACTOR: u32 = 10;
+const STALL_RECOVERY_FACTOR: u32 = 5;
 /// A gap that a refusal causes comes one search's latency later, which is less than this.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
 
@@ -103,7 +105,7 @@ impl State {
         let elapsed = now.saturating_duration_since(self.last_progress);
         let is_refusing = self.last_refusal.is_some_and(|at| now < at + REFUSAL_MEMORY);
         if self.in_progress > 0 && elapsed >= MIN_STALL && !is_refusing {
-            (self.allowance + elapsed).min(MAX_STALL_ALLOWANCE)
+            (self.allowance + elapsed * ALLOWANCE_PER_STALL).min(MAX_STALL_ALLOWANCE)
         } else {
             self.allowance.saturating_sub(elapsed / STALL_RECOVERY_FACTOR)
         }
@@ -191,6 +193,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_backlog_after_a_stall_is_served_in_full() {
         assert_eq!(simulate(5, 1000..3000).await.len(), 30_000 / 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn after_a_stall_a_slow_node_may_have_a_longer_queue_than_the_stall() {
+        let control = AdmissionControl::new(1);
+        let _waiting: Vec<_> = (0..100).map(|_| InProgress::begin(&control)).collect();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        control.track(async { Ok(()) }).await.unwrap();
+        assert!(control.admit(|| Duration::from_secs(2)).is_ok());
     }
 
     #[tokio::test(start_paused = true)]
