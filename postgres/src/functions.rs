@@ -31,7 +31,7 @@ pub extern "C-unwind" fn _PG_init() {
         importing: searches::import,
         imported: searches::imported,
         truncating: backend::note_replaced,
-        command_ended: backend::command_ended,
+        between_commands: backend::between_commands,
         moved: backend::note_moved,
         dropping_extension: backend::note_edit,
     });

@@ -11,13 +11,17 @@ use super::session::Session;
 use super::with_session;
 use crate::error::{OrRaise, refuse};
 use crate::pg::triggers::{self, Fitting};
-use crate::pg::{self, Cells, Cid, Lock, Table, TableId, Tid, Written};
+use crate::pg::{self, Cells, Cid, IndexesTable, Lock, Table, TableId, Tid, Written, transaction};
 use crate::wire::{Capture, Change};
 
 /// Fails unless the changes of a statement that is about to write the table can be captured in
 /// order, and will stay in the table.
 pub fn before_writing(id: TableId) {
     let Some(table) = Table::open(id, Lock::Held) else { return };
+    // A forged row could give one table another's index, and `pg_write_all_data` needs no grant.
+    if IndexesTable::is(&table) && !transaction::is_superuser() {
+        refuse!(NO_PRIVILEGE, "only a superuser may write snapdex.indexes");
+    }
     if triggers::fitting(&table) == Fitting::Absent {
         return;
     }

@@ -3,7 +3,7 @@
 use snapdex_mvcc::{Generation, Snapshot};
 
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{self, Cid, Storage, TableId};
+use crate::pg::{self, Cid, Lock, Storage, TableId};
 use crate::xid::PgSnapshot;
 
 #[derive(Default)]
@@ -82,10 +82,13 @@ impl Edits {
         });
     }
 
-    /// Forgets the replacements of commands that have ended. One can be unsettled even then: while
-    /// `TRUNCATE` waited for its lock, the table may have lost its index or its name.
-    pub fn end_commands(&mut self) {
-        self.replacements.retain(|it| it.command_depth <= pg::command_depth());
+    /// Forgets the replacements that will never happen, or whose commands have ended. While
+    /// `TRUNCATE` waited for its lock, the table may have lost its index or its name. In the second
+    /// case it is left unlocked, so call this before any other command can lock it again.
+    pub fn forget_abandoned_replacements(&mut self) {
+        self.replacements.retain(|it| {
+            it.command_depth <= pg::command_depth() && it.table.is_locked(Lock::Exclusive)
+        });
     }
 
     /// Notes that the table's index has followed, or need not.
@@ -97,7 +100,8 @@ impl Edits {
 
     /// The truncated or rewritten tables whose indexes are yet to follow.
     pub fn replaced(&self) -> impl Iterator<Item = TableId> {
-        self.replacements.iter().filter(|it| it.settled_in.is_none()).map(|it| it.table)
+        let unsettled = self.replacements.iter().filter(|it| it.settled_in.is_none());
+        unsettled.map(|it| it.table).filter(|table| table.is_locked(Lock::Exclusive))
     }
 
     pub fn note_moved(&mut self, table: TableId, from: Storage, to: Storage) {

@@ -52,6 +52,7 @@ pub fn rebuild(name: &str, body: Option<&str>) {
 pub fn drop(name: &str) {
     let id = find_own(name, "snapdex.drop_index");
     let table = Table::open(id, Lock::Exclusive).unwrap_or_else(|| raise(no_index(name)));
+    expect_owned(id, name);
     match catalogue::find(id) {
         Some(entry) => forget(&entry),
         // A first build that failed has left its triggers.
@@ -225,8 +226,9 @@ fn fit(id: TableId, check: impl Fn(&Table)) -> Table {
     let table = Table::open(id, Lock::Manage).unwrap_or_else(|| {
         refuse!(UNDEFINED_TABLE, "the table has just been dropped");
     });
-    if is_replaced(&table) || (pg::is_altering_a_table() && id.is_locked(Lock::Exclusive)) {
-        // Its columns may already have their new types, while its rows are still the old ones.
+    expect_owned(id, &table.name());
+    if is_replaced(&table) || (pg::is_altering_or_truncating() && id.is_locked(Lock::Exclusive)) {
+        // Its rows may still be the old ones, even if its columns already have their new types.
         refuse!(
             NOT_SUPPORTED,
             "cannot build an index while a command alters or truncates its table"
@@ -266,8 +268,13 @@ fn find_own(name: &str, function: &str) -> TableId {
     let Some(id) = TableId::find(name) else {
         refuse!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
     };
+    expect_owned(id, name);
+    id
+}
+
+/// Check again once the table is locked, since it can change hands during the wait.
+fn expect_owned(id: TableId, name: &str) {
     if !id.is_owned() {
         refuse!(NO_PRIVILEGE, "must be owner of table {name}");
     }
-    id
 }

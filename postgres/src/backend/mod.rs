@@ -103,8 +103,8 @@ pub fn note_moved(table: TableId, from: Storage, to: Storage) {
     with_session(|session| session.transaction.edits.note_moved(table, from, to));
 }
 
-pub fn command_ended() {
-    with_session_if_free(|session| session.transaction.edits.end_commands());
+pub fn between_commands() {
+    with_session_if_free(|session| session.transaction.edits.forget_abandoned_replacements());
 }
 
 /// Notes that the running command truncates or rewrites a table.

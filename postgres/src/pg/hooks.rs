@@ -31,8 +31,8 @@ pub struct Hooks {
     /// A command may be about to truncate this table. It has yet to lock it, and by then the name
     /// may mean another table.
     pub truncating: fn(TableId),
-    /// A utility command has succeeded, and [`command_depth`] no longer counts it.
-    pub command_ended: fn(),
+    /// A utility command is about to begin or has succeeded. [`command_depth`] does not count it.
+    pub between_commands: fn(),
     /// A table with our triggers has had its rows moved, unchanged, from one storage to another.
     pub moved: fn(TableId, Storage, Storage),
     pub dropping_extension: fn(),
@@ -63,7 +63,7 @@ struct RunningCommand {
     subtransaction: Subtransaction,
     /// Whether it is known to keep every row as it is, if it gives a table new storage.
     only_moves_rows: bool,
-    is_alter_table: bool,
+    alters_or_truncates: bool,
 }
 
 static INSTALLED: OnceLock<Installed> = OnceLock::new();
@@ -108,9 +108,10 @@ pub fn is_moving_rows() -> bool {
     COMMANDS.with_borrow(|all| all.iter().any(|it| it.only_moves_rows))
 }
 
-/// Whether an `ALTER TABLE` is running. It changes the types of columns first, and the rows later.
-pub fn is_altering_a_table() -> bool {
-    COMMANDS.with_borrow(|all| all.iter().any(|it| it.is_alter_table))
+/// Whether an `ALTER TABLE` or a `TRUNCATE` is running. Each can call functions before it replaces
+/// the rows.
+pub fn is_altering_or_truncating() -> bool {
+    COMMANDS.with_borrow(|all| all.iter().any(|it| it.alters_or_truncates))
 }
 
 /// How many utility commands are running, one within another.
@@ -297,9 +298,12 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         }
     };
     // SAFETY: it is a node.
-    let is_alter_table = unsafe { is_a(command, NodeTag::T_AlterTableStmt) };
+    let alters_or_truncates = unsafe {
+        is_a(command, NodeTag::T_AlterTableStmt) || is_a(command, NodeTag::T_TruncateStmt)
+    };
+    (installed().hooks.between_commands)();
     let subtransaction = transaction::subtransaction();
-    let command = RunningCommand { subtransaction, only_moves_rows, is_alter_table };
+    let command = RunningCommand { subtransaction, only_moves_rows, alters_or_truncates };
     COMMANDS.with_borrow_mut(|all| {
         all.push(command);
         all.len() - 1
@@ -310,7 +314,7 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
 #[pg_guard]
 unsafe extern "C-unwind" fn end_command(depth: usize) {
     COMMANDS.with_borrow_mut(|all| all.truncate(depth));
-    (installed().hooks.command_ended)();
+    (installed().hooks.between_commands)();
 }
 
 /// Not guarded as a whole, so that other commands' errors pass through it untouched. It has nothing

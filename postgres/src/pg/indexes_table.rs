@@ -35,6 +35,11 @@ impl IndexesTable {
         IndexesTable::find().is_none_or(try_lock_with_toast)
     }
 
+    /// Whether `table` is this one. It is cheap enough to ask for every statement.
+    pub fn is(table: &Table) -> bool {
+        table.name() == "indexes" && is_in_extension(pg_sys::RelationRelationId, table.id().oid())
+    }
+
     fn find() -> Option<TableId> {
         // SAFETY: these only read the catalogues.
         let table = unsafe {
