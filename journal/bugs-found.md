@@ -108,3 +108,4 @@
 | Under overload, accepted searches waited for 3.7 s, because admission control took the gaps left by its own refusals for stalls. | `bench/run full` at twice the peak | A node that is refusing searches earns no stall allowance. | `admission::the_gaps_that_refusals_leave_are_not_stalls` |
 | With one of three members down, a second could restart only if it was back within about a second. After that the survivor called it down too and forgot its pledge, so the group waited for an operator. | the check of the promises, seed 100011, on a very busy machine | A member keeps its partner's pledge while both others are down. | `pairs::a_survivor_may_stay_down_for_a_long_time_before_it_restarts` |
 | After the leading store was killed, admission control refused part of the backlog, because slow nodes had a longer queue than the stall. | `bench/run full` with a fault | The allowance is twice the stall. | `admission::after_a_stall_a_slow_node_may_have_a_longer_queue_than_the_stall` |
+| While a new replica installed a peer's checkpoint, its Raft group began to copy the same checkpoint again, and was called off only afterwards. On a slow disk, that wasted up to a whole copy. | `nodes::a_new_replica_is_copied_only_once`, on a very busy machine; see [placement.md](placement.md) | The second copy waits until the first has been installed. | `no_second_copy_begins_while_the_caller_installs_the_first`, in the consensus crate's socket tests |

@@ -69,3 +69,10 @@ log and the feed, and each lack fetched a checkpoint of its own, side by side. A
 the same, unnoticed until copying had a limit. A group's copies now take turns, and the first calls off the
 second: 22.7 s, and 115 MiB written to hold 84, with its log and its own checkpoints.
 `a_new_replica_is_copied_only_once` fails without that.
+
+That fix was incomplete. The second copy began as soon as the first had *arrived*, and was called off only once
+the first had been *installed*. The waste was the copy rate times the time of the installation, so it showed only on a
+very busy machine, where the test wrote 6.3 MB to hold 4.1. Our first guess, that the leader had also sent its uncut log,
+was not needed to explain it: delaying each installation by 1.5 s made the test write 8.1 MB. The replica's own copy now
+keeps the turn until it has been installed, and the test passes with that delay. An import still gives up the turn when it
+arrives. It may wait in a queue that the replica does not read while it waits for its own copy, so keeping the turn could deadlock.

@@ -116,9 +116,10 @@ impl Group {
     }
 
     /// Copies the checkpoint of the member `from`. A caller that installs it then calls
-    /// [`Events::restart_after`].
+    /// [`Events::restart_after`]. No other copy of the group begins until the result is dropped,
+    /// because installing this one will probably make the other needless.
     pub async fn fetch(&self, from: MemberId) -> Result<Fetched, Error> {
-        self.fetcher.fetch(from, self.seat.group, 0).await
+        self.fetcher.fetch_exclusively(from, self.seat.group, 0).await
     }
 }
 

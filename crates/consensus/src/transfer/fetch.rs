@@ -2,7 +2,8 @@
 //!
 //! A new member lacks both the log and whatever else its caller feeds it, so the group and the caller
 //! each ask for a checkpoint. Their copies go one after the other, and the first makes the second
-//! needless, so it is called off.
+//! needless, so it is called off. That happens only once the first has been installed, so the
+//! caller's copy keeps the second waiting until then.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use snapdex_protocol::{MemberId, Network, Peer, Request};
 use tokio::fs::File;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::messages::{CHUNK_BYTES, Chunk, Close, Offer, Open, Patience, Read};
@@ -39,6 +40,8 @@ pub struct Fetched {
     /// The last entry that it includes.
     pub index: u64,
     _scratch: Scratch,
+    /// While this is held, no other copy of the group begins.
+    turn: Option<OwnedSemaphorePermit>,
 }
 
 pub struct Fetcher {
@@ -76,7 +79,23 @@ impl Fetcher {
         self.copied_bytes.load(Relaxed)
     }
 
+    /// Copies a checkpoint, and lets the group's next copy begin at once.
+    ///
+    /// This is for imports. One may wait in the caller's queue while the caller waits for a copy of
+    /// its own, so an import that kept the turn could deadlock.
     pub async fn fetch(
+        &self,
+        from: MemberId,
+        group: GroupId,
+        at_least: u64,
+    ) -> Result<Fetched, Error> {
+        let mut fetched = self.fetch_exclusively(from, group, at_least).await?;
+        fetched.turn = None;
+        Ok(fetched)
+    }
+
+    /// Copies a checkpoint. No other copy of the group begins until the result is dropped.
+    pub async fn fetch_exclusively(
         &self,
         from: MemberId,
         group: GroupId,
@@ -90,7 +109,7 @@ impl Fetcher {
 
     async fn pull(&self, from: MemberId, open: Open) -> Result<Fetched, Problem> {
         let peer = self.network.peer(from).ok_or("it is not a member")?;
-        let _turn = self.turn(open.group).acquire_owned().await?;
+        let turn = self.turn(open.group).acquire_owned().await?;
         let is_urgent = open.group.is_urgent();
         let _slot = if is_urgent { None } else { Some(self.slots.acquire().await?) };
         let offer = call(&peer, &open, self.patience.provide + self.patience.chunk).await?;
@@ -105,7 +124,12 @@ impl Fetcher {
             self.copy(&transfer, file, scratch.path()).await?;
         }
         File::open(scratch.path()).await?.sync_all().await?;
-        Ok(Fetched { dir: scratch.path().into(), index: *index, _scratch: scratch })
+        Ok(Fetched {
+            dir: scratch.path().into(),
+            index: *index,
+            _scratch: scratch,
+            turn: Some(turn),
+        })
     }
 
     fn turn(&self, group: GroupId) -> Arc<Semaphore> {

@@ -235,6 +235,25 @@ async fn a_caller_can_fetch_a_peers_checkpoint() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_second_copy_begins_while_the_caller_installs_the_first() {
+    let harness = Harness::new(2, SLACK);
+    harness.commit(noise(1000)).await;
+    harness.agree().await;
+    harness.process(1).state.lock().checkpoint();
+    let (process, peer) = (harness.process(0), harness.members()[1]);
+    let first = process.group.fetch(peer).await.unwrap();
+    let copied_bytes = process.consensus.copied_bytes();
+
+    let mut second = std::pin::pin!(process.group.fetch(peer));
+    let early = tokio::time::timeout(std::time::Duration::from_millis(500), &mut second).await;
+    assert!(early.is_err(), "the second copy did not wait");
+    assert_eq!(process.consensus.copied_bytes(), copied_bytes);
+
+    drop(first);
+    second.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_slow_caller_holds_nothing_up_and_can_go_back() {
     let harness = Harness::new(1, SLACK);
     let consensus = &harness.process(0).consensus;
