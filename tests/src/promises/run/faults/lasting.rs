@@ -1,6 +1,6 @@
 //! Faults that the cluster must work around by itself. None is undone until it has.
 
-use std::fs;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
@@ -9,8 +9,8 @@ use serde_json::Value;
 
 use super::{Saboteur, copy_folder, ways, without};
 use crate::promises::record::Condition;
-use crate::promises::run::Fault;
 use crate::promises::run::network::Flaws;
+use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
 use crate::{Disk, Http, wait_for};
 
 /// Enough for the link to be called slow, though each delay is drawn from zero up to this.
@@ -63,6 +63,14 @@ impl<'a> Saboteur<'a> {
             );
             self.kill(other)?;
             is_emptied.then(|| self.cluster.wipe(other)).transpose()?;
+            self.stay_down_beside(victim, other)?;
+            if turn == 1 && self.shared.plan.has_reports() && self.dice.random_bool(0.3) {
+                // The first comes back too early, while a pledge to the second still stands.
+                self.note(Fault::RestartWhileDown, &["back first", victim]);
+                self.restart(victim)?;
+                self.idle(4000);
+                return self.restart(other);
+            }
             self.restart(other)?;
         }
         self.progress(&[victim]).and(self.restart(victim))
@@ -109,6 +117,7 @@ impl<'a> Saboteur<'a> {
         _ = fs::remove_dir_all(&copy);
         self.kill(forgetter)?;
         copy_folder(&self.cluster.process(forgetter)?.dir, &copy)?;
+        self.stay_down_beside(absent, forgetter)?;
         self.restart(forgetter)?;
         self.goes_on_without(absent)?;
 
@@ -128,6 +137,27 @@ impl<'a> Saboteur<'a> {
         self.idle(1000);
         let copy = self.dice.random_bool(0.7).then_some(copy);
         self.forget(laggard, forgetter, &without(&peers, &[laggard, forgetter]), copy, all)
+    }
+
+    /// Often leaves `second`, which has just been killed while `first` is away, down for some seconds:
+    /// long enough for its partner to notice. If that leaves one member of three, nothing may commit.
+    fn stay_down_beside(&mut self, first: &str, second: &str) -> Result<()> {
+        if !self.shared.plan.has_reports() || self.dice.random_bool(0.3) {
+            return Ok(());
+        }
+        self.note(Fault::RestartWhileDown, &["both stay down", first, second]);
+        let from = self.shared.now();
+        let is_outage = self.peers_of(first).len() == 3;
+        if is_outage {
+            self.probe.write(&[PROBE_LANE], PROBE);
+        }
+        thread::sleep(HASTY);
+        let most_ms = self.pick(&[2000, 12_000]);
+        self.idle(most_ms);
+        if is_outage {
+            self.shared.record().outages.push(self.shared.since(from));
+        }
+        Ok(())
     }
 
     /// Waits until the status no longer says that a member is down or has a broken link.
