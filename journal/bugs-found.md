@@ -89,6 +89,8 @@
 | On PostgreSQL, a table that lost its name while a `TRUNCATE` waited for it was exempt from all checks until that command ended. A trigger could drop its key, reuse one, and leave the index wrong for good. | review | A table counts as being truncated only while it stays locked. | `postgres/refusals/an_alteration_after_a_swap` |
 | On PostgreSQL, an index built by a BEFORE TRUNCATE trigger showed the truncated rows to an AFTER trigger. | review | Such a build is refused. | `postgres/refusals/a_build_within_a_truncation` |
 | On PostgreSQL, a role could drop or rebuild the index of a table that it had lost while it waited for the lock. | review | Ownership is checked again under the lock. | `postgres/refusals/a_former_owner` |
+| On PostgreSQL, if a table lost its name while a search waited for the lock, the search returned its rows and SQL those of the new table. `drop_index` dropped the old table's index. | review | The name is looked up again under the lock. | `postgres/refusals/a_swap_during_the_wait` |
+| On PostgreSQL, a role could search a table whose `SELECT` privilege it had lost while it waited for the lock. | review | The privilege is checked again under the lock. | `postgres/refusals/a_former_reader` |
 | Six commits with seven million rolled-back ranges each made a batch of the feed too long for a frame, and a node that was behind never caught up. On PostgreSQL any role that could write one indexed row could do that. | review | A batch is limited by its contents too. The extension lists only ranges that changed an index, and at most a million. | `feed::a_batch_ends_after_a_very_long_commit`, `postgres/writes/many_rollbacks_elsewhere`, `commands::too_many_undone_changes_are_refused` |
 | Nothing limited the shards of all indexes together. One role that created indexes of 1,024 shards took each node to 1.4 GB in 22 s, and could have gone on. | review | A cluster takes 4,096 replicas for each node. | `link::the_nodes_limit_the_replicas_of_all_indexes_together`, for the rule only |
 | Silent connections to a node's port for peers took all its files. The node concluded that its disk had failed and restarted, and commits stalled for 4 s. | review | At most 128 connections may be ungreeted, and the oldest makes way. | `hostile::silent_connections_to_the_port_for_peers_do_not_take_the_nodes_files` |

@@ -14,7 +14,7 @@ use snapdex_schema::IndexDefinition;
 use super::build::Build;
 use super::edits::Edits;
 use super::session::Session;
-use super::{fitter, note_edit, note_writing, with_session};
+use super::{expect_named, fitter, note_edit, note_writing, with_session};
 use crate::catalogue::{self, Descriptor, Entry};
 use crate::error::{OrRaise, no_index, raise, refuse};
 use crate::pg::triggers::{self, Fitting};
@@ -23,7 +23,7 @@ use crate::shape::Shape;
 
 pub fn create(name: &str, body: &str) {
     let id = find_own(name, "snapdex.create_index");
-    let table = fit(id, |table| {
+    let table = fit(id, name, |table| {
         expect_no_namesake(table);
         describe(table, body);
     });
@@ -36,7 +36,7 @@ pub fn rebuild(name: &str, body: Option<&str>) {
     let is_untouched = !id.is_locked(Lock::Write);
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
     let body = || body.map_or_else(|| catalogue::body(id), str::to_owned);
-    let table = fit(id, |table| {
+    let table = fit(id, name, |table| {
         entry();
         describe(table, &body());
     });
@@ -52,6 +52,7 @@ pub fn rebuild(name: &str, body: Option<&str>) {
 pub fn drop(name: &str) {
     let id = find_own(name, "snapdex.drop_index");
     let table = Table::open(id, Lock::Exclusive).unwrap_or_else(|| raise(no_index(name)));
+    expect_named(id, name);
     expect_owned(id, name);
     match catalogue::find(id) {
         Some(entry) => forget(&entry),
@@ -219,14 +220,15 @@ fn live_generation(entry: &Entry) -> Option<Generation> {
 
 /// Locks the table for a build, with its triggers in place. It must pass `check` before anything is
 /// done to it, and again once it is locked.
-fn fit(id: TableId, check: impl Fn(&Table)) -> Table {
+fn fit(id: TableId, name: &str, check: impl Fn(&Table)) -> Table {
     Table::peek(id, &check);
     with_session(|session| session.connection().map(|_| ())).or_raise();
     fitter::send_for(id);
     let table = Table::open(id, Lock::Manage).unwrap_or_else(|| {
         refuse!(UNDEFINED_TABLE, "the table has just been dropped");
     });
-    expect_owned(id, &table.name());
+    expect_named(id, name);
+    expect_owned(id, name);
     if is_replaced(&table) || (pg::is_altering_or_truncating() && id.is_locked(Lock::Exclusive)) {
         // Its rows may still be the old ones, even if its columns already have their new types.
         refuse!(

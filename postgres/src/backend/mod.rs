@@ -47,6 +47,13 @@ fn with_session_if_free(work: impl FnOnce(&mut Session)) {
     let _ = SESSION.try_with(|session| session.try_borrow_mut().map(|mut it| work(&mut it)));
 }
 
+/// Fails unless `name` still means the table, which may have lost it while we waited for the lock.
+fn expect_named(table: TableId, name: &str) {
+    if TableId::find(name) != Some(table) {
+        refuse!(UNDEFINED_TABLE, "table \"{name}\" has just been renamed or replaced; try again");
+    }
+}
+
 pub fn ending(ending: Ending) {
     if ending == Ending::Ended {
         let has_edited = HELD.try_with(|held| held.take().1.is_some()).unwrap_or(false);

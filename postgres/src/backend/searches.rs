@@ -9,7 +9,7 @@ use snapdex_schema::{ErrorKind, Result};
 
 use super::connection::{brief_patience, has_relay};
 use super::session::Session;
-use super::{commands, indexes, with_session};
+use super::{commands, expect_named, indexes, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{self, Backend, ImportError, Lock, Snapshot, Table, TableId};
@@ -19,9 +19,7 @@ use crate::xid::PgSnapshot;
 /// The response's JSON.
 pub fn search(name: &str, body: &str) -> String {
     let id = TableId::find(name).unwrap_or_else(|| raise(no_index(name)));
-    if !id.may_select() {
-        refuse!(NO_PRIVILEGE, "permission denied for table {name}");
-    }
+    expect_readable(id, name);
     if transaction::must_declare_reads() {
         refuse!(
             NOT_SUPPORTED,
@@ -36,7 +34,16 @@ pub fn search(name: &str, body: &str) -> String {
         raise(ErrorKind::Invalid.because(reason));
     }
     let table = Table::open(id, Lock::Read).unwrap_or_else(|| raise(no_index(name)));
+    expect_named(id, name);
+    expect_readable(id, name);
     with_session(|session| ask(session, &table, body)).or_raise()
+}
+
+/// Check again once the table is locked, since the privilege can be revoked during the wait.
+fn expect_readable(id: TableId, name: &str) {
+    if !id.may_select() {
+        refuse!(NO_PRIVILEGE, "permission denied for table {name}");
+    }
 }
 
 /// Each hit's key and score.
