@@ -69,3 +69,22 @@ that hashes slots beyond some number, so that such a facet can have its counts c
 - *That a node which holds 750 searches a core alone would hold them among others.* Alone it held 800 to 1,075. In a cluster, with the same rows, 375 to 450.
 - *That the network's cost would be in bytes.* It is in packets. The tunnels took less of the leading store during a build of 2 M rows a second than
   under 25,000 short transactions, when they took over two cores.
+
+## Forty machines, after the engine was rewritten
+
+[docs/scaling.md](../docs/scaling.md#at-full-size) has the figures. The cluster ran for about an hour, and took about 400 core-hours.
+
+**Ten nodes did not predict forty.** From [ten nodes](cluster-cost.md) we had projected 22 ms of CPU per search, and measured 30 to 32. We have not accounted for the difference.
+Each search asked 15 nodes and not 4, and the machines were not the same.
+
+**The limit was not the mean CPU.** Flat out, the mean machine had a third of its cores idle. Placement on a ring keeps the number of nodes per search low, but a node's load can then move only to its
+neighbours, and a run of slow neighbours saturates while the rest wait. It may also feed itself: a query that is steered away from its usual nodes misses the cache. In the worst two minutes
+of the long run, misses rose by half and hedges sevenfold. Placement that weighs the speed of nodes, and no hedging while queues are long, are the first things to try.
+
+**Two mistakes in admission control** showed only here. See [overload.md](overload.md#wrong-guesses).
+
+**Nicer search threads.** Commits had slowed when searches saturated the nodes, so search threads now run at a niceness of 5. With that, twice the peak of searches left commit p99 where it was.
+We have no run on these machines without it.
+
+**Not tried:** giving each running search a core of its own, against the kernel's packing of threads; and overlapping a snapshot's confirmation with the search. Link-time optimisation
+of the whole program is still off. With it, a build took six minutes on a busy machine.
