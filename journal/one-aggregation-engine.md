@@ -21,7 +21,7 @@ these. What is ours is that no choice looks at a column's statistics, and that r
 
 ## The design
 
-- **A tree of collectors for each round** (`aggregation/plan.rs`). The gatherer still chooses buckets from the top down, so a
+- **A tree of collectors for each round** (`aggregation/collector.rs`). The gatherer still chooses buckets from the top down, so a
   sub-aggregation is only ever collected in buckets that will be returned.
 - **Metrics travel with their groups.** A `terms` with a `sum` takes one round and one pass, where it took two. The finance report
   takes two rounds with 2,000 asks, where it took three with 48,000.

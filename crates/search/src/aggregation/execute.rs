@@ -8,12 +8,21 @@
 //! the row with a `max` may be gone. That aggregation is then run again by the next [`Method`].
 
 use std::hash::Hasher;
+use std::slice;
 
-use snapdex_query::{Aggregation, Request};
+use snapdex_query::{Aggregation, AggregationKind, Request};
 use snapdex_schema::Result;
 
-use super::plan::{Collector, Context, Node, Planner, Replies, StateReader, StateWriter};
-use super::scan::Pass;
+use super::collector::{Collector, Node, Planner, Replies};
+use super::filter::FilterCollector;
+use super::metric::MetricCollector;
+use super::page::PageCollector;
+use super::pass::Pass;
+use super::range::RangeCollector;
+use super::scan::Context;
+use super::state::{StateReader, StateWriter};
+use super::top::TopCollector;
+use super::within::WithinCollector;
 use crate::cache::{Cache, CacheKey, CountCache, SavedState};
 use crate::docs::Rows;
 use crate::round::{Ask, Asks, Reply, malformed};
@@ -72,7 +81,7 @@ impl<'a> Matches<'a> {
         let mut cache = self.count_cache.get_or_insert_with(open).as_mut();
         let allowance = asks.allowance.clamp(1, u32::MAX as usize);
 
-        let mut planner = Planner::new(context, allowance);
+        let mut planner = Planner::new(context, allowance, new_collector);
         planner.asks = &asks.list;
         let method = if cache.is_some() { Method::Load } else { Method::CollectMatches };
         let tasks = self.request.aggregations.iter().map(|of| Task::plan(of, method, &mut planner));
@@ -116,6 +125,29 @@ impl<'a> Matches<'a> {
     }
 }
 
+fn new_collector<'a>(
+    of: &'a Aggregation,
+    ask: &Ask,
+    planner: &mut Planner<'a, '_>,
+) -> Result<Box<dyn Collector<'a> + 'a>> {
+    use AggregationKind::{Filter, Filters, Metric, Ranges, Terms};
+    let context = planner.context;
+    Ok(match (ask, &of.kind) {
+        (Ask::Figures, Metric(metric)) => Box::new(MetricCollector::new(metric, context)),
+        (Ask::Top { .. } | Ask::Best { .. }, Terms(_)) | (Ask::Distinct, Metric(_)) => {
+            Box::new(TopCollector::new(of, context)?)
+        }
+        (Ask::Page { .. } | Ask::Numbers { .. }, _) => Box::new(PageCollector::new(of, context)?),
+        (Ask::Within(_) | Ask::Count(_), _) => Box::new(WithinCollector::new(of, context)?),
+        (Ask::Each, Ranges(ranges)) => Box::new(RangeCollector::new(of, ranges)),
+        (Ask::Each, Filter(query)) => {
+            Box::new(FilterCollector::new(of, slice::from_ref(query), planner))
+        }
+        (Ask::Each, Filters(it)) => Box::new(FilterCollector::new(of, &it.queries, planner)),
+        _ => return Err(malformed()),
+    })
+}
+
 impl<'a> Task<'a> {
     fn plan(of: &'a Aggregation, method: Method, planner: &mut Planner<'a, '_>) -> Result<Self> {
         let first_reply = planner.replies;
@@ -151,7 +183,7 @@ fn collect_through<'a>(
         }
     }
     if tasks.iter().any(|task| task.method == Method::CollectBase) {
-        pass.collect(&cache.base(), &mut nodes(tasks, |it| it == Method::CollectBase))?;
+        pass.collect_base(&cache.base(), &mut nodes(tasks, |it| it == Method::CollectBase))?;
         for mut task in std::mem::take(tasks) {
             if task.method == Method::CollectBase {
                 let mut state = StateWriter::default();

@@ -4,8 +4,9 @@ use snapdex_query::{Aggregation, Query};
 use snapdex_schema::Result;
 
 use super::block::{Block, BucketOrdinal, Selection};
-use super::plan::{Buckets, Collector, Planner, Replies, StateReader, StateWriter};
+use super::collector::{Buckets, Collector, Planner, Replies};
 use super::scan::{FilterId, Scan};
+use super::state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
 use crate::round::Ask;
 

@@ -14,9 +14,10 @@ use snapdex_segment::{number_to_double, vectorised};
 use super::block::{
     Block, BucketOrdinal, FEW_BUCKETS, RUN_ROWS, count_rows, count_where, is_one_bucket, only_value,
 };
+use super::collector::{Collector, Planner, Replies, ReplySlot};
 use super::columns::{NumberReader, NumberValues};
-use super::plan::{Collector, Context, Planner, Replies, ReplySlot, StateReader, StateWriter};
-use super::scan::Scan;
+use super::scan::{Context, Scan};
+use super::state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
 use crate::figures::{Figure, Figures, units_in_one};
 use crate::label::{number_of, number_of_double};

@@ -1,6 +1,6 @@
 //! One share's side of the aggregations: a vectorised `GROUP BY` for any tree of buckets and metrics.
 //!
-//! A round's asks are turned into a tree of [collectors](plan::Collector), with one collector for
+//! A round's asks are turned into a tree of [collectors](collector::Collector), with one collector for
 //! all the buckets in which an aggregation is asked the same kind of question. The matches then flow
 //! down the tree in [blocks](block::Block), in one pass. Each row of a block is a doc and the
 //! ordinal of the bucket that it is in:
@@ -28,10 +28,11 @@
 //! All state can be saved, and rows can be taken out of it again. That is what lets one
 //! [cache](crate::cache::CountCache) serve every aggregation: see [`execute`].
 //!
-//! To add an aggregation, write its collector and name it in [`plan`]. One that only groups rows by
+//! To add an aggregation, write its collector and name it in [`execute`]. One that only groups rows by
 //! a new kind of key needs just a [`source`].
 
 mod block;
+mod collector;
 mod columns;
 mod dates;
 mod execute;
@@ -40,15 +41,17 @@ mod group_by;
 mod metric;
 mod page;
 mod partitions;
-mod plan;
+mod pass;
 mod range;
 mod scan;
 mod source;
+mod state;
 mod table;
 mod term_counts;
 mod top;
 mod values;
+mod window;
 mod within;
 
 pub(crate) use execute::Matches;
-pub(crate) use plan::Context;
+pub(crate) use scan::Context;

@@ -4,17 +4,22 @@
 //! few are merged into the page so far, and the rest are forgotten. Once the page is full, its last
 //! label closes the [`Window`], and most later rows are dropped before they reach a table.
 
-use snapdex_query::Aggregation;
-use snapdex_schema::Result;
+use foldhash::HashMap;
+use snapdex_query::{Aggregation, AggregationKind, Terms};
+use snapdex_schema::{FieldType, Result};
 
 use super::block::{Block, BucketOrdinal};
+use super::collector::{Collector, Planner, Replies, ReplySlot};
 use super::group_by::Groups;
-use super::plan::{Collector, Context, Planner, Replies, ReplySlot, StateReader, StateWriter};
-use super::scan::Scan;
+use super::pass::Pass;
+use super::scan::{Context, Purpose, Scan};
 use super::source::Keys;
-use super::values::VisibleValues;
+use super::state::{StateReader, StateWriter};
+use super::values::first_keywords;
+use super::window::Window;
 use crate::cache::CacheKey;
-use crate::label::{Label, numbers_between};
+use crate::docs::Rows;
+use crate::label::Label;
 use crate::round::{
     Ask, Group, NumberPage, Page, Reply, add_up_groups, groups_that_fit, malformed,
 };
@@ -36,56 +41,12 @@ pub(super) struct PageCollector<'a> {
     visible_values: Option<VisibleValues<'a>>,
 }
 
-/// The labels that can still be on a page.
-pub(super) struct Window {
-    after: Option<Label>,
-    /// It is `None` until some group has been pushed off the page.
-    last: Option<Label>,
-    /// If the labels start with a number, it is from the first of these to the second.
-    numbers: (i64, i64),
-    /// The most groups on the page.
-    pub limit: usize,
-    /// The rows that are no longer in any table, inside the window or not.
-    pub total: i64,
-}
-
 /// What has been flushed, in ascending order.
 struct PartialPage {
     slot: Option<ReplySlot>,
     groups: Vec<Group>,
     /// In place of the groups, if only distinct numbers are wanted.
     numbers: Option<Vec<i64>>,
-}
-
-impl Window {
-    /// Whether no label that starts with `prefix` is inside.
-    pub fn excludes(&self, prefix: &Label) -> bool {
-        let is_before =
-            |after: &Label| prefix < after && !after.bytes().starts_with(prefix.bytes());
-        self.last.as_ref().is_some_and(|last| prefix > last)
-            || self.after.as_ref().is_some_and(is_before)
-    }
-
-    fn holds(&self, label: &Label) -> bool {
-        Some(label) > self.after.as_ref() && self.last.as_ref().is_none_or(|last| label <= last)
-    }
-
-    /// Whether [`may_hold`](Self::may_hold) rules out any number.
-    fn is_bounded(&self) -> bool {
-        self.numbers != (i64::MIN, i64::MAX)
-    }
-
-    /// Whether a label that starts with this number may be inside.
-    #[inline]
-    pub fn may_hold(&self, number: i64) -> bool {
-        (self.numbers.0 <= number) & (number <= self.numbers.1)
-    }
-
-    fn update_numbers(&mut self, descending: bool) {
-        let numbers = numbers_between(self.after.as_ref(), self.last.as_ref(), descending);
-        let clamp = |number: &i128| (*number).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
-        self.numbers = (clamp(numbers.start()), clamp(numbers.end()));
-    }
 }
 
 impl<'a> PageCollector<'a> {
@@ -101,7 +62,7 @@ impl<'a> PageCollector<'a> {
     }
 
     /// A collector of the first labels after one, for a caller that is no part of a plan.
-    pub fn of_labels(
+    fn of_labels(
         of: &'a Aggregation,
         after: Option<Label>,
         limit: usize,
@@ -116,13 +77,13 @@ impl<'a> PageCollector<'a> {
         Ok(collector)
     }
 
-    pub fn into_labels(mut self, context: Context) -> Result<Vec<Label>> {
+    fn into_labels(mut self, context: Context) -> Result<Vec<Label>> {
         self.flush(context)?;
         Ok(self.pages.into_iter().flat_map(|page| page.groups).map(|it| it.label).collect())
     }
 
     fn add_page(&mut self, after: Option<Label>, limit: usize, page: PartialPage) {
-        let mut window = Window { after, last: None, numbers: (0, 0), limit, total: 0 };
+        let mut window = Window::new(after, limit);
         window.update_numbers(self.groups.by.first_source().descending);
         self.groups.by.has_bounded_windows |= window.is_bounded();
         self.capacity = self.capacity.saturating_add(limit);
@@ -135,7 +96,7 @@ impl<'a> PageCollector<'a> {
         let always_kept = scan.context.cache.limits().group_bytes / BUDGET_BYTES_PER_GROUP;
         let max_groups = self.capacity.saturating_mul(2).max(always_kept);
         // Rows cannot be taken out of what has been flushed.
-        if !scan.is_correction && self.groups.by.total_len() > max_groups {
+        if scan.purpose != Purpose::Correction && self.groups.by.total_len() > max_groups {
             self.flush(scan.context)?;
         }
         Ok(())
@@ -286,5 +247,54 @@ impl<'a> Collector<'a> for PageCollector<'a> {
             window.total = total;
         }
         self.groups.load(&self.windows, state)
+    }
+}
+
+/// Lists the values that any visible row has, for a `terms` with a `min_doc_count` of 0.
+/// It remembers the lists, since many buckets may want the same.
+pub(super) struct VisibleValues<'a> {
+    of: &'a Aggregation,
+    terms: &'a Terms,
+    lists: HashMap<(Option<Label>, usize), Vec<Label>>,
+}
+
+impl<'a> VisibleValues<'a> {
+    pub fn if_wanted(of: &'a Aggregation) -> Option<Self> {
+        let AggregationKind::Terms(terms) = &of.kind else { return None };
+        (terms.min_doc_count == 0).then(|| VisibleValues { of, terms, lists: HashMap::default() })
+    }
+
+    /// The labels of the first `limit` values after one, in order.
+    pub fn first(
+        &mut self,
+        after: Option<&Label>,
+        limit: usize,
+        context: Context,
+    ) -> Result<&[Label]> {
+        let key = (after.cloned(), limit);
+        if !self.lists.contains_key(&key) {
+            let field = context.mapping.field(self.terms.values.field).kind;
+            let labels = if let FieldType::Keyword { .. } = field {
+                first_keywords(self.terms, after, limit, context)?
+            } else {
+                self.first_numbers(after, limit, context)?
+            };
+            self.lists.insert(key.clone(), labels);
+        }
+        Ok(&self.lists[&key])
+    }
+
+    /// Numbers have no dictionary, so all the visible rows are read.
+    fn first_numbers(
+        &self,
+        after: Option<&Label>,
+        limit: usize,
+        context: Context,
+    ) -> Result<Vec<Label>> {
+        let mut rows = Rows::default();
+        context.views.iter().for_each(|view| rows.add_visible(view));
+        let mut collector = PageCollector::of_labels(self.of, after.cloned(), limit, context)?;
+        Pass::new(context, &[], 1).collect(&rows, &mut [&mut collector])?;
+        collector.into_labels(context)
     }
 }

@@ -11,9 +11,10 @@ use snapdex_schema::Result;
 use snapdex_segment::vectorised;
 
 use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, count_where, gather};
+use super::collector::{Buckets, Collector, Planner, Replies, ReplySlot};
 use super::columns::{NumberReader, NumberValues};
-use super::plan::{Buckets, Collector, Planner, Replies, ReplySlot, StateReader, StateWriter};
 use super::scan::Scan;
+use super::state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
 use crate::column::numbers_in;
 use crate::label::number_of;

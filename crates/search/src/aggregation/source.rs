@@ -22,8 +22,8 @@ use snapdex_segment::{Doc, Ordinal, double_to_number, number_to_double, vectoris
 use super::block::{BucketOrdinal, count_where};
 use super::columns::NumberValues;
 use super::dates::DateRounding;
-use super::plan::{Context, StateReader, StateWriter};
-use super::scan::Scan;
+use super::scan::{Context, Scan};
+use super::state::{StateReader, StateWriter};
 use crate::cache::{CacheKey, NULL_ORDINAL, OrdinalsHandle, first_batch};
 use crate::deadline::Deadline;
 use crate::figures::units_in_one;

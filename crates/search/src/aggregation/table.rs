@@ -21,8 +21,8 @@ use snapdex_schema::Result;
 use snapdex_segment::{prefetch_each, vectorised};
 
 use super::block::{BucketOrdinal, NO_BUCKET, Runs, Selection, count_where, gather};
-use super::plan::{StateReader, StateWriter};
 use super::scan::Scan;
+use super::state::{StateReader, StateWriter};
 
 /// Marks a row whose first slot holds another group.
 const COLLISION: BucketOrdinal = NO_BUCKET - 1;

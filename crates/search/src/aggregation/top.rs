@@ -11,12 +11,13 @@ use snapdex_query::Aggregation;
 use snapdex_schema::Result;
 
 use super::block::{Block, BucketOrdinal};
+use super::collector::{Collector, Planner, Replies, ReplySlot};
 use super::group_by::Groups;
+use super::page::VisibleValues;
 use super::partitions::PartitionedCounts;
-use super::plan::{Collector, Context, Planner, Replies, ReplySlot, StateReader, StateWriter};
-use super::scan::Scan;
+use super::scan::{Context, Purpose, Scan};
 use super::source::Keys;
-use super::values::VisibleValues;
+use super::state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
 use crate::deadline::Deadline;
 use crate::round::{Ask, RankingKey, Reply, Top, malformed, ranking_key};
@@ -99,7 +100,7 @@ impl<'a> TopCollector<'a> {
         if table.len() > max_groups
             && scan.pass_rows > 4 * table.len() as u64
             && table.is_hashed()
-            && !scan.is_correction
+            && scan.purpose != Purpose::Correction
             && self.groups.metrics.is_empty()
             && matches!(source.keys, Keys::Numbers(_))
         {
@@ -297,7 +298,7 @@ impl<'a> Collector<'a> for TopCollector<'a> {
 
     fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
         self.groups.end_part(scan)?;
-        if scan.is_last_part && !scan.is_correction {
+        if scan.is_last_part && scan.purpose != Purpose::Correction {
             self.read_partitions(scan.context.deadline)?;
         }
         self.charge(scan);

@@ -4,9 +4,10 @@ use snapdex_query::Aggregation;
 use snapdex_schema::Result;
 
 use super::block::{Block, BucketOrdinal};
+use super::collector::{Buckets, Collector, Planner, Replies};
 use super::group_by::GroupBy;
-use super::plan::{Buckets, Collector, Context, Planner, Replies, StateReader, StateWriter};
-use super::scan::Scan;
+use super::scan::{Context, Scan};
+use super::state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
 use crate::label::Label;
 use crate::round::{Ask, malformed};

@@ -6,25 +6,16 @@
 
 use std::hash::Hash;
 use std::mem::{Discriminant, discriminant};
-use std::slice;
 
 use foldhash::HashMap;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use snapdex_query::{Aggregation, AggregationKind, MetricKind, Query};
 use snapdex_schema::{FieldId, FieldType, Mapping, Result};
-use snapdex_segment::{Doc, View};
+use snapdex_segment::Doc;
 
 use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, gather};
-use super::filter::FilterCollector;
-use super::metric::MetricCollector;
-use super::page::PageCollector;
-use super::range::RangeCollector;
-use super::scan::{FilterId, Scan};
-use super::top::TopCollector;
-use super::within::WithinCollector;
-use crate::cache::{Cache, CacheKey};
-use crate::deadline::Deadline;
+use super::scan::{Context, FilterId, Scan};
+use super::state::{StateReader, StateWriter};
+use crate::cache::CacheKey;
 use crate::docs::BLOCK_DOCS;
 use crate::round::{Ask, Reply, inline_metrics, malformed};
 
@@ -32,15 +23,6 @@ use crate::round::{Ask, Reply, inline_metrics, malformed};
 /// doc once for each parent bucket. So it is given no more than this many elements at once, or else
 /// one doc. Time and memory are checked in between.
 const MAX_BLOCK_ELEMENTS: usize = 1 << 15;
-
-/// What a share aggregates over, and with.
-#[derive(Clone, Copy)]
-pub(crate) struct Context<'a> {
-    pub mapping: &'a Mapping,
-    pub views: &'a [View],
-    pub cache: Cache<'a>,
-    pub deadline: &'a Deadline,
-}
 
 /// Answers one kind of ask about one aggregation, in any number of parent buckets.
 pub(super) trait Collector<'a> {
@@ -66,28 +48,9 @@ pub(super) trait Collector<'a> {
     fn load(&mut self, state: &mut StateReader) -> Result<()>;
 }
 
-fn new_collector<'a>(
-    of: &'a Aggregation,
-    ask: &Ask,
-    planner: &mut Planner<'a, '_>,
-) -> Result<Box<dyn Collector<'a> + 'a>> {
-    use AggregationKind::{Filter, Filters, Metric, Ranges, Terms};
-    let context = planner.context;
-    Ok(match (ask, &of.kind) {
-        (Ask::Figures, Metric(metric)) => Box::new(MetricCollector::new(metric, context)),
-        (Ask::Top { .. } | Ask::Best { .. }, Terms(_)) | (Ask::Distinct, Metric(_)) => {
-            Box::new(TopCollector::new(of, context)?)
-        }
-        (Ask::Page { .. } | Ask::Numbers { .. }, _) => Box::new(PageCollector::new(of, context)?),
-        (Ask::Within(_) | Ask::Count(_), _) => Box::new(WithinCollector::new(of, context)?),
-        (Ask::Each, Ranges(ranges)) => Box::new(RangeCollector::new(of, ranges)),
-        (Ask::Each, Filter(query)) => {
-            Box::new(FilterCollector::new(of, slice::from_ref(query), planner))
-        }
-        (Ask::Each, Filters(it)) => Box::new(FilterCollector::new(of, &it.queries, planner)),
-        _ => return Err(malformed()),
-    })
-}
+/// Makes the collector that answers one kind of ask about an aggregation.
+pub(super) type CollectorFactory<'a> =
+    fn(&'a Aggregation, &Ask, &mut Planner<'a, '_>) -> Result<Box<dyn Collector<'a> + 'a>>;
 
 /// The first array among the fields by which an aggregation groups rows.
 fn grouped_array(of: &Aggregation, mapping: &Mapping) -> Option<FieldId> {
@@ -117,13 +80,18 @@ pub(super) struct Planner<'a, 'c> {
     /// The distinct queries of `filter` and `filters`.
     pub filters: Vec<&'a Query>,
     filter_ids: HashMap<CacheKey, FilterId>,
+    new_collector: CollectorFactory<'a>,
 }
 
 /// A reply's place among those of a round.
 pub(super) type ReplySlot = usize;
 
 impl<'a, 'c> Planner<'a, 'c> {
-    pub fn new(context: Context<'c>, allowance: usize) -> Self {
+    pub fn new(
+        context: Context<'c>,
+        allowance: usize,
+        new_collector: CollectorFactory<'a>,
+    ) -> Self {
         let filter_ids = HashMap::default();
         Planner {
             context,
@@ -133,6 +101,7 @@ impl<'a, 'c> Planner<'a, 'c> {
             collectors: 0,
             filters: Vec::new(),
             filter_ids,
+            new_collector,
         }
     }
 
@@ -208,7 +177,7 @@ impl<'a> Collector<'a> for Node<'a> {
         if place.is_none() {
             planner.collectors += 1;
             self.array = grouped_array(self.of, planner.context.mapping);
-            let collector = new_collector(self.of, ask, planner)?;
+            let collector = (planner.new_collector)(self.of, ask, planner)?;
             self.branches.push(Branch { kind, collector, ordinals: Vec::new(), len: 0 });
         }
         let place = place.unwrap_or(self.branches.len() - 1);
@@ -377,39 +346,5 @@ impl Replies<'_> {
             None => self.is_incomplete = true,
         }
         self.context.deadline.spend(16)
-    }
-}
-
-/// Collectors' states as bytes. Most of their numbers are small, and take a byte or two.
-#[derive(Default)]
-pub(super) struct StateWriter(pub Vec<u8>);
-
-impl StateWriter {
-    pub fn put<T: Serialize + ?Sized>(&mut self, value: &T) {
-        let bytes = std::mem::take(&mut self.0);
-        self.0 = postcard::to_extend(value, bytes).expect("a vector takes any bytes");
-    }
-
-    /// Writes a list of the values at some ascending places, as far as there are values.
-    pub fn put_selected<T: Serialize>(&mut self, values: &[T], places: &[BucketOrdinal]) {
-        self.put(&Vec::from_iter(places.iter().map_while(|&place| values.get(place as usize))));
-    }
-}
-
-pub(super) struct StateReader<'a> {
-    /// What has not been read yet.
-    pub bytes: &'a [u8],
-    pub deadline: &'a Deadline,
-}
-
-impl StateReader<'_> {
-    pub fn take<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let (value, rest) = postcard::take_from_bytes(self.bytes).map_err(|_| malformed())?;
-        self.bytes = rest;
-        Ok(value)
-    }
-
-    pub fn take_into<T: DeserializeOwned>(&mut self, value: &mut T) -> Result<()> {
-        self.take().map(|taken| *value = taken)
     }
 }
