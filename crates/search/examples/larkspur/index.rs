@@ -4,7 +4,7 @@
 //! versions of the rows that are written most, whose older versions are hidden.
 
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rayon::prelude::*;
@@ -14,14 +14,21 @@ use snapdex_segment::{Doc, Part, Segment, Tail, View, write};
 
 /// Where each loaded segment ends, in hundredths of the rows: what merging by fours leaves.
 const LOADED_ENDS: [u64; 4] = [64, 80, 96, 100];
+/// The same for a shard of over `MAX_ROWS_TO_MERGE_FREELY`, where merges stop at the largest segment.
+const CAPPED_LOADED_ENDS: [u64; 4] = [28, 56, 84, 100];
+const MAX_ROWS_TO_MERGE_FREELY: u64 = 25_000_000;
 /// The versions in each later part, for every 10,000 rows. The last is the tail.
 const WRITTEN: [u64; 5] = [200, 50, 12, 12, 6];
 /// Segments are merged from seals of this many rows.
 const SEAL_ROWS: usize = 100_000;
+/// Under writes a tail is sealed at this size, which a shard of the full benchmark reaches in 10 s.
+const TAIL_ROWS: u32 = 5500;
 
 pub struct Index<'a> {
     catalogue: &'a Catalogue,
     rows: u64,
+    /// Where the segments that writes make are put for a moment.
+    scratch: PathBuf,
     /// Each shard's views, oldest first.
     shards: Vec<Vec<View>>,
 }
@@ -36,7 +43,7 @@ impl<'a> Index<'a> {
         shards: u64,
     ) -> Self {
         std::fs::create_dir_all(dir).expect("a folder for the segments");
-        let ids = ids_by_part(rows);
+        let ids = ids_by_part(rows, shards);
         let shard = |shard: u64| {
             let part = |(place, all): (usize, &Vec<i64>)| {
                 let own = all.iter().copied().filter(|&id| id as u64 % shards == shard);
@@ -53,7 +60,8 @@ impl<'a> Index<'a> {
             own.for_each(|&id| hide_all_but_newest(&mut views, id));
             views
         };
-        Index { catalogue, rows, shards: (0..shards).into_par_iter().map(shard).collect() }
+        let scratch = dir.join(format!("scratch-{}", std::process::id()));
+        Index { catalogue, rows, scratch, shards: (0..shards).into_par_iter().map(shard).collect() }
     }
 
     /// Gives one row a new version.
@@ -65,6 +73,9 @@ impl<'a> Index<'a> {
         let docs = last.append([&self.catalogue.listing(id).to_row()]);
         last.show(Doc(docs.start));
         hide_all_but_newest(views, id);
+        if docs.end >= TAIL_ROWS {
+            seal_and_merge(views, &self.scratch);
+        }
     }
 
     /// The views, with the shards dealt out among so many shares.
@@ -84,10 +95,29 @@ impl<'a> Index<'a> {
     }
 }
 
-fn ids_by_part(rows: u64) -> Vec<Vec<i64>> {
+/// Seals the tail, together with the longest run of written segments that a busy replica would merge.
+fn seal_and_merge(views: &mut Vec<View>, path: &Path) {
+    let is_even = |&first: &usize| {
+        let sizes = views[first..].iter().map(View::count);
+        4 * sizes.clone().max().unwrap_or(0) <= 3 * sizes.sum::<u64>()
+    };
+    let first = (LOADED_ENDS.len()..views.len()).find(is_even).unwrap_or(views.len() - 1);
+    let inputs = views.split_off(first);
+    let parts: Vec<_> = inputs.iter().map(|view| view.part().clone()).collect();
+    let mapping = parts[0].mapping();
+    let is_visible = |input: usize, doc| inputs[input].contains(doc);
+    let (segment, _) = write(path, mapping, &parts, is_visible).expect("room for a segment");
+    std::fs::remove_file(path).expect("a file that was just written");
+    views.push(View::all(Part::Segment(Arc::new(segment))));
+    views.push(View::all(Part::Tail(Arc::new(Tail::new(mapping.clone())))));
+}
+
+fn ids_by_part(rows: u64, shards: u64) -> Vec<Vec<i64>> {
+    let ends =
+        if rows / shards > MAX_ROWS_TO_MERGE_FREELY { CAPPED_LOADED_ENDS } else { LOADED_ENDS };
     let end = |hundredths: u64| (rows * hundredths / 100) as i64 + 1;
-    let starts = [0].into_iter().chain(LOADED_ENDS);
-    let loaded = starts.zip(LOADED_ENDS).map(|(from, to)| Range::collect(end(from)..end(to)));
+    let starts = [0].into_iter().chain(ends);
+    let loaded = starts.zip(ends).map(|(from, to)| Range::collect(end(from)..end(to)));
     let mut random = Random::new(3);
     let written = WRITTEN
         .map(|share| (0..rows * share / 10_000).map(|_| written_id(rows, &mut random)).collect());

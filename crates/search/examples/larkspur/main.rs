@@ -20,13 +20,17 @@ use nix::time::ClockId;
 use snapdex_larkspur::{Catalogue, Random, table};
 use snapdex_query::{Body, Request};
 use snapdex_schema::Mapping;
-use snapdex_search::{Answer, Cache, CacheLimits, Caches, Envelope, Gather, Share, Step, answer};
+use snapdex_search::{
+    Answer, Cache, CacheLimits, Caches, Envelope, Gather, Share, Step, answer, query_key,
+};
 use snapdex_segment::View;
 
 use self::index::Index;
 
 #[global_allocator]
 static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;
+
+const TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Parser)]
 struct Options {
@@ -43,6 +47,15 @@ struct Options {
     /// Among how many nodes the shards are dealt out. Their costs are added up.
     #[arg(long, default_value_t = 1)]
     shares: usize,
+    /// Times only what one of so many leaves does in the first round. There are then no responses.
+    #[arg(long)]
+    leaf_of: Option<usize>,
+    /// Takes only the queries that would keep to one of so many copies of the shards.
+    #[arg(long, default_value_t = 1)]
+    copies: u64,
+    /// Also reports each run of so many searches from the first on, to show how the caches warm up.
+    #[arg(long)]
+    every: Option<usize>,
     /// How many searches of the mix are timed.
     #[arg(long, default_value_t = 10_000)]
     searches: usize,
@@ -123,6 +136,10 @@ fn main() {
     let mix = std::iter::repeat_with(|| catalogue.search(&mut random));
     let mix = mix.map(|search| (format!("{:?}", search.kind), search.body));
     let mix = mix.filter(|(kind, _)| options.kind.as_ref().is_none_or(|only| only == kind));
+    let key = |body: &str| {
+        query_key(&Request::parse(&Body::parse(body).unwrap(), &mapping, 0).unwrap().query)
+    };
+    let mix = mix.filter(|(_, body)| options.copies == 1 || key(body) % options.copies == 0);
     let mix: Vec<_> = mix.take(options.warm_up + options.searches).collect();
     let mut run = |body: &str| {
         if writes.percent(options.writes) {
@@ -131,11 +148,14 @@ fn main() {
         runner.run(body, &index.shares(options.shares))
     };
     let costs: Vec<_> = mix.iter().map(|(kind, body)| (kind, run(body))).collect();
-    let costs = &costs[options.warm_up..];
 
     println!(
         "kind             count  matches   mean µs    p50 µs    p99 µs  parse  print rounds  bytes  KiB read  p50 KiB  faults"
     );
+    for (run, costs) in options.every.iter().flat_map(|&every| costs.chunks(every)).enumerate() {
+        report(&format!("run {run}"), costs.iter().map(|(_, cost)| cost).collect());
+    }
+    let costs = &costs[options.warm_up..];
     let mut kinds = BTreeMap::<_, Vec<_>>::new();
     costs.iter().for_each(|(kind, cost)| kinds.entry(kind).or_default().push(cost));
     kinds.into_iter().for_each(|(kind, costs)| report(kind, costs));
@@ -172,6 +192,14 @@ impl Runner<'_> {
             (request.size, request.max_score) = (0, false);
         }
         let mut cost = Cost { parse: cpu_time() - start, ..Cost::default() };
+        if let Some(leaves) = self.options.leaf_of {
+            let (_, round) = Gather::new(&request, self.mapping, leaves);
+            let deadline = Instant::now() + TIMEOUT;
+            let mut share = Share::new(&request, self.mapping, &shares[0], self.cache, deadline);
+            cost.bytes = postcard::to_stdvec(&share.reply(&round).unwrap()).unwrap().len();
+            drop(share);
+            return Cost { search: cpu_time() - start - cost.parse, rounds: 1, ..cost };
+        }
         let answer = self.search(&request, shares, &mut cost);
         cost.search = cpu_time() - start - cost.parse;
         let envelope =
@@ -190,7 +218,7 @@ impl Runner<'_> {
 
     /// With several shares, their partials are encoded and decoded.
     fn search(&self, request: &Request, shares: &[Vec<View>], cost: &mut Cost) -> Answer {
-        let deadline = Instant::now() + Duration::from_secs(600);
+        let deadline = Instant::now() + TIMEOUT;
         if let [views] = shares {
             return answer(request, self.mapping, views, self.cache, deadline).unwrap();
         }
