@@ -91,6 +91,12 @@ impl Bitmap {
         self.word(doc.index() / 64) >> (doc.0 % 64) & 1 == 1
     }
 
+    pub fn remove(&mut self, doc: Doc) {
+        if let Some(word) = self.words.get_mut((doc.index() / 64).wrapping_sub(self.first)) {
+            *word &= !(1 << (doc.0 % 64));
+        }
+    }
+
     /// Adds docs, in any order.
     pub fn extend(&mut self, docs: &[Doc]) {
         let (least, most) = vectorised(

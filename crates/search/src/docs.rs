@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Ordinal, Piece, Postings, Terms, View, push_bits, set_bits};
+use snapdex_segment::{Doc, Ordinal, Part, Piece, Postings, Terms, View, push_bits, set_bits};
 
 use crate::bitmap::{Bitmap, and, and_not};
 use crate::deadline::Deadline;
@@ -123,18 +123,20 @@ impl DocSet {
         postings.try_each_piece(|piece| deadline.spend(self.add_piece(piece)))
     }
 
-    /// The docs of one term, visible or not.
-    pub fn of_postings(part_docs: u32, postings: Postings) -> Self {
-        let mut set = DocSet::new(part_docs);
-        match &mut set {
-            DocSet::Listed { docs, most } if postings.len() as usize <= *most => {
-                docs.reserve(postings.len() as usize);
-            }
-            DocSet::Listed { .. } | DocSet::Bits(_) => {
-                set = DocSet::Bits(Bitmap::with_room(part_docs));
-            }
+    /// The same docs and those of a term, without some that are `unwanted`, which ascend.
+    pub fn with_postings(self, part_docs: u32, postings: Postings, unwanted: &[Doc]) -> Self {
+        let docs = self.len() + u64::from(postings.len());
+        let mut set = DocSet::for_union(part_docs, docs, postings.len().into());
+        match self {
+            DocSet::Listed { docs, .. } => set.extend(&docs),
+            bits @ DocSet::Bits(_) => set = bits,
         }
         postings.each_piece(|piece| _ = set.add_piece(piece));
+        set.sort();
+        match &mut set {
+            DocSet::Listed { docs, .. } => remove_all(docs, unwanted),
+            DocSet::Bits(bits) => unwanted.iter().for_each(|&doc| bits.remove(doc)),
+        }
         set
     }
 
@@ -378,6 +380,20 @@ fn sort_runs(docs: &mut Vec<Doc>) {
     docs.drain(to..from);
 }
 
+/// Takes `unwanted` docs out of `docs`. Both ascend, and the stretches between them move as wholes.
+fn remove_all(docs: &mut Vec<Doc>, unwanted: &[Doc]) {
+    let mut read = 0;
+    let mut written = 0;
+    for &doc in unwanted {
+        let stretch = count_before(&docs[read..], doc);
+        docs.copy_within(read..read + stretch, written);
+        written += stretch;
+        read += stretch;
+        read += usize::from(docs.get(read) == Some(&doc));
+    }
+    docs.drain(written..read);
+}
+
 /// How many of some ascending docs are before `target`, where that is expected to be few.
 #[inline]
 pub(crate) fn count_before(docs: &[Doc], target: Doc) -> usize {
@@ -390,43 +406,58 @@ pub(crate) fn count_before(docs: &[Doc], target: Doc) -> usize {
 /// A [`DocSet`] whose size is known, and which may not have been listed yet. It is listed when it is
 /// first dereferenced. A search for a common word can often take its hits and its aggregations from the
 /// caches, and then never visits its matches.
+#[derive(Clone)]
 pub(crate) struct LazyDocSet {
     len: u64,
-    /// If the set is all the visible docs that have some word.
-    census: Option<(Arc<Census>, View)>,
-    docs: OnceCell<DocSet>,
+    /// If the set has all the visible docs of some word.
+    census: Option<(Arc<Census>, Part)>,
+    /// The docs that lack that word. If there is no census, that is all of them.
+    others: DocSet,
+    /// Both together, if there is a census.
+    all: OnceCell<DocSet>,
 }
 
 impl LazyDocSet {
     pub fn of_word(census: Arc<Census>, view: &View) -> Self {
-        let len = census.visible();
-        LazyDocSet { len, census: Some((census, view.clone())), docs: OnceCell::new() }
+        LazyDocSet::of_word_or(census, view, DocSet::new(0))
+    }
+
+    /// The docs of a word, and some `others` that lack it.
+    pub fn of_word_or(census: Arc<Census>, view: &View, others: DocSet) -> Self {
+        let len = census.visible() + others.len();
+        LazyDocSet {
+            len,
+            census: Some((census, view.part().clone())),
+            others,
+            all: OnceCell::new(),
+        }
     }
 
     pub fn len(&self) -> u64 {
         self.len
     }
 
-    pub fn census(&self) -> Option<&Arc<Census>> {
-        self.census.as_ref().map(|(census, _)| census)
+    /// The word whose docs it has without listing them, if there is one, and its other docs.
+    pub fn census_and_others(&self) -> (Option<&Arc<Census>>, &DocSet) {
+        (self.census.as_ref().map(|(census, _)| census), &self.others)
     }
 
-    /// The memory that it takes now, which is none until it is listed.
+    /// The memory that it takes now.
     pub fn held_bytes(&self) -> usize {
-        self.docs.get().map_or(0, DocSet::size_bytes)
+        self.others.size_bytes() + self.all.get().map_or(0, DocSet::size_bytes)
     }
 
-    /// Adds docs to a set that has been listed.
+    /// Adds docs to a set that has no census.
     fn extend(&mut self, more: &[Doc]) {
         assert!(self.census.is_none(), "the matches of a word were added to");
-        self.docs.get_mut().expect("a set without a census is listed").extend(more);
+        self.others.extend(more);
         self.len += more.len() as u64;
     }
 }
 
 impl From<DocSet> for LazyDocSet {
     fn from(docs: DocSet) -> Self {
-        LazyDocSet { len: docs.len(), census: None, docs: docs.into() }
+        LazyDocSet { len: docs.len(), census: None, others: docs, all: OnceCell::new() }
     }
 }
 
@@ -434,10 +465,8 @@ impl Deref for LazyDocSet {
     type Target = DocSet;
 
     fn deref(&self) -> &DocSet {
-        self.docs.get_or_init(|| {
-            let (census, view) = self.census.as_ref().expect("a set without a census is listed");
-            census.list(view)
-        })
+        let Some((census, part)) = &self.census else { return &self.others };
+        self.all.get_or_init(|| census.list(part, self.others.clone()))
     }
 }
 

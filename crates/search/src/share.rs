@@ -127,7 +127,7 @@ impl<'a> Share<'a> {
     fn find(&mut self, words: &Words, counts_words: bool) -> Result<Vec<WordStatistics>> {
         let (request, mut statistics) = (self.request, words.nothing());
         let (mut rows, mut candidates) = (Rows::default(), Vec::new());
-        let recall = Recall::new(&request.query, self.mapping, self.cache);
+        let recall = Recall::new(&request.query, self.mapping, self.views, self.cache);
         for (view, lexicon) in self.parts().zip(words.lexicons(self.parts())) {
             let reader = view.part().reader();
             let part = self.compiler(&reader).knowing(&lexicon);
@@ -257,12 +257,13 @@ impl<'a> Share<'a> {
             asks,
             cache,
             Context { mapping, views, cache, deadline },
+            views,
         )
     }
 
     fn find_matches(&self) -> Result<Rows<'a>> {
         let mut matches = Rows::default();
-        let recall = Recall::new(&self.request.query, self.mapping, self.cache);
+        let recall = Recall::new(&self.request.query, self.mapping, self.views, self.cache);
         for view in self.parts() {
             matches.add(view, recall.find(self.compiler(&view.part().reader()), view)?);
         }

@@ -1,7 +1,7 @@
 //! Running a round's aggregations, from cached states where there are any.
 //!
-//! The [`CountCache`] has a set of docs for the query, the *base*, and knows how the matches differ
-//! from it. Each top-level aggregation gets its state over the base, from the cache or from a pass,
+//! The [`CountCache`] has one or two sets of docs for the query, its *bases*, and knows how the matches
+//! differ from them. Each top-level aggregation gets its state over a base, from the cache or from a pass,
 //! and is then corrected by the docs that were added and removed.
 //!
 //! A corrected state may not be enough: a group that the cache left out may have reached the top, or
@@ -12,6 +12,7 @@ use std::slice;
 
 use snapdex_query::{Aggregation, AggregationKind, Request};
 use snapdex_schema::Result;
+use snapdex_segment::View;
 
 use super::collector::{Collector, Node, Planner, Replies};
 use super::filter::FilterCollector;
@@ -23,7 +24,7 @@ use super::scan::Context;
 use super::state::{StateReader, StateWriter};
 use super::top::TopCollector;
 use super::within::WithinCollector;
-use crate::cache::{Cache, CacheKey, CountCache, SavedState};
+use crate::cache::{Cache, CacheKey, CountCache, Level, SavedState};
 use crate::docs::Rows;
 use crate::round::{Ask, Asks, Reply, malformed};
 
@@ -54,6 +55,8 @@ struct Task<'a> {
     first_reply: usize,
     node: Node<'a>,
     method: Method,
+    /// Which base its state is over, or is to be.
+    level: Level,
     key: CacheKey,
 }
 
@@ -76,8 +79,9 @@ impl<'a> Matches<'a> {
         asks: &Asks,
         cache: Cache<'a>,
         context: Context,
+        views: &'a [View],
     ) -> Result<Vec<Reply>> {
-        let open = || CountCache::open(cache, &self.request.query, &self.rows);
+        let open = || CountCache::open(cache, &self.request.query, &self.rows, views);
         let mut cache = self.count_cache.get_or_insert_with(open).as_mut();
         let allowance = asks.allowance.clamp(1, u32::MAX as usize);
 
@@ -96,7 +100,10 @@ impl<'a> Matches<'a> {
             if let Some(cache) = &mut cache {
                 collect_through(cache, &mut tasks, &mut retries, &mut pass)?;
             }
-            pass.collect(&self.rows, &mut nodes(&mut tasks, |it| it == Method::CollectMatches))?;
+            pass.collect(
+                &self.rows,
+                &mut nodes(&mut tasks, |it| it.method == Method::CollectMatches),
+            )?;
 
             for mut task in tasks.drain(..) {
                 task.node.reply(&mut replies)?;
@@ -162,7 +169,13 @@ impl<'a> Task<'a> {
             key.write(&bytes.0);
             node.describe(&mut key);
         }
-        Ok(Task { of, asks, first_reply, node, method, key })
+        Ok(Task { of, asks, first_reply, node, method, level: Level::Recent, key })
+    }
+
+    fn save(&self) -> Option<SavedState> {
+        let mut state = StateWriter::default();
+        self.node.save(&mut state)?;
+        Some(SavedState::Bytes(state.0.into()))
     }
 }
 
@@ -173,42 +186,65 @@ fn collect_through<'a>(
     retries: &mut Vec<(Task<'a>, Method)>,
     pass: &mut Pass,
 ) -> Result<()> {
-    for task in tasks.iter_mut().filter(|task| task.method == Method::Load) {
-        match cache.find(&task.key) {
-            Some(SavedState::Bytes(bytes)) => {
-                task.node.load(&mut StateReader { bytes, deadline: pass.context.deadline })?
+    let last = cache.last_level();
+    for task in tasks.iter_mut() {
+        // A task that begins again is collected over the base that is closest to the matches.
+        task.level = last;
+        if task.method == Method::Load {
+            match cache.find(&task.key) {
+                Some((level, SavedState::Bytes(bytes))) => {
+                    task.level = level;
+                    task.node.load(&mut StateReader { bytes, deadline: pass.context.deadline })?;
+                }
+                Some((_, SavedState::Uncacheable)) => task.method = Method::CollectMatches,
+                None => {
+                    task.level = cache.first_level();
+                    task.method = Method::CollectBase;
+                }
             }
-            Some(SavedState::Uncacheable) => task.method = Method::CollectMatches,
-            None => task.method = Method::CollectBase,
         }
     }
-    if tasks.iter().any(|task| task.method == Method::CollectBase) {
-        pass.collect_base(&cache.base(), &mut nodes(tasks, |it| it == Method::CollectBase))?;
-        for mut task in std::mem::take(tasks) {
-            if task.method == Method::CollectBase {
-                let mut state = StateWriter::default();
-                let key = std::mem::take(&mut task.key);
-                if task.node.save(&mut state).is_some() {
-                    cache.keep(key, SavedState::Bytes(state.0.into()));
-                } else {
-                    cache.keep(key, SavedState::Uncacheable);
-                    if cache.removed.len() > 0 {
-                        retries.push((task, Method::CollectMatches));
-                        continue;
-                    }
+
+    for level in [Level::Full, Level::Recent] {
+        let is_due = |task: &Task| task.method == Method::CollectBase && task.level == level;
+        if !tasks.iter().any(is_due) {
+            continue;
+        }
+        pass.collect_base(&cache.base(level), &mut nodes(tasks, is_due))?;
+        for task in std::mem::take(tasks) {
+            if is_due(&task) {
+                cache.note_miss(level);
+                let state = task.save();
+                // Rows cannot be taken out of a state that cannot be saved.
+                let must_retry =
+                    state.is_none() && (level != last || cache.corrections.removed.len() > 0);
+                cache.keep(level, &task.key, state.unwrap_or(SavedState::Uncacheable));
+                if must_retry {
+                    retries.push((task, Method::CollectMatches));
+                    continue;
                 }
             }
             tasks.push(task);
         }
     }
-    let mut nodes = nodes(tasks, |it| it != Method::CollectMatches);
-    pass.correct(&cache.added, &cache.removed, &mut nodes)
+
+    let is_behind = |task: &Task| task.method != Method::CollectMatches && task.level != last;
+    if tasks.iter().any(is_behind) {
+        let corrections = cache.full_to_recent();
+        pass.correct(&corrections.added, &corrections.removed, &mut nodes(tasks, is_behind))?;
+        // A state that has just been collected waits until a second search shows that it is wanted.
+        for task in tasks.iter().filter(|task| is_behind(task) && task.method == Method::Load) {
+            task.save().into_iter().for_each(|state| cache.keep(last, &task.key, state));
+        }
+    }
+    let mut nodes = nodes(tasks, |task| task.method != Method::CollectMatches);
+    pass.correct(&cache.corrections.added, &cache.corrections.removed, &mut nodes)
 }
 
 fn nodes<'t, 'a>(
     tasks: &'t mut [Task<'a>],
-    is_wanted: impl Fn(Method) -> bool,
+    is_wanted: impl Fn(&Task) -> bool,
 ) -> Vec<&'t mut dyn Collector<'a>> {
-    let wanted = tasks.iter_mut().filter(|task| is_wanted(task.method));
+    let wanted = tasks.iter_mut().filter(|task| is_wanted(task));
     wanted.map(|task| &mut task.node as &mut dyn Collector).collect()
 }

@@ -341,7 +341,8 @@ impl<'a> Collector<'a> for TopCollector<'a> {
             };
             let ranking = self.ranking(parent, groups);
             let sent = ranking.worth_sending(size.clamp(1, u32::MAX as usize), spare);
-            let max_count = ranking.nth_largest(2 * sent + self.spare_groups + 1);
+            let max_count =
+                ranking.nth_largest(2 * sent + self.spare_groups + 1).max(ranking.bound);
             let large = ranking.known.iter().filter(|it| it.0 > max_count);
             let total = ranking.total - large.clone().map(|it| it.0).sum::<i64>();
             omitted[parent] = Omitted { max_count, total };

@@ -1,67 +1,69 @@
-//! The states of aggregations, which outlive writes.
+//! The states of aggregations, which outlive writes and merges.
 //!
-//! An entry holds some docs of the large segments, the *base*, and what was counted over exactly
-//! those docs. A search compares its matches with the base:
+//! An entry holds some docs, its [`Base`], and what was counted over exactly those docs. A search
+//! compares its matches with the base:
 //!
 //! ```text
 //!   counts of the matches = counts of the base + counts of the added − counts of the removed
 //! ```
 //!
 //! That holds for any two sets of docs. So an entry serves every snapshot, older or newer, with or
-//! without a writer's own changes, and a wrong entry could only be a slow one. The matches in small
-//! parts are always among the added, since those parts will soon be merged away. So are those in
-//! segments newer than the entry. When too much has come and gone, the entry is made anew.
+//! without a writer's own changes, and a wrong entry could only be a slow one.
 //!
-//! It is also made anew once searches have together corrected it by as many docs as it has. This is the
-//! usual rule for the ski rental problem. A popular query thus keeps a recent base, and a rare one is not
-//! recounted for nothing.
+//! An entry is lost when one of its segments is merged away. One that covers more segments needs fewer
+//! corrections, but is lost sooner. So a query has up to two, like a full and a differential backup:
 //!
-//! If both sets are the matches of one word, only their hidden docs are compared (see [`Census`]), so
-//! neither has to be listed.
+//! ```text
+//!   segments   ████████ ████████ ████████ ████   ▆▆ ▄   ▂ ▁ tail
+//!              ├──────────── full ────────────┤                    counted; lasts for hours
+//!              ├──────────────── recent ─────────────┤             the full entry, corrected
+//! ```
 //!
-//! By the same rule, a query for any of several words may borrow the entry of its commonest.
+//! The full entry need not be the query's own. It may be of only some of the leaf's shards, from when
+//! other nodes were given the rest. A query for any of several words uses that of its commonest word.
+//!
+//! Either entry is made anew once the corrections that this would have saved have cost as much as making
+//! it does. That is the usual rule for the ski rental problem.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use snapdex_query::{Bool, Query};
-use snapdex_segment::{Part, PartId, View};
+use snapdex_query::Query;
+use snapdex_segment::View;
 
-use super::kept::{Difference, Kept};
+use super::base::{Base, Corrections};
 use super::notes::Place;
-use super::{Cache, CacheKey, Caches, key};
-use crate::docs::{DocSet, LazyDocSet, Rows};
-use crate::matching::Census;
+use super::{Cache, CacheKey, key};
+use crate::docs::{LazyDocSet, Rows};
 
-/// A segment is large if the largest is no more than so many times its size.
-const LARGE_RATIO: u32 = 32;
-/// A base is given up when one in so many of its docs has come or gone.
-const DRIFT_RATIO: u64 = 8;
-/// An entry is borrowed from one of at most so many alternatives, if it has half of the matches.
-const MOST_LENDERS: usize = 8;
+/// A full entry covers the largest segments, and leaves out at most one in so many of the matches.
+const MATCHES_PER_LEFT_OUT: u64 = 8;
+/// A recent entry covers a segment if the largest is no more than so many times its size.
+const MAX_SIZE_RATIO: u32 = 64;
+/// A full entry is used if it has at least one in so many of the matches.
+const MATCHES_PER_BASE_DOC: u64 = 3;
+/// For how many sets of shards a query has full entries. The oldest gives way.
+const MAX_FULL_ENTRIES: usize = 4;
 /// The most aggregations that an entry has states for. The oldest gives way.
 const MAX_STATES: usize = 24;
 
-/// What is kept for one query.
+/// A base, and the states that were counted over it.
 #[derive(Clone)]
 struct Entry {
-    base: Arc<[BasePart]>,
-    base_docs: u64,
-    /// How many corrections a new base would have saved so far.
+    base: Arc<Base>,
+    /// How many rows were counted to make it.
+    cost: u64,
+    /// How many corrections a new entry would have saved so far.
     avoidable_corrections: Arc<AtomicU64>,
     /// The newest first.
     states: Vec<Arc<(CacheKey, SavedState)>>,
 }
 
-/// The docs of the base that are in one segment.
-struct BasePart {
-    id: PartId,
-    docs: Kept,
-    /// If they were all the visible docs that have some word.
-    census: Option<Arc<Census>>,
-}
+/// A query's full entries, the newest first.
+#[derive(Default)]
+struct FullEntries(Vec<Arc<Entry>>);
 
-/// What is known of one aggregation over the base.
+/// What is known of one aggregation over a base.
 pub(crate) enum SavedState {
     /// What the bytes mean is the business of the collectors that wrote them.
     Bytes(Box<[u8]>),
@@ -69,164 +71,239 @@ pub(crate) enum SavedState {
     Uncacheable,
 }
 
-/// A query's entry, and how one search's matches differ from its base.
+/// Names one of a search's two entries.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Level {
+    Full,
+    Recent,
+}
+
+/// One or both of a query's entries, and how one search's matches differ from them.
 pub(crate) struct CountCache<'a> {
-    caches: &'a Caches,
-    /// `None` if the entry is borrowed.
-    place: Option<Place<'a, Entry>>,
-    entry: Arc<Entry>,
-    /// The view of each part of the base.
-    views: Vec<&'a View>,
-    has_changed: bool,
-    /// The matches that are not in the base.
-    pub added: Rows<'a>,
-    /// The docs of the base that are not matches. They may not be visible, but can be read.
-    pub removed: Rows<'a>,
+    cache: Cache<'a>,
+    views: &'a [View],
+    full_place: Place<'a, FullEntries>,
+    recent_place: Place<'a, Entry>,
+    /// By level. There is at least one.
+    entries: [Option<Arc<Entry>>; 2],
+    has_changed: [bool; 2],
+    /// From the [last](Self::last_level) entry to the matches.
+    pub corrections: Corrections<'a>,
 }
 
 impl<'a> CountCache<'a> {
-    /// Finds or begins an entry, if counts are kept and these are worth keeping.
-    pub fn open(cache: Cache<'a>, query: &Query, matches: &Rows<'a>) -> Option<Self> {
-        let Cache { caches, keeps: true, .. } = cache else { return None };
-        let segment_docs = |view: &View| match view.part() {
-            Part::Segment(segment) => segment.len(),
-            Part::Tail(_) => 0,
-        };
-        let largest = matches.parts().map(|(view, _)| segment_docs(view)).max()?;
-        let at_least =
-            |ratio| matches.parts().filter(move |it| segment_docs(it.0) > largest / ratio);
-        let in_large: u64 = at_least(LARGE_RATIO).map(|(_, docs)| docs.len()).sum();
-        let in_small = matches.len() - in_large;
-        if in_large < caches.limits.least_matches.max(in_small) {
+    /// Finds or begins the entries, if counts are kept and these are worth keeping.
+    pub fn open(
+        cache: Cache<'a>,
+        query: &Query,
+        matches: &Rows<'a>,
+        views: &'a [View],
+    ) -> Option<Self> {
+        let min_matches = cache.limits().least_matches;
+        if !cache.is_worth_a_note(matches.len()) {
             return None;
         }
-        // The very largest segments tell one share from another, and are the last to be merged away.
-        let share = at_least(2).fold(0, |key, (view, _)| key::hash((key, view.part().address())));
-        let place_of = |query| cache.place::<Entry>((key::of_query(query), share), in_large);
-        let recall = |entry: Arc<Entry>, drift| {
-            Some((entry.changes(matches, (in_small + drift) as usize)?, entry))
+        let largest = matches.parts().map(|(view, _)| segment_docs(view)).max()?;
+        let is_recent = |view: &View| segment_docs(view) > largest / MAX_SIZE_RATIO;
+        let in_recent = || matches.parts().filter(|(view, _)| is_recent(view));
+        let recent_docs: u64 = in_recent().map(|(_, docs)| docs.len()).sum();
+        let small_docs = matches.len() - recent_docs;
+        if recent_docs < min_matches.max(small_docs) {
+            return None;
+        }
+        let min_full_size = min_full_size(in_recent(), recent_docs);
+        let in_full = || in_recent().filter(|(view, _)| segment_docs(view) >= min_full_size);
+
+        let word = commonest_word(query, in_full());
+        let full_rows = || -> Box<dyn Iterator<Item = (&View, &LazyDocSet)>> {
+            match &word {
+                Some((_, rows)) => Box::new(rows.parts()),
+                None => Box::new(in_full()),
+            }
         };
-        let opened = |place, ((added, removed), entry): (_, Arc<Entry>)| {
-            let mut views = matches.parts().map(|(view, _)| view);
-            let mut view_of =
-                |part: &PartId| views.find(|it| it.part().address() == part.address());
-            let views = entry.base.iter().map(|part| view_of(&part.id)).collect::<Option<_>>()?;
-            Some(CountCache { caches, place, entry, views, has_changed: false, added, removed })
+        let query_key = key::of_query(query);
+        let full_key = word.as_ref().map_or(query_key, |&(key, _)| key);
+        let shards = in_full().fold(0, |key, (view, _)| key::hash((key, view.part().address())));
+        let mut opened = CountCache {
+            cache,
+            views,
+            full_place: cache.place((cache.index, full_key), recent_docs)?,
+            recent_place: cache.place((query_key, shards), recent_docs)?,
+            entries: [None, None],
+            has_changed: [false; 2],
+            corrections: Corrections::default(),
         };
-        let place = place_of(query)?;
-        if let Some(own) = place.find(|_| true).and_then(|it| recall(it, in_large / DRIFT_RATIO))
-            && let ((added, removed), entry) = &own
-            && !entry.charge((added.len() + removed.len()).saturating_sub(in_small))
+
+        // This is looked up even if the recent entry will do, so that it stays in the cache.
+        let full = opened.full_place.find(|_| true).and_then(|entries| {
+            let usable = entries.0.iter().filter(|entry| entry.base.is_within(views));
+            usable.max_by_key(|entry| entry.base.len()).cloned()
+        });
+        // With more corrections than this, it is quicker to count the matches.
+        let max_corrections = (matches.len() - recent_docs / (MATCHES_PER_BASE_DOC + 1)) as usize;
+        let correct = |entry: &Entry| entry.base.corrections(matches, views, max_corrections);
+
+        if let Some(recent) = opened.recent_place.find(|entry| entry.base.is_within(views))
+            && let Some(corrections) = correct(&recent)
+            && !recent.charge(corrections.len().saturating_sub(small_docs))
         {
-            return opened(Some(place), own);
+            return Some(CountCache { entries: [full, Some(recent)], corrections, ..opened });
         }
-        let has_half = |entry: &Entry| 2 * entry.base_docs >= in_large;
-        let lenders = alternatives(query).iter().filter_map(|it| place_of(it)?.find(has_half));
-        let lender = lenders.max_by_key(|entry| entry.base_docs);
-        if let Some(borrowed) = lender.and_then(|it| recall(it, in_large / 2)) {
-            return opened(None, borrowed);
+
+        let full_docs: u64 = full_rows().map(|(_, docs)| docs.len()).sum();
+        let found = full.and_then(|full| Some((correct(&full)?, full))).filter(|(it, full)| {
+            !full.charge(it.removed.len() + full_docs.saturating_sub(full.base.len()))
+        });
+        let Some((corrections, full)) = found else {
+            let full = Entry::new(Base::new(full_rows()), full_docs);
+            opened.corrections = full.base.corrections(matches, views, usize::MAX)?;
+            return Some(CountCache { entries: [Some(full.into()), None], ..opened });
+        };
+        if corrections.len().saturating_sub(small_docs) < min_matches {
+            return Some(CountCache { entries: [Some(full), None], corrections, ..opened });
         }
-        let small = matches.parts().filter(|it| segment_docs(it.0) <= largest / LARGE_RATIO);
-        let mut added = Rows::default();
-        small.for_each(|(view, docs)| added.add(view, DocSet::clone(docs)));
-        let entry = Entry::new(at_least(LARGE_RATIO), in_large);
-        opened(Some(place), ((added, Rows::default()), entry.into()))
+
+        let cost = corrections.len().saturating_sub(small_docs) + min_matches;
+        let recent = Entry::new(Base::new(in_recent()), cost);
+        opened.corrections = recent.base.corrections(matches, views, usize::MAX)?;
+        Some(CountCache { entries: [Some(full), Some(recent.into())], ..opened })
     }
 
-    /// The docs of the base. Some may not be visible, but they can be read.
-    pub fn base(&self) -> Rows<'a> {
-        let mut rows = Rows::default();
-        self.views
-            .iter()
-            .zip(&*self.entry.base)
-            .for_each(|(view, part)| rows.add(view, part.docs.docs()));
-        rows
+    /// The entry in which an aggregation that has no state is counted.
+    pub fn first_level(&self) -> Level {
+        if self.entries[Level::Full as usize].is_some() { Level::Full } else { Level::Recent }
     }
 
-    pub fn find(&self, key: &CacheKey) -> Option<&SavedState> {
-        self.entry.states.iter().find(|state| state.0 == *key).map(|state| &state.1)
+    /// The entry that is closest to the matches.
+    pub fn last_level(&self) -> Level {
+        if self.entries[Level::Recent as usize].is_some() { Level::Recent } else { Level::Full }
+    }
+
+    fn entry(&self, level: Level) -> &Entry {
+        self.entries[level as usize].as_ref().expect("only the first and the last level are used")
+    }
+
+    fn entry_mut(&mut self, level: Level) -> &mut Entry {
+        let entry = self.entries[level as usize].as_mut();
+        Arc::make_mut(entry.expect("only the first and the last level are used"))
+    }
+
+    /// The docs of an entry's base. Some may not be visible, but they can be read.
+    pub fn base(&self, level: Level) -> Rows<'a> {
+        self.entry(level).base.rows(self.views)
+    }
+
+    /// What turns the full entry's base into the recent one's.
+    pub fn full_to_recent(&self) -> Corrections<'a> {
+        let full = &self.entry(Level::Full).base;
+        let corrections = full.corrections(&self.base(Level::Recent), self.views, usize::MAX);
+        corrections.expect("there is no limit on the corrections")
+    }
+
+    /// An aggregation's state in the last entry that has one.
+    pub fn find(&self, key: &CacheKey) -> Option<(Level, &SavedState)> {
+        [Level::Recent, Level::Full].into_iter().find_map(|level| {
+            let states = &self.entries[level as usize].as_ref()?.states;
+            states.iter().find(|state| state.0 == *key).map(|state| (level, &state.1))
+        })
     }
 
     /// Notes that what was found has saved a pass.
     pub fn note_hit(&self) {
-        self.caches.hits.fetch_add(1, Ordering::Relaxed);
+        self.cache.caches.hits.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Keeps a state over the base. Other searches see it once it is [published](Self::publish).
-    pub fn keep(&mut self, mut key: CacheKey, state: SavedState) {
-        self.caches.misses.fetch_add(1, Ordering::Relaxed);
-        key.0.shrink_to_fit();
-        let states = &mut Arc::make_mut(&mut self.entry).states;
-        states.retain(|state| state.0 != key);
+    /// Notes that an aggregation had to be counted over the whole of an entry's base.
+    pub fn note_miss(&mut self, level: Level) {
+        self.cache.caches.misses.fetch_add(1, Ordering::Relaxed);
+        let entry = self.entry_mut(level);
+        entry.cost = entry.cost.max(entry.base.len());
+    }
+
+    /// Keeps a state over an entry's base. Other searches see it once it is [published](Self::publish).
+    pub fn keep(&mut self, level: Level, key: &CacheKey, state: SavedState) {
+        let states = &mut self.entry_mut(level).states;
+        states.retain(|state| state.0 != *key);
         states.truncate(MAX_STATES - 1);
-        states.insert(0, Arc::new((key, state)));
-        self.has_changed = true;
+        states.insert(0, Arc::new((key.clone(), state)));
+        self.has_changed[level as usize] = true;
     }
 
     pub fn publish(&mut self) {
-        if let Some(place) = self.place.as_ref().filter(|_| self.has_changed) {
-            place.keep(self.entry.clone(), self.entry.size_bytes());
+        let [full, recent] = &self.entries;
+        let [is_full_new, is_recent_new] = std::mem::take(&mut self.has_changed);
+        if let Some(full) = full.as_ref().filter(|_| is_full_new) {
+            self.replace_full(&full.base, Some(full.clone()));
         }
-        self.has_changed = false;
+        if let Some(recent) = recent.as_ref().filter(|_| is_recent_new) {
+            self.recent_place.keep(recent.clone(), recent.size_bytes());
+        }
     }
 
-    /// Makes the next search begin a new entry.
+    /// Makes the next search begin a new entry in place of the last.
     pub fn discard(&mut self) {
-        self.place.take().inspect(Place::clear);
-    }
-}
-
-/// A few queries whose matches are all among this one's.
-fn alternatives(query: &Query) -> &[Query] {
-    let all = match query {
-        Query::Bool(Bool { must, filter, should, must_not, minimum_should_match: 1 })
-            if must.is_empty() && filter.is_empty() && must_not.is_empty() =>
-        {
-            &should[..]
-        }
-        Query::DisMax { queries, .. } => queries,
-        Query::All
-        | Query::None
-        | Query::Terms { .. }
-        | Query::Range { .. }
-        | Query::Exists(_)
-        | Query::Ids(_)
-        | Query::Word { .. }
-        | Query::Phrase { .. }
-        | Query::Constant { .. }
-        | Query::Bool(_) => &[],
-    };
-    if all.len() <= MOST_LENDERS { all } else { &[] }
-}
-
-impl BasePart {
-    /// What turns these docs into `now`. It may give up if that is over `most` docs.
-    fn difference(&self, now: &LazyDocSet, most: usize) -> Option<Difference> {
-        let both = now.census().zip(self.census.as_ref());
-        match both.and_then(|(now, before)| now.changes_since(before)) {
-            Some((added, removed)) => Some(Difference { added, removed }),
-            None => self.docs.difference(now, most),
+        let level = self.last_level();
+        self.has_changed[level as usize] = false;
+        match level {
+            Level::Full => self.replace_full(&self.entry(level).base, None),
+            Level::Recent => self.recent_place.clear(),
         }
     }
 
-    fn size_bytes(&self) -> usize {
-        self.docs.size_bytes() + self.census.as_ref().map_or(0, |census| census.size_bytes())
+    /// Replaces the full entry that has the same segments as `base`, and drops those that are of no more use.
+    fn replace_full(&self, base: &Base, new: Option<Arc<Entry>>) {
+        let old = self.full_place.find(|_| true).unwrap_or_default();
+        let others = old.0.iter().filter(|it| it.base.exists() && !it.base.has_same_parts(base));
+        let entries: Vec<_> =
+            new.into_iter().chain(others.cloned()).take(MAX_FULL_ENTRIES).collect();
+        let size_bytes = entries.iter().map(|entry| entry.size_bytes()).sum();
+        self.full_place.keep(FullEntries(entries), size_bytes);
     }
+}
+
+/// How many docs a view's part has, or 0 if it is a tail.
+fn segment_docs(view: &View) -> u32 {
+    view.part().segment().map_or(0, |segment| segment.len())
+}
+
+/// The size of the smallest segment that a full entry covers, of some that have so many `matches`.
+fn min_full_size<'r>(parts: impl Iterator<Item = (&'r View, &'r LazyDocSet)>, matches: u64) -> u32 {
+    let mut parts: Vec<_> = parts.map(|(view, docs)| (segment_docs(view), docs.len())).collect();
+    parts.sort_unstable();
+    let mut left_out = 0;
+    let needed = parts.iter().find(|(_, docs)| {
+        left_out += docs;
+        left_out > matches / MATCHES_PER_LEFT_OUT
+    });
+    // Segments of about that size last as long.
+    needed.map_or(0, |(size, _)| size / 2)
+}
+
+/// If a good part of a query's matches are known to be those of one word, that word's key and its docs.
+fn commonest_word<'r>(
+    query: &Query,
+    matches: impl Iterator<Item = (&'r View, &'r LazyDocSet)>,
+) -> Option<(u64, Rows<'r>)> {
+    if matches!(query, Query::Word { .. }) {
+        return None;
+    }
+    let mut word_key = None;
+    let mut rows = Rows::default();
+    let mut all_docs = 0;
+    for (view, docs) in matches {
+        all_docs += docs.len();
+        if let (Some(census), _) = docs.census_and_others() {
+            let (field, word) = census.word();
+            word_key = word_key.or_else(|| Some(key::of_word(field, word)));
+            rows.add(view, LazyDocSet::of_word(census.clone(), view));
+        }
+    }
+    word_key.filter(|_| MATCHES_PER_BASE_DOC * rows.len() >= all_docs).map(|key| (key, rows))
 }
 
 impl Entry {
-    fn new<'a>(parts: impl Iterator<Item = (&'a View, &'a LazyDocSet)>, base_docs: u64) -> Self {
-        let base = parts.map(|(view, docs)| BasePart {
-            id: view.part().id(),
-            docs: Kept::new(docs),
-            census: docs.census().cloned(),
-        });
-        Entry {
-            base: base.collect(),
-            base_docs,
-            avoidable_corrections: Arc::default(),
-            states: Vec::new(),
-        }
+    fn new(base: Base, cost: u64) -> Self {
+        Entry { base: base.into(), cost, avoidable_corrections: Arc::default(), states: Vec::new() }
     }
 
     /// Charges it for so many corrections, and says whether it is time for a new entry. Only the search
@@ -234,39 +311,17 @@ impl Entry {
     fn charge(&self, corrections: u64) -> bool {
         let before = self.avoidable_corrections.fetch_add(corrections, Ordering::Relaxed);
         // An entry whose renewal was cancelled crosses the next multiple in its turn.
-        let limit = self.base_docs.max(1);
+        let limit = self.cost.max(1);
         (before + corrections) / limit > before / limit
     }
 
-    /// The added and the removed, unless they are over `most`, or a part of the base is gone.
-    fn changes<'a>(&self, matches: &Rows<'a>, mut most: usize) -> Option<(Rows<'a>, Rows<'a>)> {
-        let (mut added, mut removed) = (Rows::default(), Rows::default());
-        let mut base = self.base.iter().peekable();
-        for (view, docs) in matches.parts() {
-            match base.next_if(|part| part.id.address() == view.part().address()) {
-                Some(part) => {
-                    let difference = part.difference(docs, most)?;
-                    most = most.checked_sub(difference.added.len() + difference.removed.len())?;
-                    added.extend(view, &difference.added);
-                    removed.extend(view, &difference.removed);
-                }
-                None => {
-                    most = most.checked_sub(docs.len() as usize)?;
-                    added.add(view, DocSet::clone(docs));
-                }
-            }
-        }
-        base.next().is_none().then_some((added, removed))
-    }
-
     fn size_bytes(&self) -> usize {
-        const PART_BYTES: usize = 256;
+        const ENTRY_BYTES: usize = 160;
         const STATE_BYTES: usize = 96;
-        let base = self.base.iter().map(|part| PART_BYTES + part.size_bytes());
         let states = self.states.iter().map(|it| match &it.1 {
             SavedState::Bytes(state) => STATE_BYTES + it.0.0.len() + state.len(),
             SavedState::Uncacheable => STATE_BYTES + it.0.0.len(),
         });
-        base.chain(states).sum()
+        ENTRY_BYTES + self.base.size_bytes() + states.sum::<usize>()
     }
 }

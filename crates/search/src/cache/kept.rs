@@ -26,7 +26,7 @@ pub(super) enum Kept {
 
 /// What has come and gone, in order.
 #[derive(Debug, Default, PartialEq)]
-pub(super) struct Difference {
+pub(crate) struct Difference {
     pub added: Vec<Doc>,
     pub removed: Vec<Doc>,
 }
@@ -81,7 +81,7 @@ impl Kept {
         docs
     }
 
-    /// What turns these docs into `now`, unless that is over `most` docs, or a bitmap became a list.
+    /// What turns these docs into `now`, unless that is over `most` docs.
     pub fn difference(&self, now: &DocSet, most: usize) -> Option<Difference> {
         let mut difference = Difference::default();
         match (self, now) {
@@ -112,7 +112,11 @@ impl Kept {
                     }
                 }
             }
-            _ => return None,
+            (Kept::Bits(_), DocSet::Listed { docs, .. }) => {
+                let mut now = Bitmap::default();
+                now.extend(docs);
+                return self.difference(&DocSet::Bits(now), most);
+            }
         }
         difference.within(most).map(|()| difference)
     }
@@ -135,6 +139,14 @@ fn each_run(
 }
 
 impl Difference {
+    /// What turns one ascending list into another.
+    pub fn between(before: &[Doc], now: &[Doc]) -> Self {
+        let mut difference = Difference::default();
+        let rest = difference.pass(before, now);
+        difference.added.extend_from_slice(rest);
+        difference
+    }
+
     /// Compares as far as `before` goes, and returns what is left of `now`.
     fn pass<'a>(&mut self, mut before: &[Doc], mut now: &'a [Doc]) -> &'a [Doc] {
         loop {
@@ -181,7 +193,7 @@ mod tests {
         fn the_difference_is_that_of_the_sets(
             before in prop_oneof![vec(0..3000u32, 0..600), vec(0..3000u32, 2000)],
             flipped in btree_set(0..3100u32, 0..40),
-            (then_docs, now_docs) in prop_oneof![Just((3100, 3100)), Just((1 << 20, 3100)), Just((1 << 20, 1 << 20))],
+            (then_docs, now_docs) in (prop_oneof![Just(3100), Just(1 << 20)], prop_oneof![Just(3100), Just(1 << 20)]),
         ) {
             let before = BTreeSet::from_iter(before);
             let now = &before ^ &flipped;

@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
 use snapdex_query::Query;
+use snapdex_schema::FieldId;
 
 /// A hash of what a query matches. Queries with the same one share their counts.
 pub fn of_query(query: &Query) -> u64 {
@@ -18,7 +19,7 @@ pub fn of_query(query: &Query) -> u64 {
         Query::Range { field, range } => hash((3u8, field, &range.from, &range.to)),
         Query::Exists(field) => hash((4u8, field)),
         Query::Ids(keys) => hash((5u8, keys)),
-        Query::Word { field, word, .. } => hash((6u8, field, word)),
+        Query::Word { field, word, .. } => of_word(*field, word),
         Query::Phrase { field, words, .. } => hash((7u8, field, words)),
         Query::Constant { filter, .. } => of_query(filter),
         Query::DisMax { queries, .. } => at_least(1, queries),
@@ -29,6 +30,11 @@ pub fn of_query(query: &Query) -> u64 {
             required.chain(forbidden).fold(enough, u64::wrapping_add)
         }
     }
+}
+
+/// The same for a query that is one word.
+pub(super) fn of_word(field: FieldId, word: &str) -> u64 {
+    hash((6u8, field, word))
 }
 
 fn at_least(least: usize, queries: &[Query]) -> u64 {
@@ -43,7 +49,7 @@ pub(super) fn hash(value: impl Hash) -> u64 {
 }
 
 /// All that a cached result depends on, as bytes. Anything that can be hashed can be written to it.
-#[derive(Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct CacheKey(pub(super) Vec<u8>);
 
 impl CacheKey {

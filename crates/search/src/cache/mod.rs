@@ -13,6 +13,7 @@
 //! Global ordinals and notes are each bounded in bytes. Nothing here is ever invalidated. It all describes
 //! docs, which never change, and none of it knows what a snapshot is.
 
+mod base;
 mod counts;
 mod kept;
 mod key;
@@ -29,7 +30,8 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use snapdex_query::Request;
 use snapdex_schema::FieldId;
 
-pub(crate) use self::counts::{CountCache, SavedState};
+pub(crate) use self::counts::{CountCache, Level, SavedState};
+pub(crate) use self::kept::Difference;
 pub(crate) use self::key::CacheKey;
 pub use self::key::of_query as query_key;
 pub(crate) use self::ordinals::{GlobalOrdinals, NULL_ORDINAL, first_batch};

@@ -20,10 +20,15 @@ pub(crate) struct Place<'a, T> {
 }
 
 impl<'a> Cache<'a> {
+    /// Whether notes are kept of things that take so much work to find out, in docs.
+    pub(crate) fn is_worth_a_note(self, work: u64) -> bool {
+        self.keeps && work >= self.caches.limits.least_matches
+    }
+
     /// The place for a note about something that takes so much work to find out, in docs. There is
     /// none if nothing is kept, or that is too little.
     pub(crate) fn place<T: Any>(self, about: impl Hash, work: u64) -> Option<Place<'a, T>> {
-        (self.keeps && work >= self.caches.limits.least_matches).then(|| {
+        self.is_worth_a_note(work).then(|| {
             let key = key::hash((TypeId::of::<T>(), about));
             Place { cache: self, key, kind: Default::default() }
         })

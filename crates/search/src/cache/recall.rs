@@ -4,11 +4,15 @@
 //! kept with the hidden docs among them, and each search strikes out those that its own view hides.
 //!
 //! That is done only for queries that test docs. A term's postings are such a list already.
+//!
+//! The matches of a word are not listed at all: its [`Census`] stands for them. A query for any of
+//! several words is split into its commonest word and the docs that lack it, and only those are listed.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use snapdex_query::Query;
-use snapdex_schema::{FieldType, Mapping, Result};
+use snapdex_query::{Bool, Query};
+use snapdex_schema::{FieldId, FieldType, Mapping, Result};
 use snapdex_segment::{Part, PartId, View};
 
 use super::kept::Kept;
@@ -18,11 +22,17 @@ use crate::matching::{Census, Compiler, find, find_all};
 
 /// A longer query is seldom asked twice, and would be most of its note.
 const LONGEST_QUERY_BYTES: usize = 1024;
+/// A disjunction with more clauses than this is not split, since no one of them is likely to dominate.
+const MAX_CLAUSES_TO_SPLIT: usize = 8;
 
 /// Finds the matches of one query, part by part.
 pub(crate) struct Recall<'a> {
-    query: &'a Query,
+    query: Cow<'a, Query>,
     cache: Cache<'a>,
+    /// A word whose docs all match.
+    word: Option<(FieldId, &'a str)>,
+    /// Finds the matches that lack the word, if there can be any.
+    others: Option<Box<Recall<'a>>>,
     /// The query in full, and a hash of that, if its matches are to be kept.
     spelling: Option<(Arc<[u8]>, u64)>,
 }
@@ -34,24 +44,38 @@ struct Note {
 }
 
 impl<'a> Recall<'a> {
-    pub fn new(query: &'a Query, mapping: &Mapping, cache: Cache<'a>) -> Self {
-        let spelling = (cache.keeps && !is_listed(query, mapping)).then(|| {
+    pub fn new(query: &'a Query, mapping: &Mapping, views: &[View], cache: Cache<'a>) -> Self {
+        let mut recall = Recall::listing(Cow::Borrowed(query), mapping, cache);
+        if let Query::Word { field, word, .. } = query {
+            recall.word = Some((*field, word));
+        } else if let Some((word, others)) = split(query, views).filter(|_| cache.keeps) {
+            recall.word = Some(word);
+            recall.others = Some(Recall::listing(Cow::Owned(others), mapping, cache).into());
+        }
+        recall
+    }
+
+    fn listing(query: Cow<'a, Query>, mapping: &Mapping, cache: Cache<'a>) -> Self {
+        let spelling = (cache.keeps && !is_listed(&query, mapping)).then(|| {
             let mut spelling = CacheKey::default();
-            spelling.add_query(query);
+            spelling.add_query(&query);
             spelling.0
         });
         let spelling = spelling.filter(|bytes| bytes.len() <= LONGEST_QUERY_BYTES);
         let spelling = spelling.map(|bytes| (Arc::from(&bytes[..]), key::hash(bytes)));
-        Recall { query, cache, spelling }
+        Recall { query, cache, word: None, others: None, spelling }
     }
 
     /// The visible matches of a part.
     pub fn find(&self, part: Compiler, view: &View) -> Result<LazyDocSet> {
-        if let Query::Word { field, word, .. } = self.query
-            && let Some(postings) = part.postings(*field, word)
-            && let Some(census) = Census::take(part, (*field, word), &postings, view, self.cache)?
+        if let Some((field, word)) = self.word
+            && let Some(postings) = part.postings(field, word)
+            && let Some(census) = Census::take(part, (field, word), &postings, view, self.cache)?
         {
-            return Ok(LazyDocSet::of_word(census, view));
+            return Ok(match &self.others {
+                Some(others) => LazyDocSet::of_word_or(census, view, others.list(part, view)?),
+                None => LazyDocSet::of_word(census, view),
+            });
         }
         self.list(part, view).map(LazyDocSet::from)
     }
@@ -61,7 +85,7 @@ impl<'a> Recall<'a> {
         // Where most docs are hidden, it is cheaper not to test them.
         let is_fit = matches!(view.part(), Part::Segment(_)) && 2 * view.count() >= docs;
         let Some((spelling, hash)) = self.spelling.as_ref().filter(|_| is_fit) else {
-            return find(part.filter(self.query)?, view, part.deadline);
+            return find(part.filter(&self.query)?, view, part.deadline);
         };
         let place = |work| self.cache.place::<Note>((address, hash), work);
         let fits = |note: &Note| note.part.address() == address && note.spelling == *spelling;
@@ -69,7 +93,7 @@ impl<'a> Recall<'a> {
             part.deadline.spend(note.docs.size_bytes())?;
             return Ok(note.docs.visible(view));
         }
-        let (filter, before) = (part.filter(self.query)?, part.deadline.spent());
+        let (filter, before) = (part.filter(&self.query)?, part.deadline.spent());
         let mut matches = find_all(filter, part.reader.len(), part.deadline)?;
         if let Some(place) = place(part.deadline.spent() - before) {
             let docs = Kept::new(&matches);
@@ -82,6 +106,33 @@ impl<'a> Recall<'a> {
         matches.keep_visible(view);
         Ok(matches)
     }
+}
+
+/// A disjunction's commonest word, and a query for its matches that lack that word.
+fn split<'a>(query: &'a Query, views: &[View]) -> Option<((FieldId, &'a str), Query)> {
+    let clauses = if let Query::DisMax { queries, .. } = query {
+        queries
+    } else if let Query::Bool(Bool { must, filter, should, must_not, minimum_should_match: 1 }) =
+        query
+        && [must, filter, must_not].iter().all(|clauses| clauses.is_empty())
+    {
+        should
+    } else {
+        return None;
+    };
+    if !(2..=MAX_CLAUSES_TO_SPLIT).contains(&clauses.len()) {
+        return None;
+    }
+    let largest = views.iter().map(View::part).max_by_key(|part| part.len())?.reader();
+    let words = clauses.iter().enumerate().filter_map(|(place, clause)| {
+        let Query::Word { field, word, .. } = clause else { return None };
+        let terms = largest.terms(*field);
+        Some((terms.doc_count(terms.find(word)?), place, (*field, word.as_str())))
+    });
+    let (_, place, word) = words.max()?;
+    let mut should = clauses.clone();
+    let must_not = vec![should.remove(place)];
+    Some((word, Query::Bool(Bool { should, must_not, minimum_should_match: 1, ..Bool::default() })))
 }
 
 /// Whether a query's matches are just those of some lists that every segment has.

@@ -11,11 +11,11 @@
 use std::sync::Arc;
 
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Doc, Moment, Postings, View};
+use snapdex_segment::{Doc, Moment, Part, Postings, View};
 
 use super::{Compiler, Cursor};
-use crate::cache::Cache;
-use crate::docs::{DocSet, count_before};
+use crate::cache::{Cache, Difference};
+use crate::docs::DocSet;
 
 /// Looking up a doc that has changed costs about as much as testing so many postings, if the view's
 /// bitmap is not in the processor's cache.
@@ -46,7 +46,9 @@ pub(crate) fn visible_docs(
     if view.count() == u64::from(part.reader.len()) {
         return Ok(postings.len().into());
     }
-    if let Some(census) = Census::take(part, (field, word), &postings, view, cache)? {
+    if cache.is_worth_a_note(u64::from(postings.len()) / MIN_POSTINGS_FACTOR)
+        && let Some(census) = Census::take(part, (field, word), &postings, view, cache)?
+    {
         return Ok(census.visible());
     }
     part.deadline.spend(postings.len() as usize / 4)?;
@@ -54,7 +56,7 @@ pub(crate) fn visible_docs(
 }
 
 impl Census {
-    /// The census of a word with these postings, unless it is not worth caching.
+    /// The census of a word with these postings, unless a list of its visible docs would do as well.
     pub fn take(
         part: Compiler,
         (field, word): (FieldId, &str),
@@ -66,10 +68,15 @@ impl Census {
         let is_mostly_visible = 2 * view.count() >= u64::from(part.reader.len());
         let Some(moment) = view.moment().filter(|_| is_mostly_visible) else { return Ok(None) };
         let docs = postings.len();
-        let work = u64::from(docs) / MIN_POSTINGS_FACTOR;
-        let Some(place) = cache.place((moment.tree(), field, word), work) else { return Ok(None) };
+        // A census that is too small to be cached by itself still makes cached counts smaller.
+        if !cache.is_worth_a_note(u64::from(docs) * MIN_POSTINGS_FACTOR) {
+            return Ok(None);
+        }
+        let place =
+            cache.place((moment.tree(), field, word), u64::from(docs) / MIN_POSTINGS_FACTOR);
 
-        let cached = place.find(|it: &Census| it.field == field && *it.word == *word);
+        let cached =
+            place.as_ref().and_then(|it| it.find(|it: &Census| it.word() == (field, word)));
         if cached.as_ref().is_some_and(|cached| cached.moment == moment) {
             return Ok(cached);
         }
@@ -83,7 +90,7 @@ impl Census {
         };
         let heap_bytes = word.len() + size_of_val(&*hidden);
         let census = Arc::new(Census { field, word: word.into(), moment, docs, hidden });
-        place.keep(census.clone(), heap_bytes);
+        place.inspect(|place| place.keep(census.clone(), heap_bytes));
         Ok(Some(census))
     }
 
@@ -115,48 +122,32 @@ impl Census {
         u64::from(self.docs) - self.hidden.len() as u64
     }
 
-    /// Those docs. `view` must be the one that the census was taken of.
-    pub fn list(&self, view: &View) -> DocSet {
-        assert_eq!(view.moment(), Some(self.moment), "the census is of another view");
-        let reader = view.part().reader();
+    pub fn word(&self) -> (FieldId, &str) {
+        (self.field, &self.word)
+    }
+
+    /// Those docs and some `others` that lack the word. `part` is the census's segment.
+    pub fn list(&self, part: &Part, others: DocSet) -> DocSet {
+        let reader = part.reader();
         let terms = reader.terms(self.field);
         let ordinal = terms.find(&self.word).expect("a census is of a word with postings");
-        let mut docs = DocSet::of_postings(reader.len(), terms.postings(ordinal));
-        match &mut docs {
-            DocSet::Listed { docs, .. } => remove_all(docs, &self.hidden),
-            DocSet::Bits(bits) => bits.keep_visible(view),
-        }
-        docs
+        others.with_postings(reader.len(), terms.postings(ordinal), &self.hidden)
     }
 
     /// The docs that have become visible since an `earlier` census of the same segment, and those that
     /// have become hidden. It is `None` if that census was of another word.
-    pub fn changes_since(&self, earlier: &Census) -> Option<(Vec<Doc>, Vec<Doc>)> {
-        let only_in = |ours: &[Doc], theirs: &[Doc]| {
-            let mut docs = ours.to_vec();
-            remove_all(&mut docs, theirs);
-            docs
-        };
-        (self.field == earlier.field && self.word == earlier.word).then(|| {
-            (only_in(&earlier.hidden, &self.hidden), only_in(&self.hidden, &earlier.hidden))
-        })
+    pub fn changes_since(&self, earlier: &Census) -> Option<Difference> {
+        if self.word() != earlier.word() {
+            return None;
+        }
+        if Arc::ptr_eq(&self.hidden, &earlier.hidden) {
+            return Some(Default::default());
+        }
+        // A doc that has left the hidden ones has joined the visible ones.
+        Some(Difference::between(&self.hidden, &earlier.hidden))
     }
 
     pub fn size_bytes(&self) -> usize {
         size_of::<Census>() + self.word.len() + size_of_val(&*self.hidden)
     }
-}
-
-/// Takes `unwanted` docs out of `docs`. Both ascend, and the stretches between them move as wholes.
-fn remove_all(docs: &mut Vec<Doc>, unwanted: &[Doc]) {
-    let mut read = 0;
-    let mut written = 0;
-    for &doc in unwanted {
-        let stretch = count_before(&docs[read..], doc);
-        docs.copy_within(read..read + stretch, written);
-        written += stretch;
-        read += stretch;
-        read += usize::from(docs.get(read) == Some(&doc));
-    }
-    docs.drain(written..read);
 }

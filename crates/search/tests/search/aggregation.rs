@@ -75,8 +75,8 @@ fn a_cached_extreme_serves_until_the_last_row_that_has_it_is_gone() {
         assert_eq!(layout.answer(&request), layout.scan(&request));
         layout.caches.report().hits
     };
-    // Rows 998 and 999 have the greatest. Once both are gone, the next search begins a new entry.
-    assert_eq!([1, 2, 999, 998, 3, 4].map(&mut hits_after_hiding), [0, 1, 2, 2, 2, 3]);
+    // Rows 998 and 999 have the greatest. The search that finds both gone counts again.
+    assert_eq!([1, 2, 999, 998, 3, 4].map(&mut hits_after_hiding), [0, 1, 2, 2, 3, 4]);
 }
 
 #[test]

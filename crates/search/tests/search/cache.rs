@@ -9,7 +9,7 @@ use snapdex_schema::KeyType;
 use snapdex_search::{CacheLimits, Caches};
 use snapdex_segment::{Doc, Part, View};
 
-use crate::layout::{EAGER, Layout, NO_CACHES};
+use crate::layout::{EAGER, Layout, NO_CACHES, view};
 use crate::requests::Requests;
 use crate::rows::{Table, mapping, pick};
 
@@ -105,6 +105,77 @@ proptest! {
     }
 }
 
+/// Replaces some of a shard's last parts with one segment, which lacks a few of their hidden docs.
+fn merge(views: &mut Vec<View>, random: &mut Random) {
+    let inputs =
+        views.split_off(views.len() - random.within(1..=3).min(views.len() as u64) as usize);
+    let mut rows = Vec::new();
+    for view in &inputs {
+        let docs = (0..view.part().len()).map(Doc);
+        let kept = docs.filter(|&doc| view.contains(doc) || random.percent(50));
+        rows.extend(kept.map(|doc| (view.part().row(doc), view.contains(doc))));
+    }
+    let rows: Vec<_> = rows.iter().map(|(row, is_visible)| (row, *is_visible)).collect();
+    views.push(view(inputs[0].part().mapping(), &rows, true));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 12, max_shrink_iters: 0, ..Default::default() })]
+
+    /// Each step begins from any earlier one, as an old snapshot or a writer's own view does. The
+    /// queries ask for different aggregations each time, so that the two entries have different states.
+    #[test]
+    fn counts_stay_exact_through_merges_and_changes_of_shards(seed: u64) {
+        let random = &mut Random::new(seed);
+        let mapping = Arc::new(mapping(TAME.key_type, pick(random, &[None, Some(2)])));
+        let mut ids = 0..;
+        let mut part = |size, is_sealed, random: &mut Random| {
+            let rows: Vec<_> = ids.by_ref().take(size).map(|id| TAME.row(id, random)).collect();
+            let rows: Vec<_> = rows.iter().map(|row| (row, random.percent(95))).collect();
+            view(&mapping, &rows, is_sealed)
+        };
+        let shards: Vec<Vec<_>> =
+            (0..3).map(|_| [900, 60, 8].map(|size| part(size, true, random)).into()).collect();
+        let caches = Caches::new(CacheLimits {
+            least_matches: pick(random, &[1, 20]),
+            spare_groups: pick(random, &[2, 10]),
+            group_bytes: pick(random, &[EAGER.group_bytes, EAGER.group_bytes, 3000]),
+            ..EAGER
+        });
+        let mut layout = Layout { mapping: mapping.clone(), shares: Vec::new(), caches };
+        let mut requests = Requests(random.fork(0));
+        let aggregations = [kept_shapes(), requests.aggregations(2, true), requests.aggregations(2, true)];
+        let mut queries = vec![json!({"match_all": {}}), requests.body()["query"].clone()];
+        queries.extend(["red", "red wool", "wool blue red"].map(|it| json!({"match": {"title": it}})));
+        let small = json!({"range": {"small": {"lt": 2}}});
+        queries.push(json!({"bool": {"should": [queries[2], small]}}));
+
+        let mut history = vec![shards];
+        for _ in 0..14 {
+            let before = if random.percent(70) { history[history.len() - 1].clone() } else { pick(random, &history) };
+            let mut shards = changed(&before, &TAME, pick(random, &[2, 20]), random);
+            let shard = &mut shards[random.below(3) as usize];
+            match random.below(3) {
+                0 => merge(shard, random),
+                1 => shard.push(part(pick(random, &[5, 50]), random.percent(70), random)),
+                _ => {}
+            }
+            let asked = shards.iter().filter(|_| random.percent(85)).flatten().cloned();
+            layout.shares = vec![asked.collect(), Vec::new()];
+            history.push(shards);
+            for query in &queries {
+                let body = json!({"size": 3, "query": query, "aggs": pick(random, &aggregations)});
+                let Ok(request) = layout.request(&body.to_string()) else { continue };
+                let scanned = layout.scan(&request).map_err(|it| it.kind);
+                assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "{body}");
+                let gathered = layout.gather(&request).map(|it| it.json);
+                assert_eq!(gathered.map_err(|it| it.kind), scanned, "in rounds: {body}");
+            }
+        }
+        prop_assert!(layout.caches.report().hits > 0);
+    }
+}
+
 /// A layout whose rows are in one segment.
 fn sealed(size: i64, random: &mut Random) -> Layout {
     let is_sealed = |layout: &Layout| match &layout.shares.concat()[..] {
@@ -137,19 +208,46 @@ fn counts_outlive_writes_and_are_shared_by_queries_that_match_alike() {
     assert_eq!(search(json!({"query": word})), (7, 14));
 }
 
+/// How many hits and misses there have been after a search of some views, whose answer is checked.
+fn search(layout: &mut Layout, views: &[&[View]], query: Value) -> (u64, u64) {
+    layout.shares = vec![views.concat()];
+    let body = json!({"query": query, "aggs": {"n": kept_shapes()["prices"]}});
+    let request = layout.request(&body.to_string()).unwrap();
+    assert_eq!(layout.answer(&request), layout.scan(&request));
+    let report = layout.caches.report();
+    (report.hits, report.misses)
+}
+
 #[test]
-fn counts_outlive_a_new_segment_but_not_one_of_their_own() {
+fn counts_outlive_the_smaller_segments_but_not_the_largest() {
     let random = &mut Random::new(2);
     let mut layout = sealed(3000, random);
-    let (old, new) = (sealed(200, random).shares.concat(), sealed(200, random).shares.concat());
-    let (largest, body) = (layout.shares.concat(), json!({"aggs": {"n": kept_shapes()["prices"]}}));
-    let mut search = |others: &[&[View]]| {
-        layout.shares = vec![[largest.clone(), others.concat()].concat()];
-        let request = layout.request(&body.to_string()).unwrap();
-        assert_eq!(layout.answer(&request), layout.scan(&request));
-        layout.caches.report().hits
-    };
-    assert_eq!([&[&old[..]][..], &[&old, &new], &[&new], &[&new]].map(&mut search), [0, 1, 1, 2]);
+    let [large, rewritten, old, new] =
+        &[3000, 3000, 200, 200].map(|size| sealed(size, random).shares.concat());
+    let steps: [&[&[View]]; 5] =
+        [&[large, old], &[large, old, new], &[large, new], &[large, new], &[rewritten, new]];
+    let misses = steps.map(|views| search(&mut layout, views, json!({"match_all": {}})).1);
+    assert_eq!(misses, [1, 1, 1, 1, 2]);
+}
+
+#[test]
+fn counts_of_some_shards_serve_a_leaf_that_is_given_more() {
+    let random = &mut Random::new(4);
+    let mut layout = sealed(1000, random);
+    let [a, b, c] = &[1000; 3].map(|size| sealed(size, random).shares.concat());
+    let steps: [&[&[View]]; 5] = [&[a, b], &[a, b, c], &[b, c], &[a, b], &[b, c]];
+    let misses = steps.map(|views| search(&mut layout, views, json!({"match_all": {}})).1);
+    assert_eq!(misses, [1, 1, 2, 2, 2]);
+}
+
+#[test]
+fn queries_for_any_of_several_words_share_the_counts_of_the_commonest() {
+    let mut layout = sealed(3000, &mut Random::new(5));
+    let views = layout.shares.concat();
+    let texts = ["red wool", "red", "zebra red", "red wool"];
+    let figures =
+        texts.map(|text| search(&mut layout, &[&views], json!({"match": {"title": text}})));
+    assert_eq!(figures, [(0, 1), (1, 1), (2, 1), (3, 1)]);
 }
 
 #[test]
@@ -166,8 +264,10 @@ fn the_caches_stay_within_their_limits() {
 }
 
 #[test]
-fn an_entry_is_renewed_once_its_corrections_have_cost_as_much_as_a_recount() {
+fn a_full_entry_is_renewed_once_its_corrections_have_cost_as_much_as_a_recount() {
     let mut layout = sealed(3000, &mut Random::new(3));
+    // These corrections are too few for a recent entry.
+    layout.caches = Caches::new(CacheLimits { least_matches: 200, ..EAGER });
     let body = json!({"aggs": {"n": kept_shapes()["prices"]}});
     let request = layout.request(&body.to_string()).unwrap();
     let misses_after = |searches, layout: &Layout| {

@@ -184,7 +184,7 @@ fn tail<'a>(mapping: &Arc<Mapping>, rows: impl Iterator<Item = &'a Row>) -> Part
     Part::Tail(Arc::new(tail))
 }
 
-fn view(mapping: &Arc<Mapping>, rows: &[(&Row, bool)], is_sealed: bool) -> View {
+pub fn view(mapping: &Arc<Mapping>, rows: &[(&Row, bool)], is_sealed: bool) -> View {
     let mut part = tail(mapping, rows.iter().map(|&(row, _)| row));
     let mut docs: Vec<_> = (0..part.len()).map(Doc).filter(|doc| rows[doc.index()].1).collect();
     if is_sealed {
