@@ -100,6 +100,7 @@ impl Server {
                     sql,
                     listen,
                     max_changes_bytes,
+                    session_memory_bytes: Some(1 << 30),
                 })
             }
             Role::Node => {

@@ -79,7 +79,15 @@ fn main() -> Result<()> {
     snapdex_rows::install_base(Box::leak(Box::new(Listings(Catalogue::new(seed, rows.into())))));
 
     let cluster = Cluster { name: cluster, nodes, stores };
-    let config = snapdex_store::Config { cluster, name, dir, sql, listen, max_changes_bytes: None };
+    let config = snapdex_store::Config {
+        cluster,
+        name,
+        dir,
+        sql,
+        listen,
+        max_changes_bytes: None,
+        session_memory_bytes: None,
+    };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.on_thread_start(|| snapdex_priority::Priority::Prompt.adopt());
     let runtime =

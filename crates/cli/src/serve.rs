@@ -70,6 +70,10 @@ pub struct StoreArguments {
     /// The memory that open transactions' changes may take [default: a quarter of the machine's]
     #[arg(long, value_name = "MIB")]
     max_changes: Option<u32>,
+    /// The memory for sessions' statements, sorts and unread results. Beyond it, the largest are
+    /// refused [default: an eighth of the machine's]
+    #[arg(long, value_name = "MIB", env = "SNAPDEX_SESSION_MEMORY")]
+    session_memory: Option<u32>,
     /// Run a PostgreSQL with the extension instead, as `snapdex dev --postgres` does. It asks for
     /// no password, so it is only for trying things out
     #[arg(long, conflicts_with = "max_changes")]
@@ -186,8 +190,18 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
     if arguments.postgres {
         match postgres::run(postgres::Config { cluster, dir, sql, listen }).await? {}
     }
-    let max_changes_bytes = arguments.max_changes.map(|mebibytes| u64::from(mebibytes) << 20);
-    let config = snapdex_store::Config { cluster, name, dir, sql, listen, max_changes_bytes };
+    let [max_changes_bytes, session_memory_bytes] =
+        [arguments.max_changes, arguments.session_memory]
+            .map(|limit| limit.map(|mebibytes| u64::from(mebibytes) << 20));
+    let config = snapdex_store::Config {
+        cluster,
+        name,
+        dir,
+        sql,
+        listen,
+        max_changes_bytes,
+        session_memory_bytes,
+    };
     serve(snapdex_store::run(config)).await
 }
 

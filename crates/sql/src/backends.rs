@@ -11,7 +11,8 @@ use tokio::sync::watch;
 
 use crate::error::{Result, SqlState};
 
-pub(crate) const MAX_SESSIONS: usize = 4096;
+/// The most sessions of one server.
+pub const MAX_SESSIONS: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Backends(Mutex<Register>);

@@ -9,6 +9,7 @@ use std::cmp::Ordering;
 
 use crate::error::{self, Result, SqlState};
 use crate::function::{Arithmetic, Context, Function, Volatility};
+use crate::scheduling::count_work;
 use crate::value::{Modifier, Type, Value};
 
 const MAX_ROW_BYTES: usize = 256 << 20;
@@ -84,16 +85,21 @@ pub(crate) struct Env {
 }
 
 impl Comparison {
-    fn test(self, a: &Value, b: &Value) -> Option<bool> {
-        let order = (!a.is_null() && !b.is_null()).then(|| a.cmp(b))?;
-        Some(match self {
+    fn test(self, a: &Value, b: &Value) -> Result<Option<bool>> {
+        match (a, b) {
+            (Value::Null, _) | (_, Value::Null) => return Ok(None),
+            (Value::Text(a), Value::Text(b)) => count_work(a.len().min(b.len()))?,
+            _ => {}
+        }
+        let order = a.cmp(b);
+        Ok(Some(match self {
             Self::Equal => order.is_eq(),
             Self::Unequal => order.is_ne(),
             Self::Less => order.is_lt(),
             Self::AtMost => order.is_le(),
             Self::Greater => order.is_gt(),
             Self::AtLeast => order.is_ge(),
-        })
+        }))
     }
 
     pub fn negated(self) -> Comparison {
@@ -184,10 +190,12 @@ impl Expr {
             }
             Op::Cast(modifier) => {
                 let from = self.args[0].kind;
-                arg(0)?.into_owned().cast(from, self.kind, &env.context.zone)?.fit(*modifier)?
+                let value = arg(0)?.into_owned();
+                count_work(value.size_bytes())?;
+                value.cast(from, self.kind, &env.context.zone)?.fit(*modifier)?
             }
             Op::Arithmetic(operator) => operator.apply(&*arg(0)?, &*arg(1)?, self.kind)?,
-            Op::Compare(comparison) => comparison.test(&*arg(0)?, &*arg(1)?).into(),
+            Op::Compare(comparison) => comparison.test(&*arg(0)?, &*arg(1)?)?.into(),
             Op::Any(comparison) => any(*comparison, &*arg(0)?, &*arg(1)?)?,
             Op::Member => member(&*arg(0)?, &*arg(1)?).into(),
             Op::Sorted => sorted(&*arg(0)?),
@@ -220,7 +228,7 @@ pub(crate) fn eval_all(exprs: &[Expr], row: &[Value], env: &Env) -> Result<Vec<V
         }
         values.push(value);
     }
-    Ok(values)
+    count_work(bytes).map(|()| values)
 }
 
 /// Whichever lies further to `side`, of those that are not NULL.
@@ -242,7 +250,8 @@ fn connect(decisive: bool, terms: impl Iterator<Item = Result<Value>>) -> Result
 }
 
 fn any(comparison: Comparison, value: &Value, array: &Value) -> Result<Value> {
-    let tests = array.items().iter().map(|item| Ok(comparison.test(value, item).into()));
+    count_work(array.items().len())?;
+    let tests = array.items().iter().map(|item| Ok(comparison.test(value, item)?.into()));
     if array.is_null() { Ok(Value::Null) } else { connect(true, tests) }
 }
 

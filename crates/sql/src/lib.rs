@@ -10,6 +10,7 @@
 //! task, which yields during long work and can be interrupted wherever it waits. The process around
 //! it is a [`Host`], which adds replication and search. `docs/sql.md` is the reference for users.
 
+mod accounting;
 mod backends;
 mod bind;
 mod error;
@@ -19,6 +20,7 @@ mod function;
 mod host;
 mod memory;
 mod plan;
+mod scheduling;
 mod server;
 mod session;
 mod settings;
@@ -27,6 +29,7 @@ mod value;
 mod wire;
 mod work;
 
+pub use backends::MAX_SESSIONS;
 pub use host::{Call, Escort, Host, Notices, Purpose, Tenure};
 pub use memory::MemoryHost;
-pub use server::serve;
+pub use server::{Resources, serve};

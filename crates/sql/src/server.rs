@@ -4,17 +4,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use snapdex_memory::MemoryBudget;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::Host;
 use crate::backends::{Backends, MAX_SESSIONS};
 use crate::error::Result;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::wire::{Connection, Greeting};
+use crate::{Host, accounting, scheduling};
 
 /// Beyond the sessions, there is room to turn clients away and to hear requests to cancel.
 const MAX_CONNECTIONS: usize = 2 * MAX_SESSIONS;
@@ -25,8 +27,23 @@ const GREETING_GRACE: Duration = Duration::from_millis(500);
 /// Accepting fails when the process is out of descriptors, which takes a while to change.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// What all the sessions of a server share.
+pub struct Resources {
+    /// The runtime for large statements. Its threads should have a low priority.
+    pub background: Handle,
+    /// The memory that sessions may hold, apart from their transactions' changes.
+    pub memory: MemoryBudget,
+}
+
+impl Default for Resources {
+    /// The current runtime, and no limit on memory.
+    fn default() -> Resources {
+        Resources { background: Handle::current(), memory: MemoryBudget::new(usize::MAX) }
+    }
+}
+
 /// Serves clients until the future is dropped, which ends their sessions.
-pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) {
+pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: Resources) {
     let backends = Arc::new(Backends::default());
     let mut connections = JoinSet::new();
     // For each recent connection, the end of its grace, and a channel that closes when it has greeted.
@@ -44,7 +61,9 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) {
                 Ok((stream, _)) => {
                     let (ungreeted, greeted) = oneshot::channel();
                     recent.push_back((Instant::now() + GREETING_GRACE, greeted));
-                    connections.spawn(attend(stream, ungreeted, host.clone(), backends.clone()));
+                    let session = attend(stream, ungreeted, host.clone(), backends.clone());
+                    let session = Box::pin(accounting::charge_to(&resources.memory, session));
+                    connections.spawn(scheduling::run(session, resources.background.clone()));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a SQL connection");

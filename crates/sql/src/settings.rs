@@ -12,6 +12,8 @@ use jiff::tz::TimeZone;
 use crate::error::{self, Error, Result, SqlState};
 use crate::value::{parse_bool, time};
 
+/// The most that the names and values of one session's settings may take.
+const MAX_SETTINGS_BYTES: usize = 256 << 10;
 const MAX_SETTINGS: usize = 1000;
 const MAX_VALUE_BYTES: usize = 1 << 16;
 
@@ -118,6 +120,15 @@ impl Settings {
         if is_local { Ok(()) } else { Arc::make_mut(&mut self.lasting).set(name, value) }
     }
 
+    /// Whether the two share their memory.
+    pub fn is_same(&self, other: &Settings) -> bool {
+        Arc::ptr_eq(&self.now, &other.now) && Arc::ptr_eq(&self.lasting, &other.lasting)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.now.size_bytes() + self.lasting.size_bytes()
+    }
+
     pub fn reset_all(&mut self) {
         (self.now, self.lasting) = (self.initial.clone(), self.initial.clone());
     }
@@ -141,7 +152,16 @@ impl Values {
         })
     }
 
+    fn size_bytes(&self) -> usize {
+        let size = |(name, value): (&String, &String)| name.len() + value.len();
+        self.texts.iter().map(size).sum::<usize>() + self.texts.len() * size_of::<[String; 2]>()
+    }
+
     fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        if self.size_bytes() + name.len() + value.len() > MAX_SETTINGS_BYTES {
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+                .because(format!("a session's settings may take {MAX_SETTINGS_BYTES} bytes")));
+        }
         let known = KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name));
         let is_custom = name.contains('.') && self.texts.len() < MAX_SETTINGS;
         let custom = is_custom.then_some(&("", "", Kind::Text));

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use snapdex_consensus::Options;
 use snapdex_disk::Disk;
+use snapdex_memory::MemoryBudget;
 use snapdex_protocol::directory::Directory;
 use snapdex_protocol::monitor::Monitor;
 use snapdex_protocol::upkeep::Vouch;
@@ -52,12 +53,15 @@ pub struct Config {
     pub listen: Option<String>,
     /// What open transactions' changes may take, if not a quarter of the machine's memory.
     pub max_changes_bytes: Option<u64>,
+    /// What sessions may hold besides, if not an eighth of the machine's memory.
+    pub session_memory_bytes: Option<u64>,
 }
 
 /// Runs a store, on a multi-threaded runtime, until something fails that it cannot work around. It
 /// returns `Ok` when the process should start again, because its disk failed and has recovered.
 pub async fn run(config: Config) -> Result<()> {
-    let Config { cluster, name, dir, sql, listen, max_changes_bytes } = config;
+    let Config { cluster, name, dir, sql, listen, max_changes_bytes, session_memory_bytes } =
+        config;
     cluster.check().map_err(|problem| anyhow!(problem))?;
     let member = cluster.stores.iter().find(|store| store.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's stores"))?;
@@ -65,8 +69,8 @@ pub async fn run(config: Config) -> Result<()> {
     let sql_listener = bind(&sql).await?;
     let folder = Folder::claim(&dir, &cluster, &name)?;
     let disk = Disk::new(&folder, &cluster, member.id(), &peer_listener)?;
-    let allowance = Allowance::new(max_changes_bytes);
-    disk.supervise(serve(&cluster, member, &folder, &disk, allowance, peer_listener, sql_listener))
+    let memory = (Allowance::new(max_changes_bytes), sessions::memory_budget(session_memory_bytes));
+    disk.supervise(serve(&cluster, member, &folder, &disk, memory, peer_listener, sql_listener))
         .await
 }
 
@@ -75,7 +79,7 @@ async fn serve(
     member: &Member,
     folder: &Folder,
     disk: &Disk,
-    allowance: Arc<Allowance>,
+    (allowance, session_memory): (Arc<Allowance>, MemoryBudget),
     peer_listener: TcpListener,
     sql_listener: TcpListener,
 ) -> Result<()> {
@@ -104,7 +108,7 @@ async fn serve(
     parts.spawn(router.serve(peer_listener, cluster));
     parts.spawn(directory.run());
     parts.spawn(monitor.run(consensus));
-    parts.spawn(sessions.serve(sql_listener, store.clone()));
+    parts.spawn(sessions.serve(sql_listener, store.clone(), session_memory));
     parts.spawn(rationing);
     parts.spawn(snapdex_protocol::latency::log_stalls());
     parts.spawn(store.clone().keep_clean());

@@ -8,9 +8,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use snapdex_memory::MemoryBudget;
 use snapdex_priority::Priority;
 use snapdex_protocol::latency::Stage;
-use snapdex_sql::Host;
+use snapdex_sql::{Host, MAX_SESSIONS, Resources};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::{Instant, sleep_until};
@@ -21,7 +22,15 @@ const CORES_A_WORKER: usize = 4;
 const QUEUE_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Ends the sessions when it is dropped.
-pub struct Threads(Option<Runtime>);
+pub struct Threads {
+    /// The runtime for short statements, and the one for large statements.
+    runtimes: Option<[Runtime; 2]>,
+}
+
+/// The memory that sessions may hold. By default it is an eighth of the machine's.
+pub fn memory_budget(limit_bytes: Option<u64>) -> MemoryBudget {
+    MemoryBudget::new(limit_bytes.unwrap_or_else(|| snapdex_memory::machine_bytes() / 8) as usize)
+}
 
 /// How many workers the runtime that is given to [`run`](crate::run) needs. Sessions have others.
 pub fn workers() -> usize {
@@ -40,20 +49,31 @@ fn cores() -> usize {
 
 impl Threads {
     pub fn start() -> io::Result<Threads> {
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(session_workers());
-        builder.on_thread_start(|| Priority::Ordinary.adopt());
-        Ok(Threads(Some(snapdex_memory::runtime(builder.thread_name("session").enable_all())?)))
+        let runtime = |name, priority: Priority| {
+            let mut builder = Builder::new_multi_thread();
+            // If these ran out, a worker that meets large work could not hand its tasks over.
+            builder.worker_threads(session_workers()).max_blocking_threads(2 * MAX_SESSIONS);
+            builder.on_thread_start(move || priority.adopt());
+            snapdex_memory::runtime(builder.thread_name(name).enable_all())
+        };
+        let foreground = runtime("session", Priority::Ordinary)?;
+        let background = runtime("large-session", Priority::Background)?;
+        Ok(Threads { runtimes: Some([foreground, background]) })
+    }
+
+    fn runtimes(&self) -> &[Runtime; 2] {
+        self.runtimes.as_ref().expect("the runtimes are taken only on drop")
     }
 
     pub fn handle(&self) -> &Handle {
-        self.0.as_ref().expect("the runtime is taken only on drop").handle()
+        self.runtimes()[0].handle()
     }
 
     /// Serves SQL until the future is dropped.
-    pub async fn serve(self, listener: TcpListener, host: Arc<dyn Host>) {
+    pub async fn serve(self, listener: TcpListener, host: Arc<dyn Host>, memory: MemoryBudget) {
+        let resources = Resources { background: self.runtimes()[1].handle().clone(), memory };
         self.handle().spawn(sample_queue());
-        let _ = self.handle().spawn(snapdex_sql::serve(listener, host)).await;
+        let _ = self.handle().spawn(snapdex_sql::serve(listener, host, resources)).await;
     }
 }
 
@@ -70,7 +90,7 @@ async fn sample_queue() {
 impl Drop for Threads {
     fn drop(&mut self) {
         // One runtime may not be waited for on a thread of another.
-        if let Some(runtime) = self.0.take() {
+        for runtime in self.runtimes.take().into_iter().flatten() {
             let _ = std::thread::spawn(|| runtime.shutdown_timeout(SHUTDOWN_PATIENCE)).join();
         }
     }

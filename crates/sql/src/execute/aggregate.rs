@@ -5,7 +5,7 @@ use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use snapdex_rows::BigDecimal;
 
-use super::budget::Memory;
+use crate::accounting::{Held, Memory};
 use crate::error::Result;
 use crate::expr::{Env, Fold, extreme};
 use crate::function::Arithmetic;
@@ -20,7 +20,7 @@ pub(super) struct Groups {
 }
 
 /// The groups, once all their rows are in.
-pub(super) struct Totals(indexmap::map::IntoIter<Vec<Value>, Vec<Accumulator>>);
+pub(super) struct Totals(Held<indexmap::map::IntoIter<Vec<Value>, Vec<Accumulator>>>);
 
 #[derive(Clone, Default)]
 struct Accumulator {
@@ -68,7 +68,7 @@ impl Groups {
     }
 
     pub fn finish(self) -> Totals {
-        Totals(self.groups.into_iter())
+        Totals(self.memory.keep_with(self.groups))
     }
 }
 

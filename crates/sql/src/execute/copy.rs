@@ -59,6 +59,11 @@ impl Loader {
         self.reader.plan.fields.len()
     }
 
+    /// The size of the line whose end has not arrived yet.
+    pub fn unparsed_bytes(&self) -> usize {
+        self.lines.size_bytes()
+    }
+
     pub async fn load(&mut self, execution: &mut Execution<'_>, bytes: &[u8]) -> Result<()> {
         if !self.has_met_end_marker {
             self.lines.push(bytes)?;

@@ -18,9 +18,10 @@ use snapdex_rows::{Table, Transaction};
 
 use super::access::{Access, KeyOrder};
 use super::aggregate::{Groups, Totals};
-use super::budget::{Memory, Pace};
+use super::pace::Pace;
 use super::scan::{Columns, Scan};
 use super::sort::Sorter;
+use crate::accounting::{Held, Memory};
 use crate::error::{Result, SqlState};
 use crate::expr::{Env, Expr, Op, eval_all};
 use crate::plan::{Query, Source};
@@ -33,7 +34,7 @@ pub(crate) struct Cursor {
     totals: Option<Totals>,
     distinct: (HashSet<Vec<Value>>, Memory),
     needs_sort: bool,
-    sorted: Option<IntoIter<(Vec<Value>, ())>>,
+    sorted: Option<Held<IntoIter<(Vec<Value>, ())>>>,
     window: Window,
     pace: Pace,
 }
@@ -47,7 +48,7 @@ enum Input {
         last: i64,
         step: i64,
     },
-    Items(IntoIter<Value>),
+    Items(Held<IntoIter<Value>>),
     Query(Box<Cursor>),
 }
 
@@ -127,7 +128,8 @@ impl Cursor {
             Source::Values(_) => Input::Values(0),
             Source::Series(args) => series(&eval_all(args, &[], env)?)?,
             Source::Unnest(array) => {
-                Input::Items(Vec::from(array.eval(&[], env)?.items()).into_iter())
+                let array = array.eval(&[], env)?;
+                Input::Items(Memory::of(array.size_bytes())?.keep_with(Vec::from(array.items())))
             }
             Source::Query(inner) => {
                 Input::Query(Box::new(Cursor::open(inner, tables, transaction, env)?))

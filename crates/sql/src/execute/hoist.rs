@@ -7,13 +7,13 @@ use std::time::Duration;
 use snapdex_rows::Table;
 
 use super::Execution;
-use super::budget::Memory;
 use super::cursor::Cursor;
-use crate::Call;
+use crate::accounting::Memory;
 use crate::error::{Result, SqlState};
 use crate::expr::{Env, eval_all};
 use crate::plan::{Hoisted, Query, Reduction, Service};
 use crate::value::Value;
+use crate::{Call, scheduling};
 
 impl Execution<'_> {
     pub(super) async fn hoist(
@@ -21,8 +21,8 @@ impl Execution<'_> {
         all: &[Hoisted],
         tables: &[Table],
         env: &mut Env,
+        memory: &mut Memory,
     ) -> Result<()> {
-        let mut memory = Memory::default();
         for hoisted in all {
             let value = match hoisted {
                 Hoisted::Value(expr) => expr.eval(&[], env)?,
@@ -36,6 +36,7 @@ impl Execution<'_> {
                 }
             };
             memory.hold_bytes(value.size_bytes())?;
+            scheduling::prepare_for(value.size_bytes()).await;
             env.hoisted.push(value);
         }
         Ok(())
@@ -68,7 +69,12 @@ impl Execution<'_> {
                 ));
             }
         };
-        Ok(self.work.escort.call(&mut self.work.transaction, call, self.notices).await?.into())
+        if let Call::Scan { .. } = call {
+            scheduling::move_to_background().await;
+        }
+        let answer = self.work.escort.call(&mut self.work.transaction, call, self.notices).await?;
+        scheduling::prepare_for(answer.len()).await;
+        Ok(answer.into())
     }
 }
 

@@ -31,6 +31,10 @@ impl Lines {
         Ok(())
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.pending.len()
+    }
+
     /// The next whole line, without its ending. At the end of the input, a line needs none.
     pub fn next(&mut self, format: &CopyFormat, is_at_end: bool) -> Option<BytesMut> {
         let (length, ending) = match self.find_end(format.csv) {

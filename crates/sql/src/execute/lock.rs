@@ -9,10 +9,11 @@ use futures::FutureExt;
 use snapdex_rows::{Locked, Table, Version};
 
 use super::Execution;
-use super::budget::{Memory, Pace};
 use super::cursor::{self, Window};
+use super::pace::Pace;
 use super::scan::Scan;
 use super::sort::Sorter;
+use crate::accounting::{Held, Memory};
 use crate::error::{Result, SqlState};
 use crate::expr::{Env, Expr, eval_all};
 use crate::plan::{Contention, Query};
@@ -89,7 +90,7 @@ impl Execution<'_> {
         contention: Contention,
         table: &Table,
         env: &Env,
-    ) -> Result<Vec<Vec<Value>>> {
+    ) -> Result<Held<std::vec::IntoIter<Vec<Value>>>> {
         let (scan, needs_sort) = cursor::scan(query, table, &self.work.transaction, env)?;
         let mut search = Search { table, scan, filter: query.filter.as_ref(), env };
         let mut sorted = None;
@@ -117,6 +118,6 @@ impl Execution<'_> {
                 rows.push(row);
             }
         }
-        Ok(rows)
+        Ok(memory.keep_with(rows))
     }
 }

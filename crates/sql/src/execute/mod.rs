@@ -6,13 +6,13 @@
 
 mod access;
 mod aggregate;
-mod budget;
 mod copy;
 mod cursor;
 mod define;
 mod hoist;
 mod lines;
 mod lock;
+mod pace;
 mod scan;
 mod sort;
 mod write;
@@ -23,6 +23,7 @@ use snapdex_rows::{Database, Isolation, Table};
 
 pub(crate) use copy::Loader;
 
+use crate::accounting::{Held, Memory};
 use crate::backends::Backend;
 use crate::error::{Result, SqlState};
 use crate::expr::Env;
@@ -52,11 +53,16 @@ pub(crate) enum Outcome {
 }
 
 pub(crate) enum Results {
-    Streamed(Arc<Plan>, Box<(Cursor, Env)>),
-    Held(std::vec::IntoIter<Vec<Value>>),
+    Streamed(Arc<Plan>, Box<(Cursor, Env, Memory)>),
+    Held(Held<std::vec::IntoIter<Vec<Value>>>),
 }
 
 impl Results {
+    /// Results that are too small to be charged for.
+    pub fn of(rows: Vec<Vec<Value>>) -> Results {
+        Results::Held(Memory::default().keep_with(rows))
+    }
+
     pub async fn next(&mut self) -> Result<Option<Vec<Value>>> {
         match self {
             Results::Held(rows) => Ok(rows.next()),
@@ -120,19 +126,20 @@ impl Execution<'_> {
         let zone = self.settings.zone.clone();
         let context = Context { zone, began_micros: self.work.began_micros };
         let mut env = Env { parameters, hoisted: Vec::new(), context };
+        let mut memory = Memory::default();
         if !plan.hoisted.is_empty() {
-            Box::pin(self.hoist(&plan.hoisted, tables, &mut env)).await?;
+            Box::pin(self.hoist(&plan.hoisted, tables, &mut env, &mut memory)).await?;
         }
         let outcome = match &plan.action {
             Action::Query(
                 query @ Query { source: Source::Table(place), locking: Some(how), .. },
             ) => {
                 let rows = Box::pin(self.lock_rows(query, *how, &tables[*place], &env)).await?;
-                Outcome::Rows(Results::Held(rows.into_iter()))
+                Outcome::Rows(Results::Held(rows))
             }
             Action::Query(query) => {
                 let cursor = Cursor::open(query, tables, &self.work.transaction, &env)?;
-                Outcome::Rows(Results::Streamed(plan.clone(), Box::new((cursor, env))))
+                Outcome::Rows(Results::Streamed(plan.clone(), Box::new((cursor, env, memory))))
             }
             Action::Write(write) => self.write(write, tables, &env).await?,
             Action::CopyIn(copy) => {

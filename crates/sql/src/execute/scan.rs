@@ -6,9 +6,10 @@
 use snapdex_rows::{Row, Rows, Selection, Table, Version, View};
 
 use super::access::Access;
-use super::budget::Pace;
+use super::pace::Pace;
 use crate::error::Result;
 use crate::expr::{Env, Expr, Op};
+use crate::scheduling::count_work;
 use crate::value::Value;
 
 pub(super) struct Scan {
@@ -101,6 +102,7 @@ impl Scan {
 
     /// The values of the row's used columns, if it passes.
     pub fn admit(&self, row: &Row, filter: Option<&Expr>, env: &Env) -> Result<Option<Vec<Value>>> {
+        count_work(row.size_bytes())?;
         let passes = filter.map_or(Ok(true), |it| it.holds(&self.filtered.unpack(row), env))?;
         Ok(passes.then(|| self.used.unpack(row)))
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use super::budget::Memory;
+use crate::accounting::{Held, Memory};
 use crate::error::{Result, SqlState};
 use crate::plan::SortKey;
 use crate::value::Value;
@@ -42,8 +42,8 @@ impl<T: Send + 'static> Sorter<T> {
         Ok(())
     }
 
-    pub async fn finish(mut self) -> Result<std::vec::IntoIter<(Vec<Value>, T)>> {
-        self.sort().await.map(|()| self.rows.into_iter())
+    pub async fn finish(mut self) -> Result<Held<std::vec::IntoIter<(Vec<Value>, T)>>> {
+        self.sort().await.map(|()| self.memory.keep_with(self.rows))
     }
 
     async fn sort(&mut self) -> Result<()> {
@@ -59,6 +59,7 @@ impl<T: Send + 'static> Sorter<T> {
         self.rows = if is_short {
             sort()
         } else {
+            crate::scheduling::move_to_background().await;
             tokio::task::spawn_blocking(sort).await.map_err(failed)?
         };
         Ok(())

@@ -4,14 +4,16 @@
 use snapdex_rows::{Insertion, OnConflict, Row, Table};
 
 use super::access::Access;
-use super::budget::{Memory, Pace};
 use super::cursor::Cursor;
 use super::lock::{Search, within};
+use super::pace::Pace;
 use super::scan::{Columns, Scan, unpack_all};
 use super::{Execution, Outcome, Results};
+use crate::accounting::Memory;
 use crate::error::Result;
 use crate::expr::{Env, Expr, eval_all};
 use crate::plan::{Change, Conflict, Contention, Update, Write};
+use crate::scheduling::count_work;
 use crate::value::Value;
 
 /// What a statement has written so far.
@@ -52,7 +54,7 @@ impl Execution<'_> {
         }
         Ok(match returning {
             [] => Outcome::Changed(tally.count),
-            _ => Outcome::Rows(Results::Held(tally.returned.into_iter())),
+            _ => Outcome::Rows(Results::Held(tally.memory.keep_with(tally.returned))),
         })
     }
 
@@ -74,6 +76,7 @@ impl Execution<'_> {
             within(timeout, transaction.insert(table, row.clone(), on_conflict)).await?;
         let Insertion::Conflict(rival) = insertion else { return Ok(Some(row)) };
         let Conflict::Update(update) = conflict else { return Ok(None) };
+        count_work(rival.row.size_bytes())?;
         let both = [unpack_all(&rival.row), unpack_all(&row)].concat();
         if !update.filter.as_ref().map_or(Ok(true), |filter| filter.holds(&both, env))? {
             return Ok(None);
@@ -127,6 +130,7 @@ impl Execution<'_> {
         env: &Env,
     ) -> Result<()> {
         tally.count += 1;
+        count_work(row.size_bytes())?;
         if !returning.is_empty() {
             let returned = eval_all(returning, &unpack_all(row), env)?;
             tally.memory.hold(&returned)?;

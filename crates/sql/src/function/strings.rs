@@ -2,11 +2,13 @@
 
 use super::{Function, function};
 use crate::error::{Result, SqlState};
+use crate::scheduling::count_work;
 use crate::value::Type::{Bool, Int4, Text};
 use crate::value::Value;
 
 /// The longest text, or largest array, that a function builds.
 const MAX_VALUE_BYTES: usize = 64 << 20;
+const LIKE_STEPS_PER_COUNT: usize = 16 << 10;
 
 const VERSION: &str = concat!("PostgreSQL 15.0 (Snapdex stand-in ", env!("CARGO_PKG_VERSION"), ")");
 
@@ -62,12 +64,13 @@ pub(super) static FUNCTIONS: &[Function] = &[
     function("pg_is_in_recovery", &[], Bool, |_, _| Ok(false.into())),
 ];
 
+/// Announces a value that is about to be built.
 pub(super) fn check_size(bytes: usize) -> Result<()> {
     if bytes > MAX_VALUE_BYTES {
         return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
             .because(format!("a value may take at most {MAX_VALUE_BYTES} bytes")));
     }
-    Ok(())
+    count_work(bytes)
 }
 
 fn length(text: &str) -> i64 {
@@ -89,7 +92,13 @@ fn like(text: &str, pattern: &str, escape: &str) -> Result<Value> {
     }
     let escape = escape.chars().next();
     let (mut text, mut pattern, mut retry) = (text.chars(), pattern.chars(), None);
+    // The number of steps can be the product of the two lengths.
+    let mut steps: usize = 0;
     loop {
+        steps += 1;
+        if steps.is_multiple_of(LIKE_STEPS_PER_COUNT) {
+            count_work(LIKE_STEPS_PER_COUNT)?;
+        }
         let matches = match pattern.next() {
             None if text.as_str().is_empty() => return Ok(true.into()),
             None => false,

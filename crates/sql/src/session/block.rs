@@ -11,6 +11,7 @@ use pgwire::messages::response::TransactionStatus;
 use snapdex_rows::Savepoint;
 
 use crate::Tenure;
+use crate::accounting::Memory;
 use crate::backends::Backend;
 use crate::error::{Result, SqlState};
 use crate::settings::Settings;
@@ -33,6 +34,7 @@ struct Mark {
     savepoint: Savepoint,
     settings: Settings,
     is_read_only: bool,
+    _memory: Memory,
 }
 
 impl Block {
@@ -141,11 +143,15 @@ impl Block {
                 SqlState::PROGRAM_LIMIT_EXCEEDED.because("too many savepoints; release some")
             );
         }
+        let is_shared = self.marks.last().is_some_and(|mark| mark.settings.is_same(&self.settings));
+        let settings_bytes = if is_shared { 0 } else { self.settings.size_bytes() };
+        let memory = Memory::of(size_of::<Mark>() + name.len() + settings_bytes)?;
         self.marks.extend(self.work.as_ref().map(|(work, _)| Mark {
             name: name.into(),
             savepoint: work.transaction.savepoint(),
             settings: self.settings.clone(),
             is_read_only: work.is_read_only,
+            _memory: memory,
         }));
         Ok(())
     }

@@ -12,6 +12,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 
 use super::portal::{Portal, Prepared};
 use super::{Session, read};
+use crate::accounting::Memory;
 use crate::bind::Parameters;
 use crate::error::{self, Error, Result, SqlState};
 use crate::value::{Format, Type, Value};
@@ -28,7 +29,8 @@ impl Session<'_> {
         if name.is_empty() {
             self.statements.remove("");
         }
-        let mut statements = read(parse.query).await?;
+        let (mut statements, mut memory) = read(parse.query).await?;
+        memory.hold_bytes(name.len())?;
         if statements.len() > 1 {
             return Err(error::syntax("cannot insert multiple commands into a prepared statement"));
         }
@@ -37,7 +39,7 @@ impl Session<'_> {
                 .ok_or_else(|| error::unsupported(format!("the type with OID {oid}")))
         });
         let declared = declared.collect::<Result<Vec<_>>>()?;
-        let prepared = self.prepare(statements.pop(), Parameters::Declared(&declared))?;
+        let prepared = self.prepare(statements.pop(), Parameters::Declared(&declared), memory)?;
         if self.statements.contains_key(&name) {
             return Err(SqlState::DUPLICATE_PREPARED_STATEMENT
                 .because(format!("prepared statement \"{name}\" already exists")));
@@ -75,7 +77,11 @@ impl Session<'_> {
             Some(fields) => formats(&bind.result_column_format_codes, fields.len())?,
             None => Vec::new(),
         };
-        self.portals.insert(name, Portal::new(prepared, parameters, wanted, self.block.depth()));
+        let mut memory = Memory::of(name.len())?;
+        memory.hold(&parameters)?;
+        let mut portal = Portal::new(prepared, parameters, wanted, self.block.depth());
+        portal.memory = memory;
+        self.portals.insert(name, portal);
         self.client.connection.send(BindComplete::new());
         Ok(())
     }

@@ -15,19 +15,27 @@ use std::sync::Arc;
 use pgwire::messages::PgWireFrontendMessage as Message;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
+use tokio::sync::Semaphore;
 
+use crate::accounting::Memory;
 use crate::backends::Backend;
 use crate::bind::Parameters;
 use crate::error::{Error, Result, SqlState};
 use crate::settings::{Settings, Values};
 use crate::syntax::{self, Statement};
 use crate::wire::{Client, Connection, Received, Severity};
-use crate::{Notices, Purpose, Tenure};
+use crate::{Notices, Purpose, Tenure, scheduling};
 use block::Block;
 use portal::{Portal, Prepared};
 
-/// Parsing more text than this would hold up the other sessions on its thread.
-const INLINE_PARSE_BYTES: usize = 32 << 10;
+/// The work of parsing and binding, for each byte of a statement.
+const WORK_BYTES_PER_TEXT_BYTE: usize = 32;
+/// A shorter text is parsed without waiting for [`PARSING`].
+const LONG_TEXT_BYTES: usize = 64 << 10;
+
+/// Has a permit for each byte of long text that may be parsed at once. The memory that parsing takes
+/// is known only afterwards, so this bounds how far it can pass the budget.
+static PARSING: Semaphore = Semaphore::const_new(syntax::MAX_TEXT_BYTES);
 
 pub(crate) struct Session<'a> {
     /// First, so that its locks are the first thing to go.
@@ -74,7 +82,8 @@ impl<'a> Session<'a> {
         self.ready().await?;
         let mut ends_exchange = true;
         loop {
-            let Received { kind, message } = self.client.receive(self.block.idle_timeout()).await?;
+            let Received { kind, message, memory: _memory } =
+                self.client.receive(self.block.idle_timeout()).await?;
             if ends_exchange {
                 self.client.connection.has_committed = false;
             }
@@ -116,18 +125,18 @@ impl<'a> Session<'a> {
     async fn query(&mut self, text: String) -> Result<()> {
         self.statements.remove("");
         self.portals.remove("");
-        let statements = read(text).await?;
+        let (statements, _memory) = read(text).await?;
         let count = statements.len();
         if count == 0 {
             self.client.connection.send(EmptyQueryResponse::new());
             return self.commit_implicit().await;
         }
         for (place, statement) in statements.into_iter().enumerate() {
-            let prepared = Arc::new(self.prepare(Some(statement), Parameters::None)?);
+            let prepared = self.prepare(Some(statement), Parameters::None, Memory::default())?;
             if let Some(fields) = &prepared.fields {
                 self.client.connection.describe(Some(fields), &[]);
             }
-            let mut portal = Portal::new(prepared, Vec::new(), Vec::new(), 0);
+            let mut portal = Portal::new(Arc::new(prepared), Vec::new(), Vec::new(), 0);
             let tag = self.run_portal(&mut portal, None, count == 1).await?;
             drop(portal);
             // The client must not hear that its last statement succeeded if the commit then fails.
@@ -136,6 +145,7 @@ impl<'a> Session<'a> {
             }
             self.client.connection.send(CommandComplete::new(tag.unwrap_or_default()));
             self.client.flush_if_full().await?;
+            tokio::task::coop::consume_budget().await;
         }
         Ok(())
     }
@@ -181,10 +191,15 @@ impl<'a> Session<'a> {
     }
 }
 
-async fn read(text: String) -> Result<Vec<Statement>> {
-    if text.len() <= INLINE_PARSE_BYTES {
-        return syntax::parse(&text);
-    }
-    let parsed = tokio::task::spawn_blocking(move || syntax::parse(&text)).await;
-    parsed.unwrap_or_else(|_| Err(SqlState::INTERNAL_ERROR.because("the parser did not finish")))
+/// Parses `text`, and returns the charge for its statements with them.
+async fn read(text: String) -> Result<(Vec<Statement>, Memory)> {
+    scheduling::prepare_for(text.len() * WORK_BYTES_PER_TEXT_BYTE).await;
+    let _permits = match text.len() {
+        LONG_TEXT_BYTES..=syntax::MAX_TEXT_BYTES => {
+            PARSING.acquire_many(text.len() as u32).await.ok()
+        }
+        _ => None,
+    };
+    let mut memory = Memory::default();
+    Ok((memory.hold_result(|| syntax::parse(&text))?, memory))
 }

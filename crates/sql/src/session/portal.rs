@@ -11,6 +11,7 @@ use pgwire::messages::copy::CopyInResponse;
 use super::Session;
 use super::command::Answer;
 use crate::Purpose;
+use crate::accounting::Memory;
 use crate::bind::{Parameters, bind};
 use crate::error::{Result, SqlState};
 use crate::execute::{Execution, Loader, Outcome, Results};
@@ -18,7 +19,7 @@ use crate::plan::{Field, Plan};
 use crate::settings;
 use crate::syntax::{Command, Statement};
 use crate::value::{Format, Type, Value};
-use crate::wire::{Client, data_row};
+use crate::wire::{Client, Received, data_row};
 
 /// Rows are made in batches of this size, and the next is not begun until the client takes them.
 const BATCH_BYTES: usize = 64 << 10;
@@ -28,6 +29,7 @@ pub(super) struct Prepared {
     /// The result's columns, if there is a result.
     pub fields: Option<Vec<Field>>,
     body: Body,
+    _memory: Memory,
 }
 
 enum Body {
@@ -42,6 +44,8 @@ pub(super) struct Portal {
     pub formats: Vec<Format>,
     /// How many savepoints it lies within. A rollback to any of them closes it.
     pub depth: usize,
+    /// The charge for its name and parameters.
+    pub memory: Memory,
     stage: Stage,
 }
 
@@ -74,7 +78,13 @@ impl Portal {
         formats: Vec<Format>,
         depth: usize,
     ) -> Portal {
-        Portal { prepared, formats, depth, stage: Stage::Bound(parameters) }
+        Portal {
+            prepared,
+            formats,
+            depth,
+            memory: Memory::default(),
+            stage: Stage::Bound(parameters),
+        }
     }
 }
 
@@ -83,6 +93,7 @@ impl<'a> Session<'a> {
         &mut self,
         statement: Option<Statement>,
         parameters: Parameters,
+        mut memory: Memory,
     ) -> Result<Prepared> {
         let (body, fields) = match statement {
             None => (Body::Empty, None),
@@ -100,17 +111,19 @@ impl<'a> Session<'a> {
             }
             Some(statement) => {
                 let (work, settings) = self.block.work(&*self.tenure, &self.backend)?;
-                let plan = bind(&statement, parameters, &work.transaction, &settings.now().zone)?;
+                let zone = &settings.now().zone;
+                let plan =
+                    memory.hold_result(|| bind(&statement, parameters, &work.transaction, zone))?;
                 let (parameters, fields) = (plan.parameters.clone(), plan.fields().map(Vec::from));
                 let body = Body::Planned(statement, Mutex::new(Arc::new(plan)));
-                return Ok(Prepared { parameters, fields, body });
+                return Ok(Prepared { parameters, fields, body, _memory: memory });
             }
         };
         let parameters = match parameters {
             Parameters::Declared(types) => types.to_vec(),
             Parameters::None => Vec::new(),
         };
-        Ok(Prepared { parameters, fields, body })
+        Ok(Prepared { parameters, fields, body, _memory: memory })
     }
 
     /// Runs a portal to its end and returns its tag, unless it gives `limit` rows first. `is_alone`
@@ -127,7 +140,7 @@ impl<'a> Session<'a> {
                 Body::Empty => return Ok(Some(String::new())),
                 Body::Command(command) => match self.command(command, is_alone).await? {
                     Answer::Tag(tag) => return Ok(Some(tag.into())),
-                    Answer::Shown(value) => (Results::Held(vec![vec![value]].into_iter()), "SHOW"),
+                    Answer::Shown(value) => (Results::of(vec![vec![value]]), "SHOW"),
                 },
                 Body::Planned(statement, plan) => {
                     match self.start(statement, plan, parameters, is_alone).await? {
@@ -150,7 +163,7 @@ impl<'a> Session<'a> {
         let count = self.give(&mut results, portal, limit.unwrap_or(u64::MAX)).await?;
         let is_suspended = Some(count) == limit;
         // A portal lasts as long as its transaction, and a spent one must not hold a snapshot open.
-        let rest = if is_suspended { results } else { Results::Held(Vec::new().into_iter()) };
+        let rest = if is_suspended { results } else { Results::of(Vec::new()) };
         portal.stage = Stage::Giving(rest, verb);
         Ok((!is_suspended).then(|| tag(verb, count)))
     }
@@ -218,11 +231,13 @@ impl<'a> Session<'a> {
                 Ok(())
             };
             self.client.attend(filling).await?;
-            self.client.connection.append(&batch);
             if batch.len() < BATCH_BYTES {
+                self.client.connection.append(&batch);
                 return Ok(count);
             }
-            batch.clear();
+            // One row may make a batch of any size, and the client may never read it.
+            let _unsent = Memory::of(batch.len())?;
+            self.client.connection.append(&std::mem::take(&mut batch));
             self.client.flush().await?;
         }
     }
@@ -233,7 +248,9 @@ impl<'a> Session<'a> {
         client.connection.send(CopyInResponse::new(0, width as i16, vec![0; width]));
         client.flush().await?;
         loop {
-            match client.receive(None).await?.message? {
+            let _unparsed = Memory::of(loader.unparsed_bytes())?;
+            let Received { message, memory: _memory, .. } = client.receive(None).await?;
+            match message? {
                 Message::CopyData(data) => {
                     client.attend(loader.load(&mut execution, &data.data)).await?;
                 }

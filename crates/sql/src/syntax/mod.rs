@@ -24,7 +24,7 @@ use crate::error::{self, Result, SqlState};
 use words::Words;
 
 /// Tokens and trees take up to a few hundred times the space of their text.
-const MAX_TEXT_BYTES: usize = 16 << 20;
+pub(crate) const MAX_TEXT_BYTES: usize = 16 << 20;
 const MAX_TOKENS: usize = 4_000_000;
 
 /// Statements of PostgreSQL's that are refused by their first word.

@@ -14,12 +14,13 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use super::connection::Received;
-use super::turns::take_turns;
 use super::{Connection, Severity};
 use crate::error::{Error, Result, SqlState};
-use crate::{Notices, Tenure};
+use crate::{Notices, Tenure, scheduling};
 
 const MAX_WAITING_NOTICES: usize = 64;
+/// The work that the smallest message counts as, so that a long pipeline takes many turns.
+const WORK_BYTES_PER_MESSAGE: usize = 4 << 10;
 /// Replies gather up to this size before they are sent unasked.
 const FLUSH_BYTES: usize = 64 << 10;
 /// A client may shut its sending half and still listen, so short statements are let finish.
@@ -68,13 +69,16 @@ impl<'a> Client<'a> {
     pub async fn receive(&mut self, idle_timeout: Option<Duration>) -> Result<Received> {
         self.check()?;
         loop {
+            if let Some(size) = self.connection.next_message_bytes() {
+                scheduling::prepare_for(WORK_BYTES_PER_MESSAGE + size).await;
+            }
             if let Some(received) = self.connection.take().map_err(|error| self.end(error))? {
                 return Ok(received);
             }
             let read = tokio::select! {
                 biased;
                 error = &mut self.tenure_ended => Err(error),
-                read = self.connection.read() => read,
+                read = scheduling::idle(self.connection.read()) => read,
                 () = until(idle_timeout.map(|timeout| Instant::now() + timeout)) => {
                     Err(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT
                         .because("terminating connection due to idle-in-transaction timeout"))
@@ -109,8 +113,7 @@ impl<'a> Client<'a> {
         self.check()?;
         let cancelled =
             |cause| SqlState::QUERY_CANCELED.because(format!("canceling statement due to {cause}"));
-        let work = pin!(work);
-        let mut work = pin!(take_turns(work));
+        let mut work = pin!(work);
         loop {
             if self.cancellations.has_changed().unwrap_or(false) {
                 return Err(cancelled("user request"));

@@ -8,6 +8,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::accounting::Memory;
 use crate::error::{Error, Result, SqlState};
 use crate::value::utf8;
 
@@ -31,6 +32,8 @@ pub(crate) struct Connection {
     pub(super) output: BytesMut,
     /// What is still to be discarded of a message that was too long.
     excess_bytes: usize,
+    /// The charge for a large message that is arriving.
+    incoming: Option<Memory>,
     /// Whether the latest exchange has tried to commit changes.
     pub has_committed: bool,
 }
@@ -39,6 +42,8 @@ pub(crate) struct Connection {
 pub(crate) struct Received {
     pub kind: u8,
     pub message: Result<PgWireFrontendMessage>,
+    /// The charge for the message, if it is large.
+    pub memory: Option<Memory>,
 }
 
 impl Connection {
@@ -51,8 +56,15 @@ impl Connection {
             input: BytesMut::new(),
             output: BytesMut::new(),
             excess_bytes: 0,
+            incoming: None,
             has_committed: false,
         }
+    }
+
+    /// The size of the next message, if its header has arrived.
+    pub(super) fn next_message_bytes(&self) -> Option<usize> {
+        let &[_, a, b, c, d] = self.input.get(self.excess_bytes..)?.first_chunk()?;
+        Some(1 + u32::from_be_bytes([a, b, c, d]) as usize)
     }
 
     /// The next message, if all of it has arrived. An error means that the framing is lost.
@@ -60,20 +72,37 @@ impl Connection {
         let discarded = self.excess_bytes.min(self.input.len());
         self.input.advance(discarded);
         self.excess_bytes -= discarded;
-        let Some(&[kind, a, b, c, d]) = self.input.first_chunk() else { return Ok(None) };
-        let size = 1 + u32::from_be_bytes([a, b, c, d]) as usize;
+        let Some(size) = self.next_message_bytes() else { return Ok(None) };
+        let kind = self.input[0];
         if !MESSAGE_TYPES.contains(&kind) || !(HEADER_BYTES..=MAX_PLAUSIBLE_BYTES).contains(&size) {
             return Err(SqlState::PROTOCOL_VIOLATION
                 .because(format!("invalid message of type {kind} and length {}", size - 1)));
         }
-        if size > MAX_MESSAGE_BYTES {
+        if let Err(refusal) = self.admit(size) {
             self.excess_bytes = size;
-            let message = Err(SqlState::PROGRAM_LIMIT_EXCEEDED
-                .because(format!("a message may have at most {MAX_MESSAGE_BYTES} bytes")));
-            return Ok(Some(Received { kind, message }));
+            return Ok(Some(Received { kind, message: Err(refusal), memory: None }));
         }
-        let frame = (self.input.len() >= size).then(|| self.input.split_to(size));
-        Ok(frame.map(|frame| Received { kind, message: decode(kind, frame) }))
+        if self.input.len() < size {
+            return Ok(None);
+        }
+        let message = decode(kind, self.input.split_to(size));
+        if size > READ_AHEAD_BYTES {
+            // What follows the message must not keep its buffer alive.
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        Ok(Some(Received { kind, message, memory: self.incoming.take() }))
+    }
+
+    fn admit(&mut self, size: usize) -> Result<()> {
+        if size > MAX_MESSAGE_BYTES {
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+                .because(format!("a message may have at most {MAX_MESSAGE_BYTES} bytes")));
+        }
+        if size > READ_AHEAD_BYTES && self.incoming.is_none() {
+            self.incoming = Some(Memory::of(size)?);
+            self.input.reserve((size + BUFFER_BYTES).saturating_sub(self.input.len()));
+        }
+        Ok(())
     }
 
     /// Whether the next message is a Sync, and has arrived.

@@ -5,7 +5,6 @@ mod client;
 mod connection;
 mod greeting;
 mod reply;
-mod turns;
 
 pub(crate) use client::Client;
 pub(crate) use connection::{Connection, Received};

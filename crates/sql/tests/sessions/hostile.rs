@@ -3,10 +3,12 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use snapdex_memory::MemoryBudget;
+use snapdex_sql::Resources;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::server::Server;
+use crate::server::{Server, until};
 
 const STARTUP: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0a\0\0";
 
@@ -91,6 +93,53 @@ async fn huge_statements_and_values_fail_only_themselves() {
     ] {
         assert_eq!(session.run(&sql).await, state, "{}", &sql[..16]);
     }
+}
+
+#[tokio::test]
+async fn one_row_cannot_keep_a_thread_for_long() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    let quadratic = "SELECT repeat('a', 9000000) LIKE '%' || repeat('a', 4000000) || 'b'";
+    assert_eq!(session.run(quadratic).await, "54000");
+    let copies = format!("SELECT 0{}", " + octet_length(repeat('a', 50000000))".repeat(100));
+    assert_eq!(session.run(&copies).await, "54000");
+    // The limit is for each row, and not for the statement.
+    let rows = "SELECT sum(octet_length(repeat('a', 20000000 + g))) FROM generate_series(1, 60) g";
+    assert_eq!(session.run(rows).await, "1200001830");
+}
+
+#[tokio::test]
+async fn all_sessions_share_one_budget_which_spares_small_statements() {
+    let memory = MemoryBudget::new(64 << 20);
+    let server =
+        Server::start_with(Resources { memory: memory.clone(), ..Resources::default() }).await;
+    let session = server.session().await;
+    let numbered = "repeat('a', 1000000) || g FROM generate_series(1, 40) g";
+    for too_large in [
+        "SELECT repeat('a', 40000000)".into(),
+        format!("SELECT {numbered} ORDER BY 1"),
+        format!("SELECT DISTINCT {numbered}"),
+        format!("SELECT 1 IN (2{})", ",3".repeat(200_000)),
+        format!("BEGIN; {}", "SET a.b = 1; SAVEPOINT s;".repeat(30_000)),
+    ] {
+        assert_eq!(session.run(&too_large).await, "53200", "{}", &too_large[..28]);
+        session.run("ROLLBACK").await;
+    }
+    let parameter = "a".repeat(40 << 20);
+    let refusal = session.0.query("SELECT length($1)", &[&parameter]).await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "53200");
+
+    // This client never reads its result, which is too large for the sockets' buffers.
+    let large = "SELECT repeat('a', 30000000)";
+    let mut silent = TcpStream::connect(server.address).await.unwrap();
+    let query = message(b'Q', format!("{large}\0").as_bytes());
+    silent.write_all(&[STARTUP, &query].concat()).await.unwrap();
+    until(|| memory.reserved_bytes() > 20 << 20).await;
+    assert_eq!(session.run(large).await, "53200");
+    assert_eq!(session.run("UPDATE t SET v = 'b' WHERE id = 1 RETURNING v").await, "b");
+    drop(silent);
+    until(|| memory.reserved_bytes() == 0).await;
+    assert_eq!(session.run(large).await.len(), 30_000_000);
 }
 
 #[tokio::test]

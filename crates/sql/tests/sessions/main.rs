@@ -5,3 +5,7 @@ mod host;
 mod hostile;
 mod interruptions;
 mod server;
+
+/// It lets sessions measure their statements.
+#[global_allocator]
+static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use snapdex_rows::{Database, Error, Result, Savepoint, Snapshot, SqlState, Transaction};
-use snapdex_sql::{Call, Escort, Host, Notices, Purpose, Tenure, serve};
+use snapdex_sql::{Call, Escort, Host, Notices, Purpose, Resources, Tenure, serve};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -33,6 +33,10 @@ pub struct Session(pub Client, pub JoinHandle<()>);
 impl Server {
     /// Starts with a table `t` of the keys 1 and 2.
     pub async fn start() -> Server {
+        Server::start_with(Resources::default()).await
+    }
+
+    pub async fn start_with(resources: Resources) -> Server {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = Server {
             address: listener.local_addr().unwrap(),
@@ -42,7 +46,7 @@ impl Server {
             is_flowing: watch::Sender::new(true),
             events: Arc::default(),
         };
-        tokio::spawn(serve(listener, Arc::new(server.clone())));
+        tokio::spawn(serve(listener, Arc::new(server.clone()), resources));
         let set_up =
             "CREATE TABLE t (id bigint PRIMARY KEY, v text); INSERT INTO t VALUES (1), (2)";
         server.session().await.run(set_up).await;

@@ -131,6 +131,7 @@ impl Rig {
                 dir: self.store_dir(at),
                 sql: self.sql[at].clone(),
                 max_changes_bytes: None,
+                session_memory_bytes: None,
                 listen: None,
             }),
         ));

@@ -1,18 +1,14 @@
-//! What keeps one statement from taking a thread, or all the memory, for itself.
+//! What keeps one statement from taking a thread for itself.
 
 use std::time::{Duration, Instant};
 
-use crate::error::{Result, SqlState};
-use crate::value::Value;
+use crate::scheduling::is_turn_full;
 
 const ROWS_PER_TURN: u32 = 1024;
 const MAX_TURN: Duration = Duration::from_millis(1);
 const MAX_ROWS_PER_CHECK: u32 = 64;
 /// Writing a row takes far longer than reading one.
 const ROWS_A_WRITE: u32 = 8;
-
-/// What one sort, grouping or list of results may hold. Nothing spills to disk.
-const MAX_HELD_BYTES: usize = 4 << 30;
 
 /// Lets other sessions run, and lets this one be interrupted, every so many rows. A row can take any
 /// time, so a turn that has lasted long ends sooner.
@@ -26,13 +22,14 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    /// Counts a row, and says whether that completed a batch of [`ROWS_PER_TURN`].
+    /// Counts a row, and says whether that completed a batch: [`ROWS_PER_TURN`] rows, or a few large ones.
     pub async fn step(&mut self) -> bool {
         self.rows += 1;
-        if self.rows < self.next_check {
+        let is_full = is_turn_full();
+        if self.rows < self.next_check && !is_full {
             return false;
         }
-        let is_batch_over = self.rows >= ROWS_PER_TURN;
+        let is_batch_over = self.rows >= ROWS_PER_TURN || is_full;
         if is_batch_over {
             self.rows = 0;
         }
@@ -50,27 +47,5 @@ impl Pace {
     pub async fn step_written(&mut self) -> bool {
         self.rows += ROWS_A_WRITE - 1;
         self.step().await
-    }
-}
-
-#[derive(Default)]
-pub(super) struct Memory {
-    held_bytes: usize,
-}
-
-impl Memory {
-    pub fn hold(&mut self, row: &[Value]) -> Result<()> {
-        self.hold_bytes(size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>())
-    }
-
-    pub fn hold_bytes(&mut self, bytes: usize) -> Result<()> {
-        self.held_bytes += bytes;
-        if self.held_bytes > MAX_HELD_BYTES {
-            return Err(SqlState::OUT_OF_MEMORY.because(format!(
-                "the statement must hold more than {} GiB; narrow it, or add a LIMIT",
-                MAX_HELD_BYTES >> 30
-            )));
-        }
-        Ok(())
     }
 }

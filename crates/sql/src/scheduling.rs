@@ -1,0 +1,289 @@
+//! Keeping large work off the threads that serve short statements.
+//!
+//! A commit needs several turns on the sessions' threads, and Tokio cannot interrupt a task. So there
+//! are two pools of threads, as in a multilevel feedback queue. A session starts in the *foreground*,
+//! and moves to the *background*, whose threads have a low priority, when
+//!
+//! - it is about to do something large, such as parsing a long statement ([`prepare_for`]), or
+//! - it has lately used more than a tenth of a core.
+//!
+//! It returns between two messages, once it has been light for a while.
+//!
+//! A session can move only where it awaits, and an expression may turn out to be large in the middle
+//! of a row ([`count_work`]). The thread then hands its other sessions to a new thread, and finishes
+//! the turn by itself. Only a few threads may do that at once.
+//!
+//! Work is measured in bytes processed. Only its order of magnitude matters.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::sync::LazyLock;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use nix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::{block_in_place, yield_now};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::error::{Result, SqlState};
+
+/// The most work of one turn in the foreground. It takes up to about a millisecond.
+pub(crate) const MAX_FOREGROUND_BYTES: usize = 256 << 10;
+/// The most work of any turn. A turn cannot be cancelled, and other large statements wait for it.
+const MAX_TURN_BYTES: usize = 1 << 30;
+/// Smaller amounts are not counted, so ordinary rows cost one comparison.
+const MIN_COUNTED_BYTES: usize = 1 << 10;
+
+/// A session's *usage* is a leaky bucket of CPU time. It leaks one second in this many.
+const LEAK_RATIO: u32 = 10;
+const MAX_FOREGROUND_USAGE: Duration = Duration::from_millis(4);
+const MAX_USAGE: Duration = Duration::from_millis(50);
+/// Below this usage, turns are timed by the wall clock, which is cheap to read but also counts the
+/// time for which the thread was preempted. So a turn that is timed in that way adds at most this.
+const MAX_ROUGH_USAGE: Duration = Duration::from_millis(1);
+
+const WORKERS_PER_DETACHED_THREAD: usize = 4;
+/// Tokio takes a worker's tasks back after `block_in_place`, unless a new thread has them by then.
+const HANDOVER_TIME: Duration = Duration::from_millis(1);
+
+static DETACHED_THREADS: LazyLock<Semaphore> = LazyLock::new(|| {
+    let workers = Handle::current().metrics().num_workers();
+    Semaphore::new(workers.div_ceil(WORKERS_PER_DETACHED_THREAD))
+});
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Pool {
+    Foreground,
+    Background,
+}
+
+thread_local! {
+    /// Where the session that has this thread is running. It is `None` outside a session's turn.
+    static POOL: Cell<Option<Pool>> = const { Cell::new(None) };
+    static TURN_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// Whether the session has met large work in this turn.
+    static IS_LARGE: Cell<bool> = const { Cell::new(false) };
+    /// Whether the session is waiting for its client's next message.
+    static IS_IDLE: Cell<bool> = const { Cell::new(false) };
+    static DETACHED: RefCell<Option<SemaphorePermit<'static>>> = const { RefCell::new(None) };
+}
+
+/// Runs a session to its end, on the current runtime and on `background`.
+pub(crate) async fn run(future: BoxFuture<'static, ()>, background: Handle) {
+    let mut task = Task::new(future);
+    while task.run_in(Pool::Foreground).await {
+        let moved = async move { task.run_in(Pool::Background).await.then_some(task) };
+        match AbortOnDropHandle::new(background.spawn(moved)).await {
+            Ok(Some(returned)) => task = returned,
+            Ok(None) | Err(_) => return,
+        }
+    }
+}
+
+/// Announces work. It begins a new turn if this one is full, and in the background if it is large.
+pub(crate) async fn prepare_for(bytes: usize) {
+    let total = TURN_BYTES.get().saturating_add(bytes);
+    if total <= MAX_FOREGROUND_BYTES {
+        return TURN_BYTES.set(total);
+    }
+    IS_LARGE.set(IS_LARGE.get() || bytes > MAX_FOREGROUND_BYTES);
+    yield_now().await;
+    TURN_BYTES.set(bytes.min(MAX_FOREGROUND_BYTES));
+}
+
+/// Moves the session to the background. Threads for blocking work that it then uses are there too.
+pub(crate) async fn move_to_background() {
+    if POOL.get() == Some(Pool::Foreground) {
+        prepare_for(usize::MAX).await;
+    }
+}
+
+/// Announces work where the session cannot await. It fails if one turn would have too much.
+#[inline]
+pub(crate) fn count_work(bytes: usize) -> Result<()> {
+    if bytes < MIN_COUNTED_BYTES { Ok(()) } else { count_large_work(bytes) }
+}
+
+fn count_large_work(bytes: usize) -> Result<()> {
+    let Some(pool) = POOL.get() else { return Ok(()) };
+    let total = TURN_BYTES.get().saturating_add(bytes);
+    if total > MAX_TURN_BYTES {
+        return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(
+            "the expressions of one row may process at most {} GiB",
+            MAX_TURN_BYTES >> 30
+        )));
+    }
+    TURN_BYTES.set(total);
+    if total > 2 * MAX_FOREGROUND_BYTES && pool == Pool::Foreground && !IS_LARGE.replace(true) {
+        detach();
+    }
+    Ok(())
+}
+
+/// Whether the session should yield before it does any more.
+pub(crate) fn is_turn_full() -> bool {
+    TURN_BYTES.get() > MAX_FOREGROUND_BYTES
+}
+
+/// Waits for the client. That is the only point at which a session returns to the foreground.
+pub(crate) async fn idle<F: Future>(waiting: F) -> F::Output {
+    let mut waiting = std::pin::pin!(waiting);
+    poll_fn(|context| {
+        let poll = waiting.as_mut().poll(context);
+        IS_IDLE.set(poll.is_pending());
+        poll
+    })
+    .await
+}
+
+/// Gives this thread's other tasks to a new thread, and waits for leave to finish the turn.
+fn detach() {
+    if Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+        let permits = &*DETACHED_THREADS;
+        block_in_place(|| {
+            std::thread::sleep(HANDOVER_TIME);
+            DETACHED.set(futures::executor::block_on(permits.acquire()).ok());
+        });
+    }
+}
+
+/// A session, and what decides where it runs.
+struct Task {
+    future: BoxFuture<'static, ()>,
+    usage: Duration,
+    last_turn_end: Instant,
+    /// These are as the last turn left them.
+    is_large: bool,
+    is_idle: bool,
+}
+
+/// Clears the thread's state at the end of a turn, even after a panic.
+struct Turn;
+
+impl Task {
+    fn new(future: BoxFuture<'static, ()>) -> Task {
+        let last_turn_end = Instant::now();
+        Task { future, usage: Duration::ZERO, last_turn_end, is_large: false, is_idle: false }
+    }
+
+    /// Returns true when the session should move to the other pool, and false when it has ended.
+    async fn run_in(&mut self, pool: Pool) -> bool {
+        // The first turn is always taken, so that the session's wakers lead to this task.
+        let mut may_move = false;
+        poll_fn(|context| {
+            let now = Instant::now();
+            self.usage = self.usage.saturating_sub((now - self.last_turn_end) / LEAK_RATIO);
+            self.last_turn_end = now;
+            let should_move = match pool {
+                Pool::Foreground => self.is_large || self.usage > MAX_FOREGROUND_USAGE,
+                Pool::Background => self.is_idle && self.usage.is_zero(),
+            };
+            if std::mem::replace(&mut may_move, true) && should_move {
+                return Poll::Ready(true);
+            }
+            self.take_turn(pool, now, context).map(|()| false)
+        })
+        .await
+    }
+
+    fn take_turn(&mut self, pool: Pool, began: Instant, context: &mut Context) -> Poll<()> {
+        let cpu_time_before = (self.usage >= MAX_ROUGH_USAGE / 2).then(thread_cpu_time);
+        let _turn = Turn;
+        POOL.set(Some(pool));
+        let poll = self.future.as_mut().poll(context);
+        self.is_large = IS_LARGE.get();
+        self.is_idle = IS_IDLE.get();
+        self.last_turn_end = Instant::now();
+        let used = match cpu_time_before {
+            Some(before) => thread_cpu_time().saturating_sub(before),
+            None => (self.last_turn_end - began).min(MAX_ROUGH_USAGE),
+        };
+        // A session that has met large work stays in the background for its next message too.
+        let least = if self.is_large { MAX_FOREGROUND_USAGE } else { Duration::ZERO };
+        self.usage = (self.usage + used).clamp(least, MAX_USAGE);
+        poll
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        POOL.set(None);
+        TURN_BYTES.set(0);
+        IS_IDLE.set(false);
+        if IS_LARGE.replace(false) {
+            DETACHED.set(None);
+        }
+    }
+}
+
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    async fn as_session(future: impl Future<Output = ()> + Send + 'static) {
+        let (done, is_done) = oneshot::channel();
+        let future = future.map(|()| done.send(()).unwrap());
+        tokio::spawn(run(future.boxed(), Handle::current()));
+        is_done.await.expect("the session panicked");
+    }
+
+    #[tokio::test]
+    async fn large_work_moves_a_session_until_it_has_been_idle() {
+        as_session(async {
+            assert_eq!(POOL.get(), Some(Pool::Foreground));
+            prepare_for(MAX_FOREGROUND_BYTES + 1).await;
+            // A wait within a statement does not bring it back, however long that is.
+            tokio::time::sleep(MAX_USAGE * LEAK_RATIO).await;
+            assert_eq!(POOL.get(), Some(Pool::Background));
+            while POOL.get() == Some(Pool::Background) {
+                idle(tokio::time::sleep(MAX_FOREGROUND_USAGE * LEAK_RATIO)).await;
+            }
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    async fn so_does_the_use_of_cpu_time() {
+        as_session(async {
+            // The first of these turns is timed roughly, and those that follow exactly.
+            while POOL.get() == Some(Pool::Foreground) {
+                let began = thread_cpu_time();
+                while thread_cpu_time() - began < MAX_USAGE {}
+                yield_now().await;
+            }
+        })
+        .await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn other_tasks_run_during_a_large_expression() {
+        // The session blocks its thread until another task has run. Handing the only worker over is
+        // a race that a busy machine may lose, so a new session tries again.
+        let has_run = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+        for _ in 0..100 {
+            let (has_run, report) = (has_run.clone(), has_run.clone());
+            as_session(async move {
+                count_work(4 * MAX_FOREGROUND_BYTES).unwrap();
+                let (sender, receiver) = std::sync::mpsc::channel();
+                tokio::spawn(async move { sender.send(()) });
+                let is_received = receiver.recv_timeout(Duration::from_secs(1)).is_ok();
+                report.store(is_received, std::sync::atomic::Ordering::Relaxed);
+            })
+            .await;
+            if has_run.load(std::sync::atomic::Ordering::Relaxed) {
+                return;
+            }
+        }
+        panic!("the session kept the only worker");
+    }
+}
