@@ -166,6 +166,7 @@ async fn serve(
         metrics,
         status,
         store_metrics,
+        cleanup: http::start_cleanup_rounds(directory.clone(), network.clone()),
     });
     tracing::info!("{} serves HTTP on {}", node.name, http.socket.local_addr()?);
 

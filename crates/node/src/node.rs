@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use snapdex_mvcc::Position;
 use snapdex_protocol::Router;
 use snapdex_protocol::directory::Directory;
 use snapdex_protocol::map::ClusterMap;
@@ -15,6 +16,7 @@ use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::http::CleanupRound;
 use crate::map::{ChangeRoster, Keeper};
 use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline, out_of_memory};
@@ -35,6 +37,7 @@ pub struct Node {
     pub status: SharedSurvey<ClusterStatus>,
     /// The stores' metrics, in Prometheus's format.
     pub store_metrics: SharedSurvey<String>,
+    pub cleanup: SharedSurvey<CleanupRound, Option<Position>>,
 }
 
 impl Node {

@@ -10,39 +10,53 @@ use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-/// The least time between the starts of two surveys.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_WAITING: usize = 16 << 10;
 
-/// One kind of survey, whose result is a `T`.
-pub struct SharedSurvey<T>(mpsc::Sender<oneshot::Sender<Arc<T>>>);
+/// One kind of survey, whose result is a `T`. It is given the greatest `A` of those who wait for it.
+pub struct SharedSurvey<T, A = ()>(mpsc::Sender<(A, oneshot::Sender<Arc<T>>)>);
 
 impl<T: Send + Sync + 'static> SharedSurvey<T> {
     pub fn start<F>(survey: impl Fn() -> F + Send + 'static) -> Self
     where
         F: Future<Output = T> + Send + 'static,
     {
-        let (sender, mut waiters) = mpsc::channel::<oneshot::Sender<_>>(MAX_WAITING);
+        SharedSurvey::start_with(SURVEY_INTERVAL, move |()| survey())
+    }
+
+    pub async fn get(&self) -> Result<Arc<T>> {
+        self.get_with(()).await
+    }
+}
+
+impl<T: Send + Sync + 'static, A: Ord + Copy + Send + 'static> SharedSurvey<T, A> {
+    /// `interval` is the least time between the starts of two surveys.
+    pub fn start_with<F>(interval: Duration, survey: impl Fn(A) -> F + Send + 'static) -> Self
+    where
+        F: Future<Output = T> + Send + 'static,
+    {
+        let (sender, mut waiters) = mpsc::channel::<(A, oneshot::Sender<_>)>(MAX_WAITING);
         tokio::spawn(async move {
-            let mut waiting = Vec::new();
-            while waiters.recv_many(&mut waiting, MAX_WAITING).await > 0 {
-                let clients = std::mem::take(&mut waiting);
-                let surveying = survey();
+            loop {
+                let mut clients = Vec::new();
+                waiters.recv_many(&mut clients, MAX_WAITING).await;
+                let Some(argument) = clients.iter().map(|client| client.0).max() else { return };
+                let surveying = survey(argument);
                 // Surveys may overlap, so that one which waits for a silent member delays no other.
                 tokio::spawn(async move {
                     let result = Arc::new(surveying.await);
-                    clients.into_iter().for_each(|client| _ = client.send(result.clone()));
+                    clients.into_iter().for_each(|(_, client)| _ = client.send(result.clone()));
                 });
-                sleep(SURVEY_INTERVAL).await;
+                sleep(interval).await;
             }
         });
         SharedSurvey(sender)
     }
 
     /// The result of a survey that begins after this call.
-    pub async fn get(&self) -> Result<Arc<T>> {
+    pub async fn get_with(&self, argument: A) -> Result<Arc<T>> {
         let (client, result) = oneshot::channel();
-        let _ = self.0.send(client).await;
+        let _ = self.0.send((argument, client)).await;
         result.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))
     }
 }

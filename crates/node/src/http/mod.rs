@@ -4,6 +4,7 @@ mod call;
 mod cluster;
 mod connections;
 mod nodes;
+mod pacing;
 mod pins;
 mod search;
 mod service;
@@ -19,10 +20,18 @@ use axum::routing::{delete, get, head, post, put};
 use tokio::net::TcpListener;
 use tower_http::decompression::RequestDecompressionLayer;
 
+use self::pacing::paced;
+pub use self::upkeep::{CleanupRound, start_cleanup_rounds};
 use crate::node::Node;
+
+/// How often a node serves each of the operators' endpoints. Health and status need no limit, because
+/// all who ask share one survey.
+const OPERATIONS_PER_SECOND: u32 = 10;
+const SCRAPES_PER_SECOND: u32 = 100;
 
 /// Serves HTTP for ever.
 pub async fn serve(node: Arc<Node>, listener: TcpListener, max_connections: usize) {
+    let operation = |handlers| paced(OPERATIONS_PER_SECOND, handlers);
     let router = Router::new()
         .route("/_search", get(search::search).post(search::search))
         .route("/{index}/_search", get(search::search).post(search::search))
@@ -31,19 +40,19 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, max_connections: usiz
         .route("/{index}/_msearch", get(search::multi_search).post(search::multi_search))
         .route("/{index}/_search/point_in_time", post(pins::pin))
         .route("/_search/point_in_time", delete(pins::unpin))
-        .route("/_pins", get(pins::list))
-        .route("/_pins/{id}", delete(pins::release))
-        .route("/_cleanup", post(upkeep::clean_up).put(upkeep::set_cleanup))
-        .route("/_nodes/{name}", delete(nodes::remove))
-        .route("/_nodes/{name}/drain", put(nodes::drain).delete(nodes::undrain))
-        .route("/_placement", get(nodes::settings).put(nodes::settings))
-        .route("/_vouch", post(upkeep::vouch))
+        .route("/_pins", operation(get(pins::list)))
+        .route("/_pins/{id}", operation(delete(pins::release)))
+        .route("/_cleanup", operation(post(upkeep::clean_up).put(upkeep::set_cleanup)))
+        .route("/_nodes/{name}", operation(delete(nodes::remove)))
+        .route("/_nodes/{name}/drain", operation(put(nodes::drain).delete(nodes::undrain)))
+        .route("/_placement", operation(get(nodes::settings).put(nodes::settings)))
+        .route("/_vouch", operation(post(upkeep::vouch)))
         .route("/", get(cluster::welcome))
         .route("/{index}", head(cluster::exists))
         .route("/{index}/_mapping", get(cluster::mapping))
         .route("/_cluster/health", get(cluster::health))
         .route("/_status", get(cluster::status))
-        .route("/metrics", get(cluster::metrics))
+        .route("/metrics", paced(SCRAPES_PER_SECOND, get(cluster::metrics)))
         .route("/metrics/stores", get(cluster::store_metrics))
         .route("/_console", get(Html(include_str!("console.html"))))
         .fallback(async |request| no_handler(StatusCode::BAD_REQUEST, request))

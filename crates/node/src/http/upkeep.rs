@@ -1,45 +1,79 @@
 //! What an operator can have the whole cluster do, by asking any one node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
+use snapdex_mvcc::Position;
+use snapdex_protocol::directory::Directory;
 use snapdex_protocol::to_database::Describe;
 use snapdex_protocol::to_node::Report;
 use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Vouch};
-use snapdex_protocol::{Cluster, Member};
+use snapdex_protocol::{Cluster, Member, Network};
 use snapdex_schema::ErrorKind;
 
 use super::call::{Call, Reply};
 use crate::node::Node;
 use crate::search::Deadline;
+use crate::shared_survey::SharedSurvey;
 
 /// How long a process that is up may take to answer, beyond the work that it was asked for.
 const PATIENCE: Duration = Duration::from_secs(3);
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
+/// The least time between the starts of two rounds of cleanup.
+const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How far the members have got with a cleanup.
+pub struct CleanupRound {
+    is_done: bool,
+    removable_versions: u64,
+    absent: Vec<String>,
+}
+
+/// Starts the rounds in which every member is asked to clean up. All operators who wait share one,
+/// which goes by the latest horizon that any of them wants.
+pub fn start_cleanup_rounds(
+    directory: Directory,
+    network: Network,
+) -> SharedSurvey<CleanupRound, Option<Position>> {
+    SharedSurvey::start_with(CLEANUP_INTERVAL, move |through| {
+        let mut members = members(&directory.cluster());
+        let network = network.clone();
+        async move {
+            let replies =
+                network.survey(&members, &CleanUp { through }, CLEANUP_ROUND + PATIENCE).await;
+            members.retain(|member| !replies.contains_key(&member.id()));
+            let busy = || replies.values().filter(|reply| !reply.done);
+            CleanupRound {
+                is_done: busy().next().is_none(),
+                removable_versions: busy().map(|reply| reply.removable_versions).sum(),
+                absent: members.into_iter().map(|member| member.name).collect(),
+            }
+        }
+    })
+}
 
 /// Has every process that answers remove what it can, and waits until they have or the time is up.
 pub async fn clean_up(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     let deadline = Deadline::after(call.take_duration("timeout")?.or(Some(CLEANUP_TIMEOUT)));
     let resumes = call.take("resume").is_some_and(|value| value != "false");
     call.expect_no_more()?;
-    let network = &node.coordinator.network;
     let mut through = match resumes {
         true => None,
         false => Some(deadline.database(node.coordinator.database.settle_horizon()).await?),
     };
-    let (mut busy, mut absent) = (members(&node.directory.cluster()), Vec::new());
+    // A member that missed one round may not have heard of the cleanup at all.
+    let mut absent = BTreeSet::new();
     loop {
-        let request = CleanUp { through: through.take() };
-        let replies = network.survey(&busy, &request, CLEANUP_ROUND + PATIENCE).await;
-        absent.extend(busy.extract_if(.., |m| !replies.contains_key(&m.id())).map(|m| m.name));
-        busy.retain(|member| !replies[&member.id()].done);
-        if busy.is_empty() || deadline.has_passed() {
-            let left: u64 = busy.iter().map(|m| replies[&m.id()].removable_versions).sum();
+        let round = node.cleanup.get_with(through.take()).await?;
+        absent.extend(round.absent.iter().cloned());
+        if round.is_done || deadline.has_passed() {
+            let left = round.removable_versions;
             let reply =
-                json!({"done": busy.is_empty(), "removable_versions": left, "absent": absent});
+                json!({"done": round.is_done, "removable_versions": left, "absent": absent});
             return call.reply(reply.to_string());
         }
     }
