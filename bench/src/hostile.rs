@@ -15,6 +15,7 @@ use serde_json::{Map, Value, json};
 use snapdex_larkspur::Catalogue;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
 use tokio::net::TcpStream;
+use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::cores::{self, Cores};
@@ -28,13 +29,20 @@ use crate::{drive, usage};
 const SHAPE: Shape = Shape { nodes: 3, stores: 3, shards: 3, copies: 3 };
 const SEARCHES_PER_SECOND: f64 = 50.0;
 const WRITES_PER_SECOND: u32 = 1_000;
-const REQUEST_MEMORY_MIB: u32 = 512;
+/// Each node's `--request-memory`, and each store's `--session-memory`.
+const MEMORY_MIB: u32 = 512;
 /// The nodes' limit on open files. It is low, so that one driver can reach it at every node.
 const OPEN_FILES: usize = 2_048;
 const MAX_P99_RATIO: f64 = 3.0;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const LONG_ROW: &str = "INSERT INTO listings (id, title) VALUES (-1, repeat('b ', 200000))";
+/// Attackers write only to this table, so they hold no lock that the ordinary traffic needs.
+const SCRATCH_TABLE: &str = "CREATE TABLE scratch (id bigint PRIMARY KEY, body text)";
+const SCRATCH_INDEX: &str = r#"SELECT snapdex.create_index('scratch',
+    '{"settings": {"number_of_shards": 3}, "mappings": {"properties": {"body": {"type": "text"}}}}')"#;
+/// What PostgreSQL's protocol calls a StartupMessage, for the user `postgres`.
+const SQL_STARTUP: &[u8] = b"\0\0\0\x17\0\x03\0\0user\0postgres\0\0";
 
 /// What one hostile client does, over and over.
 #[derive(Clone)]
@@ -47,11 +55,20 @@ enum Action {
     IdleHttp,
     /// Does the same at the port for peers.
     IdlePeer,
+    /// Sends many HTTP requests on one connection, and reads the responses meanwhile.
+    Pipeline(Bytes),
+    /// Opens a session, runs these statements, and leaves.
     Sql(String),
+    /// Sends many messages to the SQL port, and reads the replies meanwhile.
+    SqlPipeline(Bytes),
+    /// Sends these bytes to the SQL port, and then neither reads nor writes.
+    SqlStall(Bytes),
+    /// The clients take these actions in turn, one each.
+    Mix(Vec<Action>),
 }
 
 /// The name of each attack, its number of clients, and what they do.
-fn attacks() -> Result<Vec<(&'static str, usize, Action)>> {
+fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, Action)>> {
     let search = |body: Value| Action::Request(post("/listings/_search", body.to_string()));
     let prefixes = (0..300).map(|at| json!({"prefix": {"title": &"abcdefghij"[at % 10..][..1]}}));
     let large_searches = "{}\n{\"size\": 10000}\n".repeat(1000);
@@ -66,7 +83,34 @@ fn attacks() -> Result<Vec<(&'static str, usize, Action)>> {
     let slow_rows = "SELECT sum(length(upper(repeat('x', 1000000 + g)))) \
         FROM generate_series(1, 500) g";
     let phrase = json!({"query": {"match_phrase": {"title": "b ".repeat(1000)}}});
-    Ok(vec![
+    let plain = |line: &str, body: &str| Action::Request(request(line, "", body.as_bytes()));
+    let operations = Action::Mix(vec![
+        plain("PUT /_cleanup", r#"{"automatic": true}"#),
+        plain("PUT /_placement", r#"{"replace_after_seconds": 600}"#),
+        plain("PUT /_placement", r#"{"replace_after_seconds": 601}"#),
+        plain("POST /_vouch", ""),
+        plain("GET /metrics", ""),
+    ]);
+    let pin = plain("POST /listings/_search/point_in_time?keep_alive=2s", "");
+    let pins = Action::Mix([vec![pin; 7], vec![plain("GET /_pins", "")]].concat());
+    let count = "GET /listings/_count HTTP/1.1\r\nhost: shop\r\n\r\n".repeat(5_000);
+    let counts = [count.as_bytes(), &request("GET /", "", b"")].concat();
+    let sql = |statements: &str| Action::Sql(statements.into());
+    let query = |text: &str| {
+        let length = (text.len() as u32 + 5).to_be_bytes();
+        [b"Q", &length[..], text.as_bytes(), b"\0"].concat()
+    };
+    let queries = [SQL_STARTUP, &query("SELECT 1").repeat(50_000), b"X\0\0\0\x04"].concat();
+    let unread = [SQL_STARTUP, &query("SELECT repeat('x', 30000000)")].concat();
+    let random_id = "(random() * 1e15)::bigint";
+    let token = format!("INSERT INTO scratch VALUES ({random_id}); SELECT snapdex.snapshot();");
+    let write = |body: &str, rows: u32| {
+        Action::Sql(format!(
+            "INSERT INTO scratch SELECT g, {body} FROM generate_series(1, {rows}) g \
+             ON CONFLICT (id) DO UPDATE SET body = excluded.body"
+        ))
+    };
+    let mut attacks = vec![
         ("long_phrase", 12, search(phrase)),
         ("prefixes", 12, search(json!({"query": {"bool": {"should": Vec::from_iter(prefixes)}}}))),
         ("large_msearch", 12, Action::Request(post("/listings/_msearch", large_searches))),
@@ -83,7 +127,25 @@ fn attacks() -> Result<Vec<(&'static str, usize, Action)>> {
         ("large_sql_searches", 48, Action::Sql(sql_search.into())),
         ("slow_sql_rows", 12, Action::Sql(slow_rows.into())),
         ("long_sql_text", 6, Action::Sql(format!("SELECT 1 IN ({}1)", "2,".repeat(300_000)))),
-    ])
+        ("http_pipelining", 48, Action::Pipeline(counts.into())),
+        ("operator_flood", 300, operations),
+        ("pin_flood", 384, pins),
+        ("cleanup_flood", 48, plain("POST /_cleanup", "")),
+        ("sql_pipelining", 24, Action::SqlPipeline(queries.into())),
+        ("sql_table_scans", 48, sql("SELECT count(DISTINCT title) FROM listings")),
+        ("large_sql_values", 24, sql("SELECT length(upper(repeat('x', 60000000)))")),
+        ("unread_sql_results", 100, Action::SqlStall(unread.into())),
+        ("sql_tokens", 10, sql(&format!("BEGIN; {} ROLLBACK", token.repeat(2_000)))),
+        ("bulk_writes", 2, write("'some words ' || random()::text", 20_000)),
+        ("large_rows", 2, write("repeat(random()::text || ' ', 700000)", 1)),
+    ];
+    if has_postgres {
+        let temporary = sql("BEGIN; CREATE TEMPORARY TABLE t (); SELECT pg_sleep(2); ROLLBACK");
+        // A bare VACUUM FULL would lock `listings` too, which stops its writers with or without an index.
+        let vacuum = sql("VACUUM FULL pg_class, pg_type, pg_depend, snapdex.indexes, scratch");
+        attacks.push(("vacuum_full", 2, Action::Mix(vec![temporary, vacuum])));
+    }
+    Ok(attacks)
 }
 
 fn post(path: &str, body: String) -> Bytes {
@@ -97,21 +159,24 @@ fn request(line: &str, headers: &str, body: &[u8]) -> Bytes {
 }
 
 pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
-    let mut attacks = attacks()?;
+    let mut attacks = attacks(options.postgres)?;
     for name in &options.attacks {
         ensure!(attacks.iter().any(|attack| attack.0 == name), "there is no attack named {name}");
     }
     attacks.retain(|it| options.attacks.is_empty() || options.attacks.contains(&it.0.into()));
     let cores = Cores::share_out(&cores::allowed()?, SHAPE.nodes);
-    let shape = Shape { shards: options.shards.unwrap_or(SHAPE.shards), ..SHAPE };
+    let stores = if options.postgres { 1 } else { SHAPE.stores };
+    let shape = Shape { shards: options.shards.unwrap_or(SHAPE.shards), stores, ..SHAPE };
     println!("{shape}\n{cores}");
-    let snapdex = Snapdex::start_limited(options, shape, &cores, OPEN_FILES, REQUEST_MEMORY_MIB)?;
+    let snapdex = Snapdex::start_limited(options, shape, &cores, OPEN_FILES, MEMORY_MIB)?;
     let snapdex = Arc::new(snapdex);
     drive(&cores.driver, || snapdex.logs(), async {
         let catalogue = Catalogue::new(seed, options.rows);
         report.add(snapdex.load(&Table::listings(&catalogue)).await?);
         wait_until_idle(&*snapdex, options.hold()).await?;
-        snapdex.session().await?.batch_execute(LONG_ROW).await?;
+        for statement in [LONG_ROW, SCRATCH_TABLE, SCRATCH_INDEX] {
+            snapdex.session().await?.batch_execute(statement).await?;
+        }
         let traffic = Traffic::start(snapdex.clone(), catalogue, seed, options.hold()).await?;
         let writes = options.rate.unwrap_or(WRITES_PER_SECOND).into();
         let rates = Rates { searches: SEARCHES_PER_SECOND, writes };
@@ -187,9 +252,12 @@ impl Attackers {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build()?;
         let outcomes = Arc::<Mutex<BTreeMap<String, u64>>>::default();
-        for node in (0..SHAPE.nodes).cycle().take(count) {
+        let sql_address = block_in_place(|| snapdex.sql_address())?;
+        let actions = if let Action::Mix(actions) = action { actions } else { vec![action] };
+        for (node, action) in (0..SHAPE.nodes).cycle().zip(actions.iter().cycle()).take(count) {
             let address = match action {
                 Action::IdlePeer => status["nodes"][node]["address"].as_str().unwrap_or_default(),
+                Action::SqlPipeline(_) | Action::SqlStall(_) => &sql_address,
                 _ => snapdex.http().address(node),
             };
             let address = address.to_owned();
@@ -200,7 +268,11 @@ impl Attackers {
                     if outcome.is_err() {
                         sleep(RETRY_PAUSE).await;
                     }
-                    *outcomes.lock().entry(outcome.unwrap_or("error".into())).or_default() += 1;
+                    let outcome = outcome.unwrap_or_else(|error| {
+                        let state = error.downcast_ref().and_then(tokio_postgres::Error::code);
+                        state.map_or("error", |state| state.code()).into()
+                    });
+                    *outcomes.lock().entry(outcome).or_default() += 1;
                 }
             };
             runtime.spawn(client);
@@ -222,14 +294,20 @@ impl Action {
                 snapdex.session().await?.batch_execute(statement).await?;
                 return Ok("done".into());
             }
-            Action::Request(bytes) | Action::Stall(bytes) => &bytes[..],
-            Action::IdleHttp | Action::IdlePeer => &[],
+            Action::Pipeline(bytes) | Action::SqlPipeline(bytes) => {
+                let (mut reader, mut writer) = TcpStream::connect(address).await?.into_split();
+                let mut replies = sink();
+                tokio::try_join!(writer.write_all(bytes), copy(&mut reader, &mut replies))?;
+                return Ok("done".into());
+            }
+            Action::Request(bytes) | Action::Stall(bytes) | Action::SqlStall(bytes) => &bytes[..],
+            Action::IdleHttp | Action::IdlePeer | Action::Mix(_) => &[],
         };
         let mut stream = TcpStream::connect(address).await?;
         stream.write_all(bytes).await?;
         let mut status_line = *b"HTTP/1.1 000";
         match self {
-            Action::Stall(_) => std::future::pending().await,
+            Action::Stall(_) | Action::SqlStall(_) => std::future::pending().await,
             Action::Request(_) => _ = stream.read_exact(&mut status_line).await?,
             _ => {}
         }

@@ -75,8 +75,9 @@ fn run_through(
        }));
 
     if options.postgres {
-        let is_ready = matches!(options.scenario, Scenario::Slice | Scenario::Writes);
-        ensure!(is_ready, "--postgres is only for slice and writes");
+        let is_ready =
+            matches!(options.scenario, Scenario::Slice | Scenario::Writes | Scenario::Hostile);
+        ensure!(is_ready, "--postgres is only for slice, writes and hostile");
         // Built now, while this process still has every core.
         snapdex_tests::extension();
         report.add(json!({"database": "postgres"}));

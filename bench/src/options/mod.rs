@@ -24,7 +24,7 @@ pub struct Options {
     /// What to measure
     #[arg(long, default_value = "snapdex")]
     pub(crate) system: SystemName,
-    /// Give Snapdex PostgreSQL with the extension as its database, in slice or writes
+    /// Give Snapdex PostgreSQL with the extension as its database, in slice, writes or hostile
     #[arg(long, conflicts_with_all = ["system", "store_dir"])]
     pub(crate) postgres: bool,
     /// How many listings to load. For dead it is 33000000 unless given, for text and wide 2000000, for cliffs 3000000, for hostile 1000000, and for report 200000

@@ -39,18 +39,31 @@ impl Snapdex {
         Snapdex::start_with(options, shape, cores, None, |_| Ok(()))
     }
 
-    /// The same, with limits on each node's open files and on the memory for its requests.
+    /// The same, with limits on each node's open files and on the memory for its requests, and
+    /// for the stand-in's sessions.
     pub fn start_limited(
         options: &Options,
         shape: Shape,
         cores: &Cores,
         open_files: usize,
-        request_memory_mib: u32,
+        memory_mib: u32,
     ) -> Result<Self> {
         Snapdex::start_with(options, shape, cores, None, |cluster| {
             for node in cluster.processes_mut().iter_mut().filter(|it| it.role == Role::Node) {
                 node.command.splice(..0, ["prlimit".into(), format!("--nofile={open_files}")]);
-                node.command.push(format!("--request-memory={request_memory_mib}"));
+                node.command.push(format!("--request-memory={memory_mib}"));
+            }
+            if !options.postgres {
+                for store in cluster.processes_mut().iter_mut().filter(|it| it.role == Role::Store)
+                {
+                    let limit = format!("SNAPDEX_SESSION_MEMORY={memory_mib}");
+                    store.command.splice(..0, ["env".into(), limit]);
+                }
+                for store in cluster.stores() {
+                    cluster.kill(&store.name)?;
+                    cluster.restart(&store.name)?;
+                    cluster.wait_for_green()?;
+                }
             }
             Ok(())
         })
@@ -139,6 +152,11 @@ impl Snapdex {
     pub async fn scan_table(&self, table: &str, pin: &Pin, body: &str) -> Result<Bytes> {
         let [answer] = call(&pin.import(self).await?, table, ["scan"], body).await?;
         Ok(answer)
+    }
+
+    /// Where the leading store takes SQL sessions.
+    pub fn sql_address(&self) -> Result<String> {
+        Ok(self.cluster.process(&self.cluster.store_leader()?)?.address.clone())
     }
 
     pub fn http(&self) -> &Http {
