@@ -135,9 +135,9 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, Action)>> {
         ("sql_table_scans", 48, sql("SELECT count(DISTINCT title) FROM listings")),
         ("large_sql_values", 24, sql("SELECT length(upper(repeat('x', 60000000)))")),
         ("unread_sql_results", 100, Action::SqlStall(unread.into())),
-        ("sql_tokens", 10, sql(&format!("BEGIN; {} ROLLBACK", token.repeat(2_000)))),
+        ("sql_tokens", 10, sql(&format!("BEGIN; {} ROLLBACK", token.repeat(500)))),
         ("bulk_writes", 2, write("'some words ' || random()::text", 20_000)),
-        ("large_rows", 2, write("repeat(random()::text || ' ', 700000)", 1)),
+        ("large_rows", 2, write("repeat(random()::text || ' ', 180000)", 1)),
     ];
     if has_postgres {
         let temporary = sql("BEGIN; CREATE TEMPORARY TABLE t (); SELECT pg_sleep(2); ROLLBACK");

@@ -5,7 +5,7 @@
 //! and moves to the *background*, whose threads have a low priority, when
 //!
 //! - it is about to do something large, such as parsing a long statement ([`prepare_for`]), or
-//! - it has lately used more than a tenth of a core.
+//! - it has used a few milliseconds of CPU time, in long turns or with little waiting in between.
 //!
 //! It returns between two messages, once it has been light for a while.
 //!
@@ -25,7 +25,7 @@ use futures::future::BoxFuture;
 use nix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::task::{block_in_place, yield_now};
+use tokio::task::{block_in_place, coop};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{Result, SqlState};
@@ -37,10 +37,16 @@ const MAX_TURN_BYTES: usize = 1 << 30;
 /// Smaller amounts are not counted, so ordinary rows cost one comparison.
 const MIN_COUNTED_BYTES: usize = 1 << 10;
 
-/// A session's *usage* is a leaky bucket of CPU time. It leaks one second in this many.
+/// A session's *usage* is a leaky bucket of CPU time. It leaks at one part in this many of the time
+/// for which the session waits, but not while the session has only yielded.
 const LEAK_RATIO: u32 = 10;
+/// A wait includes the queue for a thread. If long waits leaked more, then enough heavy sessions
+/// would all look light, because each would get so small a share.
+const MAX_LEAK_PER_WAIT: Duration = Duration::from_micros(500);
+/// A session that has waited this long starts afresh.
+const LONG_WAIT: Duration = Duration::from_secs(1);
 const MAX_FOREGROUND_USAGE: Duration = Duration::from_millis(4);
-const MAX_USAGE: Duration = Duration::from_millis(50);
+const MAX_USAGE: Duration = Duration::from_millis(8);
 /// Below this usage, turns are timed by the wall clock, which is cheap to read but also counts the
 /// time for which the thread was preempted. So a turn that is timed in that way adds at most this.
 const MAX_ROUGH_USAGE: Duration = Duration::from_millis(1);
@@ -60,14 +66,24 @@ enum Pool {
     Background,
 }
 
+/// Why a turn ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pause {
+    /// The session could have gone on.
+    Yielded,
+    /// It waits for its client's next message.
+    Idle,
+    /// It waits for anything else, such as a lock or a commit.
+    Waiting,
+}
+
 thread_local! {
     /// Where the session that has this thread is running. It is `None` outside a session's turn.
     static POOL: Cell<Option<Pool>> = const { Cell::new(None) };
     static TURN_BYTES: Cell<usize> = const { Cell::new(0) };
     /// Whether the session has met large work in this turn.
     static IS_LARGE: Cell<bool> = const { Cell::new(false) };
-    /// Whether the session is waiting for its client's next message.
-    static IS_IDLE: Cell<bool> = const { Cell::new(false) };
+    static PAUSE: Cell<Pause> = const { Cell::new(Pause::Waiting) };
     static DETACHED: RefCell<Option<SemaphorePermit<'static>>> = const { RefCell::new(None) };
 }
 
@@ -81,6 +97,12 @@ pub(crate) async fn run(future: BoxFuture<'static, ()>, background: Handle) {
             Ok(None) | Err(_) => return,
         }
     }
+}
+
+/// Ends the session's turn.
+pub(crate) async fn yield_now() {
+    PAUSE.set(Pause::Yielded);
+    tokio::task::yield_now().await;
 }
 
 /// Announces work. It begins a new turn if this one is full, and in the background if it is large.
@@ -133,7 +155,7 @@ pub(crate) async fn idle<F: Future>(waiting: F) -> F::Output {
     let mut waiting = std::pin::pin!(waiting);
     poll_fn(|context| {
         let poll = waiting.as_mut().poll(context);
-        IS_IDLE.set(poll.is_pending());
+        PAUSE.set(if poll.is_pending() { Pause::Idle } else { Pause::Waiting });
         poll
     })
     .await
@@ -157,7 +179,7 @@ struct Task {
     last_turn_end: Instant,
     /// These are as the last turn left them.
     is_large: bool,
-    is_idle: bool,
+    pause: Pause,
 }
 
 /// Clears the thread's state at the end of a turn, even after a panic.
@@ -166,7 +188,13 @@ struct Turn;
 impl Task {
     fn new(future: BoxFuture<'static, ()>) -> Task {
         let last_turn_end = Instant::now();
-        Task { future, usage: Duration::ZERO, last_turn_end, is_large: false, is_idle: false }
+        Task {
+            future,
+            usage: Duration::ZERO,
+            last_turn_end,
+            is_large: false,
+            pause: Pause::Waiting,
+        }
     }
 
     /// Returns true when the session should move to the other pool, and false when it has ended.
@@ -175,11 +203,16 @@ impl Task {
         let mut may_move = false;
         poll_fn(|context| {
             let now = Instant::now();
-            self.usage = self.usage.saturating_sub((now - self.last_turn_end) / LEAK_RATIO);
+            let leak = match now - self.last_turn_end {
+                _ if self.pause == Pause::Yielded => Duration::ZERO,
+                wait if wait >= LONG_WAIT => MAX_USAGE,
+                wait => (wait / LEAK_RATIO).min(MAX_LEAK_PER_WAIT),
+            };
+            self.usage = self.usage.saturating_sub(leak);
             self.last_turn_end = now;
             let should_move = match pool {
                 Pool::Foreground => self.is_large || self.usage > MAX_FOREGROUND_USAGE,
-                Pool::Background => self.is_idle && self.usage.is_zero(),
+                Pool::Background => self.pause == Pause::Idle && self.usage.is_zero(),
             };
             if std::mem::replace(&mut may_move, true) && should_move {
                 return Poll::Ready(true);
@@ -195,7 +228,7 @@ impl Task {
         POOL.set(Some(pool));
         let poll = self.future.as_mut().poll(context);
         self.is_large = IS_LARGE.get();
-        self.is_idle = IS_IDLE.get();
+        self.pause = if coop::has_budget_remaining() { PAUSE.get() } else { Pause::Yielded };
         self.last_turn_end = Instant::now();
         let used = match cpu_time_before {
             Some(before) => thread_cpu_time().saturating_sub(before),
@@ -212,7 +245,7 @@ impl Drop for Turn {
     fn drop(&mut self) {
         POOL.set(None);
         TURN_BYTES.set(0);
-        IS_IDLE.set(false);
+        PAUSE.set(Pause::Waiting);
         if IS_LARGE.replace(false) {
             DETACHED.set(None);
         }
@@ -243,10 +276,10 @@ mod tests {
             assert_eq!(POOL.get(), Some(Pool::Foreground));
             prepare_for(MAX_FOREGROUND_BYTES + 1).await;
             // A wait within a statement does not bring it back, however long that is.
-            tokio::time::sleep(MAX_USAGE * LEAK_RATIO).await;
+            tokio::time::sleep(LONG_WAIT).await;
             assert_eq!(POOL.get(), Some(Pool::Background));
             while POOL.get() == Some(Pool::Background) {
-                idle(tokio::time::sleep(MAX_FOREGROUND_USAGE * LEAK_RATIO)).await;
+                idle(tokio::time::sleep(LONG_WAIT)).await;
             }
         })
         .await;
@@ -255,12 +288,14 @@ mod tests {
     #[tokio::test]
     async fn so_does_the_use_of_cpu_time() {
         as_session(async {
-            // The first of these turns is timed roughly, and those that follow exactly.
-            while POOL.get() == Some(Pool::Foreground) {
+            // The turns are short and far apart, as they are for one of many heavy sessions.
+            for _ in 0..10 {
                 let began = thread_cpu_time();
-                while thread_cpu_time() - began < MAX_USAGE {}
+                while thread_cpu_time() - began < MAX_ROUGH_USAGE {}
+                tokio::spawn(async { std::thread::sleep(2 * LEAK_RATIO * MAX_ROUGH_USAGE) });
                 yield_now().await;
             }
+            assert_eq!(POOL.get(), Some(Pool::Background));
         })
         .await;
     }

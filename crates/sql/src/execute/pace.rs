@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::scheduling::is_turn_full;
+use crate::scheduling::{is_turn_full, yield_now};
 
 const ROWS_PER_TURN: u32 = 1024;
 const MAX_TURN: Duration = Duration::from_millis(1);
@@ -34,7 +34,7 @@ impl Pace {
             self.rows = 0;
         }
         if is_batch_over || self.turn_began.get_or_insert_with(Instant::now).elapsed() >= MAX_TURN {
-            tokio::task::yield_now().await;
+            yield_now().await;
             self.turn_began = Some(Instant::now());
             self.check_interval = 0;
         }
