@@ -20,7 +20,7 @@ use super::access::{Access, KeyOrder};
 use super::aggregate::{Groups, Totals};
 use super::pace::Pace;
 use super::scan::{Columns, Scan};
-use super::sort::Sorter;
+use super::sort::{SortedRows, Sorter};
 use crate::accounting::{Held, Memory};
 use crate::error::{Result, SqlState};
 use crate::expr::{Env, Expr, Op, eval_all};
@@ -34,7 +34,7 @@ pub(crate) struct Cursor {
     totals: Option<Totals>,
     distinct: (HashSet<Vec<Value>>, Memory),
     needs_sort: bool,
-    sorted: Option<Held<IntoIter<(Vec<Value>, ())>>>,
+    sorted: Option<SortedRows<()>>,
     window: Window,
     pace: Pace,
 }

@@ -10,6 +10,8 @@ use crate::value::Value;
 /// A longer sort than this would hold up the other sessions on its thread.
 const INLINE_ROWS: usize = 4096;
 
+pub(super) type SortedRows<T> = Held<std::vec::IntoIter<(Vec<Value>, T)>>;
+
 /// Sorts rows, each with something that it carries along. Ties stay in the order they came.
 pub(super) struct Sorter<T> {
     order: Vec<SortKey>,
@@ -42,7 +44,7 @@ impl<T: Send + 'static> Sorter<T> {
         Ok(())
     }
 
-    pub async fn finish(mut self) -> Result<Held<std::vec::IntoIter<(Vec<Value>, T)>>> {
+    pub async fn finish(mut self) -> Result<SortedRows<T>> {
         self.sort().await.map(|()| self.memory.keep_with(self.rows))
     }
 
