@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use snapdex_segment::{Doc, View, push_bits, vectorised};
+use snapdex_segment::{Doc, Piece, Sketch, View, push_bits, vectorised};
 
 /// Docs as bits. All before and after its words are absent.
 #[derive(Clone, Default)]
@@ -38,6 +38,33 @@ impl Bitmap {
             *word &= u64::MAX >> (range.end.0.wrapping_neg() % 64);
         }
         Bitmap { first, words }
+    }
+
+    /// The docs of some bins of a sketch. Outside `reach`, any of them may be missing.
+    pub fn of_bins(sketch: &Sketch, bins: Range<usize>, part_docs: u32, reach: Range<Doc>) -> Self {
+        let mut bits = Bitmap::with_room(part_docs);
+        let places = reach.start.index() / 64..reach.end.index().div_ceil(64);
+        sketch.fill(bins, Doc(64 * places.start as u32), &mut bits.words[places]);
+        if let Some(word) = bits.words.last_mut() {
+            *word &= u64::MAX >> (part_docs.wrapping_neg() % 64);
+        }
+        bits
+    }
+
+    /// Adds the docs that it lacks, and takes out those that it has. It must have room for them.
+    #[inline]
+    pub fn toggle(&mut self, piece: Piece) {
+        match piece {
+            Piece::Docs(docs) => {
+                let words = &mut self.words[..];
+                docs.iter()
+                    .for_each(|doc| words[doc.index() / 64 - self.first] ^= 1 << (doc.0 % 64));
+            }
+            Piece::Bits { first, words } => {
+                let own = self.words[first.index() / 64 - self.first..].iter_mut();
+                own.zip(words).for_each(|(own, &word)| *own ^= u64::from_le_bytes(word));
+            }
+        }
     }
 
     /// Takes out the docs that a view does not show.

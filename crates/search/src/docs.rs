@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Ordinal, Part, Piece, Postings, Terms, View, push_bits, set_bits};
+use snapdex_segment::{
+    Bands, Doc, Ordinal, Part, Piece, Postings, Terms, View, push_bits, set_bits,
+};
 
 use crate::bitmap::{Bitmap, and, and_not};
 use crate::deadline::Deadline;
@@ -48,19 +50,17 @@ impl DocSet {
         set
     }
 
-    /// The docs of some lists, which have so many postings together.
-    pub fn union<'p>(
+    /// The docs of some bands, which have so many together.
+    pub fn of_bands(
         part_docs: u32,
         postings: u64,
-        lists: impl Iterator<Item = Postings<'p>>,
+        (bands, chosen): (&Bands, impl Iterator<Item = usize>),
         deadline: &Deadline,
     ) -> Result<Self> {
-        let is_one_list = lists.size_hint().1.is_some_and(|lists| lists <= 1);
+        let is_one_list = chosen.size_hint().1.is_some_and(|lists| lists <= 1);
         let mut docs =
             DocSet::for_union(part_docs, postings, if is_one_list { postings } else { 0 });
-        for list in lists {
-            docs.add_postings(list, deadline)?;
-        }
+        bands.each_piece(chosen, |piece| deadline.spend(docs.add_piece(piece)))?;
         docs.sort();
         Ok(docs)
     }
@@ -166,10 +166,9 @@ impl DocSet {
                 bits.add_words(first, words);
                 words.len()
             }
-            (Piece::Bits { first, words }, DocSet::Listed { .. }) => {
-                let words = words.iter().map(|&word| u64::from_le_bytes(word));
+            (piece @ Piece::Bits { .. }, DocSet::Listed { .. }) => {
                 let mut docs = Vec::new();
-                push_bits(&mut docs, first, &words.collect::<WindowWords>());
+                piece.push_to(&mut docs);
                 self.extend(&docs);
                 docs.len()
             }
@@ -252,6 +251,7 @@ impl DocSet {
         match self {
             DocSet::Listed { docs, .. } => {
                 let docs = &docs[docs.partition_point(|&doc| doc < first)..];
+                let docs = &docs[..docs.len().min(64 * words.len())];
                 let end = first.index() + 64 * words.len();
                 let mut own = WindowWords::from_elem(0, words.len());
                 set_bits(&mut own, first, &docs[..docs.partition_point(|doc| doc.index() < end)]);
@@ -259,13 +259,6 @@ impl DocSet {
             }
             DocSet::Bits(bits) => bits.mask(first.index() / 64, words),
         }
-    }
-
-    /// The first doc, if there is any.
-    pub fn first(&self) -> Option<Doc> {
-        let mut docs = Vec::new();
-        self.next_docs(Doc(0), 1, &mut docs);
-        docs.first().copied()
     }
 
     /// A range that holds all the docs.
@@ -415,22 +408,34 @@ pub(crate) struct LazyDocSet {
     others: DocSet,
     /// Both together, if there is a census.
     all: OnceCell<DocSet>,
+    is_only_counted: bool,
 }
 
 impl LazyDocSet {
     pub fn of_word(census: Arc<Census>, view: &View) -> Self {
-        LazyDocSet::of_word_or(census, view, DocSet::new(0))
+        LazyDocSet::of_word_or(census, view, DocSet::new(0).into())
     }
 
     /// The docs of a word, and some `others` that lack it.
-    pub fn of_word_or(census: Arc<Census>, view: &View, others: DocSet) -> Self {
+    pub fn of_word_or(census: Arc<Census>, view: &View, others: LazyDocSet) -> Self {
+        assert!(others.census.is_none() && !others.is_only_counted);
         let len = census.visible() + others.len();
         LazyDocSet {
             len,
             census: Some((census, view.part().clone())),
-            others,
+            others: others.others,
             all: OnceCell::new(),
+            is_only_counted: false,
         }
+    }
+
+    /// A set of which only the size is known. It must never be dereferenced.
+    pub fn counted(len: u64) -> Self {
+        LazyDocSet { len, is_only_counted: true, ..DocSet::new(0).into() }
+    }
+
+    pub fn is_only_counted(&self) -> bool {
+        self.is_only_counted
     }
 
     pub fn len(&self) -> u64 {
@@ -439,6 +444,7 @@ impl LazyDocSet {
 
     /// The word whose docs it has without listing them, if there is one, and its other docs.
     pub fn census_and_others(&self) -> (Option<&Arc<Census>>, &DocSet) {
+        assert!(!self.is_only_counted, "matches that were only counted are being read");
         (self.census.as_ref().map(|(census, _)| census), &self.others)
     }
 
@@ -457,7 +463,13 @@ impl LazyDocSet {
 
 impl From<DocSet> for LazyDocSet {
     fn from(docs: DocSet) -> Self {
-        LazyDocSet { len: docs.len(), census: None, others: docs, all: OnceCell::new() }
+        LazyDocSet {
+            len: docs.len(),
+            census: None,
+            others: docs,
+            all: OnceCell::new(),
+            is_only_counted: false,
+        }
     }
 }
 
@@ -465,6 +477,7 @@ impl Deref for LazyDocSet {
     type Target = DocSet;
 
     fn deref(&self) -> &DocSet {
+        assert!(!self.is_only_counted, "matches that were only counted are being read");
         let Some((census, part)) = &self.census else { return &self.others };
         self.all.get_or_init(|| census.list(part, self.others.clone()))
     }

@@ -18,7 +18,7 @@ use crate::cache::{Cache, Recall};
 use crate::deadline::{Deadline, Pace};
 use crate::docs::{DocSet, LazyDocSet, Rows};
 use crate::hits::{Collector, PartMatches, ProvisionalCollector, ProvisionalHits, wanted};
-use crate::matching::{Compiler, Filter, Ordinals, find_among};
+use crate::matching::{Compiler, Filter, MatchSet, Ordinals, find_among};
 use crate::round::{Asks, Hits, Partial, Reply, Round, Scoring, Task, WordStatistics};
 use crate::scoring::Words;
 
@@ -127,7 +127,11 @@ impl<'a> Share<'a> {
     fn find(&mut self, words: &Words, counts_words: bool) -> Result<Vec<WordStatistics>> {
         let (request, mut statistics) = (self.request, words.nothing());
         let (mut rows, mut candidates) = (Rows::default(), Vec::new());
-        let recall = Recall::new(&request.query, self.mapping, self.views, self.cache);
+        // Anything but a page of unscored hits has to visit all the matches.
+        let may_count =
+            words.is_empty() && request.aggregations.is_empty() && request.post_filter.is_none();
+        let recall =
+            Recall::new(&request.query, self.mapping, self.views, self.cache).counting(may_count);
         for (view, lexicon) in self.parts().zip(words.lexicons(self.parts())) {
             let reader = view.part().reader();
             let part = self.compiler(&reader).knowing(&lexicon);
@@ -210,12 +214,9 @@ impl<'a> Share<'a> {
             let reader = view.part().reader();
             let lexicon = words.lexicon(ordinals);
             let part = self.compiler(&reader).knowing(&lexicon);
-            visit(PartMatches {
-                view,
-                part,
-                docs: narrowed.as_ref().unwrap_or(matches),
-                count: *count,
-            })?;
+            let docs = narrowed.as_ref().unwrap_or(matches);
+            let docs = &MatchSet::new(part, view, docs, &self.request.query);
+            visit(PartMatches { view, part, docs, count: *count })?;
         }
         Ok(())
     }

@@ -38,8 +38,8 @@ mod write;
 pub use bitmap::{push_bits, set_bits};
 pub use cells::{Cell, Cells};
 pub use column::{
-    KeyRef, Keys, Keywords, Lengths, Numbers, RangeFilter, RangeIndex, ZoneMap, abbreviate,
-    double_to_number, is_whole_text, number_to_double,
+    KeyRef, Keys, Keywords, Lengths, Numbers, RangeFilter, ZoneMap, abbreviate, double_to_number,
+    is_whole_text, number_to_double,
 };
 pub use error::SegmentError;
 pub use ids::{Doc, Ordinal};
@@ -50,6 +50,6 @@ pub use reader::Reader;
 pub use segment::{Segment, are_sound};
 pub use simd::{prefetch_each, vectorised};
 pub use tail::Tail;
-pub use terms::{Bands, BlockMax, Impact, Piece, Positions, Postings, Terms};
+pub use terms::{Bands, BlockMax, Impact, Piece, Positions, Postings, Sketch, Terms};
 pub use view::{FieldTotals, View};
 pub use write::{DocMap, Scribe, write};

@@ -7,7 +7,7 @@
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value};
 
 use crate::cells::{Cells, Kind};
-use crate::column::{Keys, Keywords, Lengths, Numbers, RangeIndex, Stored, ZoneMap};
+use crate::column::{Keys, Keywords, Lengths, Numbers, Stored, ZoneMap};
 use crate::ids::Doc;
 use crate::segment::Segment;
 use crate::tail::Tail;
@@ -93,14 +93,9 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// An integer field's docs by value, if the part lists them.
+    /// A numeric field's docs by value, if the part lists them.
     pub fn bands(&self, field: FieldId) -> Option<Bands<'_>> {
         if let Source::Segment(segment) = &self.source { segment.bands(field) } else { None }
-    }
-
-    /// What speeds up tests of a numeric field against a range, if the part has it.
-    pub fn range_index(&self, field: FieldId) -> Option<RangeIndex<'_>> {
-        if let Source::Segment(segment) = &self.source { segment.range_index(field) } else { None }
     }
 
     /// The primary keys.

@@ -193,6 +193,9 @@ impl View {
 
     /// How many of a term's docs are visible.
     pub fn count_among(&self, postings: Postings) -> u64 {
+        if self.count() == u64::from(self.part.len()) {
+            return postings.len().into();
+        }
         let (mut count, mut buffer) = (0, [Doc(0); Postings::BLOCK_DOCS]);
         postings.each_piece(|piece| match piece {
             Piece::Docs(docs) => {
@@ -228,6 +231,23 @@ impl View {
                 }
             }
         });
+        hidden
+    }
+
+    /// The docs of the part that are not visible, in order.
+    pub fn hidden(&self) -> Vec<Doc> {
+        let len = self.part.len();
+        let mut hidden = Vec::new();
+        if self.count() < len.into() {
+            for (page, first) in (0..len).step_by(PAGE_DOCS).enumerate() {
+                let words = self.visible.pages.get(page).unwrap_or(&[0; PAGE_WORDS]);
+                let words = &words[..PAGE_WORDS.min((len - first).div_ceil(64) as usize)];
+                let mut inverse = [0; PAGE_WORDS];
+                inverse.iter_mut().zip(words).for_each(|(inverse, word)| *inverse = !word);
+                bitmap::push_bits(&mut hidden, Doc(first), &inverse[..words.len()]);
+            }
+            hidden.truncate(hidden.partition_point(|doc| doc.0 < len));
+        }
         hidden
     }
 

@@ -137,7 +137,7 @@ impl Base {
 impl BasePart {
     fn docs(&self, view: &View) -> LazyDocSet {
         match &self.census {
-            Some(census) => LazyDocSet::of_word_or(census.clone(), view, self.others.docs()),
+            Some(census) => LazyDocSet::of_word_or(census.clone(), view, self.others.docs().into()),
             None => self.others.docs().into(),
         }
     }

@@ -17,8 +17,8 @@ use snapdex_segment::{Part, PartId, View};
 
 use super::kept::Kept;
 use super::{Cache, CacheKey, key};
-use crate::docs::{DocSet, LazyDocSet};
-use crate::matching::{Census, Compiler, find, find_all};
+use crate::docs::LazyDocSet;
+use crate::matching::{Census, Compiler, count, find, find_all, is_worth_counting};
 
 /// A longer query is seldom asked twice, and would be most of its note.
 const LONGEST_QUERY_BYTES: usize = 1024;
@@ -35,6 +35,8 @@ pub(crate) struct Recall<'a> {
     others: Option<Box<Recall<'a>>>,
     /// The query in full, and a hash of that, if its matches are to be kept.
     spelling: Option<(Arc<[u8]>, u64)>,
+    /// Whether the matches may be only [counted](LazyDocSet::counted).
+    may_count: bool,
 }
 
 struct Note {
@@ -63,7 +65,12 @@ impl<'a> Recall<'a> {
         });
         let spelling = spelling.filter(|bytes| bytes.len() <= LONGEST_QUERY_BYTES);
         let spelling = spelling.map(|bytes| (Arc::from(&bytes[..]), key::hash(bytes)));
-        Recall { query, cache, word: None, others: None, spelling }
+        Recall { query, cache, word: None, others: None, spelling, may_count: false }
+    }
+
+    /// The same, but it only counts the matches of a part if `may_count` and that is much cheaper.
+    pub fn counting(self, may_count: bool) -> Self {
+        Recall { may_count, ..self }
     }
 
     /// The visible matches of a part.
@@ -77,23 +84,30 @@ impl<'a> Recall<'a> {
                 None => LazyDocSet::of_word(census, view),
             });
         }
-        self.list(part, view).map(LazyDocSet::from)
+        self.list(part, view)
     }
 
-    fn list(&self, part: Compiler, view: &View) -> Result<DocSet> {
+    fn list(&self, part: Compiler, view: &View) -> Result<LazyDocSet> {
         let (address, docs) = (view.part().address(), u64::from(part.reader.len()));
         // Where most docs are hidden, it is cheaper not to test them.
         let is_fit = matches!(view.part(), Part::Segment(_)) && 2 * view.count() >= docs;
-        let Some((spelling, hash)) = self.spelling.as_ref().filter(|_| is_fit) else {
-            return find(part.filter(&self.query)?, view, part.deadline);
+        let spelling = self.spelling.as_ref().filter(|_| is_fit);
+        let place = |work| self.cache.place::<Note>((address, spelling?.1), work);
+        let fits = |note: &Note| {
+            note.part.address() == address && spelling.is_some_and(|it| note.spelling == it.0)
         };
-        let place = |work| self.cache.place::<Note>((address, hash), work);
-        let fits = |note: &Note| note.part.address() == address && note.spelling == *spelling;
         if let Some(note) = place(docs).and_then(|place| place.find(fits)) {
             part.deadline.spend(note.docs.size_bytes())?;
-            return Ok(note.docs.visible(view));
+            return Ok(note.docs.visible(view).into());
         }
-        let (filter, before) = (part.filter(&self.query)?, part.deadline.spent());
+        let filter = part.filter(&self.query)?;
+        if self.may_count && is_worth_counting(&filter, view) {
+            return count(filter, view, part.deadline).map(LazyDocSet::counted);
+        }
+        let Some((spelling, _)) = spelling else {
+            return find(filter, view, part.deadline).map(LazyDocSet::from);
+        };
+        let before = part.deadline.spent();
         let mut matches = find_all(filter, part.reader.len(), part.deadline)?;
         if let Some(place) = place(part.deadline.spent() - before) {
             let docs = Kept::new(&matches);
@@ -104,7 +118,7 @@ impl<'a> Recall<'a> {
             );
         }
         matches.keep_visible(view);
-        Ok(matches)
+        Ok(matches.into())
     }
 }
 

@@ -21,14 +21,16 @@ use crate::cache::Cache;
 use crate::deadline::Deadline;
 use crate::docs::LazyDocSet;
 use crate::label::Label;
+use crate::matching::MatchSet;
 use crate::round::{Hit, Hits};
-use crate::scoring::{Tiers, Weights, needs_scores};
+use crate::scoring::{Tiers, TopTier, Weights, max_score, needs_scores};
 
 const BY_SCORE: &SortKey =
     &SortKey { by: SortBy::Score, descending: true, nulls: Nulls::Last, format: None };
 
 /// With fewer matches than this, scoring them all is quicker than splitting them into tiers.
 const MIN_MATCHES_FOR_TIERS: u64 = 1024;
+const MIN_MATCHES_FOR_TOP_TIER: u64 = 64;
 
 /// The best hits so far.
 pub(crate) struct Collector<'a> {
@@ -88,22 +90,57 @@ impl<'a> Collector<'a> {
             best_by_score.collect(matches)?;
             self.max_score = best_by_score.max_score;
         }
-        let has_one_score = has_constant_score(self.scored);
-        if !has_one_score
-            && matches.count >= MIN_MATCHES_FOR_TIERS
-            && begins_with_best_score(self.sort)
-            && let Some(mut tiers) = Tiers::new(self.scored, matches.part, matches.docs)
-        {
-            while let Some(tier) = tiers.next(self.min_score())? {
-                let docs = &LazyDocSet::from(tier.docs.into_owned());
-                self.collect_set(
-                    PartMatches { docs, count: tier.count, ..matches },
-                    tier.has_one_score,
-                )?;
+        match max_score(self.scored, &[]) {
+            Some(score) if has_constant_score(self.scored) => {
+                self.collect_set(matches, Some(score))
             }
+            Some(_) if begins_with_best_score(self.sort) => self.collect_tiers(matches),
+            _ => self.collect_set(matches, None),
+        }
+    }
+
+    /// Takes the hits of a query whose clauses all have constant scores, best score first.
+    fn collect_tiers(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
+        let PartMatches { view, part, count, .. } = matches;
+        if count >= MIN_MATCHES_FOR_TOP_TIER && self.collect_top_tier(matches)? {
             return Ok(());
         }
-        self.collect_set(matches, has_one_score)
+        if count < MIN_MATCHES_FOR_TIERS {
+            return self.collect_set(matches, None);
+        }
+        let mut tiers = Tiers::new(self.scored, part, matches.docs.all()?, count);
+        while let Some(tier) = tiers.next(self.min_score())? {
+            let docs = LazyDocSet::from(tier.docs.into_owned());
+            let docs = &MatchSet::new(part, view, &docs, self.scored);
+            self.collect_set(PartMatches { docs, count: tier.count, ..matches }, tier.score)?;
+        }
+        Ok(())
+    }
+
+    /// Tries to fill the page from the top tier alone, without listing it, and says whether that
+    /// worked. If not, no hit of this part has been taken.
+    fn collect_top_tier(&mut self, matches: PartMatches<'a, '_>) -> Result<bool> {
+        let PartMatches { view, part, .. } = matches;
+        let Some(tier) = TopTier::of(self.scored).filter(|_| self.after.is_none()) else {
+            return Ok(false);
+        };
+        let is_enough = |collector: &Self| collector.min_score() > Some(tier.runner_up);
+        let mut estimate = matches.count as f64;
+        for clause in &tier.clauses {
+            estimate *= part.filter(clause)?.selectivity(part.reader.len());
+        }
+        if estimate < self.k as f64 && !is_enough(self) {
+            return Ok(false);
+        }
+        let docs = &matches.docs.and(&tier.clauses);
+        let count = (estimate as u64).max(1);
+        self.collect_set(PartMatches { docs, count, ..matches }, Some(tier.score))?;
+        if is_enough(self) {
+            return Ok(true);
+        }
+        // The tier's docs will be collected again. They all beat the threshold, which so stays true.
+        self.best.retain(|candidate| !std::ptr::eq(candidate.view, view));
+        Ok(false)
     }
 
     /// The score of the k-th best hit, if the sort begins with the best score.
@@ -113,15 +150,16 @@ impl<'a> Collector<'a> {
         Some(*scores.select_nth_unstable_by(last, |a, b| b.total_cmp(a)).1)
     }
 
-    fn collect_set(&mut self, matches: PartMatches<'a, '_>, has_one_score: bool) -> Result<()> {
+    /// Takes the hits among some matches, which may be known to have one score.
+    fn collect_set(
+        &mut self,
+        matches: PartMatches<'a, '_>,
+        constant_score: Option<f32>,
+    ) -> Result<()> {
         let PartMatches { view, part, .. } = matches;
         let scores = || Scores::new(self.scored, self.weights, part);
 
         // A score that is the same for all docs orders nothing, so it gets no column.
-        let constant_score = match has_one_score {
-            true => scores().of(matches.docs.first().as_slice())?.first().copied(),
-            false => None,
-        };
         let has_column = |key: &&SortKey| constant_score.is_none() || !is_score(key);
         let columns = self.sort_keys().filter(has_column);
         let open = |key| {
@@ -143,7 +181,7 @@ impl<'a> Collector<'a> {
                 self.cache,
             )?;
         } else {
-            offer_by_field(&mut top, matches)?;
+            offer_by_field(&mut top, matches, &self.request.query)?;
         }
 
         let best = top.finish()?;
@@ -157,6 +195,9 @@ impl<'a> Collector<'a> {
             None => scores().of(&docs)?.to_vec(),
         };
         let best_key = top.least_key().filter(|_| is_by_score);
+        // The top tier may be empty. A match that is no hit raises the maximum only if it is on an
+        // earlier page.
+        let constant_score = constant_score.filter(|_| !docs.is_empty() || self.after.is_some());
         let max_score = constant_score.or(best_key.map(|key| first_column.score_of_key(key)));
         drop(top);
         self.max_score = self.max_score.into_iter().chain(max_score).reduce(f32::max);

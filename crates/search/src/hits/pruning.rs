@@ -6,13 +6,13 @@
 
 use snapdex_query::{Query, Request};
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Numbers, View};
+use snapdex_segment::{Doc, Numbers, View, ZoneMap};
 
 use super::sort_column::Scores;
-use super::top_k::TopK;
+use super::top_k::{TopK, Unit};
 use crate::cache::Cache;
-use crate::docs::{BLOCK_DOCS, DocSet, LazyDocSet};
-use crate::matching::{Compiler, Filter, find_among};
+use crate::docs::{DocSet, LazyDocSet};
+use crate::matching::{Compiler, Filter, MatchSet};
 use crate::scoring::{MaxScore, Weights};
 
 /// With fewer matches than this, reading bounds costs more than it saves.
@@ -22,7 +22,10 @@ const MIN_MATCHES_PER_ZONE: u64 = 4;
 /// With fewer zones left than this, reading them costs less than making a filter.
 const MIN_ZONES_TO_FILTER: usize = 16;
 
-/// A sort by keyword reads postings instead if it has at least so many matches for each of them.
+/// Matches that have not been found are looked for zone by zone, in at most one zone in so many.
+const MIN_ZONES_PER_SEARCHED_ZONE: usize = 32;
+
+/// A sort reads postings instead if it has at least so many matches for each of them.
 const MATCHES_PER_POSTING: u64 = 16;
 /// Opening a term's list costs about as much as reading so many postings.
 const POSTINGS_PER_TERM: u64 = 16;
@@ -32,8 +35,8 @@ const POSTINGS_PER_TERM: u64 = 16;
 pub(crate) struct PartMatches<'a, 'p> {
     pub view: &'a View,
     pub part: Compiler<'p>,
-    pub docs: &'p LazyDocSet,
-    /// How many `docs` there are: at least one.
+    pub docs: &'p MatchSet<'p>,
+    /// How many `docs` there are, or an estimate for a top tier. It is at least one.
     pub count: u64,
 }
 
@@ -51,135 +54,186 @@ pub(super) trait ScoreCollector {
     fn offer_scored(&mut self, docs: &[Doc], scores: &[f32]) -> Result<()>;
 }
 
-/// Offers only the docs of the first terms, or else the matches zone by zone with the most promising
-/// zones first, if either is likely to pay.
+/// Offers the matches of `query` that may be hits by a sort that does not begin with the score.
+pub(super) fn offer_by_field(top: &mut TopK, matches: PartMatches, query: &Query) -> Result<()> {
+    let Some(docs) = docs_of_first_lists(top, matches, query)? else {
+        return offer_by_zone(top, matches, query, true);
+    };
+    let docs = LazyDocSet::from(docs);
+    let count = docs.len();
+    let docs = &MatchSet::new(matches.part, matches.view, &docs, query);
+    offer_by_zone(top, PartMatches { docs, count, ..matches }, query, false)
+}
+
+/// Offers the matches zone by zone with the most promising zones first, if that is likely to pay.
 /// Otherwise it offers them all.
 ///
 /// In doc order, "newest first" over rows that were written in order of time would make every doc
 /// a new best.
-pub(super) fn offer_by_field(top: &mut TopK, matches: PartMatches) -> Result<()> {
-    if let Some(docs) = docs_of_first_terms(top, matches)? {
-        return docs.each_block(matches.part.deadline, |docs| top.offer(docs));
-    }
-    let PartMatches { part, docs: matches, count, .. } = matches;
+fn offer_by_zone(
+    top: &mut TopK,
+    matches: PartMatches,
+    query: &Query,
+    mut may_filter: bool,
+) -> Result<()> {
+    const FAN_OUT: u32 = ZoneMap::ZONES_PER_COARSE_ZONE;
+    let PartMatches { view, part, docs: matches, count } = matches;
     let deadline = part.deadline;
     let reach = matches.reach();
     let range = reach.start.0 / Numbers::ZONE_DOCS..reach.end.0.div_ceil(Numbers::ZONE_DOCS);
-    let min_matches = MIN_MATCHES_TO_PRUNE.max(MIN_MATCHES_PER_ZONE * range.len() as u64);
+    // Most zones of a clustered column are pruned a coarse zone at a time, and cost nothing.
+    let has_coarse_zones = top.columns()[0].has_coarse_zones();
+    let zones_read = range.len() as u64 / if has_coarse_zones { 8 } else { 1 };
+    let min_matches = MIN_MATCHES_TO_PRUNE.max(MIN_MATCHES_PER_ZONE * zones_read);
     if count < min_matches || !top.columns()[0].has_zone_map() {
-        return matches.each_block(deadline, |docs| top.offer(docs));
+        return matches.all()?.each_block(deadline, |docs| top.offer(docs));
     }
-    let mut zones = top.zones(range.clone());
+    let mut zones = Vec::new();
+    let mut coarse = Vec::new();
+    if has_coarse_zones {
+        let all = range.start / FAN_OUT..range.end.div_ceil(FAN_OUT);
+        coarse = top.zones(all.collect(), Unit::CoarseZones);
+    } else {
+        zones = top.zones(range.clone().collect(), Unit::Zones);
+    }
+    let zones_of =
+        |coarse: u32| range.start.max(coarse * FAN_OUT)..range.end.min((coarse + 1) * FAN_OUT);
+
     // The best k zones usually hold the best k docs. But if neighbouring docs have close values, far
     // fewer do, so a large k starts small. The batches grow fast, since each reads all the bounds.
     let mut batch_size = top.k().min(24 + top.k() / 32);
-    let mut docs = Vec::new();
     let mut offered = 0;
-    let mut narrowed: Option<DocSet> = None;
-    while !zones.is_empty() {
-        deadline.spend(zones.len())?;
-        top.prune_zones(&mut zones)?;
+    let mut zones_offered = 0;
+    let mut narrowed = None;
+    loop {
+        deadline.spend(zones.len() + coarse.len())?;
+        top.prune_zones(&mut coarse, Unit::CoarseZones)?;
+        let best = top.take_best_zones(&mut coarse, batch_size.div_ceil(2), Unit::CoarseZones)?;
+        zones.extend(top.zones(best.into_iter().flat_map(zones_of).collect(), Unit::Zones));
+        top.prune_zones(&mut zones, Unit::Zones)?;
+        let zones_left = zones.len() + FAN_OUT as usize * coarse.len();
+        if zones_left == 0 {
+            return Ok(());
+        }
 
         // In the middle of an order, nearly every zone has values on both sides of the page. The
         // threshold then becomes a filter, which the field's index can answer (dynamic filter
         // pushdown). About k in every `offered` docs pass it, so the work is least if this waits
         // until the square root of k times the matches have been offered.
-        if narrowed.is_none()
+        if may_filter
             && offered * offered >= top.k() as u64 * count
-            && zones.len() >= MIN_ZONES_TO_FILTER.max(range.len() / 16)
-            && let Some(floor) = zones.iter().map(|zone| zone.key).min()
+            && zones.len() >= MIN_ZONES_TO_FILTER.max(batch_size)
+            && zones_left >= range.len() / 16
+            && let Some(floor) = zones.iter().chain(&coarse).map(|zone| zone.key).min()
             && let filter = top.filter(floor, part)?
             && !matches!(filter, Filter::All)
         {
-            let passed = narrowed.insert(find_among(filter, matches, part.reader.len(), deadline)?);
-            if passed.len() < MIN_MATCHES_PER_ZONE * zones.len() as u64 {
+            may_filter = false;
+            let passed = matches.passing(filter)?;
+            if passed.len() < MIN_MATCHES_PER_ZONE * zones_left as u64 {
                 let mut is_left = vec![false; range.end as usize];
-                zones.iter().for_each(|zone| is_left[zone.doc.index()] = true);
+                let left = coarse.iter().flat_map(|zone| zones_of(zone.doc.0));
+                left.chain(zones.iter().map(|zone| zone.doc.0))
+                    .for_each(|zone| is_left[zone as usize] = true);
+                let mut docs = Vec::new();
                 return passed.each_block(deadline, |block| {
                     block.clone_into(&mut docs);
                     Doc::retain(&mut docs, |doc| is_left[(doc.0 / Numbers::ZONE_DOCS) as usize]);
                     top.offer(&docs)
                 });
             }
+            narrowed = Some(LazyDocSet::from(passed));
         }
 
-        let mut batch = top.take_best_zones(&mut zones, batch_size)?;
+        let mut batch = top.take_best_zones(&mut zones, batch_size, Unit::Zones)?;
         batch.sort_unstable();
-        for block in batch.chunks(BLOCK_DOCS / Numbers::ZONE_DOCS as usize) {
-            docs.clear();
-            for &zone in block {
-                let [start, end] = [zone, zone + 1].map(|at| Doc(at * Numbers::ZONE_DOCS));
-                narrowed.as_ref().unwrap_or(matches).push_docs(&mut docs, start..end);
-            }
-            deadline.spend(docs.len())?;
-            offered += docs.len() as u64;
-            top.offer(&docs)?;
+        zones_offered += batch.len();
+        if narrowed.is_none()
+            && zones_offered > top.k().max(range.len() / MIN_ZONES_PER_SEARCHED_ZONE)
+        {
+            // The hits are not where they were expected, and all the matches are found sooner at once.
+            matches.all()?;
         }
-        batch_size *= 4;
+        let narrowed = narrowed.as_ref().map(|docs| MatchSet::new(part, view, docs, query));
+        narrowed.as_ref().unwrap_or(matches).each_block_in(&batch, |docs| {
+            offered += docs.len() as u64;
+            top.offer(docs)
+        })?;
+        batch_size = batch_size.saturating_mul(4);
     }
-    Ok(())
 }
 
-/// For a sort by keyword, the matches that have any of the first few terms in the sort order, if
-/// those are sure to include every hit and are cheap to find.
+/// The matches that are in any of the first few terms or bands in the sort order, if those are sure
+/// to include every hit and are cheap to find.
 ///
-/// A zone map is of little use after `search_after`, or for an array, because nearly every zone then
-/// spans the page's values. But a doc's sort value is always one of its terms, whatever the mode.
-fn docs_of_first_terms(top: &mut TopK, matches: PartMatches) -> Result<Option<DocSet>> {
-    let PartMatches { part: Compiler { reader, deadline, .. }, count, .. } = matches;
-    let Some(terms) = top.columns()[0].sorted_terms().filter(|_| count >= MIN_MATCHES_TO_PRUNE)
-    else {
+/// A zone map is of little use after `search_after`, within a range, or for an array, because nearly
+/// every zone then spans the page's values. But a doc's sort value is always one of its own values,
+/// whatever the mode.
+fn docs_of_first_lists(
+    top: &mut TopK,
+    matches: PartMatches,
+    query: &Query,
+) -> Result<Option<DocSet>> {
+    let PartMatches { part, count, .. } = matches;
+    let column = &top.columns()[0];
+    let Some(lists) = column.sorted_lists(part).filter(|_| count >= MIN_MATCHES_TO_PRUNE) else {
         return Ok(None);
     };
+    let key_of_nulls = column.key_of_nulls();
     let (first_key, last_key) = top.first_keys().into_inner();
-    let budget = count / MATCHES_PER_POSTING;
+    let first_key = first_key.max(column.floor_of(query));
 
-    // A binary search for the first term that is not before `search_after`.
+    // A binary search for the first list that is not wholly before the page.
     let mut first_rank = 0;
-    let mut end = terms.len();
+    let mut end = lists.len();
     while first_rank < end {
         let middle = first_rank.midpoint(end);
-        match top.columns()[0].nth_term(&terms, middle).1 < first_key {
+        match *lists.keys(middle).end() < first_key {
             true => first_rank = middle + 1,
             false => end = middle,
         }
     }
 
-    let mut ordinals = Vec::new();
-    let mut postings = 0;
     // This should give twice the hits that are wanted, if the matches are spread evenly.
-    let mut wanted_postings = 2 * top.k() as u64 * u64::from(reader.len()) / count;
-    while wanted_postings <= budget {
-        // All the docs with a key up to `covered` have one of the terms, except those with no value.
+    let mut wanted_postings = 2 * top.k() as u64 * u64::from(part.reader.len()) / count;
+    // For a page that is deep among the matches, zones would not save much.
+    let budget = (count / MATCHES_PER_POSTING).max(count.min(4 * wanted_postings));
+    let mut ranks = first_rank..first_rank;
+    let mut postings = 0;
+    // Without a threshold to stop at, the wanted postings must all be read.
+    while wanted_postings <= budget || last_key < i64::MAX {
+        // All the docs with a key up to `covered` are in one of the lists, except those with no value.
         let mut covered = last_key;
-        for rank in first_rank + ordinals.len() as u32..terms.len() {
-            let (ordinal, key) = top.columns()[0].nth_term(&terms, rank);
+        while ranks.end < lists.len() {
+            let key = *lists.keys(ranks.end).start();
             if key > last_key || postings >= wanted_postings {
                 covered = last_key.min(key - 1);
                 break;
             }
-            deadline.spend(POSTINGS_PER_TERM as usize)?;
-            ordinals.push(ordinal);
-            postings += u64::from(terms.doc_count(ordinal));
+            part.deadline.spend(POSTINGS_PER_TERM as usize)?;
+            postings += lists.doc_count(ranks.end);
+            ranks.end += 1;
+            if postings + POSTINGS_PER_TERM * ranks.len() as u64 > budget {
+                return Ok(None);
+            }
         }
-        let key_of_nulls = top.columns()[0].key_of_nulls();
-        let may_nulls_be_hits =
-            key_of_nulls.is_some_and(|key| (first_key..=covered).contains(&key));
-        if may_nulls_be_hits || postings + POSTINGS_PER_TERM * ordinals.len() as u64 > budget {
+        if key_of_nulls.is_some_and(|key| (first_key..=covered).contains(&key)) {
             break;
         }
-        let chosen = (&terms, ordinals.iter().copied());
-        let docs = DocSet::of_terms(reader.len(), postings, chosen, deadline)?;
-        let mut hits = 0;
-        let docs = docs.filtered(deadline, |docs| {
-            matches.docs.retain(docs);
-            hits += if covered < last_key { top.count_up_to(docs, covered)? } else { 0 };
-            Ok(())
-        })?;
-        if covered == last_key || hits >= top.k() {
+        let docs = lists.docs(ranks.clone(), postings, part)?;
+        let docs = matches.docs.passing(Filter::set(docs))?;
+        if covered == last_key {
             return Ok(Some(docs));
         }
-        wanted_postings = postings + wanted_postings.max(postings / 2);
+        let mut hits = 0;
+        docs.each_block(part.deadline, |docs| {
+            hits += if hits < top.k() { top.count_up_to(docs, covered)? } else { 0 };
+            Ok(())
+        })?;
+        if hits >= top.k() {
+            return Ok(Some(docs));
+        }
+        wanted_postings = postings + wanted_postings.max(postings / 2).max(1);
     }
     Ok(None)
 }
@@ -206,10 +260,10 @@ pub(super) fn offer_by_score(
     let mut scores = Scores::new(query, weights, part);
     if count < MIN_MATCHES_TO_PRUNE {
         let offer = |docs: &[Doc]| top.offer_scored(docs, scores.of(docs)?);
-        return matches.docs.each_block(part.deadline, offer);
+        return matches.docs.all()?.each_block(part.deadline, offer);
     }
 
-    let mut competitive = MaxScore::new(query, weights, part, matches.docs, count);
+    let mut competitive = MaxScore::new(query, weights, part, matches.docs.all()?, count);
     if is_first_page && top.min_score()?.is_none() {
         // Scoring a few likely hits first gives a high threshold to begin with.
         let mut likely = competitive.likely_hits();

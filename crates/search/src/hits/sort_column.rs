@@ -15,15 +15,18 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use snapdex_query::{Nulls, Query, Scalar, SortBy, SortKey};
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{
-    Doc, KeyRef, Keys, Keywords, Numbers, Ordinal, Terms, ZoneMap, abbreviate, is_whole_text,
-    number_to_double, vectorised,
+    Bands, Doc, KeyRef, Keys, Keywords, Numbers, Ordinal, Terms, ZoneMap, abbreviate,
+    is_whole_text, number_to_double, vectorised,
 };
 
+use super::top_k::Unit;
+use crate::column::numbers_in;
+use crate::docs::DocSet;
 use crate::label::{Datum, Label, number_of, number_of_double};
 use crate::matching::{Compiler, Filter};
 use crate::scoring::{Scorer, Weights};
@@ -48,6 +51,20 @@ pub(super) struct SortColumn<'a> {
     missing: SortValue<'a>,
     missing_key: i64,
     ordinals: Vec<Ordinal>,
+    owners: Vec<u32>,
+}
+
+/// A column's lists of postings, in the order of the sort. A doc with a value is in the list of that
+/// value, and a list's *rank* is its place in that order.
+pub(super) struct SortedLists<'a> {
+    lists: Lists<'a>,
+    encoding: Encoding,
+}
+
+#[expect(clippy::large_enum_variant, reason = "opening a column must be cheap")]
+enum Lists<'a> {
+    Terms(Terms<'a>),
+    Bands(Bands<'a>),
 }
 
 #[expect(clippy::large_enum_variant, reason = "opening a column must be cheap")]
@@ -141,6 +158,7 @@ impl<'a> SortColumn<'a> {
             missing,
             missing_key: 0,
             ordinals: Vec::new(),
+            owners: Vec::new(),
         };
         column.missing_key = column.key_of(&column.missing);
         column
@@ -153,6 +171,10 @@ impl<'a> SortColumn<'a> {
 
     pub fn has_zone_map(&self) -> bool {
         self.zone_map.is_some()
+    }
+
+    pub fn has_coarse_zones(&self) -> bool {
+        self.zone_map.is_some_and(|zones| zones.coarse().is_some())
     }
 
     /// Replaces `keys` with those of `docs`.
@@ -183,7 +205,18 @@ impl<'a> SortColumn<'a> {
                 }
             }
             Source::Keywords { keywords, terms, by_largest } => {
-                if keywords.is_array() {
+                if keywords.is_array() && terms.is_sorted() {
+                    keywords.gather_all(docs, &mut self.ordinals, &mut self.owners);
+                    // NULL is the greatest ordinal, and stays so when the others are reversed.
+                    let rank = |it: u32| if *by_largest { !it.wrapping_add(1) } else { it };
+                    let mut chosen = vec![Ordinal::NULL; docs.len()];
+                    for (ordinal, &owner) in self.ordinals.iter().zip(&self.owners) {
+                        let chosen = &mut chosen[owner as usize].0;
+                        *chosen = rank(ordinal.0).min(*chosen);
+                    }
+                    chosen.iter_mut().for_each(|it| it.0 = rank(it.0));
+                    self.ordinals = chosen;
+                } else if keywords.is_array() {
                     self.ordinals.clear();
                     let chosen = |&doc| choose(keywords, terms, *by_largest, doc);
                     self.ordinals.extend(docs.iter().map(chosen));
@@ -217,8 +250,9 @@ impl<'a> SortColumn<'a> {
 
     /// Replaces `keys` with a lower bound for each zone on those of its keys that are at least
     /// `floor`. The bound is `i64::MAX` for a zone that has none.
-    pub fn zone_keys(&self, zones: &[u32], floor: i64, keys: &mut Vec<i64>) {
-        let Some(zone_map) = &self.zone_map else {
+    pub fn zone_keys(&self, zones: &[u32], unit: Unit, floor: i64, keys: &mut Vec<i64>) {
+        let level = |map: ZoneMap<'a>| if unit == Unit::Zones { Some(map) } else { map.coarse() };
+        let Some(zone_map) = self.zone_map.and_then(level) else {
             keys.clear();
             return keys.resize(zones.len(), floor);
         };
@@ -243,16 +277,33 @@ impl<'a> SortColumn<'a> {
         }
     }
 
-    /// The column's terms, if it is of keywords whose ordinals are in order.
-    pub fn sorted_terms(&self) -> Option<Terms<'a>> {
-        let Source::Keywords { terms, .. } = self.source else { return None };
-        terms.is_sorted().then_some(terms)
+    /// The column's terms or bands, if it has them and they are in order.
+    pub fn sorted_lists<'p>(&self, part: Compiler<'p>) -> Option<SortedLists<'p>> {
+        let SortBy::Field { values, .. } = &self.sort_key.by else { return None };
+        let lists = match &self.source {
+            Source::Keywords { terms, .. } if terms.is_sorted() => {
+                Lists::Terms(part.reader.terms(values.field))
+            }
+            Source::Numbers { .. } => Lists::Bands(part.reader.bands(values.field)?),
+            Source::Keywords { .. } | Source::Scores(_) | Source::PrimaryKeys(_) => return None,
+        };
+        Some(SortedLists { lists, encoding: self.encoding() })
     }
 
-    /// The term of those that has this rank in the sort order, and its key.
-    pub fn nth_term(&self, terms: &Terms, rank: u32) -> (Ordinal, i64) {
-        let ordinal = if self.sort_key.descending { terms.len() - 1 - rank } else { rank };
-        (Ordinal(ordinal), self.encoding().key(ordinal.into()))
+    /// The lowest key that a match can have, going by the query's ranges on this column.
+    pub fn floor_of(&self, query: &Query) -> i64 {
+        let (SortBy::Field { values, .. }, Source::Numbers { .. }) =
+            (&self.sort_key.by, &self.source)
+        else {
+            return i64::MIN;
+        };
+        let mut floor = i64::MIN;
+        each_required_range(query, values.field, &mut |range| {
+            let (least, greatest) = numbers_in(range).into_inner();
+            let first = if self.sort_key.descending { greatest } else { least };
+            floor = floor.max(self.encoding().key(saturate(first)));
+        });
+        floor
     }
 
     /// The key of the docs that have no value, unless it is certain that there are none.
@@ -375,6 +426,66 @@ impl<'a> SortColumn<'a> {
             shift: if has_ordinals { 2 } else { 0 },
             is_double: matches!(self.source, Source::Numbers { is_double: true, .. }),
         }
+    }
+}
+
+impl SortedLists<'_> {
+    pub fn len(&self) -> usize {
+        match &self.lists {
+            Lists::Terms(terms) => terms.len() as usize,
+            Lists::Bands(bands) => bands.len(),
+        }
+    }
+
+    /// The keys of a list's values.
+    pub fn keys(&self, rank: usize) -> RangeInclusive<i64> {
+        let place = self.place(rank);
+        let ends = match &self.lists {
+            Lists::Terms(_) => [place as i64; 2],
+            Lists::Bands(bands) => <[_; 2]>::from(bands.bounds(place).into_inner()).map(saturate),
+        };
+        let [a, b] = ends.map(|number| self.encoding.key(number));
+        a.min(b)..=a.max(b)
+    }
+
+    pub fn doc_count(&self, rank: usize) -> u64 {
+        let place = self.place(rank);
+        match &self.lists {
+            Lists::Terms(terms) => terms.doc_count(Ordinal(place as u32)).into(),
+            Lists::Bands(bands) => bands.doc_count(place..place + 1),
+        }
+    }
+
+    /// The docs of some lists, which have so many postings together.
+    pub fn docs(&self, ranks: Range<usize>, postings: u64, part: Compiler) -> Result<DocSet> {
+        let Compiler { reader, deadline, .. } = part;
+        let places = ranks.map(|rank| self.place(rank));
+        match &self.lists {
+            Lists::Terms(terms) => {
+                let ordinals = places.map(|place| Ordinal(place as u32));
+                DocSet::of_terms(reader.len(), postings, (terms, ordinals), deadline)
+            }
+            Lists::Bands(bands) => {
+                DocSet::of_bands(reader.len(), postings, (bands, places), deadline)
+            }
+        }
+    }
+
+    fn place(&self, rank: usize) -> usize {
+        if self.encoding.inversion == 0 { rank } else { self.len() - 1 - rank }
+    }
+}
+
+/// Visits the ranges on a field that every match of a query is in.
+fn each_required_range(query: &Query, of: FieldId, each: &mut impl FnMut(&snapdex_query::Range)) {
+    if let Query::Range { field, range } = query
+        && *field == of
+    {
+        each(range);
+    } else if let Query::Constant { filter, .. } = query {
+        each_required_range(filter, of, each);
+    } else if let Query::Bool(bool) = query {
+        bool.must.iter().chain(&bool.filter).for_each(|it| each_required_range(it, of, each));
     }
 }
 

@@ -35,9 +35,10 @@ pub(super) struct Entry {
 
 /// What entries stand for.
 #[derive(Clone, Copy, PartialEq)]
-enum Unit {
+pub(super) enum Unit {
     Docs,
     Zones,
+    CoarseZones,
 }
 
 /// A place in the sort order, beyond which no doc can be a hit.
@@ -116,6 +117,9 @@ impl<'a> TopK<'a> {
 
     /// Considers a block of ascending docs.
     pub fn offer(&mut self, docs: &[Doc]) -> Result<()> {
+        if docs.is_empty() {
+            return Ok(());
+        }
         let mut keys = std::mem::take(&mut self.columns.keys);
         self.columns.list[0].keys(docs, &mut keys)?;
         self.take_block(docs, &keys);
@@ -183,12 +187,11 @@ impl<'a> TopK<'a> {
         Ok(())
     }
 
-    /// The zones of a range that may hold a hit, each with a lower bound on its first keys.
-    pub fn zones(&mut self, range: Range<u32>) -> Vec<Entry> {
-        let zones: Vec<u32> = range.collect();
+    /// Those of some zones that may hold a hit, each with a lower bound on its first keys.
+    pub fn zones(&mut self, zones: Vec<u32>, unit: Unit) -> Vec<Entry> {
         let Columns { list, keys, .. } = &mut self.columns;
         let floor = first_key(&self.after).unwrap_or(i64::MIN);
-        list[0].zone_keys(&zones, floor, keys);
+        list[0].zone_keys(&zones, unit, floor, keys);
 
         // When a page ends among many ties, the next column shows which zones have none left.
         if let Some([_, (second_floor, _), ..]) = self.after.as_ref().map(|after| &after.keys[..])
@@ -196,7 +199,7 @@ impl<'a> TopK<'a> {
             && !list[1].may_have_max_key()
         {
             let mut seconds = Vec::new();
-            list[1].zone_keys(&zones, *second_floor, &mut seconds);
+            list[1].zone_keys(&zones, unit, *second_floor, &mut seconds);
             for (key, second) in keys.iter_mut().zip(seconds) {
                 *key = key.saturating_add(i64::from(*key == floor && second == i64::MAX));
             }
@@ -235,18 +238,23 @@ impl<'a> TopK<'a> {
     }
 
     /// Drops the zones that lie beyond the threshold.
-    pub fn prune_zones(&mut self, zones: &mut Vec<Entry>) -> Result<()> {
+    pub fn prune_zones(&mut self, zones: &mut Vec<Entry>, unit: Unit) -> Result<()> {
         self.cut_back(0)?;
         if let Some(threshold) = &self.threshold {
-            self.columns.retain(zones, threshold, Ordering::Less, Unit::Zones)?;
+            self.columns.retain(zones, threshold, Ordering::Less, unit)?;
         }
         Ok(())
     }
 
     /// Removes and returns the best `count` zones.
-    pub fn take_best_zones(&mut self, zones: &mut Vec<Entry>, count: usize) -> Result<Vec<u32>> {
+    pub fn take_best_zones(
+        &mut self,
+        zones: &mut Vec<Entry>,
+        count: usize,
+        unit: Unit,
+    ) -> Result<Vec<u32>> {
         if zones.len() > count {
-            self.columns.select(zones, count, 0, Unit::Zones)?;
+            self.columns.select(zones, count, 0, unit)?;
         }
         Ok(zones.drain(..count.min(zones.len())).map(|zone| zone.doc.0).collect())
     }
@@ -324,7 +332,7 @@ impl<'a> Columns<'a> {
                 break;
             } else if column.is_exact(*key) {
                 continue;
-            } else if unit == Unit::Zones {
+            } else if unit != Unit::Docs {
                 keeps_ties = true;
                 break;
             }
@@ -395,7 +403,9 @@ impl<'a> Columns<'a> {
         self.docs.extend(entries.iter().map(|entry| entry.doc));
         match unit {
             Unit::Docs => column.keys(&self.docs, &mut self.keys)?,
-            Unit::Zones => column.zone_keys(cast_slice(&self.docs), i64::MIN, &mut self.keys),
+            Unit::Zones | Unit::CoarseZones => {
+                column.zone_keys(cast_slice(&self.docs), unit, i64::MIN, &mut self.keys)
+            }
         }
         entries.iter_mut().zip(&self.keys).for_each(|(entry, &key)| entry.key = key);
         Ok(())

@@ -12,7 +12,7 @@ use super::filter::{Filter, overlaps};
 use super::lexicon::Lexicon;
 use super::phrase::Phrase;
 use super::postings::Cursor;
-use super::values::{KeywordSet, NumberSet};
+use super::values::{KeywordSet, NumberRange, NumberSet};
 use crate::column::{numbers_equal_to, numbers_in};
 use crate::deadline::Deadline;
 use crate::docs::DocSet;
@@ -96,7 +96,6 @@ impl<'a> Compiler<'a> {
         for query in bool.must.iter().chain(&bool.filter) {
             match self.filter(query)? {
                 Filter::None => return Ok(Filter::None),
-                Filter::And(inner) => clauses.extend(inner),
                 clause => clauses.push(clause),
             }
         }
@@ -156,7 +155,7 @@ impl<'a> Compiler<'a> {
             keys.iter().for_each(|key| self.reader.find(key, |doc| docs.extend(&[doc])));
         }
         docs.sort();
-        Ok(Filter::Set(docs))
+        Ok(Filter::set(docs))
     }
 
     pub fn numbers(self, field: FieldId, mut ranges: Vec<RangeInclusive<i128>>) -> Filter<'a> {
@@ -165,8 +164,8 @@ impl<'a> Compiler<'a> {
         ranges.retain(|range| !range.is_empty());
         let bands = self.reader.bands(field);
         let filter = |range| {
-            let filter = RangeFilter::new(column, self.reader.range_index(field), range);
-            Filter::Range(Box::new((filter, bands)))
+            let filter = RangeFilter::new(column, range);
+            Filter::Range(Box::new(NumberRange::new(filter, bands)))
         };
         match &ranges[..] {
             _ if bounds.is_empty() || !overlaps(&ranges, &bounds) => Filter::None,
@@ -187,7 +186,7 @@ impl<'a> Compiler<'a> {
             _ if self.mapping.field(field).kind == FieldType::Text => {
                 let docs = self.doc_count(field, &ordinals)?;
                 let chosen = (&terms, ordinals.into_iter());
-                Filter::Set(DocSet::of_terms(self.reader.len(), docs, chosen, self.deadline)?)
+                Filter::set(DocSet::of_terms(self.reader.len(), docs, chosen, self.deadline)?)
             }
             _ => {
                 ordinals.sort_unstable();

@@ -9,20 +9,21 @@
     reason = "a kind of filter that is not named here is simply tested doc by doc"
 )]
 
+use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
 use snapdex_schema::Result;
-use snapdex_segment::{Bands, Doc, Lengths, RangeFilter, push_bits, set_bits};
+use snapdex_segment::{Doc, Lengths, push_bits, set_bits};
 
 use super::phrase::Phrase;
 use super::postings::Cursor;
-use super::values::{KeywordSet, NumberSet};
+use super::values::{KeywordSet, NumberRange, NumberSet};
 use crate::bitmap::{and_not, count_bits};
 use crate::deadline::Deadline;
 use crate::docs::DocSet;
 
-/// With fewer docs than one in so many, reading their numbers beats reading a sketch.
-const MAX_SPARSENESS_TO_MASK: u64 = 64;
+/// With fewer docs than one in so many, reading their numbers beats reading those of all.
+const MAX_SPARSENESS_TO_MASK: u64 = 16;
 
 /// A test of docs, visible or not. Those that it is shown must ascend from call to call.
 pub(crate) enum Filter<'a> {
@@ -31,12 +32,11 @@ pub(crate) enum Filter<'a> {
     Term(Box<Cursor<'a>>),
     /// Reads positions, and so comes last, after clauses for the phrase's words.
     Phrase(Phrase<'a>),
-    /// The docs have been worked out already.
-    Set(DocSet),
+    /// The docs have been worked out already, and there are so many.
+    Set(Cow<'a, DocSet>, u64),
     Keywords(Box<KeywordSet<'a>>),
     Numbers(Box<NumberSet<'a>>),
-    /// A number in one range, with the field's bands if it has any.
-    Range(Box<(RangeFilter<'a>, Option<Bands<'a>>)>),
+    Range(Box<NumberRange<'a>>),
     /// A text that is not NULL.
     HasText(Lengths<'a>),
     /// A keyword with a value.
@@ -52,6 +52,11 @@ pub(crate) enum Filter<'a> {
 pub(super) const EVERY_DOC: u64 = u64::MAX;
 
 impl<'a> Filter<'a> {
+    pub fn set(docs: DocSet) -> Self {
+        let len = docs.len();
+        Filter::Set(Cow::Owned(docs), len)
+    }
+
     pub(super) fn not(filter: Filter<'a>) -> Self {
         match filter {
             Filter::All => Filter::None,
@@ -65,6 +70,12 @@ impl<'a> Filter<'a> {
             return Filter::None;
         }
         clauses.retain(|clause| !matches!(clause, Filter::All));
+        // The clauses of a nested conjunction are ordered with the others.
+        while let Some(at) = clauses.iter().position(|clause| matches!(clause, Filter::And(_)))
+            && let Filter::And(inner) = clauses.remove(at)
+        {
+            clauses.extend(inner);
+        }
         clauses.sort_by_key(|clause| (clause.cost(), clause.effort()));
         if clauses.len() > 1 { Filter::And(clauses) } else { clauses.pop().unwrap_or(Filter::All) }
     }
@@ -88,12 +99,32 @@ impl<'a> Filter<'a> {
         match self {
             Filter::None => 0,
             Filter::Term(cursor) => cursor.len(),
-            Filter::Set(docs) => docs.len(),
+            Filter::Set(_, len) => *len,
             Filter::Keywords(set) => set.docs,
             Filter::And(_) | Filter::AtLeast(..) => {
                 self.leaders().iter().map(Filter::cost).fold(0, u64::saturating_add)
             }
             _ => EVERY_DOC,
+        }
+    }
+
+    /// An estimate of the share of a part's docs that match, if the clauses are independent.
+    pub fn selectivity(&self, part_docs: u32) -> f64 {
+        const UNKNOWN: f64 = 0.5;
+        let share = |docs: u64| (docs as f64 / f64::from(part_docs)).min(1.0);
+        let each = |clause: &Filter| clause.selectivity(part_docs);
+        match self {
+            Filter::All => 1.0,
+            Filter::None | Filter::Term(_) | Filter::Set(..) | Filter::Keywords(_) => {
+                share(self.cost())
+            }
+            Filter::Range(range) => share(range.max_docs(part_docs)),
+            Filter::Not(filter) => 1.0 - each(filter),
+            Filter::And(clauses) => clauses.iter().map(each).product(),
+            Filter::AtLeast(least, clauses) => {
+                (clauses.iter().map(each).sum::<f64>() / *least as f64).min(1.0)
+            }
+            _ => UNKNOWN,
         }
     }
 
@@ -128,10 +159,10 @@ impl<'a> Filter<'a> {
             Filter::None => docs.clear(),
             Filter::Term(cursor) => cursor.retain(docs),
             Filter::Phrase(phrase) => phrase.retain(docs, deadline)?,
-            Filter::Set(set) => set.retain(docs),
+            Filter::Set(set, _) => set.retain(docs),
             Filter::Keywords(set) => set.retain(docs, deadline)?,
             Filter::Numbers(set) => set.retain(docs),
-            Filter::Range(range) => range.0.retain(docs),
+            Filter::Range(range) => range.filter.retain(docs),
             Filter::HasText(lengths) => Doc::retain(docs, |doc| lengths.has(doc)),
             Filter::HasKeyword(lengths) => Doc::retain(docs, |doc| lengths.get(doc) > 0),
             Filter::Not(filter) => {
@@ -169,10 +200,10 @@ impl<'a> Filter<'a> {
             Filter::Term(cursor) if cursor.is_worth_masking(count, window_docs) => {
                 cursor.mask(first, words);
             }
-            Filter::Set(set) => set.mask(first, words),
+            Filter::Set(set, _) => set.mask(first, words),
             Filter::Range(range) if count * MAX_SPARSENESS_TO_MASK > window_docs => {
                 deadline.spend(4 * words.len())?;
-                range.0.mask(first, words, scratch);
+                range.filter.mask(first, words, scratch);
             }
             Filter::HasText(lengths) => lengths.mask_present(first, words),
             Filter::HasKeyword(lengths) => lengths.mask_not_empty(first, words),

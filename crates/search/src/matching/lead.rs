@@ -12,29 +12,27 @@
     reason = "a kind of filter that is not named here is simply tested doc by doc"
 )]
 
+use std::borrow::Cow;
 use std::ops::Range;
-use std::slice::from_ref;
 
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Postings, View};
 
+use super::bands::{BandLookup, SKETCH_DOCS_PER_COST};
 use super::filter::Filter;
-use super::values::BandLookup;
 use crate::bitmap::Bitmap;
 use crate::deadline::Deadline;
 use crate::docs::{BLOCK_DOCS, DocSet, WINDOW_WORDS};
 
 /// A clause leads if it has fewer docs than one in so many.
 const MIN_SPARSENESS_TO_LEAD: u64 = 128;
-/// A band has some hundreds of docs, so bands are worth trying only in place of more candidates.
-const MIN_DOCS_TO_TRY_BANDS: u64 = 2048;
+/// A band has up to some hundreds of docs, so bands are worth trying only in place of more candidates.
+const MIN_DOCS_TO_TRY_BANDS: u64 = 256;
 
 // Rough costs, in units of the time that it takes to add one posting to a set.
 const COST_TO_OPEN_POSTINGS: u64 = 32;
-const COST_TO_READ_VALUE: u64 = 3;
-const COST_TO_READ_ARRAY: u64 = 12;
-/// In that time, a range can be tested on the sketch of this many docs.
-const SKETCH_DOCS_PER_COST: u64 = 16;
+pub(super) const COST_TO_READ_VALUE: u64 = 6;
+const COST_TO_READ_ARRAY: u64 = 16;
 
 /// The visible matches of one part.
 pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<DocSet> {
@@ -53,8 +51,15 @@ pub(crate) fn find_among(
     part_docs: u32,
     deadline: &Deadline,
 ) -> Result<DocSet> {
-    let search = Search { view: None, part_docs, reach: Doc(0)..Doc(part_docs), deadline };
-    let mut filter = search.use_indexes(filter, docs.len())?;
+    let len = docs.len();
+    if filter.cost() < len.min(u64::from(part_docs) / MIN_SPARSENESS_TO_LEAD) {
+        let docs = Filter::Set(Cow::Borrowed(docs), len);
+        return find_all(Filter::and(vec![filter, docs]), part_docs, deadline);
+    }
+    let reach = docs.reach();
+    let reach = reach.start.min(Doc(part_docs))..reach.end.min(Doc(part_docs));
+    let search = Search { view: None, part_docs, reach, deadline };
+    let mut filter = search.use_indexes(filter, len)?;
     match docs {
         DocSet::Bits(bits) => search.scan(filter, bits.clone()),
         DocSet::Listed { .. } => docs.filtered(deadline, |docs| filter.retain(docs, deadline)),
@@ -77,7 +82,7 @@ fn find_in(
     let is_sparse = filter.cost() <= u64::from(part_docs) / MIN_SPARSENESS_TO_LEAD;
     let is_whole_part = search.reach_docs() == u64::from(part_docs);
     match filter {
-        Filter::Set(docs) if is_whole_part => Ok(search.visible(docs)),
+        Filter::Set(docs, _) if is_whole_part => Ok(search.visible(docs.into_owned())),
         _ if is_sparse || is_whole_part && all_candidates_match(&filter) => search.follow(filter),
         _ => search.scan(filter, Bitmap::all(search.reach.clone())),
     }
@@ -94,7 +99,7 @@ fn narrow<'a>(filter: Filter<'a>, reach: &mut Range<Doc>) -> Filter<'a> {
             None => Filter::Term(cursor),
         },
         Filter::Range(range) => {
-            *reach = range.0.narrow(reach.clone());
+            *reach = range.filter.narrow(reach.clone());
             Filter::Range(range)
         }
         Filter::And(clauses) => {
@@ -118,14 +123,11 @@ impl Search<'_> {
     }
 
     /// Replaces clauses with their sets of docs, where finding those in the index is cheaper than
-    /// testing about `asked` docs on the column.
+    /// testing about `asked` docs on the column. Such a set is right only within the reach.
     fn use_indexes<'a>(&self, filter: Filter<'a>, asked: u64) -> Result<Filter<'a>> {
         let Search { part_docs, deadline, .. } = *self;
         let column_cost = asked * COST_TO_READ_VALUE;
-        let cost_of = |lookup: &BandLookup| {
-            let (inside, crossing) = lookup.doc_counts();
-            inside + crossing * (1 + COST_TO_READ_VALUE)
-        };
+        let reach = &self.reach;
         Ok(match filter {
             Filter::Keywords(set) => {
                 let index_cost =
@@ -135,30 +137,28 @@ impl Search<'_> {
                     return Ok(Filter::Keywords(set));
                 }
                 let terms = (&set.terms, set.each_ordinal());
-                Filter::Set(DocSet::of_terms(part_docs, set.docs, terms, deadline)?)
+                Filter::set(DocSet::of_terms(part_docs, set.docs, terms, deadline)?)
             }
             Filter::Numbers(mut set) if asked >= MIN_DOCS_TO_TRY_BANDS => {
                 deadline.spend(64 * set.ranges.len())?;
                 let lookup = set.bands.map(|bands| BandLookup::new(bands, &set.ranges));
-                match lookup.filter(|lookup| cost_of(lookup) <= column_cost) {
+                match lookup.filter(|lookup| lookup.cost(reach) <= column_cost) {
                     Some(lookup) => {
-                        Filter::Set(lookup.matches(part_docs, |docs| set.retain(docs), deadline)?)
+                        let retain = |docs: &mut Vec<Doc>| set.retain(docs);
+                        Filter::set(lookup.matches(part_docs, reach, retain, deadline)?)
                     }
                     None => Filter::Numbers(set),
                 }
             }
-            Filter::Range(filter) if asked >= MIN_DOCS_TO_TRY_BANDS => {
-                let (range, bands) = &*filter;
-                let scan_cost = column_cost.min(self.reach_docs() / SKETCH_DOCS_PER_COST);
-                let lookup = bands.map(|bands| BandLookup::new(bands, from_ref(range.range())));
-                match lookup.filter(|lookup| cost_of(lookup) <= scan_cost) {
-                    Some(lookup) => Filter::Set(lookup.matches(
-                        part_docs,
-                        |docs| range.retain(docs),
-                        deadline,
-                    )?),
-                    None => Filter::Range(filter),
+            Filter::Range(range) if asked >= MIN_DOCS_TO_TRY_BANDS => {
+                let Some(lookup) = range.lookup() else { return Ok(Filter::Range(range)) };
+                // A column without a sketch is clustered, so its zone map decides most docs.
+                let docs_per_cost = if lookup.has_sketch() { 1 } else { SKETCH_DOCS_PER_COST };
+                if lookup.cost(reach) > column_cost.min(self.reach_docs() / docs_per_cost) {
+                    return Ok(Filter::Range(range));
                 }
+                let retain = |docs: &mut Vec<Doc>| range.filter.retain_unordered(docs);
+                Filter::set(lookup.matches(part_docs, reach, retain, deadline)?)
             }
             Filter::Not(filter) => Filter::not(self.use_indexes(*filter, asked)?),
             Filter::And(clauses) => {
@@ -264,7 +264,7 @@ fn sole_leader<'a>(filter: &Filter<'a>) -> Option<Postings<'a>> {
 /// How many candidates the last of a filter's lists has, if they are in order. It is the longest.
 fn longest_list(filter: &Filter) -> u64 {
     match (filter, filter.leaders().last()) {
-        (Filter::Term(_) | Filter::Set(_), _) => filter.cost(),
+        (Filter::Term(_) | Filter::Set(..), _) => filter.cost(),
         (_, last) => last.map_or(0, longest_list),
     }
 }
@@ -273,7 +273,7 @@ fn longest_list(filter: &Filter) -> u64 {
 fn add_candidates(filter: &Filter, docs: &mut DocSet, deadline: &Deadline) -> Result<()> {
     match filter {
         Filter::Term(cursor) => docs.add_postings(cursor.restart(), deadline),
-        Filter::Set(set) => docs.add_set(set, deadline),
+        Filter::Set(set, _) => docs.add_set(set, deadline),
         Filter::Keywords(set) => docs.add_terms(&set.terms, set.each_ordinal(), deadline),
         Filter::None | Filter::And(_) | Filter::AtLeast(..) => {
             filter.leaders().iter().try_for_each(|leader| add_candidates(leader, docs, deadline))
@@ -297,7 +297,7 @@ fn left_to_check(filter: Filter) -> Filter {
 
 fn all_candidates_match(filter: &Filter) -> bool {
     match filter {
-        Filter::Term(_) | Filter::Set(_) | Filter::Keywords(_) => true,
+        Filter::Term(_) | Filter::Set(..) | Filter::Keywords(_) => true,
         Filter::AtLeast(1, clauses) => clauses.iter().all(all_candidates_match),
         _ => false,
     }

@@ -3,15 +3,16 @@
 //! Each can be answered in two ways: doc by doc from the column, or all at once from the index. The
 //! [planner](super::lead) chooses between them, as Lucene's `IndexOrDocValuesQuery` does.
 
+use std::cell::OnceCell;
 use std::ops::{Range, RangeInclusive};
 
 use foldhash::HashSet;
 use snapdex_schema::Result;
-use snapdex_segment::{Bands, Doc, Keywords, Numbers, Ordinal, Terms};
+use snapdex_segment::{Bands, Doc, Keywords, Numbers, Ordinal, RangeFilter, Terms};
 
+use super::bands::BandLookup;
 use super::filter::overlaps;
 use crate::deadline::Deadline;
-use crate::docs::DocSet;
 
 /// The Bloom filter of a set of numbers has at least this many bits for each.
 const BLOOM_BITS_PER_NUMBER: usize = 64;
@@ -24,6 +25,14 @@ pub(crate) struct KeywordSet<'a> {
     pub ordinals: Vec<RangeInclusive<u32>>,
     /// The sum of their doc counts.
     pub docs: u64,
+}
+
+/// A number in one range.
+pub(crate) struct NumberRange<'a> {
+    pub filter: RangeFilter<'a>,
+    bands: Option<Bands<'a>>,
+    /// The bands that overlap the range, once they have been needed.
+    overlapping: OnceCell<Range<usize>>,
 }
 
 /// A number in any of many ranges, most of which are single values.
@@ -64,6 +73,30 @@ impl KeywordSet<'_> {
 
     pub fn each_ordinal(&self) -> impl Iterator<Item = Ordinal> {
         self.ordinals.iter().cloned().flatten().map(Ordinal)
+    }
+}
+
+impl<'a> NumberRange<'a> {
+    pub fn new(filter: RangeFilter<'a>, bands: Option<Bands<'a>>) -> Self {
+        NumberRange { filter, bands, overlapping: OnceCell::new() }
+    }
+
+    /// The bands that the range overlaps, if the column has any.
+    pub fn lookup(&self) -> Option<BandLookup<'a>> {
+        let bands = self.bands?;
+        let range = self.filter.range();
+        let mut lookup = BandLookup::new(bands, &[]);
+        lookup.add(range, self.overlapping.get_or_init(|| bands.meeting(range)).clone());
+        Some(lookup)
+    }
+
+    /// At least as many docs as match, and seldom many more.
+    pub fn max_docs(&self, part_docs: u32) -> u64 {
+        let Some(lookup) = self.lookup() else {
+            let reach = self.filter.narrow(Doc(0)..Doc(part_docs));
+            return (reach.end.0 - reach.start.0).into();
+        };
+        lookup.inside_docs() + lookup.crossing_docs()
     }
 }
 
@@ -138,63 +171,5 @@ impl NumberTable {
         // Fibonacci hashing. Its high bits are the good ones.
         let hash = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         ((hash >> 36) as usize & (self.bloom.len() - 1), 1 << (hash >> 58))
-    }
-}
-
-/// The bands that some ranges of numbers overlap.
-pub(super) struct BandLookup<'a> {
-    bands: Bands<'a>,
-    /// Runs of the bands that lie inside a range, so that all their docs match.
-    inside: Vec<Range<usize>>,
-    /// The other bands, whose docs must be checked on the column.
-    crossing: Vec<usize>,
-}
-
-impl<'a> BandLookup<'a> {
-    pub fn new(bands: Bands<'a>, ranges: &[RangeInclusive<i128>]) -> Self {
-        let mut lookup = BandLookup { bands, inside: Vec::new(), crossing: Vec::new() };
-        for range in ranges {
-            let mut run = bands.meeting(range);
-            if !run.is_empty() && !range.contains(bands.bounds(run.start).start()) {
-                lookup.crossing.extend(run.next());
-            }
-            if !run.is_empty() && !range.contains(bands.bounds(run.end - 1).end()) {
-                lookup.crossing.extend(run.next_back());
-            }
-            lookup.inside.extend(Some(run).filter(|run| !run.is_empty()));
-        }
-        lookup.crossing.dedup();
-        lookup
-    }
-
-    /// How many docs there are in the bands inside, and in the others.
-    pub fn doc_counts(&self) -> (u64, u64) {
-        let inside = self.inside.iter().map(|run| self.bands.doc_count(run.clone()));
-        let crossing = self.crossing.iter().map(|&band| self.bands.doc_count(band..band + 1));
-        (inside.sum(), crossing.sum())
-    }
-
-    /// The matches, given a test that keeps those of some docs.
-    pub fn matches(
-        &self,
-        part_docs: u32,
-        mut retain: impl FnMut(&mut Vec<Doc>),
-        deadline: &Deadline,
-    ) -> Result<DocSet> {
-        let (inside_docs, crossing_docs) = self.doc_counts();
-        // Checking the docs in order reads the column from front to back.
-        let postings = self.crossing.iter().map(|&band| self.bands.postings(band));
-        let candidates = DocSet::union(part_docs, crossing_docs, postings, deadline)?;
-        let postings = self.inside.iter().cloned().flatten().map(|band| self.bands.postings(band));
-        let mut matches = DocSet::union(part_docs, inside_docs, postings, deadline)?;
-        let mut docs = Vec::new();
-        candidates.each_block(deadline, |block| {
-            block.clone_into(&mut docs);
-            retain(&mut docs);
-            matches.extend(&docs);
-            Ok(())
-        })?;
-        matches.sort();
-        Ok(matches)
     }
 }

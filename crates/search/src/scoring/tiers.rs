@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use snapdex_query::Query;
 use snapdex_schema::Result;
 
-use crate::docs::{DocSet, LazyDocSet};
+use crate::docs::DocSet;
 use crate::matching::{Compiler, find_among};
 
 /// After so many splits, scoring the remaining docs is likely to be cheaper than splitting on.
@@ -28,8 +28,35 @@ pub(crate) struct Tiers<'a> {
 pub(crate) struct Tier<'a> {
     pub docs: Cow<'a, DocSet>,
     pub count: u64,
-    /// Whether they all have the same score. They do unless [`MAX_SPLITS`] has been reached.
-    pub has_one_score: bool,
+    /// The score of them all. They have the same one unless [`MAX_SPLITS`] has been reached.
+    pub score: Option<f32>,
+}
+
+/// The matches that have every optional clause, and so the highest score.
+pub(crate) struct TopTier<'a> {
+    pub clauses: Vec<&'a Query>,
+    pub score: f32,
+    /// The most that any other match can score, which is less.
+    pub runner_up: f32,
+}
+
+impl<'a> TopTier<'a> {
+    /// `None` if any score depends on words, or if a clause can be missed at no loss.
+    pub fn of(query: &'a Query) -> Option<Self> {
+        let score = max_score(query, &[])?;
+        let mut clauses = Vec::new();
+        add_optional_clauses(query, &mut clauses);
+        let mut visited = 0;
+        while let Some(&clause) = clauses.get(visited).filter(|_| clauses.len() <= MAX_SPLITS) {
+            add_optional_clauses(clause, &mut clauses);
+            visited += 1;
+        }
+        if clauses.len() > MAX_SPLITS {
+            return None;
+        }
+        let runner_up = clauses.iter().flat_map(|&it| max_score(query, &[it])).reduce(f32::max)?;
+        (runner_up < score).then_some(TopTier { clauses, score, runner_up })
+    }
 }
 
 /// Some matches that agree on the optional clauses that have been tried.
@@ -42,15 +69,13 @@ struct Set<'a> {
 }
 
 impl<'a> Tiers<'a> {
-    /// `None` if any score of the query depends on words.
-    pub fn new(query: &'a Query, part: Compiler<'a>, docs: &'a LazyDocSet) -> Option<Self> {
-        let max_score = max_score(query, &[])?;
+    /// The query's [`max_score`] must not depend on words.
+    pub fn new(query: &'a Query, part: Compiler<'a>, docs: &'a DocSet, count: u64) -> Self {
+        let max_score = max_score(query, &[]).expect("the query scores no words");
         let mut untried = Vec::new();
         add_optional_clauses(query, &mut untried);
-        let count = docs.len();
-        let all =
-            Set { docs: Cow::Borrowed(&**docs), count, untried, failed: Vec::new(), max_score };
-        Some(Tiers { query, part, sets: vec![all], splits: 0 })
+        let all = Set { docs: Cow::Borrowed(docs), count, untried, failed: Vec::new(), max_score };
+        Tiers { query, part, sets: vec![all], splits: 0 }
     }
 
     /// The best of the remaining tiers, unless it scores less than `threshold`.
@@ -59,12 +84,12 @@ impl<'a> Tiers<'a> {
             self.sets.sort_by(|a, b| a.max_score.total_cmp(&b.max_score));
             let is_competitive = |set: &mut Set| threshold.is_none_or(|it| set.max_score >= it);
             let Some(mut set) = self.sets.pop_if(is_competitive) else { return Ok(None) };
-            let has_one_score = set.untried.is_empty();
+            let score = set.untried.is_empty().then_some(set.max_score);
             // Few docs match the usual term, which leaves few for the dearer clauses to test.
             set.untried.sort_by_key(|clause| is_term(clause));
             match set.untried.pop().filter(|_| self.splits < MAX_SPLITS) {
                 Some(clause) => self.split(set, clause)?,
-                None => return Ok(Some(Tier { docs: set.docs, count: set.count, has_one_score })),
+                None => return Ok(Some(Tier { docs: set.docs, count: set.count, score })),
             }
         }
     }
@@ -109,7 +134,7 @@ fn add_optional_clauses<'a>(query: &'a Query, clauses: &mut Vec<&'a Query>) {
 /// The score of a doc that matches every clause but those that have `failed`, or `None` if that
 /// depends on words. It is rounded just as the [scorer](super::Scorer) rounds, and rounding never
 /// reverses an order, so no doc that fails those clauses scores more.
-fn max_score(query: &Query, failed: &[&Query]) -> Option<f32> {
+pub(crate) fn max_score(query: &Query, failed: &[&Query]) -> Option<f32> {
     match query {
         _ if failed.iter().any(|&clause| std::ptr::eq(clause, query)) => Some(0.0),
         Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => None,

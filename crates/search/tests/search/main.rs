@@ -4,6 +4,7 @@ mod aggregation;
 mod agreement;
 mod bounds;
 mod cache;
+mod counting;
 mod extremes;
 mod layout;
 mod limits;

@@ -35,6 +35,18 @@ impl Lane<'_> {
         }
     }
 
+    /// Fills `codes` with the first codes of a [packed](Self::packed) lane of at most 32 bits.
+    #[inline]
+    pub fn read_first(&self, codes: &mut [u32]) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: the processor has what the function needs.
+        if codes.len() > 3 && crate::simd::has_avx512() && unsafe { wide::read_first(self, codes) }
+        {
+            return;
+        }
+        codes.iter_mut().zip(0..).for_each(|(code, at)| *code = self.get(at) as u32);
+    }
+
     /// Keeps the docs whose values are in a range that is not empty.
     pub fn retain(&self, docs: &mut Vec<Doc>, range: RangeInclusive<i64>) {
         let (least, span) = (*range.start(), range.end().abs_diff(*range.start()));
@@ -217,6 +229,33 @@ mod wide {
         true
     }
 
+    /// Sixteen codes are a whole number of bytes, and fit one load. Two shuffles then bring to each
+    /// the two words of 32 bits that it lies in.
+    #[target_feature(enable = "avx512f")]
+    pub fn read_first(lane: &Lane, codes: &mut [u32]) -> bool {
+        let width = lane.stride_bits;
+        if width > 32 || lane.bytes.len() < codes.len() * width / 8 + LINE_BYTES {
+            return false;
+        }
+        let places: [u32; LANES] = std::array::from_fn(|at| at as u32);
+        let bits = _mm512_mullo_epi32(cast(places), splat(width as u64));
+        let low_words = _mm512_srli_epi32::<5>(bits);
+        let high_words = _mm512_add_epi32(low_words, splat(1));
+        let low_shifts = _mm512_and_si512(bits, splat(31));
+        let high_shifts = _mm512_sub_epi32(splat(32), low_shifts);
+        for (group, codes) in codes.chunks_mut(LANES).enumerate() {
+            let words =
+                bytemuck::pod_read_unaligned(&lane.bytes[2 * width * group..][..LINE_BYTES]);
+            let low = _mm512_srlv_epi32(_mm512_permutexvar_epi32(low_words, words), low_shifts);
+            let high = _mm512_sllv_epi32(_mm512_permutexvar_epi32(high_words, words), high_shifts);
+            let read = _mm512_and_si512(_mm512_or_si512(low, high), splat(lane.mask));
+            let wanted = (u32::from(u16::MAX) >> (LANES - codes.len())) as u16;
+            // SAFETY: only as many are stored as `codes` has room for.
+            unsafe { _mm512_mask_storeu_epi32(codes.as_mut_ptr().cast(), wanted, read) };
+        }
+        true
+    }
+
     #[target_feature(enable = "avx512f,avx512dq,popcnt")]
     pub fn retain(lane: &Lane, docs: &mut Vec<Doc>, least: i64, span: u64) -> bool {
         let Some(reach) = Reach::new(lane, cast_slice(docs)) else { return false };
@@ -253,6 +292,18 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(2000))]
+
+        #[test]
+        fn the_first_codes_are_those_got_one_by_one(
+            bytes in vec(any::<u8>(), 0..900),
+            width_bits in 0..=32u8,
+            len in 0..200usize,
+        ) {
+            let lane = Lane::packed(&bytes, width_bits);
+            let mut codes = vec![0; len];
+            lane.read_first(&mut codes);
+            prop_assert_eq!(codes, Vec::from_iter((0..len).map(|at| lane.get(at) as u32)));
+        }
 
         #[test]
         fn gathering_is_getting_one_by_one(

@@ -12,7 +12,7 @@ use crate::ids::Doc;
 pub struct Keys<'a> {
     kind: Kind<'a>,
     /// The least and the greatest [sort key](Self::sort_key) of each zone. Only a segment has them.
-    bounds: Option<Lane<'a>>,
+    zones: Option<ZoneMap<'a>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -23,16 +23,16 @@ enum Kind<'a> {
 }
 
 impl<'a> Keys<'a> {
-    pub(crate) fn ints(lane: Lane<'a>, bounds: Option<Lane<'a>>) -> Self {
-        Keys { kind: Kind::Int(lane), bounds }
+    pub(crate) fn ints(lane: Lane<'a>, zones: Option<ZoneMap<'a>>) -> Self {
+        Keys { kind: Kind::Int(lane), zones }
     }
 
     pub(crate) fn texts(strings: Strings<'a>) -> Self {
-        Keys { kind: Kind::Text(strings, &[]), bounds: None }
+        Keys { kind: Kind::Text(strings, &[]), zones: None }
     }
 
-    pub(crate) fn sealed_texts(strings: Strings<'a>, prefix: &'a [u8], bounds: Lane<'a>) -> Self {
-        Keys { kind: Kind::Text(strings, prefix), bounds: Some(bounds) }
+    pub(crate) fn sealed_texts(strings: Strings<'a>, prefix: &'a [u8], zones: ZoneMap<'a>) -> Self {
+        Keys { kind: Kind::Text(strings, prefix), zones: Some(zones) }
     }
 
     /// Whether the keys are texts.
@@ -72,7 +72,7 @@ impl<'a> Keys<'a> {
 
     /// The bounds of the [sort keys](Self::sort_key) in each zone, if the part keeps them.
     pub fn zone_map(&self) -> Option<ZoneMap<'a>> {
-        self.bounds.map(|bounds| ZoneMap { bounds, open_zone: None, has_nulls: false })
+        self.zones
     }
 
     /// The doc's key.

@@ -8,6 +8,11 @@ use std::ops::RangeInclusive;
 use super::lane::Lane;
 
 impl Lane<'_> {
+    /// Whether it has one bit for each place, and nothing between them.
+    pub(super) fn is_bitmap(&self) -> bool {
+        (self.stride_bits, self.offset_bits, self.mask) == (1, 0, 1)
+    }
+
     /// Clears the bits whose values are outside `range`. The first is for the place `64 × first`.
     pub fn mask(&self, first: usize, words: &mut [u64], range: RangeInclusive<i64>) {
         if let Some(value) = self.as_constant() {
@@ -16,7 +21,7 @@ impl Lane<'_> {
             }
             return;
         }
-        if (self.stride_bits, self.offset_bits, self.mask) == (1, 0, 1)
+        if self.is_bitmap()
             && let Some(bytes) = self.bytes.get(8 * first..8 * (first + words.len()))
         {
             // The lane is a bitmap itself.
@@ -26,6 +31,11 @@ impl Lane<'_> {
                 let own = u64::from_le_bytes(own);
                 *word &= own & if_one | !own & if_zero;
             }
+            return;
+        }
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: the processor has what the function needs.
+        if crate::simd::has_avx512() && unsafe { avx2::mask_packed(self, first, words, &range) } {
             return;
         }
         #[cfg(target_arch = "x86_64")]
@@ -109,6 +119,36 @@ mod avx2 {
         true
     }
 
+    /// The same for records of less than a byte, such as the lengths of arrays. Each is spread out to
+    /// a byte, which needs no gather. Only a processor with AVX-512 is sure to do that quickly.
+    #[target_feature(enable = "avx512f,avx512bw,bmi2")]
+    pub fn mask_packed(
+        lane: &Lane,
+        first: usize,
+        words: &mut [u64],
+        range: &RangeInclusive<i64>,
+    ) -> bool {
+        let width = lane.stride_bits;
+        if width > 6 || lane.offset_bits > 0 || lane.mask != (1 << width) - 1 {
+            return false;
+        }
+        let Some(fences) = fences(lane, range, WIDEST_MASK) else { return false };
+        let Some(bytes) = lane.bytes.get(8 * first * width..8 * (first + words.len()) * width + 8)
+        else {
+            return false;
+        };
+        let [below, above] = fences.map(|fence| _mm512_set1_epi8(fence as i8));
+        let in_each_byte = lane.mask * (u64::MAX / 0xff);
+        for (at, word) in words.iter_mut().enumerate().filter(|(_, word)| **word != 0) {
+            let codes: __m512i = cast(from_fn::<u64, 8, _>(|eighth| {
+                let packed = bytemuck::pod_read_unaligned(&bytes[(8 * at + eighth) * width..][..8]);
+                _pdep_u64(packed, in_each_byte)
+            }));
+            *word &= _mm512_cmpgt_epi8_mask(codes, below) & _mm512_cmpgt_epi8_mask(above, codes);
+        }
+        true
+    }
+
     /// The least and the greatest code in `range`, if codes are signed and order as their values do.
     fn wide_codes(lane: &Lane, range: &RangeInclusive<i64>) -> Option<[i64; 2]> {
         let is_whole_bytes = (lane.stride_bits | lane.offset_bits).is_multiple_of(8);
@@ -175,7 +215,7 @@ mod tests {
         #[test]
         fn masking_is_testing_one_by_one(
             bytes in vec(any::<u8>(), 0..3000),
-            (width_bits, gap_bits, offset_bits) in prop_oneof![4 => (0..30u8, 0..20u16, 0..20u16), 2 => (26..=64u8, 0..20u16, 0..20u16), 1 => Just((64, 0, 0)), 1 => Just((1, 0, 0))],
+            (width_bits, gap_bits, offset_bits) in prop_oneof![4 => (0..30u8, 0..20u16, 0..20u16), 2 => (26..=64u8, 0..20u16, 0..20u16), 1 => Just((64, 0, 0)), 1 => Just((1, 0, 0)), 2 => (0..9u8, Just(0), Just(0))],
             (base, step) in prop_oneof![3 => (number(), prop_oneof![1..5i64, number()]), 1 => Just((0, 1))],
             (least, most) in (number(), number()),
             (first, words) in (0..3usize, vec(prop_oneof![Just(0), any::<u64>()], 0..4)),

@@ -28,6 +28,8 @@ pub struct Numbers<'a> {
     pub(crate) high: Lane<'a>,
     /// Each zone's least and greatest number in turn, clamped to 64 bits.
     pub(crate) bounds: Lane<'a>,
+    /// The same for the coarse zones of a segment.
+    pub(crate) coarse_bounds: Option<Lane<'a>>,
     /// A tail's last zone and its bounds, which are not in that lane until the zone is full.
     pub(crate) open_zone: Option<(u32, Bounds)>,
     /// The least and the greatest number of the whole part.
@@ -123,7 +125,8 @@ impl<'a> Numbers<'a> {
 
     /// The bounds of all zones, clamped to 64 bits.
     pub fn zone_map(&self) -> ZoneMap<'a> {
-        ZoneMap { bounds: self.bounds, open_zone: self.open_zone, has_nulls: !self.is_full() }
+        let Numbers { bounds, coarse_bounds, open_zone, .. } = *self;
+        ZoneMap { bounds, coarse_bounds, open_zone, has_nulls: !self.is_full() }
     }
 
     #[inline]

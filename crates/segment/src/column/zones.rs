@@ -1,5 +1,8 @@
 //! Zone maps: the least and the greatest value in each block of 128 docs.
 //!
+//! A segment has a second level, with one *coarse* zone for every 32 of those, so that a search
+//! need not read the bounds of them all.
+//!
 //! Every kind of column is summed up as integers. Numbers stand for themselves, keywords are their
 //! ordinals, and a text primary key is [abbreviated](abbreviate).
 
@@ -11,12 +14,22 @@ use super::numbers::Bounds;
 pub struct ZoneMap<'a> {
     /// The least and the greatest value of each zone in turn.
     pub(crate) bounds: Lane<'a>,
+    /// The same for the coarse zones of a segment.
+    pub(crate) coarse_bounds: Option<Lane<'a>>,
     /// A tail's last zone and its bounds, which are not in that lane until the zone is full.
     pub(crate) open_zone: Option<(u32, Bounds)>,
     pub(crate) has_nulls: bool,
 }
 
 impl ZoneMap<'_> {
+    /// How many zones a coarse zone covers.
+    pub const ZONES_PER_COARSE_ZONE: u32 = 32;
+
+    /// The map of the coarse zones, if there is one.
+    pub fn coarse(&self) -> Option<Self> {
+        Some(ZoneMap { bounds: self.coarse_bounds?, coarse_bounds: None, ..*self })
+    }
+
     /// Whether any doc of the part may lack a value.
     pub fn has_nulls(&self) -> bool {
         self.has_nulls

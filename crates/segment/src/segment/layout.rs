@@ -8,7 +8,7 @@ use snapdex_schema::Mapping;
 use crate::column::{Coding, Symbol};
 
 pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
-pub(crate) const FORMAT: u32 = 8;
+pub(crate) const FORMAT: u32 = 9;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -52,8 +52,8 @@ pub(crate) struct StringsLayout {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum KeysLayout {
-    Int { keys: LaneId, bounds: LaneId },
-    Text { keys: StringsLayout, shared_prefix: Vec<u8>, bounds: LaneId },
+    Int { keys: LaneId, zones: ZoneMapLayout },
+    Text { keys: StringsLayout, shared_prefix: Vec<u8>, zones: ZoneMapLayout },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,10 +69,9 @@ pub(crate) enum FieldLayout {
         present: LaneId,
         low: LaneId,
         high: LaneId,
-        bounds: LaneId,
+        zones: ZoneMapLayout,
         extremes: (i64, i64),
         bands: Option<BandsLayout>,
-        range_index: RangeIndexLayout,
     },
     Text {
         terms: TermsLayout,
@@ -90,19 +89,14 @@ pub(crate) enum FieldLayout {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct ZoneMapLayout {
     pub bounds: LaneId,
+    pub coarse_bounds: LaneId,
     pub has_nulls: bool,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct RangeIndexLayout {
-    pub zones: LaneId,
-    pub sketch: Option<SketchLayout>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct SketchLayout {
     pub bins: u32,
-    pub bounds: LaneId,
+    pub first_bands: LaneId,
     pub start: usize,
 }
 
@@ -112,6 +106,7 @@ pub(crate) struct BandsLayout {
     pub bounds: LaneId,
     pub starts: LaneId,
     pub lists: StringsLayout,
+    pub sketch: Option<SketchLayout>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -26,17 +26,16 @@ use snapdex_schema::{FieldId, Key, Mapping};
 use self::key_table::KeyTable;
 use self::layout::{
     DictionaryLayout, FORMAT, FieldLayout, KeysLayout, LaneId, Layout, MAGIC, SpansLayout,
-    StringsLayout, TermsLayout,
+    StringsLayout, TermsLayout, ZoneMapLayout,
 };
 use self::tripwire::{Look, Tripwire};
 use crate::column::{
-    KeyRef, Keys, Keywords, Lane, Lengths, Numbers, RangeIndex, Sketch, Spans, Stored, Strings,
-    ZoneMap,
+    KeyRef, Keys, Keywords, Lane, Lengths, Numbers, Spans, Stored, Strings, ZoneMap,
 };
 use crate::error::SegmentError;
 use crate::ids::Doc;
 use crate::paging::{self, ResidentBytes};
-use crate::terms::{Bands, TermTable, Terms};
+use crate::terms::{Bands, Sketch, TermTable, Terms};
 
 /// One immutable, memory-mapped, checksummed file. It can still be read once its name is removed.
 pub struct Segment {
@@ -131,11 +130,11 @@ impl Segment {
 
     pub(crate) fn keys(&self) -> Keys<'_> {
         match self.layout.keys {
-            KeysLayout::Int { keys, bounds } => {
-                Keys::ints(self.lane(keys), Some(self.lane(bounds)))
+            KeysLayout::Int { keys, zones } => {
+                Keys::ints(self.lane(keys), Some(self.zone_map(zones)))
             }
-            KeysLayout::Text { keys, ref shared_prefix, bounds } => {
-                Keys::sealed_texts(self.strings(keys), shared_prefix, self.lane(bounds))
+            KeysLayout::Text { keys, ref shared_prefix, zones } => {
+                Keys::sealed_texts(self.strings(keys), shared_prefix, self.zone_map(zones))
             }
         }
     }
@@ -156,30 +155,33 @@ impl Segment {
     }
 
     pub(crate) fn numbers(&self, field: FieldId) -> Numbers<'_> {
-        let FieldLayout::Numbers { present, low, high, bounds, extremes, .. } = *self.field(field)
+        let FieldLayout::Numbers { present, low, high, zones, extremes, .. } = *self.field(field)
         else {
             return Numbers::default();
         };
-        let [present, low, high, bounds] = [present, low, high, bounds].map(|id| self.lane(id));
-        Numbers { present, low, high, bounds, open_zone: None, extremes }
-    }
-
-    pub(crate) fn range_index(&self, field: FieldId) -> Option<RangeIndex<'_>> {
-        let FieldLayout::Numbers { range_index, .. } = *self.field(field) else { return None };
-        let sketch = range_index.sketch.map(|sketch| Sketch {
-            bins: sketch.bins as usize,
-            bounds: self.lane(sketch.bounds),
-            slices: self.bytes_from(sketch.start),
-        });
-        Some(RangeIndex { docs: self.len(), zones: self.lane(range_index.zones), sketch })
+        let [present, low, high] = [present, low, high].map(|id| self.lane(id));
+        let ZoneMap { bounds, coarse_bounds, .. } = self.zone_map(zones);
+        Numbers { present, low, high, bounds, coarse_bounds, open_zone: None, extremes }
     }
 
     pub(crate) fn bands(&self, field: FieldId) -> Option<Bands<'_>> {
-        let FieldLayout::Numbers { bands: Some(bands), .. } = *self.field(field) else {
+        let FieldLayout::Numbers { bands: Some(bands), present, .. } = *self.field(field) else {
             return None;
         };
-        let (bounds, starts) = (self.lane(bands.bounds), self.lane(bands.starts));
-        Some(Bands { len: bands.len, bounds, starts, lists: self.strings(bands.lists) })
+        let sketch = bands.sketch.map(|sketch| Sketch {
+            docs: self.len(),
+            bins: sketch.bins as usize,
+            first_bands: self.lane(sketch.first_bands),
+            slices: self.bytes_from(sketch.start),
+            present: self.lane(present),
+        });
+        Some(Bands {
+            len: bands.len,
+            bounds: self.lane(bands.bounds),
+            starts: self.lane(bands.starts),
+            lists: self.strings(bands.lists),
+            sketch,
+        })
     }
 
     pub(crate) fn keywords(&self, field: FieldId) -> Keywords<'_> {
@@ -192,11 +194,17 @@ impl Segment {
 
     pub(crate) fn ordinal_zone_map(&self, field: FieldId) -> Option<ZoneMap<'_>> {
         let FieldLayout::Keyword { zones, .. } = *self.field(field) else { return None };
-        Some(ZoneMap {
+        Some(self.zone_map(zones))
+    }
+
+    #[inline]
+    fn zone_map(&self, layout: ZoneMapLayout) -> ZoneMap<'_> {
+        ZoneMap {
+            bounds: self.lane(layout.bounds),
+            coarse_bounds: Some(self.lane(layout.coarse_bounds)),
             open_zone: None,
-            bounds: self.lane(zones.bounds),
-            has_nulls: zones.has_nulls,
-        })
+            has_nulls: layout.has_nulls,
+        }
     }
 
     pub(crate) fn terms(&self, field: FieldId) -> Terms<'_> {

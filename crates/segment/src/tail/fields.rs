@@ -201,6 +201,7 @@ impl<'a> TailField<'a> {
                 Lane::constant(0)
             },
             bounds: self.arrays.zone_bounds.lane(2 * full_zones, self.epoch),
+            coarse_bounds: None,
             open_zone: Some((full_zones as u32, self.state.open_zone)),
             extremes: (self.state.extremes.least, self.state.extremes.most),
         }

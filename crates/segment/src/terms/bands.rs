@@ -1,14 +1,15 @@
-//! Finding the docs that have some integers, without reading every doc's.
+//! Finding the docs that have some numbers, without reading every doc's.
 //!
-//! Integers are often ids, and finding one seller's rows must not mean a scan. So a segment cuts the
-//! field's values into *bands* of some hundreds of docs, and keeps postings for each band as for a
-//! term. A common value is a band by itself. Otherwise a band's docs are only candidates, to be
-//! checked on the column, which costs less than the bytes that finer bands would take.
+//! Finding one seller's rows, or counting the prices in a range, must not mean a scan. So a segment
+//! cuts the field's values into *bands* of up to some hundreds of docs, and keeps postings for each
+//! band as for a term. A common value is a band by itself. Otherwise a band's docs are only
+//! candidates, to be checked on the column, which costs less than the bytes that finer bands would take.
 
 use std::ops::{Range, RangeInclusive};
 
 use super::packed::ListReader;
-use super::postings::Postings;
+use super::postings::{Piece, Postings};
+use super::sketch::Sketch;
 use crate::column::{Lane, Strings, partition_point};
 
 /// The bands of one field of one segment, in ascending order.
@@ -20,19 +21,25 @@ pub struct Bands<'a> {
     /// How many docs there are before each band, and after the last.
     pub(crate) starts: Lane<'a>,
     pub(crate) lists: Strings<'a>,
+    pub(crate) sketch: Option<Sketch<'a>>,
 }
 
 impl<'a> Bands<'a> {
-    /// A band ends with the value that brings it to so many docs.
-    const DOCS: usize = 512;
+    /// A posting takes about two bits more than the logarithm of the number of bands. So a segment
+    /// aims at this many, whatever its size, within the limits on a band's docs.
+    const TARGET_BANDS: usize = 4096;
+    const MIN_DOCS: usize = 64;
+    const MAX_DOCS: usize = 512;
 
     /// The numbers at which bands begin, after the first. The `sample` is in order, and each of its
     /// numbers stands for `weight` docs.
-    pub(crate) fn cuts(sample: &[i64], weight: usize) -> Vec<i64> {
+    pub(crate) fn cuts(sample: &[i64], weight: usize, segment_docs: usize) -> Vec<i64> {
+        // A band ends with the value that brings it to so many docs.
+        let band_docs = (segment_docs / Self::TARGET_BANDS).clamp(Self::MIN_DOCS, Self::MAX_DOCS);
         let (mut cuts, mut docs) = (Vec::new(), 0);
         for run in sample.chunk_by(|a, b| a == b) {
-            let is_common = run.len() * weight >= Self::DOCS / 2;
-            if is_common || docs >= Self::DOCS {
+            let is_common = run.len() * weight >= band_docs / 2;
+            if is_common || docs >= band_docs {
                 cuts.push(run[0]);
                 docs = 0;
             }
@@ -45,17 +52,49 @@ impl<'a> Bands<'a> {
         cuts
     }
 
+    /// How many bands there are.
+    pub fn len(&self) -> usize {
+        self.len as usize
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// The sketch, which only a column that is not clustered has.
+    pub fn sketch(&self) -> Option<&Sketch<'a>> {
+        self.sketch.as_ref()
+    }
+
     /// The bands that may have a number in `range`.
     pub fn meeting(&self, range: &RangeInclusive<i128>) -> Range<usize> {
-        let all = 0..self.len as usize;
-        let start = partition_point(all.clone(), |band| self.bounds(band).end() < range.start());
-        let begins_in_range = |band| self.bounds(band).start() <= range.end();
-        // A single value, or a narrow range, ends in the band that it starts in.
-        let is_short = start + 1 < all.end && !begins_in_range(start + 1);
-        start..partition_point(start..if is_short { start + 1 } else { all.end }, begins_in_range)
+        self.meeting_from(0, range)
+    }
+
+    /// The same, given that none of those is before `first`. It is quickest if they are close to it.
+    pub fn meeting_from(&self, first: usize, range: &RangeInclusive<i128>) -> Range<usize> {
+        let least = |band| i128::from(self.bounds.get(2 * band));
+        let greatest = |band| i128::from(self.bounds.get(2 * band + 1));
+        let start = self.find(first, |band| greatest(band) < *range.start());
+        start..self.find(start, |band| least(band) <= *range.end())
+    }
+
+    /// The first band from `first` on that is not before some point. It looks nearby first.
+    #[inline]
+    fn find(&self, first: usize, is_before: impl Fn(usize) -> bool) -> usize {
+        let mut start = first;
+        for near in [first, first + 1, first + 16].into_iter().filter(|&near| near < self.len()) {
+            if !is_before(near) {
+                return partition_point(start..near, is_before);
+            }
+            start = near + 1;
+        }
+        partition_point(start..self.len(), is_before)
     }
 
     /// A band's least and greatest number.
+    #[inline]
     pub fn bounds(&self, band: usize) -> RangeInclusive<i128> {
         self.bounds.get(2 * band).into()..=self.bounds.get(2 * band + 1).into()
     }
@@ -68,5 +107,18 @@ impl<'a> Bands<'a> {
     /// One band's docs.
     pub fn postings(&self, band: usize) -> Postings<'a> {
         Postings::sealed(ListReader::new(self.lists.onwards(band)))
+    }
+
+    /// Visits the docs of each of some bands in turn, without the cost of opening their postings.
+    #[inline]
+    pub fn each_piece<E>(
+        &self,
+        mut bands: impl Iterator<Item = usize>,
+        mut each: impl FnMut(Piece) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut block = [0; Postings::BLOCK_DOCS];
+        bands.try_for_each(|band| {
+            ListReader::new(self.lists.onwards(band)).each_piece(&mut block, &mut each)
+        })
     }
 }

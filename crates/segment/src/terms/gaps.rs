@@ -229,8 +229,7 @@ pub(super) fn read_block<'a>(
     if numbers.len() == BLOCK_DOCS {
         BitPacker4x::new().decompress(bytes, numbers, width_bits);
     } else {
-        let lane = Lane::packed(bytes, width_bits);
-        numbers.iter_mut().zip(0..).for_each(|(number, at)| *number = lane.get(at) as u32);
+        Lane::packed(bytes, width_bits).read_first(numbers);
     }
     Some(rest)
 }

@@ -8,6 +8,7 @@ mod occurrence;
 mod packed;
 mod positions;
 mod postings;
+mod sketch;
 mod table;
 
 pub use bands::Bands;
@@ -18,4 +19,5 @@ pub(crate) use occurrence::{Occurrence, by_doc};
 pub(crate) use packed::{Decoder, ListWriter, Source};
 pub use positions::Positions;
 pub use postings::{Piece, Postings};
+pub use sketch::Sketch;
 pub(crate) use table::TermTable;

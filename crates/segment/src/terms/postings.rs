@@ -5,11 +5,14 @@
 
 use std::convert::Infallible;
 
+use smallvec::SmallVec;
+
 use super::gaps::BLOCK_DOCS;
 use super::impact::{BlockMax, Impact};
 use super::occurrence::{Occurrence, by_doc};
 use super::packed::ListReader;
 use super::positions::{Kept, Positions};
+use crate::bitmap::push_bits;
 use crate::ids::Doc;
 
 /// A cursor over one term's docs, visible or not, in ascending order. It only moves forwards, and
@@ -35,6 +38,20 @@ pub enum Piece<'a> {
         /// The bits, little-endian. The first and the last word may be shared with other pieces.
         words: &'a [[u8; 8]],
     },
+}
+
+impl Piece<'_> {
+    /// Appends its docs to a list.
+    #[inline]
+    pub fn push_to(self, list: &mut Vec<Doc>) {
+        match self {
+            Piece::Docs(docs) => list.extend_from_slice(docs),
+            Piece::Bits { first, words } => {
+                let words = words.iter().map(|&word| u64::from_le_bytes(word));
+                push_bits(list, first, &SmallVec::<[u64; 32]>::from_iter(words));
+            }
+        }
+    }
 }
 
 #[derive(Clone)]

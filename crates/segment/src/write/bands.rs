@@ -1,4 +1,4 @@
-//! Cutting an integer field into [bands](Bands), without sorting its docs.
+//! Cutting a numeric field into [bands](Bands), without sorting its docs.
 //!
 //! It is enough to sort a sample, to see where the cuts should be. Then the docs go by in order,
 //! and each is added to its band's list.
@@ -6,21 +6,33 @@
 use std::hint::select_unpredictable;
 use std::io;
 
+use snapdex_schema::{FieldId, FieldType};
+
 use super::Plan;
 use super::ascending::Ascending;
 use super::sink::Sink;
 use super::window::WINDOW_DOCS;
-use crate::column::Numbers;
+use crate::column::{GrowingBounds, Numbers};
 use crate::ids::Doc;
-use crate::segment::layout::BandsLayout;
-use crate::terms::{Bands, ListWriter, Occurrence};
+use crate::segment::layout::{BandsLayout, SketchLayout};
+use crate::terms::{Bands, ListWriter, Occurrence, Sketch};
 
 /// A segment with more docs than this is sampled.
 const UNSAMPLED_DOCS: usize = 2048;
 const DOCS_PER_SAMPLE: usize = 8;
 
 /// How many docs are on their way through the search for their bands together.
-pub(super) const ABREAST: usize = 16;
+const ABREAST: usize = 16;
+
+/// Integers that span less than this are each so common that a scan finds them about as soon.
+const MIN_LOOKUP_SPREAD: i64 = 64;
+
+/// About so many docs are sampled to tell whether a column is clustered.
+const CLUSTERING_SAMPLE_DOCS: usize = 1024;
+/// It is clustered if the bounds of at most so many zones hold its typical number.
+const MAX_ZONES_PER_NUMBER: usize = 96;
+/// A segment with fewer docs is scanned about as soon as its bands are read.
+const MIN_DOCS_FOR_SKETCH: usize = 1024;
 
 #[derive(Clone)]
 struct Band {
@@ -30,7 +42,28 @@ struct Band {
 }
 
 impl<'a> Plan<'a> {
-    pub(super) fn bands(self, sink: &mut Sink<'a>, columns: &[Numbers]) -> io::Result<BandsLayout> {
+    /// Writes the field's bands, if it needs any: to look up an integer, or to find a range in a
+    /// column whose zone map is of no use.
+    pub(super) fn bands(
+        self,
+        sink: &mut Sink<'a>,
+        field: FieldId,
+        columns: &[Numbers],
+        zones: &GrowingBounds,
+    ) -> io::Result<Option<BandsLayout>> {
+        let (least, most) = zones.extremes;
+        let is_integer =
+            matches!(self.mapping.field(field).kind, FieldType::Long | FieldType::Integer);
+        let needs_lookups = is_integer && least.saturating_add(MIN_LOOKUP_SPREAD) <= most;
+        // A column of one bit is a bitmap already.
+        let needs_sketch = least.saturating_add(1) < most
+            && self.order.docs >= MIN_DOCS_FOR_SKETCH
+            && columns.iter().all(Numbers::is_narrow)
+            && !self.is_clustered(columns, zones);
+        if !needs_lookups && !needs_sketch {
+            return Ok(None);
+        }
+
         let (cuts, empty) = (self.cuts(columns), Ascending::default());
         let mut bands = vec![Band { docs: empty, least: i64::MAX, most: i64::MIN }; cuts.len() + 1];
         let number = |numbers: &Numbers, doc| numbers.has(doc).then(|| numbers.narrow(doc));
@@ -57,21 +90,60 @@ impl<'a> Plan<'a> {
             lists.push(&writer.finish(&batch))?;
             starts.push(starts[starts.len() - 1] + band.docs.len() as i64);
         }
-        Ok(BandsLayout {
+        Ok(Some(BandsLayout {
             len: bands.len() as u32,
             lists: lists.finish()?,
+            sketch: needs_sketch.then(|| self.sketch(sink, &bands)).transpose()?,
             bounds: sink.lane(bands.iter().flat_map(|band| [band.least, band.most]))?,
             starts: sink.lane(starts.iter().copied())?,
-        })
+        }))
+    }
+
+    fn is_clustered(self, columns: &[Numbers], zones: &GrowingBounds) -> bool {
+        let sample = self.sample_numbers(columns, self.order.docs.div_ceil(CLUSTERING_SAMPLE_DOCS));
+        let zones = zones.blocks.as_chunks().0;
+        // A zone with only one number is never in doubt.
+        let mixed_zones = zones.iter().filter(|[least, most]| least < most);
+        let numbers_held = mixed_zones.map(|[least, most]| {
+            sample.partition_point(|it| it <= most) - sample.partition_point(|it| it < least)
+        });
+        numbers_held.sum::<usize>() <= sample.len() * MAX_ZONES_PER_NUMBER.min(zones.len() / 2)
+    }
+
+    /// Deals the bands into bins of about equal size, and writes each doc's bin as bit slices.
+    fn sketch(self, sink: &mut Sink, bands: &[Band]) -> io::Result<SketchLayout> {
+        let total: usize = bands.iter().map(|band| band.docs.len()).sum();
+        // A NULL stays in the first bin, and a reader takes it out again.
+        let mut bins = vec![0; 8 * Sketch::slice_bytes(self.order.docs)];
+        let mut first_bands = Vec::new();
+        let mut docs_before = 0;
+        let mut last_quantile = None;
+        for (number, band) in (0..).zip(bands) {
+            // Going by the middle of a band gives a common value a bin to itself.
+            let quantile = (docs_before + band.docs.len() / 2) * Sketch::MAX_BINS / total;
+            if last_quantile.replace(quantile) != Some(quantile) {
+                first_bands.push(number);
+            }
+            band.docs.iter().for_each(|doc| bins[doc] = (first_bands.len() - 1) as u8);
+            docs_before += band.docs.len();
+        }
+        let bin_count = first_bands.len();
+        first_bands.push(bands.len() as i64);
+        let first_bands = sink.lane(first_bands.into_iter())?;
+        let start = sink.position();
+        for bit in 0..Sketch::slice_count(bin_count) {
+            sink.write(&Vec::from_iter(bins.as_chunks().0.iter().map(|&it| bit_of_each(it, bit))))?;
+        }
+        Ok(SketchLayout { bins: bin_count as u32, first_bands, start })
     }
 
     fn cuts(self, columns: &[Numbers]) -> Vec<i64> {
         let weight = if self.order.docs > UNSAMPLED_DOCS { DOCS_PER_SAMPLE } else { 1 };
-        Bands::cuts(&self.sample_numbers(columns, weight), weight)
+        Bands::cuts(&self.sample_numbers(columns, weight), weight, self.order.docs)
     }
 
     /// The numbers of about one doc in every `weight`, in ascending order.
-    pub(super) fn sample_numbers(self, columns: &[Numbers], weight: usize) -> Vec<i64> {
+    fn sample_numbers(self, columns: &[Numbers], weight: usize) -> Vec<i64> {
         let mut sample = Vec::with_capacity(self.order.docs / weight);
         for (input, (numbers, part)) in columns.iter().zip(self.inputs).enumerate() {
             // One doc in each few, but not always the same one, in case the numbers repeat in step.
@@ -87,7 +159,7 @@ impl<'a> Plan<'a> {
 
 /// For each number, how many cuts are not above it. The searches go in step, so that their loads
 /// overlap.
-pub(super) fn places(cuts: &[i64], numbers: &[Option<i64>]) -> [usize; ABREAST] {
+fn places(cuts: &[i64], numbers: &[Option<i64>]) -> [usize; ABREAST] {
     let (mut places, mut left) = ([0; ABREAST], cuts.len() + 1);
     while left > 1 {
         let half = left / 2;
@@ -98,4 +170,12 @@ pub(super) fn places(cuts: &[i64], numbers: &[Option<i64>]) -> [usize; ABREAST] 
         left -= half;
     }
     places
+}
+
+/// One bit of each of eight bytes, as a byte.
+#[inline]
+fn bit_of_each(bytes: [u8; 8], bit: usize) -> u8 {
+    let bits = u64::from_le_bytes(bytes) >> bit & 0x0101_0101_0101_0101;
+    // The multiplication moves the bit of byte `n` to bit `56 + n`, and nothing else up there.
+    (bits.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
 }

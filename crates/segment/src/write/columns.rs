@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use snapdex_schema::{FieldId, FieldType, KeyType};
+use snapdex_schema::{FieldId, KeyType};
 
 use super::Plan;
 use super::ascending::Ascending;
@@ -11,8 +11,8 @@ use super::dictionary::OrdinalMap;
 use super::sink::Sink;
 use super::window::Window;
 use crate::column::{
-    Coding, Element, GrowingBounds, KeyRef, Keys, Keywords, Lane, Numbers, abbreviate, split,
-    width_of,
+    Coding, Element, GrowingBounds, KeyRef, Keys, Keywords, Lane, Numbers, ZoneMap, abbreviate,
+    split, width_of,
 };
 use crate::ids::Ordinal;
 use crate::reader::Reader;
@@ -20,9 +20,6 @@ use crate::segment::key_table;
 use crate::segment::layout::{
     FieldLayout, KeyTableLayout, KeysLayout, LaneId, SpansLayout, ZoneMapLayout,
 };
-
-/// Integers that span less than this are each so common that a scan finds them about as soon.
-const LEAST_LOOKUP_SPREAD: i64 = 64;
 
 impl<'a> Plan<'a> {
     pub(super) fn keys(self, sink: &mut Sink<'a>) -> io::Result<KeysLayout> {
@@ -34,7 +31,8 @@ impl<'a> Plan<'a> {
             for window in self.order.windows() {
                 zones.extend(&ints(&window), |&key| Some(key.into()));
             }
-            return Ok(KeysLayout::Int { bounds: bounds(sink, &zones)?, keys: sink.column(ints) });
+            let zones = zone_map(sink, &zones, false)?;
+            return Ok(KeysLayout::Int { zones, keys: sink.column(ints) });
         }
         let text = |keys: &Keys<'a>, doc| match keys.get(doc) {
             KeyRef::Text(key) => key,
@@ -54,7 +52,8 @@ impl<'a> Plan<'a> {
         for window in windows {
             zones.extend(&window, |key| Some(abbreviate(&key[prefix.len()..]).into()));
         }
-        Ok(KeysLayout::Text { keys, shared_prefix: prefix.into(), bounds: bounds(sink, &zones)? })
+        let zones = zone_map(sink, &zones, false)?;
+        Ok(KeysLayout::Text { keys, shared_prefix: prefix.into(), zones })
     }
 
     pub(super) fn key_table(self, sink: &mut Sink<'a>) -> io::Result<KeyTableLayout> {
@@ -86,13 +85,7 @@ impl<'a> Plan<'a> {
                 first = first.or_else(|| numbers.into_iter().flatten().next());
             }
         }
-        let (least, most) = zones.extremes;
-        let is_integer =
-            matches!(self.mapping.field(field).kind, FieldType::Long | FieldType::Integer);
-        let is_varied = least.saturating_add(LEAST_LOOKUP_SPREAD) <= most;
-        let bands = (is_integer && is_varied).then(|| self.bands(sink, &columns)).transpose()?;
-
-        let range_index = self.range_index(sink, &columns, &zones.blocks)?;
+        let bands = self.bands(sink, field, &columns, &zones)?;
 
         // A NULL takes a number that is there anyway, so as not to widen the lanes.
         let half = |half: fn((i64, i64)) -> i64| {
@@ -104,16 +97,9 @@ impl<'a> Plan<'a> {
             true => (sink.copy(lows), sink.copy(lanes(|it| it.high))),
             false => (sink.column(half(|it| it.0)), sink.column(half(|it| it.1))),
         };
-        let (present, bounds) = (sink.copy(present), bounds(sink, &zones)?);
-        Ok(FieldLayout::Numbers {
-            present,
-            low,
-            high,
-            bounds,
-            extremes: zones.extremes,
-            bands,
-            range_index,
-        })
+        let extremes = zones.extremes;
+        let zones = zone_map(sink, &zones, !is_plain)?;
+        Ok(FieldLayout::Numbers { present: sink.copy(present), low, high, zones, extremes, bands })
     }
 
     /// The codes, the bases that they are added to, and the zone map.
@@ -144,7 +130,7 @@ impl<'a> Plan<'a> {
             zones.extend(&codes, |&code| (code >= 0).then_some(code.into()));
             has_nulls |= codes.contains(&-1);
         }
-        let zones = ZoneMapLayout { bounds: bounds(sink, &zones)?, has_nulls };
+        let zones = zone_map(sink, &zones, has_nulls)?;
         if self.mapping.sort.first().is_none_or(|sort| sort.field != field) {
             return Ok((sink.column(new), None, zones));
         }
@@ -200,11 +186,15 @@ impl<'a> Plan<'a> {
             codes
         }));
         let lane = sink.coded(coding, self.order.windows().flat_map(|window| read(window).0))?;
-        let zones = ZoneMapLayout { bounds: bounds(sink, &zones)?, has_nulls };
+        let zones = zone_map(sink, &zones, has_nulls)?;
         Ok((lane, sink.spans(&ends)?, zones))
     }
 }
 
-fn bounds(sink: &mut Sink, zones: &GrowingBounds) -> io::Result<LaneId> {
-    sink.lane(zones.blocks.iter().copied())
+fn zone_map(sink: &mut Sink, zones: &GrowingBounds, has_nulls: bool) -> io::Result<ZoneMapLayout> {
+    let widen = |all: [i64; 2], zone: &[i64; 2]| [all[0].min(zone[0]), all[1].max(zone[1])];
+    let coarse_zones = zones.blocks.as_chunks().0.chunks(ZoneMap::ZONES_PER_COARSE_ZONE as usize);
+    let coarse = coarse_zones.flat_map(|zones| zones.iter().fold([i64::MAX, i64::MIN], widen));
+    let bounds = sink.lane(zones.blocks.iter().copied())?;
+    Ok(ZoneMapLayout { bounds, coarse_bounds: sink.lane(coarse)?, has_nulls })
 }

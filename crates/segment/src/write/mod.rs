@@ -14,7 +14,6 @@ mod bands;
 mod columns;
 mod dictionary;
 mod order;
-mod range_index;
 mod sink;
 mod stored;
 mod union;

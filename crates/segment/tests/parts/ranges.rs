@@ -1,4 +1,4 @@
-//! Range filters, with their zone maps and sketches, against reading each doc's number.
+//! Range filters, zone maps and sketches, against reading each doc's number.
 
 use std::sync::Arc;
 
@@ -58,6 +58,25 @@ proptest! {
         let written = write(&dir.path().join("segment"), &mapping, std::slice::from_ref(&tail), |_, _| true);
         let segment = Part::Segment(Arc::new(written.unwrap().0));
 
+        let reader = segment.reader();
+        if let Some(bands) = reader.bands(FIELD) && let Some(sketch) = bands.sketch() {
+            prop_assert_eq!([0, sketch.bins()].map(|bin| sketch.first_band(bin)), [0, bands.len()]);
+            for (ends, _, window_words, _) in &ranges {
+                let start = ends[0] as usize % sketch.bins();
+                let bins = start..start + 1 + ends[1] as usize % (sketch.bins() - start);
+                let least = *bands.bounds(sketch.first_band(bins.start)).start();
+                let greatest = *bands.bounds(sketch.first_band(bins.end) - 1).end();
+                let expected = (0..rows).filter(|&row| !is_null(row) && (least..=greatest).contains(&number(row)));
+                let mut words = vec![0; rows.div_ceil(64) as usize];
+                for (window, first) in words.chunks_mut(*window_words).zip((0..).step_by(64 * window_words)) {
+                    sketch.fill(bins.clone(), Doc(first), window);
+                }
+                let mut found = Vec::new();
+                push_bits(&mut found, Doc(0), &words);
+                prop_assert!(found.iter().map(|doc| doc.0).filter(|&row| row < rows).eq(expected), "bins {:?}", bins);
+            }
+        }
+
         for (ends, nudges, window_words, sparseness) in ranges {
             let [a, b] = [0, 1].map(|end| number(ends[end] % rows) + nudges[end]);
             let range = a.min(b)..=a.max(b);
@@ -66,7 +85,7 @@ proptest! {
             let expected = Vec::from_iter(asked.iter().copied().filter(is_match));
             for part in [&tail, &segment] {
                 let reader = part.reader();
-                let mut filter = RangeFilter::new(reader.numbers(FIELD), reader.range_index(FIELD), range.clone());
+                let filter = RangeFilter::new(reader.numbers(FIELD), range.clone());
                 let reach = filter.narrow(Doc(0)..Doc(rows));
                 prop_assert!(expected.iter().all(|doc| reach.contains(doc)));
 

@@ -1,0 +1,184 @@
+//! Finding or counting the docs of some ranges of numbers, by a field's bands and its sketch.
+//!
+//! ```text
+//!   bins    │       4       │       5       │       6       │       7       │
+//!   bands   │   │ ? │ + │ + │   │   │   │   │   │   │   │   │   │   │ ? │ − │
+//!   range         └───────────────────────────────────────────────────┘
+//! ```
+//!
+//! The sketch gives bins 5 to 7, whose edges are the nearest to the range's ends. The postings of the
+//! bands between those edges and ends correct that. Only the docs of the two bands that cross an end
+//! have their numbers read. A narrow range needs no sketch.
+
+use std::ops::{Range, RangeInclusive};
+
+use smallvec::SmallVec;
+use snapdex_schema::Result;
+use snapdex_segment::{Bands, Doc, Postings, Sketch};
+
+use super::lead::COST_TO_READ_VALUE;
+use crate::bitmap::Bitmap;
+use crate::deadline::Deadline;
+use crate::docs::DocSet;
+
+/// In the time that it takes to add one posting to a set, a sketch is read for this many docs.
+pub(super) const SKETCH_DOCS_PER_COST: u64 = 16;
+/// Fewer docs than one in so many share few cache lines of a column, so their order hardly matters.
+const MIN_SPARSENESS_NOT_TO_SORT: u64 = 16;
+
+/// The bands that some ranges of numbers overlap.
+pub(crate) struct BandLookup<'a> {
+    bands: Bands<'a>,
+    /// Runs of the bands that lie inside a range, so that all their docs match.
+    inside: SmallVec<[Range<usize>; 1]>,
+    /// The other bands, whose docs must be checked on the column.
+    crossing: SmallVec<[usize; 2]>,
+}
+
+/// The bins that come closest to a run of bands.
+struct NearestBins<'a> {
+    sketch: Sketch<'a>,
+    bins: Range<usize>,
+    /// The bands between each end of the bins and that end of the run.
+    differences: [Range<usize>; 2],
+}
+
+impl<'a> BandLookup<'a> {
+    /// The ranges must ascend.
+    pub fn new(bands: Bands<'a>, ranges: &[RangeInclusive<i128>]) -> Self {
+        let mut lookup = BandLookup { bands, inside: SmallVec::new(), crossing: SmallVec::new() };
+        let mut first = 0;
+        for range in ranges {
+            let run = bands.meeting_from(first, range);
+            first = run.start;
+            lookup.add(range, run);
+        }
+        lookup
+    }
+
+    /// Adds a later range, given the run of bands that overlap it.
+    pub fn add(&mut self, range: &RangeInclusive<i128>, mut run: Range<usize>) {
+        if !run.is_empty() && !range.contains(self.bands.bounds(run.start).start()) {
+            self.crossing.extend(run.next().filter(|band| self.crossing.last() != Some(band)));
+        }
+        if !run.is_empty() && !range.contains(self.bands.bounds(run.end - 1).end()) {
+            self.crossing.extend(run.next_back());
+        }
+        self.inside.extend(Some(run).filter(|run| !run.is_empty()));
+    }
+
+    /// How many docs are in the bands that lie inside a range.
+    pub fn inside_docs(&self) -> u64 {
+        self.inside.iter().map(|run| self.bands.doc_count(run.clone())).sum()
+    }
+
+    /// How many docs are in the other bands.
+    pub fn crossing_docs(&self) -> u64 {
+        self.crossing.iter().map(|&band| self.bands.doc_count(band..band + 1)).sum()
+    }
+
+    pub fn has_sketch(&self) -> bool {
+        self.bands.sketch().is_some()
+    }
+
+    /// What it costs to find the [`matches`](Self::matches) within some docs.
+    pub fn cost(&self, reach: &Range<Doc>) -> u64 {
+        let inside = self.nearest_bins(reach).map_or_else(|| self.inside_docs(), |(_, cost)| cost);
+        inside + self.crossing_docs() * (1 + COST_TO_READ_VALUE)
+    }
+
+    /// The bins to start from and what that costs, if it is less than reading the bands inside.
+    fn nearest_bins(&self, reach: &Range<Doc>) -> Option<(NearestBins<'a>, u64)> {
+        let sketch = *self.bands.sketch()?;
+        let [run] = &self.inside[..] else { return None };
+        let sketch_cost = u64::from(reach.end.0 - reach.start.0) / SKETCH_DOCS_PER_COST;
+        if sketch_cost >= self.inside_docs() {
+            return None;
+        }
+        let between = |band: usize, bin| {
+            let edge = sketch.first_band(bin);
+            band.min(edge)..band.max(edge)
+        };
+        let nearest = |band| {
+            let next = (0..sketch.bins()).take_while(|&bin| sketch.first_band(bin) < band).count();
+            let distance = |bin| self.bands.doc_count(between(band, bin));
+            if next > 0 && distance(next - 1) < distance(next) { next - 1 } else { next }
+        };
+        let bins = nearest(run.start)..nearest(run.end);
+        let differences = [between(run.start, bins.start), between(run.end, bins.end)];
+        let corrections: u64 = differences.iter().map(|it| self.bands.doc_count(it.clone())).sum();
+        let cost = sketch_cost + corrections;
+        let is_cheaper = !bins.is_empty() && cost < self.inside_docs();
+        is_cheaper.then_some((NearestBins { sketch, bins, differences }, cost))
+    }
+
+    /// The matches, given a test that keeps those of some docs in any order. Outside `reach`, the set may have
+    /// any docs.
+    pub fn matches(
+        &self,
+        part_docs: u32,
+        reach: &Range<Doc>,
+        retain: impl FnMut(&mut Vec<Doc>),
+        deadline: &Deadline,
+    ) -> Result<DocSet> {
+        let mut matches = match self.nearest_bins(reach) {
+            Some((NearestBins { sketch, bins, differences }, cost)) => {
+                deadline.spend(cost as usize)?;
+                let mut bits = Bitmap::of_bins(&sketch, bins, part_docs, reach.clone());
+                self.bands.each_piece(differences.into_iter().flatten(), |piece| {
+                    bits.toggle(piece);
+                    deadline.spend(Postings::BLOCK_DOCS)
+                })?;
+                DocSet::Bits(bits)
+            }
+            None => {
+                let inside = (&self.bands, self.inside.iter().cloned().flatten());
+                DocSet::of_bands(part_docs, self.inside_docs(), inside, deadline)?
+            }
+        };
+        self.each_crossing_match(part_docs, retain, |docs| matches.extend(docs), deadline)?;
+        matches.sort();
+        Ok(matches)
+    }
+
+    /// How many matches there are, visible or not.
+    pub fn count(
+        &self,
+        part_docs: u32,
+        retain: impl FnMut(&mut Vec<Doc>),
+        deadline: &Deadline,
+    ) -> Result<u64> {
+        let mut count = self.inside_docs();
+        self.each_crossing_match(part_docs, retain, |docs| count += docs.len() as u64, deadline)?;
+        Ok(count)
+    }
+
+    fn each_crossing_match(
+        &self,
+        part_docs: u32,
+        mut retain: impl FnMut(&mut Vec<Doc>),
+        mut each: impl FnMut(&[Doc]),
+        deadline: &Deadline,
+    ) -> Result<()> {
+        let crossing = self.crossing.iter().copied();
+        let mut docs = Vec::new();
+        if self.crossing_docs() <= u64::from(part_docs) / MIN_SPARSENESS_NOT_TO_SORT {
+            self.bands.each_piece(crossing, |piece| {
+                piece.push_to(&mut docs);
+                deadline.spend(Postings::BLOCK_DOCS)
+            })?;
+            retain(&mut docs);
+            each(&docs);
+            return Ok(());
+        }
+        // Checking the docs in order reads the column from front to back.
+        let crossing = (&self.bands, crossing);
+        let candidates = DocSet::of_bands(part_docs, self.crossing_docs(), crossing, deadline)?;
+        candidates.each_block(deadline, |block| {
+            block.clone_into(&mut docs);
+            retain(&mut docs);
+            each(&docs);
+            Ok(())
+        })
+    }
+}

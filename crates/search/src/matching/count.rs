@@ -1,0 +1,81 @@
+//! Counting matches without finding them.
+//!
+//! A total must be exact, but a page needs only a few of the matches. An index already knows how
+//! many docs a term or a range of numbers has, and only the hidden ones must be taken off. Unions
+//! and complements follow by inclusion and exclusion. The hits are then picked from a
+//! [`MatchSet`](super::MatchSet) that is never listed.
+
+#![allow(clippy::wildcard_enum_match_arm, reason = "any other filter is counted by finding it")]
+
+use snapdex_schema::Result;
+use snapdex_segment::{Doc, View};
+
+use super::filter::Filter;
+use super::lead::{COST_TO_READ_VALUE, find};
+use crate::deadline::Deadline;
+
+/// With fewer matches than one doc in so many, listing them is the quickest way to the hits.
+const MAX_SPARSENESS: u64 = 64;
+/// All the clauses of a union but its largest are listed, so they must match at most one doc in so many.
+const MIN_SPARSENESS_OF_OTHERS: u64 = 8;
+
+/// Whether [`count`] is much cheaper than finding the matches.
+pub(crate) fn is_worth_counting(filter: &Filter, view: &View) -> bool {
+    let part_docs = view.part().len();
+    let min_matches = u64::from(part_docs) / MAX_SPARSENESS;
+    match filter {
+        Filter::All => true,
+        Filter::Term(cursor) => cursor.len() >= min_matches,
+        Filter::Range(range) => range.lookup().is_some_and(|lookup| {
+            let hidden = u64::from(part_docs) - view.count();
+            lookup.inside_docs() >= min_matches
+                && hidden * COST_TO_READ_VALUE <= lookup.cost(&(Doc(0)..Doc(part_docs)))
+        }),
+        Filter::Not(filter) => filter.cost() <= u64::from(part_docs) / 2,
+        Filter::AtLeast(1, clauses) => clauses.split_last().is_some_and(|(largest, others)| {
+            let others = others.iter().map(Filter::cost).fold(0, u64::saturating_add);
+            others <= u64::from(part_docs) / MIN_SPARSENESS_OF_OTHERS
+                && matches!(largest, Filter::Range(_))
+                && is_worth_counting(largest, view)
+        }),
+        _ => false,
+    }
+}
+
+/// How many visible docs match.
+pub(crate) fn count(filter: Filter, view: &View, deadline: &Deadline) -> Result<u64> {
+    match filter {
+        _ if !is_worth_counting(&filter, view) => Ok(find(filter, view, deadline)?.len()),
+        Filter::Not(filter) => Ok(view.count() - count(*filter, view, deadline)?),
+        Filter::AtLeast(_, mut clauses) => {
+            let largest = clauses.pop().expect("a union has several clauses");
+            let in_largest = count_clause(&largest, view, deadline)?;
+            let others = Filter::and(vec![Filter::at_least(1, clauses), Filter::not(largest)]);
+            Ok(in_largest + find(others, view, deadline)?.len())
+        }
+        filter => count_clause(&filter, view, deadline),
+    }
+}
+
+fn count_clause(filter: &Filter, view: &View, deadline: &Deadline) -> Result<u64> {
+    match filter {
+        Filter::All => Ok(view.count()),
+        Filter::Term(cursor) => {
+            deadline.spend(cursor.len() as usize / 4)?;
+            Ok(view.count_among(cursor.restart()))
+        }
+        Filter::Range(range) => {
+            let lookup = range.lookup().expect("only a range with bands is worth counting");
+            let all = lookup.count(
+                view.part().len(),
+                |docs| range.filter.retain_unordered(docs),
+                deadline,
+            )?;
+            let mut hidden = view.hidden();
+            deadline.spend(hidden.len())?;
+            range.filter.retain(&mut hidden);
+            Ok(all - hidden.len() as u64)
+        }
+        _ => unreachable!("no other clause is worth counting"),
+    }
+}
