@@ -27,6 +27,9 @@ const MIN_ZONES_PER_SEARCHED_ZONE: usize = 32;
 
 /// A sort reads postings instead if it has at least so many matches for each of them.
 const MATCHES_PER_POSTING: u64 = 16;
+/// It may read as many as it has matches if zones cannot prune well. On a first page they do, and cost
+/// about as much as reading so many postings for each hit.
+const POSTINGS_PER_HIT: u64 = 64;
 /// Opening a term's list costs about as much as reading so many postings.
 const POSTINGS_PER_TERM: u64 = 16;
 
@@ -196,8 +199,10 @@ fn docs_of_first_lists(
 
     // This should give twice the hits that are wanted, if the matches are spread evenly.
     let mut wanted_postings = 2 * top.k() as u64 * u64::from(part.reader.len()) / count;
-    // For a page that is deep among the matches, zones would not save much.
-    let budget = (count / MATCHES_PER_POSTING).max(count.min(4 * wanted_postings));
+    let is_first_page = first_key == i64::MIN;
+    let max_postings = if is_first_page { POSTINGS_PER_HIT * top.k() as u64 } else { u64::MAX };
+    let budget =
+        (count / MATCHES_PER_POSTING).max(count.min(max_postings).min(4 * wanted_postings));
     let mut ranks = first_rank..first_rank;
     let mut postings = 0;
     // Without a threshold to stop at, the wanted postings must all be read.

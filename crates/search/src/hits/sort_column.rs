@@ -61,7 +61,6 @@ pub(super) struct SortedLists<'a> {
     encoding: Encoding,
 }
 
-#[expect(clippy::large_enum_variant, reason = "opening a column must be cheap")]
 enum Lists<'a> {
     Terms(Terms<'a>),
     Bands(Bands<'a>),
@@ -284,7 +283,10 @@ impl<'a> SortColumn<'a> {
             Source::Keywords { terms, .. } if terms.is_sorted() => {
                 Lists::Terms(part.reader.terms(values.field))
             }
-            Source::Numbers { .. } => Lists::Bands(part.reader.bands(values.field)?),
+            // A column without a sketch is clustered, and so its zone map serves better.
+            Source::Numbers { .. } => {
+                Lists::Bands(part.reader.bands(values.field).filter(|it| it.sketch().is_some())?)
+            }
             Source::Keywords { .. } | Source::Scores(_) | Source::PrimaryKeys(_) => return None,
         };
         Some(SortedLists { lists, encoding: self.encoding() })

@@ -12,6 +12,7 @@ use snapdex_segment::{Doc, View};
 
 use super::filter::Filter;
 use super::lead::{COST_TO_READ_VALUE, find};
+use super::postings::Cursor;
 use crate::deadline::Deadline;
 
 /// With fewer matches than one doc in so many, listing them is the quickest way to the hits.
@@ -25,7 +26,10 @@ pub(crate) fn is_worth_counting(filter: &Filter, view: &View) -> bool {
     let min_matches = u64::from(part_docs) / MAX_SPARSENESS;
     match filter {
         Filter::All => true,
-        Filter::Term(cursor) => cursor.len() >= min_matches,
+        // Docs that lie side by side are found at once.
+        Filter::Term(cursor) => {
+            cursor.len() >= min_matches && Cursor::new(cursor.restart()).as_run().is_none()
+        }
         Filter::Range(range) => range.lookup().is_some_and(|lookup| {
             let hidden = u64::from(part_docs) - view.count();
             lookup.inside_docs() >= min_matches
