@@ -80,7 +80,7 @@
 | On PostgreSQL, a column's default could duplicate a key while one `ALTER TABLE` dropped the primary key and added it again. The index kept the wrong row. | review | Writes are refused while there is no key. | `postgres/refusals/a_write_without_the_key` |
 | On PostgreSQL, `COPY FREEZE` after `CLUSTER` showed its rows to older snapshots, and their searches lacked them. | review | It is refused after a move. | `postgres/refusals/copy_freeze_after_a_move` |
 | On PostgreSQL, a STABLE trigger function saw the rows of its own `COPY FREEZE`, and its search did not. | review | A frozen row belongs to the first command. | `postgres/searching/within_copy_freeze` |
-| On PostgreSQL, `CLUSTER` on an index that had been built concurrently discarded rows that a pin saw. SQL at that pin then differed from the search. | review | `CLUSTER` sorts instead of scanning a B-tree that is newer than some snapshot. GiST is a known limit. | `postgres/searching/a_pin_and_cluster` |
+| On PostgreSQL, `CLUSTER` on an index that had been built concurrently discarded rows that a pin saw. SQL at that pin then differed from the search. | review | `CLUSTER` sorts instead of scanning a B-tree that is newer than some snapshot. | `postgres/searching/a_pin_and_cluster` |
 | On PostgreSQL with `track_counts` off, a write from an SQL index's expression went unnoticed and broke the shard, under logical replication or after a `RESET ALL` within the statement. | review | The setting becomes the process's default, which neither a reload nor a reset changes. | `subscriber::a_subscriber_without_track_counts_refuses_a_write_from_an_index_expression`, `subscriber::reset_all_does_not_turn_track_counts_off_in_a_statement` |
 | On PostgreSQL, a build from a function that `ALTER TABLE` called read old rows with the new column types, and so followed numbers as lengths and pointers. | review | No build begins within an `ALTER TABLE` of its table. | `postgres/refusals/a_build_within_an_alteration` |
 | On PostgreSQL, a REPEATABLE READ transaction that had searched, and then truncated or rebuilt a table, had its searches refused (72000) from the next cleanup on. | review | Cleanup keeps a base until its builder ends. | `postgres/tables/truncate_and_cleanup` |
@@ -111,3 +111,11 @@
 | With one of three members down, a second could restart only if it was back within about a second. After that the survivor called it down too and forgot its pledge, so the group waited for an operator. | the check of the promises, seed 100011, on a very busy machine | A member keeps its partner's pledge while both others are down. | `pairs::a_survivor_may_stay_down_for_a_long_time_before_it_restarts` |
 | After the leading store was killed, admission control refused part of the backlog, because slow nodes had a longer queue than the stall. | `bench/run full` with a fault | The allowance is twice the stall. | `admission::after_a_stall_a_slow_node_may_have_a_longer_queue_than_the_stall` |
 | While a new replica installed a peer's checkpoint, its Raft group began to copy the same checkpoint again, and was called off only afterwards. On a slow disk, that wasted up to a whole copy. | `nodes::a_new_replica_is_copied_only_once`, on a very busy machine; see [placement.md](placement.md) | The second copy waits until the first has been installed. | `no_second_copy_begins_while_the_caller_installs_the_first`, in the consensus crate's socket tests |
+| On PostgreSQL, a BRIN index's expression could write an indexed table during `VACUUM`. Other sessions leave that transaction out of their snapshots, so a reader marked its row as aborted. It then committed, and the index kept a row that SQL had lost. | review | A plain `VACUUM` cannot use the extension at all. | `postgres/refusals/a_write_during_vacuum` |
+| On PostgreSQL, `CLUSTER` on a damaged SQL index repeated a row, and the index kept only one. A table's owner could cause that damage. | review | The keys are compared before and after; see [postgres-identity.md](postgres-identity.md#storage-that-changes-harmlessly). | `postgres/refusals/cluster_on_a_damaged_index` |
+| On PostgreSQL, `CLUSTER` on a GiST index that had been built concurrently discarded rows that a pin saw. | review | It is refused while such a pin, or an import of it, may be open. | `postgres/searching/a_pin_and_cluster_on_gist` |
+| On PostgreSQL with `old_snapshot_threshold`, SQL at an imported pin missed rows that `VACUUM` had removed. | review | The import is refused. | `postgres/refusals/an_import_with_old_snapshot_threshold` |
+| A token was refused (404) by an index that its own transaction had built, if others had committed between its snapshot and the build. | review | The grant names the base to search in place of the snapshot, as SQL searches already did. | `tokens/after_an_own_build` |
+| On PostgreSQL, the relay failed at every start after `pg_resetwal`, so indexed tables could not be written until somebody dropped the slot. | review | A missing file of the WAL begins a new feed. | `wraparound::an_index_is_stale_after_pg_resetwal_and_exact_across_a_wraparound` |
+| On PostgreSQL, a cancellation that arrived while a build sent its notice of progress jumped over Rust's frames. Every later statement of that session failed. | review | The notice is guarded, like every other call into PostgreSQL. | None, since the moment is microseconds long. It was reproduced with a debugger's breakpoint on `errfinish`. |
+| On PostgreSQL, a value of over 64 MiB in a routing column that was not mapped made the relay hang up, and the writer was told to try again. | review | It has the same limit as a row, and a clear error. | `postgres/refusals/a_long_routing_value` |

@@ -34,6 +34,12 @@ old mistake again. So a move counts only if the innermost running command is one
 Otherwise a `CLUSTER` would hide an unnoticed rewrite before it. The price is that these commands now write `snapdex.indexes`, and that running them
 without the library makes the index stale. So does `ALTER DATABASE SET TABLESPACE`, whose WAL record is that of a dropped database.
 
+"Keeps the rows" was too trusting for `CLUSTER`, which can copy by scanning an SQL index and does not check the primary key afterwards. An owner can damage a GiST index with an
+expression that updates the table during `CREATE INDEX`, and `CLUSTER` then repeated a row. Refusing such writes would not do, because the damage can be older than our index or have
+another cause. Rebuilding after each `CLUSTER` would refuse all older snapshots. So we compare a keyed hash of the live keys before and after, for two more sequential scans.
+The second scan waits until the old storage is dropped: at the swap itself, a key that the copy has just moved to the TOAST table cannot be read yet.
+Dead rows are not compared, because a sound copy drops some that are only recently dead. Pins need those, so a scan of a GiST index that is newer than a pin is refused separately.
+
 ### What it leaves room for
 
 - *Partitions:* a descriptor would have one identity for each partition, and a mismatch would spoil only that one.

@@ -64,7 +64,13 @@ impl Shape {
     }
 
     pub fn routing(&self, cells: &Cells) -> Result<Value> {
-        cells.value(self.routing)
+        let value = cells.value(self.routing)?;
+        // The column need not be mapped, and then the limit on a row does not cover it.
+        if value.size_bytes() > MAX_ROW_BYTES {
+            let reason = format!("a routing value has more than {MAX_ROW_BYTES} bytes");
+            return Err(ErrorKind::Invalid.because(reason));
+        }
+        Ok(value)
     }
 
     pub fn row(&self, cells: &Cells) -> Result<Row> {

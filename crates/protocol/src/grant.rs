@@ -26,9 +26,23 @@ pub struct CatalogueEntry {
     pub generation: Generation,
     /// Snapshots before this position do not have it.
     pub since: Position,
+    /// A later snapshot to search this index at, because it shows the same rows as the grant's. A
+    /// transaction's token needs one for an index that the transaction built after its snapshot.
+    pub instead: Option<Box<Snapshot>>,
 }
 
 impl Grant {
+    /// The snapshot at which to search one of its generations.
+    pub fn into_snapshot(self, generation: Generation) -> Snapshot {
+        let entry = self.indexes.iter().find(|entry| entry.generation == generation);
+        match entry.and_then(|entry| entry.instead.clone()) {
+            Some(later) => {
+                Snapshot { position: later.position, running: later.running, ..self.snapshot }
+            }
+            None => self.snapshot,
+        }
+    }
+
     /// The generation that serves the index `name` at this snapshot.
     pub fn generation(&self, name: &str) -> Result<Generation> {
         match self.indexes.iter().find(|entry| entry.name == name) {

@@ -53,7 +53,8 @@ pub struct Row {
 }
 
 impl Value {
-    fn size_bytes(&self) -> usize {
+    /// About how much memory the value takes.
+    pub fn size_bytes(&self) -> usize {
         size_of::<Value>()
             + match self {
                 Value::Text(text) => text.len(),

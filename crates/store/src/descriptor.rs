@@ -43,7 +43,7 @@ pub fn catalogue_entry(table: &Table) -> Option<CatalogueEntry> {
     let ((generation, answers_since), _): ((_, Option<_>), _) =
         postcard::take_from_bytes(&attachment.descriptor).ok()?;
     let since = answers_since.unwrap_or(Position(attachment.since.0));
-    Some(CatalogueEntry { name: table.schema().name.clone(), generation, since })
+    Some(CatalogueEntry { name: table.schema().name.clone(), generation, since, instead: None })
 }
 
 /// Reads the body of `create_index`.

@@ -96,7 +96,7 @@ fn send_base(
             let expected = rows * pages / (u64::from(cells.place().0) + 1);
             progress.scanned(rows, expected);
             if Instant::now() >= next_notice {
-                pgrx::notice!("indexed {rows} of about {expected} rows");
+                progress.notify(rows, expected);
                 next_notice = Instant::now() + NOTICE_INTERVAL;
             }
         }

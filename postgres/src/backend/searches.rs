@@ -75,9 +75,13 @@ pub fn export() -> String {
         }
         let own_indexes = edits.built().filter(|built| !own_drops.contains(&built.generation));
         let own_indexes = own_indexes.map(|built| {
-            let answers = built.answers(&view.seen, snapshot.cid()).is_some();
-            let since = Position(if answers { 0 } else { u64::MAX });
-            CatalogueEntry { name: built.name.clone(), generation: built.generation, since }
+            let answers = built.answers(&view.seen, snapshot.cid());
+            CatalogueEntry {
+                name: built.name.clone(),
+                generation: built.generation,
+                since: Position(if answers.is_some() { 0 } else { u64::MAX }),
+                instead: answers.flatten().cloned().map(Box::new),
+            }
         });
         let own_indexes = own_indexes.collect();
         session.transaction.guard_token(&snapshot, view.seen.xmin);
@@ -106,6 +110,13 @@ pub fn import(token: &str) {
         // This backend's own `xmin` now holds `VACUUM` back, so the relay need not.
         Ok(()) => with_session(|session| session.tell(&Request::Release)),
         Err(ImportError::ExporterEnded) => raise(Token::refusal()),
+        Err(ImportError::RowsAreNotKept) => {
+            refuse!(
+                NOT_SUPPORTED,
+                "cannot import a pin or a token while old_snapshot_threshold is set, because VACUUM \
+                 may have removed its rows; set it to -1, and restart PostgreSQL"
+            );
+        }
         Err(ImportError::TooLate) => {
             refuse!(ACTIVE_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
         }

@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 use pgrx::{is_a, pg_guard};
 
+use super::fingerprint::Fingerprint;
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, Fitting};
 use super::{Lock, RowCounts, Storage, Table, TableId, c_string, elements, planner, string};
@@ -63,7 +64,9 @@ struct RunningCommand {
     subtransaction: Subtransaction,
     /// Whether it is known to keep every row as it is, if it gives a table new storage.
     only_moves_rows: bool,
-    alters_or_truncates: bool,
+    kind: NodeTag,
+    /// For `CLUSTER`, the keys of the table whose storage it has just swapped, as they were before.
+    keys_before: Option<Fingerprint>,
 }
 
 static INSTALLED: OnceLock<Installed> = OnceLock::new();
@@ -111,7 +114,8 @@ pub fn is_moving_rows() -> bool {
 /// Whether an `ALTER TABLE` or a `TRUNCATE` is running. Each can call functions before it replaces
 /// the rows.
 pub fn is_altering_or_truncating() -> bool {
-    COMMANDS.with_borrow(|all| all.iter().any(|it| it.alters_or_truncates))
+    let kinds = [NodeTag::T_AlterTableStmt, NodeTag::T_TruncateStmt];
+    COMMANDS.with_borrow(|all| all.iter().any(|it| kinds.contains(&it.kind)))
 }
 
 /// How many utility commands are running, one within another.
@@ -247,9 +251,14 @@ unsafe extern "C-unwind" fn on_access(
         (installed().hooks.truncating)(TableId(object.to_u32()));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
         && class == pg_sys::RelationRelationId
-        && COMMANDS.with_borrow(|all| all.last().is_some_and(|it| it.only_moves_rows))
+        && with_innermost(|it| it.only_moves_rows) == Some(true)
     {
         report_move(TableId(object.to_u32()));
+    } else if access == pg_sys::ObjectAccessType::OAT_DROP
+        && let Some(keys) = with_innermost(|it| it.keys_before.take()).flatten()
+    {
+        // `CLUSTER` is dropping the old storage, so the new one and its TOAST table are in place.
+        keys.expect_unchanged();
     }
 }
 
@@ -270,13 +279,27 @@ unsafe extern "C-unwind" fn on_permissions(tables: *mut pg_sys::List, must_raise
     }
 }
 
-fn report_move(table: TableId) {
-    let has_triggers = |table: Table| triggers::fitting(&table) != Fitting::Absent;
-    if Table::open(table, Lock::Held).is_some_and(has_triggers)
-        && let Some((from, to)) = Storage::before_and_after(table)
-    {
-        (installed().hooks.moved)(table, from, to);
+/// The command has changed the table's row in `pg_class`, but still sees the old storage.
+fn report_move(id: TableId) {
+    let is_cluster = with_innermost(|it| it.kind == NodeTag::T_ClusterStmt) == Some(true);
+    let Some(table) = Table::open(id, Lock::Held) else { return };
+    if is_cluster {
+        planner::expect_pinned_rows_kept(&table);
     }
+    if triggers::fitting(&table) != Fitting::Absent
+        && let Some((from, to)) = Storage::before_and_after(id)
+    {
+        if is_cluster {
+            let keys = Fingerprint::of(&table);
+            with_innermost(|it| it.keys_before = keys);
+        }
+        (installed().hooks.moved)(id, from, to);
+    }
+}
+
+fn with_innermost<T>(work: impl FnOnce(&mut RunningCommand) -> T) -> Option<T> {
+    // The variable is gone only while the process exits.
+    COMMANDS.try_with(|all| all.borrow_mut().last_mut().map(work)).ok().flatten()
 }
 
 /// Notes that a command begins, and returns how many were running before.
@@ -298,12 +321,10 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         }
     };
     // SAFETY: it is a node.
-    let alters_or_truncates = unsafe {
-        is_a(command, NodeTag::T_AlterTableStmt) || is_a(command, NodeTag::T_TruncateStmt)
-    };
+    let kind = unsafe { (*command).type_ };
     (installed().hooks.between_commands)();
     let subtransaction = transaction::subtransaction();
-    let command = RunningCommand { subtransaction, only_moves_rows, alters_or_truncates };
+    let command = RunningCommand { subtransaction, only_moves_rows, kind, keys_before: None };
     COMMANDS.with_borrow_mut(|all| {
         all.push(command);
         all.len() - 1

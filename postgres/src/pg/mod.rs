@@ -12,6 +12,7 @@
 //! What differs between versions of PostgreSQL is here and nowhere else.
 
 mod cells;
+mod fingerprint;
 mod hooks;
 mod identity;
 mod indexes_table;

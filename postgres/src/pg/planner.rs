@@ -10,14 +10,16 @@
 //! transaction's `xmin`.
 //!
 //! `CLUSTER` can copy a table by scanning such an index, and the pin's rows would then be gone for
-//! good. It asks the planner about a B-tree, and sorts the table if the planner ignores that.
+//! good. It asks the planner about a B-tree, and sorts the table if the planner ignores that. It
+//! always scans an index of another kind, so then it has to be refused.
 
 use std::cell::Cell;
 use std::sync::OnceLock;
 
 use pgrx::{pg_guard, pg_sys};
 
-use super::{Lock, TableId, elements, extension, is_moving_rows, transaction};
+use super::{Lock, Table, TableId, elements, extension, is_moving_rows, shared, transaction};
+use crate::error::refuse;
 
 static NEXT_HOOK: OnceLock<pg_sys::get_relation_info_hook_type> = OnceLock::new();
 
@@ -59,6 +61,42 @@ fn index_horizon(table: TableId) -> Option<pg_sys::TransactionId> {
     may_have_imported().then_some(unsafe { pg_sys::TransactionXmin })
 }
 
+/// Fails if `CLUSTER`, which has just copied the table, may have left out rows that a pin sees.
+pub(super) fn expect_pinned_rows_kept(table: &Table) {
+    let Some(shared) = shared::get().filter(|_| extension().is_some()) else { return };
+    for index in table.indexes().into_iter().filter_map(|id| Table::open(id, Lock::Read)) {
+        // SAFETY: both are open, and an open index has its rows of `pg_class` and `pg_index`.
+        let may_lack_rows = unsafe {
+            let horizon = pg_sys::GetOldestNonRemovableTransactionId(table.0);
+            let relation = index.relation();
+            (*relation.rd_index).indisclustered
+                && (*relation.rd_rel).relam != pg_sys::BTREE_AM_OID
+                && !is_older(relation, horizon)
+                && shared.may_have_pin(transaction::next_xid().nearest(horizon.into()))
+        };
+        if may_lack_rows {
+            refuse!(
+                WRONG_STATE,
+                "cannot CLUSTER using \"{}\", because it may lack rows that an open pin sees; try \
+                 again when the pins and the transactions that are open now have ended",
+                index.name()
+            );
+        }
+    }
+}
+
+/// Whether the index was last changed before `horizon`.
+///
+/// # Safety
+/// It is an open index.
+unsafe fn is_older(index: *const pg_sys::RelationData, horizon: pg_sys::TransactionId) -> bool {
+    // SAFETY: an open index has its row of `pg_index`.
+    unsafe {
+        let xmin = pg_sys::HeapTupleHeaderGetXmin((*(*index).rd_indextuple).t_data);
+        pg_sys::TransactionIdPrecedes(xmin, horizon)
+    }
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn on_relation_info(
     planner: *mut pg_sys::PlannerInfo,
@@ -66,15 +104,14 @@ unsafe extern "C-unwind" fn on_relation_info(
     is_parent: bool,
     info: *mut pg_sys::RelOptInfo,
 ) {
-    // SAFETY: the planner has locked each index in the list, and an open index has its row of
-    // `pg_index`. The next in line is given what we were.
+    // SAFETY: the planner has locked each index in the list. The next in line is given what we were.
     unsafe {
         if let Some(horizon) = index_horizon(TableId(table.to_u32())) {
             for index in elements::<pg_sys::IndexOptInfo>((*info).indexlist) {
                 let relation = pg_sys::index_open((*index).indexoid, Lock::Held as _);
-                let xmin = pg_sys::HeapTupleHeaderGetXmin((*(*relation).rd_indextuple).t_data);
+                let is_usable = is_older(relation, horizon);
                 pg_sys::index_close(relation, Lock::Held as _);
-                if !pg_sys::TransactionIdPrecedes(xmin, horizon) {
+                if !is_usable {
                     (*info).indexlist = pg_sys::list_delete_ptr((*info).indexlist, index.cast());
                     // A cached plan is then made again when `TransactionXmin` has changed.
                     (*(*planner).glob).transientPlan = true;

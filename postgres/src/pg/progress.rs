@@ -26,6 +26,15 @@ impl Progress {
         set(pg_sys::PROGRESS_CREATEIDX_TUPLES_DONE, rows);
         set(pg_sys::PROGRESS_CREATEIDX_TUPLES_TOTAL, expected_rows);
     }
+
+    /// Tells the client too.
+    pub fn notify(&self, rows: u64, expected_rows: u64) {
+        let notice = || pgrx::notice!("indexed {rows} of about {expected_rows} rows");
+        // A notice ends with a check for interrupts, which pgrx does not guard. A cancellation
+        // would jump over the callers' frames, and leave the session borrowed for good.
+        // SAFETY: pgrx has dropped the report before it calls PostgreSQL to send it.
+        unsafe { pg_sys::ffi::pg_guard_ffi_boundary(notice) }
+    }
 }
 
 impl Drop for Progress {

@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64};
 use pgrx::{pg_guard, pg_sys};
 use snapdex_mvcc::Incarnation;
 
+use crate::xid::Xid;
+
 #[derive(Default)]
 pub struct Shared {
     /// The relay's, while it serves; otherwise 0.
@@ -21,6 +23,8 @@ pub struct Shared {
     edits_ended: AtomicU64,
     /// Raised whenever a generation starts or stops capturing.
     captures: AtomicU64,
+    /// The highest `xmin` of any pin so far, open or not.
+    newest_pin: AtomicU64,
 }
 
 /// Keeps the next incarnation from beginning, while a writer of this one commits.
@@ -65,6 +69,16 @@ impl Shared {
 
     pub fn edits_ended(&self) -> u64 {
         self.edits_ended.load(SeqCst)
+    }
+
+    pub fn note_pin(&self, xmin: Xid) {
+        self.newest_pin.fetch_max(xmin.0, SeqCst);
+    }
+
+    /// Whether a pin, or any snapshot that was imported from one, can still be open, given that no
+    /// open snapshot has an `xmin` before `horizon`.
+    pub fn may_have_pin(&self, horizon: Xid) -> bool {
+        horizon.0 <= self.newest_pin.load(SeqCst)
     }
 
     pub fn captures_changed(&self) {

@@ -28,6 +28,8 @@ pub enum ImportError {
     TooLate,
     /// The exporting transaction has just ended.
     ExporterEnded,
+    /// `old_snapshot_threshold` lets `VACUUM` remove its rows, and an importer would get no error.
+    RowsAreNotKept,
 }
 
 /// A process in one of its transactions.
@@ -165,6 +167,10 @@ pub fn import_snapshot(
     };
     if is_late {
         return Err(ImportError::TooLate);
+    }
+    // SAFETY: it is set at startup.
+    if unsafe { pg_sys::old_snapshot_threshold } >= 0 {
+        return Err(ImportError::RowsAreNotKept);
     }
     let (seen, exporter) = find();
     let narrow = |xid: Xid| TransactionId::from(xid.0 as u32);

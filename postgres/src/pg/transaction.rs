@@ -116,6 +116,13 @@ pub fn is_parallel_worker() -> bool {
     unsafe { pg_sys::ParallelWorkerNumber >= 0 }
 }
 
+/// Whether this process is running a plain `VACUUM`. All other processes then leave its transaction
+/// out of their snapshots, and ignore its `xmin`.
+pub fn is_in_lazy_vacuum() -> bool {
+    // SAFETY: only this process writes its flags.
+    u32::from(unsafe { (*pg_sys::MyProc).statusFlags }) & pg_sys::PROC_IN_VACUUM != 0
+}
+
 /// Whether this process applies a subscription's changes, or copies its tables.
 pub fn is_replication_worker() -> bool {
     // SAFETY: it reads this process's own state.

@@ -9,9 +9,11 @@
 
 use std::ffi::c_char;
 use std::mem::offset_of;
+use std::panic::AssertUnwindSafe;
 use std::ptr::{null, null_mut};
 
 use pgrx::pg_sys::{self, RmgrIds};
+use pgrx::{PgSqlErrorCode, PgTryBuilder};
 use serde::{Deserialize, Serialize};
 
 use super::transaction::next_xid;
@@ -152,7 +154,7 @@ impl Reader {
         // SAFETY: recovery is over.
         let flushed = Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) });
         let near = next_xid();
-        in_lasting_memory(|| {
+        let read_all = AssertUnwindSafe(|| {
             while self.next < flushed {
                 match self.headers.skip(self.next, flushed) {
                     Ok(Some(next)) | Err(Incomplete::Abandoned(next)) => {
@@ -166,6 +168,15 @@ impl Reader {
                 pgrx::check_for_interrupts!();
             }
             Ok(())
+        });
+        // Other errors may pass, so they end the process and the next one tries again. A file that
+        // `pg_resetwal` or an operator has removed will never come back.
+        in_lasting_memory(|| {
+            PgTryBuilder::new(read_all)
+                .catch_when(PgSqlErrorCode::ERRCODE_UNDEFINED_FILE, |_| {
+                    Err("a file of the WAL that the relay needs has been removed".into())
+                })
+                .execute()
         })
     }
 

@@ -44,6 +44,7 @@ impl Database for Relay {
             let token =
                 clerk.holds.pin(clerk.present.clone(), grant.snapshot, index, keep_alive)?;
             clerk.hold_vacuum();
+            clerk.relay.shared.note_pin(clerk.present.xmin);
             Ok(token.to_string())
         });
         Ok(pin.await?)

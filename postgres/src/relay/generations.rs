@@ -152,11 +152,13 @@ impl Generations {
             name: it.definition.name.clone(),
             generation: it.generation,
             since: Position(if it.answers(seen) { 0 } else { u64::MAX }),
+            instead: None,
         });
         let stale = |(_, name): &(_, String)| CatalogueEntry {
             name: name.clone(),
             generation: NO_GENERATION,
             since: Position(0),
+            instead: None,
         };
         served.chain(self.stale.iter().map(stale))
     }

@@ -7,6 +7,7 @@ mod health;
 mod subscriber;
 mod vacuum;
 mod wal;
+mod wraparound;
 
 use anyhow::Result;
 use snapdex_tests::{Cluster, Sql, sqlstate};

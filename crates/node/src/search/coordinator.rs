@@ -199,7 +199,8 @@ impl Coordinator {
         let index = index.or(grant.pinned_index.as_deref()).ok_or_else(|| {
             ErrorKind::Invalid.because("name one index in the path, as in /listings/_search")
         })?;
-        self.search_at(grant.generation(index)?, body, grant.snapshot, deadline).await
+        let generation = grant.generation(index)?;
+        self.search_at(generation, body, grant.into_snapshot(generation), deadline).await
     }
 
     /// Searches a generation at a snapshot that is known to be open.

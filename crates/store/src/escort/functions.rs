@@ -121,8 +121,10 @@ impl Escort {
         self.relay.catch_up(&self.leader, transaction).await?;
         let own_index = |table: &Table| {
             let entry = catalogue_entry(table)?;
-            let since = mvcc::Position(self.own_build(entry.generation)?.base.position().0);
-            Some(CatalogueEntry { since, ..entry })
+            let build = self.own_build(entry.generation)?;
+            let position = snapshot.position().max(build.base.position());
+            let instead = Some(Box::new(mvcc::Snapshot::at(mvcc::Position(position.0))));
+            Some(CatalogueEntry { since: mvcc::Position(build.same_since.0), instead, ..entry })
         };
         let own_indexes = transaction.tables().iter().filter_map(own_index).collect();
         let is_dropped = |index: &CatalogueEntry| {
