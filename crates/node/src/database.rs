@@ -11,8 +11,9 @@ use snapdex_protocol::to_database::{
     SetCleanup, SettleHorizon, TOKEN_BYTES, Terms, Unpin, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
-use snapdex_protocol::{Canvass, Member, MemberId, Network, Request};
+use snapdex_protocol::{Canvass, Channel, Member, MemberId, Network, Request};
 use snapdex_schema::{ErrorKind, Result};
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::sleep;
 
@@ -20,8 +21,8 @@ use tokio::time::sleep;
 const PATIENCE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const MAX_WAITING: usize = 4096;
-/// Calls that clients ask for share a connection with the feed, and the stores' threads with Raft.
-/// So only this many are in flight, and each is small.
+/// Calls that clients ask for share the stores' threads with Raft. So only this many are in flight,
+/// and each is small.
 const MAX_CLIENT_CALLS: usize = 128;
 /// How many of those the release of many pins may take.
 const MAX_RESOLVING: usize = 8;
@@ -46,7 +47,8 @@ struct Stores {
 }
 
 impl Database {
-    pub fn new(network: Network) -> Self {
+    /// Clients' calls run on `requests`, so that a search need not cross to other threads and back.
+    pub fn new(network: Network, requests: &Handle) -> Self {
         let members: Vec<_> = network.cluster().stores.iter().map(Member::id).collect();
         let stores = Arc::new(Stores {
             network,
@@ -56,7 +58,7 @@ impl Database {
             bulk_call: Mutex::new(()),
         });
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
-        tokio::spawn(grant_in_rounds(stores.clone(), waiters));
+        requests.spawn(grant_in_rounds(stores.clone(), waiters));
         Database { stores, waiting }
     }
 
@@ -144,7 +146,7 @@ impl Database {
 async fn grant_in_rounds(stores: Arc<Stores>, mut waiters: mpsc::Receiver<Waiter>) {
     let mut round = Vec::new();
     while waiters.recv_many(&mut round, MAX_WAITING).await > 0 {
-        let grant = stores.call(&Fresh, PATIENCE).await;
+        let grant = stores.call_on(Channel::Search, &Fresh, PATIENCE).await;
         for waiter in round.drain(..) {
             let _ = waiter.send(grant.clone());
         }
@@ -157,10 +159,17 @@ impl Stores {
         R: Request<Reply = Result<T, Refusal>>,
     {
         let _permit = self.client_calls.acquire().await;
-        self.call(request, PATIENCE).await
+        self.call_on(Channel::Search, request, PATIENCE).await
     }
 
     async fn call<R, T>(&self, request: &R, patience: Duration) -> Result<T>
+    where
+        R: Request<Reply = Result<T, Refusal>>,
+    {
+        self.call_on(Channel::Control, request, patience).await
+    }
+
+    async fn call_on<R, T>(&self, channel: Channel, request: &R, patience: Duration) -> Result<T>
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
@@ -171,7 +180,7 @@ impl Stores {
             Err(Refusal::NotLeading) => Err(NotLeader::default()),
         };
         let canvass = Canvass { members: &self.members, guess, patience };
-        let (leader, reply) = canvass.call(&self.network, request, judge).await;
+        let (leader, reply) = canvass.call(&self.network.on(channel), request, judge).await;
         if leader != guess {
             self.guess.send_if_modified(|guess| std::mem::replace(guess, leader) != leader);
         }

@@ -11,6 +11,7 @@
 //! database what a snapshot is, and answers only from replicas that prove they have reached it.
 
 mod database;
+mod executor;
 mod group;
 mod http;
 mod lease;
@@ -41,6 +42,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 use crate::database::Database;
+use crate::executor::Executor;
 use crate::map::Keeper;
 use crate::node::Node;
 use crate::search::{Coordinator, SearchResources};
@@ -124,9 +126,10 @@ async fn serve(
     http: HttpListener,
 ) -> Result<()> {
     let (me, name) = (site.member.id(), site.member.name.clone());
-    let requests = request_runtime(resources.cores)?.handle();
+    let executor = Executor::start(resources.cores)?;
+    let requests = &executor.runtime().clone();
     let network = Network::with_search_runtime(&cluster, requests.clone());
-    let database = Database::new(network.clone());
+    let database = Database::new(network.clone(), requests);
     let directory = Directory::open(folder.path(), network.clone());
     let consensus = disk.open_log(&network, Options::default()).await?;
     let keeper = Keeper::new(folder.path(), me, disk.clone(), consensus.clone(), directory.clone());
@@ -163,6 +166,7 @@ async fn serve(
         keeper,
         shards: shards.clone(),
         coordinator,
+        executor: executor.clone(),
         metrics,
         status,
         store_metrics,
@@ -185,7 +189,7 @@ async fn serve(
         http::serve(node, TcpListener::from_std(http.socket)?, http.max_connections).await;
         Ok(())
     };
-    parts.spawn_on(serving_http, requests);
+    parts.spawn(executor.spawn(serving_http));
     parts.spawn(async move { shards.follow(following_map, replicas.handle()).await });
     parts.spawn(async move {
         let Node { shards, coordinator, metrics, .. } = &*following_feed;
@@ -209,15 +213,6 @@ async fn serve(
         Ok(())
     });
     parts.join_next().await.context("the node has nothing to do")??
-}
-
-/// The threads that read requests, send searches to other nodes and write responses. Clients decide
-/// how much work that is, so it is kept off the threads that carry Raft's messages and commits.
-fn request_runtime(cores: usize) -> Result<&'static Runtime> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(cores).thread_name("request").enable_all();
-    builder.on_thread_start(|| Priority::Prompt.adopt());
-    Ok(Box::leak(Box::new(snapdex_memory::runtime(&mut builder)?)))
 }
 
 /// The threads that replicas run on. They last as long as the process.

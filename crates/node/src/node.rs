@@ -16,6 +16,7 @@ use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::executor::Executor;
 use crate::http::CleanupRound;
 use crate::map::{ChangeRoster, Keeper};
 use crate::metrics::Metrics;
@@ -33,6 +34,7 @@ pub struct Node {
     pub keeper: Keeper,
     pub shards: Arc<Shards>,
     pub coordinator: Arc<Coordinator>,
+    pub executor: Executor,
     pub metrics: Metrics,
     pub status: SharedSurvey<ClusterStatus>,
     /// The stores' metrics, in Prometheus's format.
@@ -56,7 +58,7 @@ impl Node {
                 shards.get(shard).inspect(|hosted| hosted.committed(logged));
             })
             .request(async |Ping| ())
-            .request_with(self, Node::search)
+            .request_with(self, |node, search| node.executor.spawn(node.clone().search(search)))
     }
 
     /// The batch is proposed on the connection's own task, so that a stream's batches keep their

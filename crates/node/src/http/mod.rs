@@ -61,7 +61,9 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, max_connections: usiz
         })
         .layer(RequestDecompressionLayer::new())
         .with_state(node.clone());
-    let serve = |stream, state| service::serve(node.clone(), router.clone(), stream, state);
+    let serve = |stream, state| {
+        node.executor.spawn(service::serve(node.clone(), router.clone(), stream, state))
+    };
     connections::accept(listener, max_connections, serve).await;
 }
 

@@ -1,0 +1,163 @@
+//! Runs requests on as few threads as can keep up with them.
+//!
+//! A request takes a few steps of about ten microseconds each, and waking a thread costs more than
+//! one of them does. Tokio wakes another worker as soon as two tasks are ready, which spreads a light
+//! load over every core and spends most of its CPU on the spreading.
+//!
+//! So the runtime for requests has few workers, which poll the sockets and the timers. Requests are
+//! tasks of this executor, and wait in its one queue. Normally a single *runner*, which is a Tokio
+//! task, takes them all in turn. Only when a task has waited for too long does a *helper* start, on a
+//! thread of its own, and it stops when the queue is empty.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use async_task::{Runnable, Task};
+use parking_lot::{Mutex, MutexGuard};
+use snapdex_priority::Priority;
+use tokio::runtime::{Builder, Handle};
+
+/// A worker reads the other nodes' requests and writes the replies, at about a tenth of the cost of
+/// searching for them.
+const CORES_PER_WORKER: usize = 8;
+/// How long a task may wait before a helper is started, and the least time between two such starts.
+const MAX_WAIT: Duration = Duration::from_micros(500);
+
+/// The threads that read requests, send searches to other nodes and write responses. Clients decide
+/// how much work that is, so it is kept off the threads that carry Raft's messages and commits.
+#[derive(Clone)]
+pub struct Executor(Arc<Shared>);
+
+struct Shared {
+    runtime: Handle,
+    max_helpers: usize,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// The tasks that are ready, each with the time at which it became so.
+    queue: VecDeque<(Runnable, Instant)>,
+    /// It is always true while the queue has tasks, so no task depends on a helper.
+    has_runner: bool,
+    helpers: usize,
+    last_helper_start: Instant,
+}
+
+impl Executor {
+    /// Starts a runtime that lasts as long as the process.
+    pub fn start(cores: usize) -> std::io::Result<Executor> {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(cores.div_ceil(CORES_PER_WORKER)).thread_name("request");
+        builder.on_thread_start(|| Priority::Prompt.adopt()).enable_all();
+        let runtime = Box::leak(Box::new(snapdex_memory::runtime(&mut builder)?)).handle().clone();
+        let state = Mutex::new(State {
+            queue: VecDeque::new(),
+            has_runner: false,
+            helpers: 0,
+            last_helper_start: Instant::now(),
+        });
+        Ok(Executor(Arc::new(Shared { runtime, max_helpers: cores, state })))
+    }
+
+    /// The runtime whose sockets and timers the tasks use.
+    pub fn runtime(&self) -> &Handle {
+        &self.0.runtime
+    }
+
+    /// Starts a task. Dropping the result stops it, and awaiting the result passes on its panic.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let executor = self.clone();
+        let schedule = move |runnable| executor.schedule(runnable);
+        let builder = async_task::Builder::new().propagate_panic(true);
+        let (runnable, task) = builder.spawn(|()| work, schedule);
+        runnable.schedule();
+        task
+    }
+
+    fn schedule(&self, runnable: Runnable) {
+        let mut state = self.0.state.lock();
+        state.queue.push_back((runnable, Instant::now()));
+        if std::mem::replace(&mut state.has_runner, true) {
+            return self.start_helper_if_late(state);
+        }
+        drop(state);
+        self.0.runtime.spawn(self.clone().drain(|state| state.has_runner = false));
+    }
+
+    /// Polls tasks until the queue is empty, and then calls `stop` under the same lock.
+    async fn drain(self, stop: fn(&mut State)) {
+        loop {
+            {
+                let mut state = self.0.state.lock();
+                let Some((runnable, _)) = state.queue.pop_front() else { return stop(&mut state) };
+                self.start_helper_if_late(state);
+                runnable.run();
+            }
+            // Now and then this lets the worker poll its sockets.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    fn start_helper_if_late(&self, mut state: MutexGuard<State>) {
+        let Some(&(_, queued)) = state.queue.front() else { return };
+        let now = Instant::now();
+        let is_late = now >= queued.max(state.last_helper_start) + MAX_WAIT;
+        if !is_late || state.helpers == self.0.max_helpers {
+            return;
+        }
+        state.helpers += 1;
+        state.last_helper_start = now;
+        drop(state);
+        let helping = self.clone().drain(|state| state.helpers -= 1);
+        self.0.runtime.spawn_blocking(|| Handle::current().block_on(helping));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::FutureExt;
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn tasks_that_wait_behind_a_busy_runner_get_a_helper() {
+        let executor = Executor::start(1).unwrap();
+        let (release, released) = mpsc::channel();
+        let mut blocked = executor.spawn(async move { released.recv().unwrap() });
+        let releasing = executor.spawn(async move { release.send(7).unwrap() });
+        // The queue is looked at whenever a task joins it.
+        let number = loop {
+            executor.spawn(async {}).detach();
+            tokio::select! {
+                number = &mut blocked => break number,
+                () = tokio::time::sleep(MAX_WAIT) => {}
+            }
+        };
+        assert_eq!(number, 7);
+        releasing.await;
+    }
+
+    #[tokio::test]
+    async fn a_task_that_panics_or_is_dropped_does_not_stop_the_others() {
+        let executor = Executor::start(1).unwrap();
+        let panicking = executor.spawn(async { panic!("on purpose") });
+        assert!(std::panic::AssertUnwindSafe(panicking).catch_unwind().await.is_err());
+
+        let (alive, ended) = oneshot::channel::<()>();
+        drop(executor.spawn(async move {
+            let _alive = alive;
+            std::future::pending::<()>().await
+        }));
+        assert!(ended.await.is_err());
+
+        let sleeping = executor.spawn(async { tokio::time::sleep(MAX_WAIT).await });
+        sleeping.await;
+    }
+}
