@@ -36,7 +36,7 @@ pub fn steer(map: &mut ClusterMap, survey: &Survey) {
     begin_moves(map, survey);
     if map.moves.is_empty() {
         let mut board = Board::new(map, survey);
-        (0..board.racks.len()).for_each(|rack| leaders::even_out(&mut board, rack));
+        leaders::even_out(&mut board);
         board.write_holders(map);
     }
     strike_off(map);

@@ -45,7 +45,7 @@ pub fn place_generation(
     while let Some(step) = planner::next_step(&board).filter(|step| step.to.is_some()) {
         board.take(step);
     }
-    leaders::even_out(&mut board, rack);
+    leaders::even_out(&mut board);
     board.racks[rack].rows.iter().map(|row| board.nodes(row)).collect()
 }
 

@@ -192,7 +192,9 @@ impl World {
         let layouts = self.map.layouts.values();
         for Layout { shards, .. } in layouts.clone().map(|layout| &**layout) {
             assert!(self.spread(shards.iter().flatten().copied()) <= 1);
-            assert!(self.spread(shards.iter().map(|holders| holders[0])) <= 1);
+            if self.nodes.len() <= leaders::MAX_LEADING_NODES {
+                assert!(self.spread(shards.iter().map(|holders| holders[0])) <= 1);
+            }
         }
         assert!(self.spread(layouts.flat_map(|each| each.shards.iter().flatten().copied())) <= 1);
     }
@@ -385,6 +387,28 @@ fn about_a_third_of_the_nodes_cover_an_index_however_the_cluster_came_to_be() {
         println!("from {first} by {step}: {copied} copied, cover {grown:?}, then {mended:?}");
         world.expect_balance();
         assert!(grown.asked.max(mended.asked) <= 17.0);
+    }
+}
+
+#[test]
+fn in_a_large_cluster_few_nodes_lead_and_a_node_that_is_down_changes_none() {
+    for (first, zones) in [(40, 0), (40, 3), (3, 0), (20, 0)] {
+        let mut world = World::new(first, zones);
+        world.add_index(60, 2);
+        (first..40).for_each(|_| world.add_node());
+        world.settle();
+        let leaders = |world: &World| -> Vec<_> {
+            world.map.layouts[&Generation(1)].shards.iter().map(|holders| holders[0]).collect()
+        };
+        let before = leaders(&world);
+        let leading: BTreeSet<_> = before.iter().copied().collect();
+        println!("from {first} nodes in {zones} zones: {} lead", leading.len());
+        assert!((leaders::MAX_LEADING_NODES..=20).contains(&leading.len()));
+        for node in world.nodes.clone() {
+            world.down = [node].into();
+            world.settle();
+            assert_eq!(leaders(&world), before);
+        }
     }
 }
 
