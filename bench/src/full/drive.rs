@@ -93,9 +93,12 @@ impl Driver {
     async fn play(&self, round: &Round) -> Result<Vec<(Still, Vec<Sample>)>> {
         let (mut stills, mut start) = (Vec::new(), round.start_seconds as f64);
         let share = 1.0 / round.seat.of as f64;
-        for (place, &Order { searches, writes, length }) in round.orders.iter().enumerate() {
+        for (place, &Order { searches, writes, length, is_pipelined }) in
+            round.orders.iter().enumerate()
+        {
             let (is_last, mut end) =
                 (place + 1 == round.orders.len(), start + length.as_secs_f64());
+            self.traffic.set_pipelined(is_pipelined);
             if searches.is_none() {
                 self.find_peak(writes, length).await?;
                 end = now();
@@ -124,6 +127,7 @@ impl Driver {
             began,
             seconds: if step.is_whole { length.as_secs_f64() } else { step.seconds },
             rates,
+            is_pipelined: self.traffic.is_pipelined(),
             timeline: std::mem::take(&mut step.timeline),
             matches: step.matches.sum(),
             repeats: step.repeats,

@@ -71,7 +71,7 @@ async fn play(
     build::run(options, &hosts, NODES, catalogue, records).await?;
 
     let (minute, searches) = (options.hold(), Some(options.rate.unwrap_or(200).into()));
-    let steady = Order { searches, writes: 1_000.0, length: minute };
+    let steady = Order { searches, writes: 1_000.0, length: minute, is_pipelined: false };
     let round = async |orders: Vec<Order>| {
         let start_seconds = now() as u64 + LEAD_SECONDS;
         let one = async |number| {

@@ -58,6 +58,7 @@ pub struct StepRecord {
     /// For how long requests fell due.
     pub seconds: f64,
     pub rates: Rates,
+    pub is_pipelined: bool,
     pub timeline: Timeline,
     pub matches: f64,
     pub repeats: usize,

@@ -77,7 +77,7 @@ impl Merged<'_> {
     }
 
     fn figures(&self, usage: &[Vec<Usage>]) -> Value {
-        let &StepRecord { began, seconds, .. } = self.parts[0];
+        let &StepRecord { began, seconds, is_pipelined, .. } = self.parts[0];
         let sum =
             |figure: fn(&StepRecord) -> f64| self.parts.iter().copied().map(figure).sum::<f64>();
         let Second { searches, commits, lateness, failed_searches, failed_writes, .. } =
@@ -97,6 +97,7 @@ impl Merged<'_> {
             "searches_held": offered.is_finite()
                 && *failed_searches == 0 && searches.millis(990) <= SEARCH_LIMIT_MILLIS,
             "transactions_offered_per_second": sum(|part| part.rates.writes),
+            "pipelined": is_pipelined,
             "commits_per_second": commits.len() as f64 / seconds,
             "commit_ms": percentiles(commits),
             "failed_writes": failed_writes,

@@ -33,7 +33,8 @@ pub struct FullOptions {
     /// When every driver begins this round, in seconds since 1970
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u64>,
-    /// Rates a second for all drivers together. SEARCHES may be `most`, or `peak` with one driver
+    /// Rates a second for all drivers together. SEARCHES may be `most`, or `peak` with one driver.
+    /// With /pipelined after a step, a checkout's statements are sent without waiting for each reply
     #[arg(long, value_name = "SEARCHES/WRITES/SECONDS,…", value_delimiter = ',')]
     pub(crate) steps: Vec<Order>,
     /// The most sampled searches to judge
@@ -60,6 +61,7 @@ pub struct Order {
     pub searches: Option<f64>,
     pub writes: f64,
     pub length: Duration,
+    pub is_pipelined: bool,
 }
 
 /// One driver's part in a round.
@@ -85,7 +87,9 @@ impl FromStr for Order {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Order> {
-        let [searches, writes, seconds] = text.split('/').collect::<Vec<_>>()[..] else {
+        let plain = text.strip_suffix("/pipelined");
+        let [searches, writes, seconds] = plain.unwrap_or(text).split('/').collect::<Vec<_>>()[..]
+        else {
             bail!("expected SEARCHES/WRITES/SECONDS");
         };
         let searches = match searches {
@@ -94,6 +98,11 @@ impl FromStr for Order {
             rate => Some(rate.parse::<u32>()?.into()),
         };
         let length = Duration::from_secs(seconds.parse()?);
-        Ok(Order { searches, writes: writes.parse::<u32>()?.into(), length })
+        Ok(Order {
+            searches,
+            writes: writes.parse::<u32>()?.into(),
+            length,
+            is_pipelined: plain.is_some(),
+        })
     }
 }

@@ -16,6 +16,7 @@ mod timeline;
 mod writes;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -77,6 +78,15 @@ impl Traffic {
         auditors::start_probing(&market).await?;
         market.tasks.spawn(sellers::follow_the_write_rate(market.clone()));
         Ok(Traffic(market))
+    }
+
+    /// Says whether the statements of a short transaction are sent together, or one at a time.
+    pub fn set_pipelined(&self, is_pipelined: bool) {
+        self.0.sessions.is_pipelined.store(is_pipelined, Relaxed);
+    }
+
+    pub fn is_pipelined(&self) -> bool {
+        self.0.sessions.is_pipelined.load(Relaxed)
     }
 
     /// Starts the report and the samples, whose pins hold cleanup back.

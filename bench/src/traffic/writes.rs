@@ -1,8 +1,10 @@
 //! Short transactions, as an application sends them: prepared statements on a pool of sessions.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use snapdex_larkspur::{Catalogue, Random};
@@ -101,6 +103,8 @@ pub struct Sessions {
     system: Arc<dyn System>,
     idle: Mutex<Vec<Session>>,
     places: Semaphore,
+    /// Whether a block's statements are sent together, without waiting for each reply.
+    pub is_pipelined: AtomicBool,
 }
 
 impl Sessions {
@@ -109,7 +113,7 @@ impl Sessions {
             if system.has_postgres() { SESSIONS_OF_POSTGRES } else { SESSIONS } / seat.of as usize;
         let opening = stream::iter(0..count).map(|_| Session::open(&*system));
         let idle = Mutex::new(opening.buffer_unordered(16).try_collect().await?);
-        Ok(Sessions { system, idle, places: Semaphore::new(count) })
+        Ok(Sessions { system, idle, places: Semaphore::new(count), is_pipelined: false.into() })
     }
 
     /// Runs a transaction as soon as a session is free. A session that fails is not used again.
@@ -120,7 +124,7 @@ impl Sessions {
             Some(session) => session,
             None => Session::open(&*self.system).await?,
         };
-        let outcome = session.run(write, catalogue).await?;
+        let outcome = session.run(write, catalogue, self.is_pipelined.load(Relaxed)).await?;
         self.idle.lock().push(session);
         Ok(outcome)
     }
@@ -147,38 +151,58 @@ impl Session {
         Ok(Session { client, stock, price, title, delete })
     }
 
-    async fn run(&self, write: &Write, catalogue: &Catalogue) -> Result<Outcome> {
+    async fn run(
+        &self,
+        write: &Write,
+        catalogue: &Catalogue,
+        is_pipelined: bool,
+    ) -> Result<Outcome> {
+        // Nothing is sent until one of these is polled.
+        let begin = self.client.batch_execute("BEGIN");
+        let end = self.client.batch_execute(if write.rolls_back { "ROLLBACK" } else { "COMMIT" });
+        let ids = write.claims.iter().map(|claim| claim.id);
+        let ids = ids.chain((write.kind == Kind::Insert).then_some(write.source_id));
+        let statements = ids.map(|id| self.change(write, id, catalogue));
+
         let needs_block = write.rolls_back || write.kind == Kind::Checkout;
-        if needs_block {
-            self.client.batch_execute("BEGIN").await?;
-        }
-        let changed = self.change(write, catalogue).await?;
-        if needs_block {
-            self.client.batch_execute(if write.rolls_back { "ROLLBACK" } else { "COMMIT" }).await?;
+        let mut changed = 0;
+        if needs_block && is_pipelined {
+            let ((), counts, ()) = tokio::try_join!(biased; begin, try_join_all(statements), end)?;
+            changed = counts.into_iter().sum();
+        } else {
+            if needs_block {
+                begin.await?;
+            }
+            for statement in statements {
+                changed += statement.await?;
+            }
+            if needs_block {
+                end.await?;
+            }
         }
         Ok(if changed > 0 && !write.rolls_back { Outcome::Changed } else { Outcome::Unchanged })
     }
 
-    async fn change(&self, write: &Write, catalogue: &Catalogue) -> Result<u64> {
+    /// Runs the statement for one row, and returns how many it changed.
+    async fn change(
+        &self,
+        write: &Write,
+        id: i64,
+        catalogue: &Catalogue,
+    ) -> Result<u64, tokio_postgres::Error> {
         let Session { client, stock, price, title, delete } = self;
         let source = || catalogue.listing(write.source_id);
-        if write.kind == Kind::Insert {
-            let insert = format!("INSERT INTO listings VALUES {}", source().sql_values());
-            client.batch_execute(&insert).await?;
-            return Ok(1);
+        match write.kind {
+            Kind::Stock => client.execute(stock, &[&id, &write.stock_change]).await,
+            Kind::Checkout => client.execute(stock, &[&id, &ONE_LESS]).await,
+            Kind::Price => client.execute(price, &[&id, &source().price_cents]).await,
+            Kind::Title => client.execute(title, &[&id, &source().title()]).await,
+            Kind::Delete => client.execute(delete, &[&id]).await,
+            Kind::Insert => {
+                let insert = format!("INSERT INTO listings VALUES {}", source().sql_values());
+                client.batch_execute(&insert).await.map(|()| 1)
+            }
         }
-        let mut changed = 0;
-        for Claim { id, .. } in &write.claims {
-            changed += match write.kind {
-                Kind::Stock => client.execute(stock, &[id, &write.stock_change]).await?,
-                Kind::Checkout => client.execute(stock, &[id, &ONE_LESS]).await?,
-                Kind::Price => client.execute(price, &[id, &source().price_cents]).await?,
-                Kind::Title => client.execute(title, &[id, &source().title()]).await?,
-                Kind::Delete => client.execute(delete, &[id]).await?,
-                Kind::Insert => 0,
-            };
-        }
-        Ok(changed)
     }
 }
 

@@ -176,7 +176,12 @@ impl<'a> Session<'a> {
     async fn ready(&mut self) -> Result<()> {
         self.report_settings();
         self.client.connection.send(ReadyForQuery::new(self.block.status()));
-        self.client.flush().await
+        // Outside a block, the reply may acknowledge a commit, which must not wait for the next one.
+        if self.block.is_explicit() {
+            self.client.flush_unless_pipelined().await
+        } else {
+            self.client.flush().await
+        }
     }
 
     fn report_settings(&mut self) {

@@ -35,6 +35,8 @@ pub(crate) struct Client<'a> {
     /// When the client was first found to have stopped sending.
     closed_at: Option<Instant>,
     fatal: Option<Error>,
+    /// Whether the client is owed replies that [`Client::flush_unless_pipelined`] did not send.
+    has_deferred_replies: bool,
 }
 
 impl<'a> Client<'a> {
@@ -52,6 +54,7 @@ impl<'a> Client<'a> {
             deadline: None,
             closed_at: None,
             fatal: None,
+            has_deferred_replies: false,
         };
         (client, Notices(sender))
     }
@@ -75,6 +78,9 @@ impl<'a> Client<'a> {
             if let Some(received) = self.connection.take().map_err(|error| self.end(error))? {
                 return Ok(received);
             }
+            if self.has_deferred_replies {
+                self.flush().await?;
+            }
             let read = tokio::select! {
                 biased;
                 error = &mut self.tenure_ended => Err(error),
@@ -90,12 +96,21 @@ impl<'a> Client<'a> {
 
     pub async fn flush(&mut self) -> Result<()> {
         self.check()?;
+        self.has_deferred_replies = false;
         let flushed = tokio::select! {
             biased;
             flushed = self.connection.flush() => flushed,
             error = &mut self.tenure_ended => Err(error),
         };
         flushed.map_err(|error| self.end(error))
+    }
+
+    /// Sends the replies, unless the client has already sent more without waiting for them. Then they
+    /// share a packet with the next ones. They still go out before the session waits for the client,
+    /// and as soon as a statement has to wait, since it may be waiting for that client.
+    pub async fn flush_unless_pipelined(&mut self) -> Result<()> {
+        self.has_deferred_replies = !self.connection.input.is_empty();
+        if self.has_deferred_replies { self.flush_if_full().await } else { self.flush().await }
     }
 
     pub async fn flush_if_full(&mut self) -> Result<()> {
@@ -128,6 +143,7 @@ impl<'a> Client<'a> {
                     return result;
                 }
                 error = &mut self.tenure_ended => return Err(self.end(error)),
+                () = std::future::ready(()), if self.has_deferred_replies => self.flush().await?,
                 Ok(()) = self.cancellations.changed() => self.cancellations.mark_changed(),
                 () = until(self.deadline) => {}
                 notice = self.notices.recv() => {

@@ -23,6 +23,26 @@ async fn a_long_statement_gives_way_and_can_be_cancelled() {
     assert_eq!(session.run("ROLLBACK; SELECT id FROM t").await, "2");
 }
 
+/// The client releases the lock only when it has the replies, so they must not wait for the last one.
+#[tokio::test]
+async fn pipelined_statements_are_answered_while_a_later_one_waits_for_a_lock() {
+    let server = Server::start().await;
+    let holder = server.session().await;
+    let session = server.session().await;
+    holder.run("BEGIN; DELETE FROM t WHERE id = 2").await;
+    let first = async {
+        let replies = tokio::join!(
+            biased;
+            session.run("BEGIN"),
+            session.run("DELETE FROM t WHERE id = 1 RETURNING id")
+        );
+        holder.run("ROLLBACK").await;
+        replies.1
+    };
+    let second = session.run("DELETE FROM t WHERE id = 2 RETURNING id");
+    assert_eq!(tokio::join!(biased; first, second), ("1".into(), "2".into()));
+}
+
 #[tokio::test]
 async fn timeouts_are_honoured() {
     let server = Server::start().await;
