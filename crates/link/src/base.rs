@@ -11,32 +11,58 @@ use crate::Index;
 use crate::stream::Run;
 
 const RUN_BYTES: usize = 32 << 10;
+const FLUSH_BYTES: usize = 512 << 10;
 
 /// One scanner's part of a base. An index may have many at once.
 pub struct BaseSender {
     index: Index,
+    /// The run that is being filled, for each shard.
     runs: Vec<Run>,
+    /// The runs that are full, with the numbers of their shards.
+    full: Vec<(usize, Run)>,
 }
 
 impl BaseSender {
     pub(crate) fn new(index: Index) -> BaseSender {
-        BaseSender { runs: index.streams().iter().map(|_| Run::default()).collect(), index }
+        let runs = index.streams().iter().map(|_| Run::default()).collect();
+        BaseSender { index, runs, full: Vec::new() }
     }
 
     /// Takes one row, whose routing column holds `routing`. It waits if that shard is behind.
     pub async fn send(&mut self, routing: &Value, row: Row) -> Result<()> {
+        self.add(routing, row)?;
+        self.flush().await
+    }
+
+    /// The part of [`send`](Self::send) that takes CPU time and never waits.
+    pub fn add(&mut self, routing: &Value, row: Row) -> Result<()> {
         self.index.admit(&row)?;
-        let stream = self.index.route(routing);
-        let run = &mut self.runs[usize::from(stream.shard().number)];
+        let shard = usize::from(self.index.route(routing).shard().number);
+        let run = &mut self.runs[shard];
         run.push(&Change::Base(row));
         if run.size_bytes() >= RUN_BYTES {
-            stream.send_run(run).await?;
+            self.full.push((shard, std::mem::take(run)));
+        }
+        Ok(())
+    }
+
+    /// Whether so much has been added that it is time to [`flush`](Self::flush).
+    pub fn is_full(&self) -> bool {
+        self.full.iter().map(|(_, run)| run.size_bytes()).sum::<usize>() >= FLUSH_BYTES
+    }
+
+    /// Queues the runs that are full. It waits for any shard that is behind.
+    pub async fn flush(&mut self) -> Result<()> {
+        while let Some((shard, run)) = self.full.last_mut() {
+            self.index.streams()[*shard].send_run(run).await?;
+            self.full.pop();
         }
         Ok(())
     }
 
     /// Queues the rows that are left, as must be done before [`Index::complete_base`].
     pub async fn finish(mut self) -> Result<()> {
+        self.flush().await?;
         for (stream, run) in self.index.streams().iter().zip(&mut self.runs) {
             stream.send_run(run).await?;
         }

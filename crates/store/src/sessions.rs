@@ -43,7 +43,7 @@ fn session_workers() -> usize {
     cores().saturating_sub(workers() + 1).max(cores().min(3))
 }
 
-fn cores() -> usize {
+pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 

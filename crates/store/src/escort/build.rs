@@ -12,26 +12,29 @@
 //! after the capture began, and a token for it has marks in the new generation too. So a generation
 //! that replaces another can answer for the searches that are under way when it takes over.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_link::BaseSender;
 use snapdex_mvcc::Generation;
-use snapdex_rows::{Command, Position, Result, Rows, Snapshot, SqlState, Table, View};
+use snapdex_rows::{Command, Position, Result, Rows, Snapshot, SqlState, Table, Version, View};
 use snapdex_schema::IndexDefinition;
 use snapdex_sql::Notices;
-use tokio::runtime::Handle;
-use tokio::task::{JoinError, JoinSet, yield_now};
+use tokio::sync::Semaphore;
+use tokio::task::{JoinError, JoinSet, spawn_blocking};
 
 use crate::descriptor::{Descriptor, Projection};
 use crate::leader::{Capture, Keeper, Leader};
 use crate::replica::Operation;
+use crate::sessions::cores;
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
-/// How many rows a scanner sends before it lets the other sessions of its thread go on.
-const ROWS_A_TURN: usize = 128;
+
+/// All builds together scan on one thread per core. These are not the sessions' threads, which are
+/// fewer, and which must stay free for statements.
+static SCAN_THREADS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(cores()));
 
 /// A generation whose base an open transaction has sent.
 pub struct Build {
@@ -92,14 +95,13 @@ impl Claim {
         let pieces = Arc::new(Mutex::new(view.split().into_iter()));
         let sent = Arc::new(AtomicUsize::new(0));
         let mut senders = JoinSet::new();
-        for _ in 0..Handle::current().metrics().num_workers() {
+        for _ in 0..cores() {
             let (capture, pieces, sent) = (self.capture.clone(), pieces.clone(), sent.clone());
             senders.spawn(async move {
                 let next_piece = || pieces.lock().next();
                 let mut sender = capture.index.base();
                 while let Some(piece) = next_piece() {
-                    let count = send_piece(&mut sender, &capture.projection, piece).await?;
-                    sent.fetch_add(count, Ordering::Relaxed);
+                    sender = send_piece(sender, &capture, piece, &sent).await?;
                 }
                 Ok(sender.finish().await?)
             });
@@ -123,20 +125,36 @@ impl Drop for Claim {
     }
 }
 
+/// Encodes the rows of `piece` on a scan thread, and queues them from here, a part at a time.
 async fn send_piece(
-    sender: &mut BaseSender,
-    projection: &Projection,
+    mut sender: BaseSender,
+    capture: &Arc<Capture>,
     piece: Rows,
-) -> Result<usize> {
-    let mut count = 0;
-    for version in piece {
-        sender.send(&projection.routing(&version.row), projection.row(&version.row)).await?;
-        count += 1;
-        if count % ROWS_A_TURN == 0 {
-            yield_now().await;
-        }
+    sent: &AtomicUsize,
+) -> Result<BaseSender> {
+    let mut rest = Some(piece);
+    while let Some(mut rows) = rest {
+        let permit = SCAN_THREADS.acquire().await;
+        let capture = capture.clone();
+        let encode = move || {
+            let _permit = permit;
+            let Capture { projection, .. } = &*capture;
+            let mut count = 0;
+            while let Some(Version { row, .. }) = rows.next() {
+                sender.add(&projection.routing(&row), projection.row(&row))?;
+                count += 1;
+                if sender.is_full() {
+                    return Ok((sender, count, Some(rows)));
+                }
+            }
+            Ok((sender, count, None))
+        };
+        let count;
+        (sender, count, rest) = spawn_blocking(encode).await.unwrap_or_else(crashed)?;
+        sender.flush().await?;
+        sent.fetch_add(count, Ordering::Relaxed);
     }
-    Ok(count)
+    Ok(sender)
 }
 
 /// Goes on until it is dropped. A short build says nothing.
