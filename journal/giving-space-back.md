@@ -73,8 +73,26 @@ signal is no way to do that in earnest: each thread does it in its own loop, and
 idle runtime are woken for it (`crates/memory`). Two buffers also stayed at their largest size, a
 connection's and a stream's, and now shrink.
 
-Huge pages stay on, since we have not measured what they gain. The kernel may in time fill in the
-holes in them, which we have not watched for; `MIMALLOC_ALLOW_THP=0` rules it out.
+### Pages that are never empty
+
+After requests were given threads of their own, the test failed once in continuous integration. We did not have its message.
+With huge pages off (`MIMALLOC_ALLOW_THP=0`) it failed here too, at 59 → 77 MiB. Huge pages had been hiding that, by making a fresh node 25 MiB larger.
+
+We suspected the new caches, but 7 MB were allocated before and after. A walk of the allocator's pages with `mincore` found the rest.
+Each of 83 threads had made a few small objects as it started, which pinned about six pages of 64 KiB. In a fresh node those pages are
+barely touched, and load makes all of them resident. These are single runs of a debug build with huge pages off, in MiB:
+
+| | fresh | released |
+|---|---|---|
+| as it was | 59 | 77 |
+| the allocator's options for retaining, reclaiming or committing pages | 57 to 59 | 68 to 70 |
+| idle threads abandon their pages, and fewer threads carry messages | 49 to 54 | 61 to 64 |
+| the same, with pages of 32 KiB | 51 | 58 |
+| **threads also abandon their pages as they start**, so that they share them | 51 to 60 | 55 to 57 |
+
+The kernel can also fill in the holes again: `khugepaged` makes a huge page of any 2 MiB in which one page is resident, at about
+1.6 MiB per second over the whole machine. We did not catch it doing so, but it would fall on a node that is alone on its machine.
+So a quiet process turns huge pages off for itself, and on again when it is busy.
 
 ## The feed, while a majority of a shard is down
 

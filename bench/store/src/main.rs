@@ -89,9 +89,8 @@ fn main() -> Result<()> {
         session_memory_bytes: None,
     };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.on_thread_start(|| snapdex_priority::Priority::Prompt.adopt());
-    let runtime =
-        snapdex_memory::runtime(builder.worker_threads(snapdex_store::workers()).enable_all())?;
+    builder.worker_threads(snapdex_store::workers()).enable_all();
+    let runtime = snapdex_memory::runtime(&mut builder, snapdex_priority::Priority::Prompt)?;
     let outcome = runtime.block_on(snapdex_store::run(config));
     runtime.shutdown_background();
     outcome

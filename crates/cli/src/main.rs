@@ -23,6 +23,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use snapdex_priority::Priority;
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -84,13 +85,17 @@ fn run(command: Command) -> Result<ExitCode> {
     #[cfg(feature = "planted-bugs")]
     plant_bug()?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    match &command {
-        Command::Store(_) => _ = builder.worker_threads(snapdex_store::workers()),
-        Command::Node(node) => _ = builder.worker_threads(node.cores()),
-        _ => {}
-    }
-    builder.on_thread_start(|| snapdex_priority::Priority::Prompt.adopt());
-    let runtime = snapdex_memory::runtime(builder.enable_all())?;
+    builder.enable_all();
+    let workers = match &command {
+        Command::Store(_) => Some(snapdex_store::workers()),
+        // These threads only carry messages. Requests, searches and replicas have their own.
+        Command::Node(node) => Some(node.cores().min(8)),
+        _ => None,
+    };
+    let runtime = match workers {
+        Some(workers) => snapdex_memory::runtime(builder.worker_threads(workers), Priority::Prompt),
+        None => builder.build(),
+    }?;
     let done = |()| ExitCode::SUCCESS;
     let outcome = runtime.block_on(async {
         match command {

@@ -16,11 +16,14 @@ mod budget;
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use nix::sys::prctl;
 use nix::time::{ClockId, clock_gettime};
 use parking_lot::{Condvar, Mutex};
+use snapdex_priority::Priority;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 pub use self::allocator::{AllocationMeter, Allocator, take_over, uncharged};
@@ -36,6 +39,9 @@ const QUIET_CPU_TIME: Duration = Duration::from_millis(500);
 const BUSY_PURGE_DELAY_MILLIS: std::ffi::c_long = 30_000;
 /// The longest that a worker is kept from its work while the others are woken.
 const ROLL_CALL: Duration = Duration::from_millis(10);
+
+/// Whether the process was quiet when it was last looked at.
+static IS_QUIET: AtomicBool = AtomicBool::new(false);
 
 /// The machine's memory, or less if a container or a service manager has set a limit.
 pub fn machine_bytes() -> u64 {
@@ -62,11 +68,31 @@ fn limit_files(groups: &str) -> impl Iterator<Item = String> {
 /// Gives up this thread's empty pages. If the process is quiet, they go back to the system within a period.
 pub fn release() {
     mimalloc::collect(false);
+    if IS_QUIET.load(Relaxed) {
+        abandon_pages();
+    }
+}
+
+/// Hands this thread's pages to whichever threads next need some.
+///
+/// A page with one long-lived object in it is never empty, and load makes all of it resident. Every
+/// thread makes a few such objects, of several sizes. Sharing their pages keeps the number of pages
+/// that cannot be given back independent of the number of threads.
+fn abandon_pages() {
+    // SAFETY: this is what happens when a thread ends. Its objects stay valid, and its next
+    // allocation sets it up again, as when the destructor of a thread-local variable allocates.
+    unsafe { mimalloc::sys::mi_thread_done() };
 }
 
 /// Builds a runtime that is to last as long as the process. Its workers release when it is idle, and
 /// its threads for blocking work soon end, which does as well.
-pub fn runtime(builder: &mut Builder) -> io::Result<Runtime> {
+///
+/// It is for servers. A process started from a quiet one would inherit its ban on huge pages.
+pub fn runtime(builder: &mut Builder, priority: Priority) -> io::Result<Runtime> {
+    builder.on_thread_start(move || {
+        priority.adopt();
+        abandon_pages();
+    });
     let runtime = builder.thread_keep_alive(PERIOD).build()?;
     keep_releasing(runtime.handle().clone())?;
     Ok(runtime)
@@ -86,13 +112,24 @@ fn keep_releasing(runtime: Handle) -> io::Result<()> {
             let earlier_cpu = process_cpu_time();
             std::thread::sleep(PERIOD / 2);
             let is_quiet = process_cpu_time().saturating_sub(earlier_cpu) < QUIET_CPU_TIME;
+            IS_QUIET.store(is_quiet, Relaxed);
+            allow_huge_pages(!is_quiet);
             if time_worked(&runtime).saturating_sub(earlier) < IDLE_WORK {
-                on_each_worker(&runtime, move || mimalloc::collect(is_quiet), ROLL_CALL);
+                on_each_worker(&runtime, release, ROLL_CALL);
             }
             mimalloc::collect(is_quiet);
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(releasing).map(drop)
+}
+
+/// The kernel turns any 2 MiB with a single resident page back into a huge page, which would undo
+/// what a quiet process has given back. If huge pages were off when the process began, they stay off.
+fn allow_huge_pages(allow: bool) {
+    static WERE_OFF: LazyLock<bool> = LazyLock::new(|| prctl::get_thp_disable().unwrap_or(true));
+    if !*WERE_OFF {
+        let _ = prctl::set_thp_disable(!allow);
+    }
 }
 
 fn process_cpu_time() -> Duration {

@@ -49,8 +49,8 @@ impl Executor {
     pub fn start(cores: usize) -> std::io::Result<Executor> {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(cores.div_ceil(CORES_PER_WORKER)).thread_name("request");
-        builder.on_thread_start(|| Priority::Prompt.adopt()).enable_all();
-        let runtime = Box::leak(Box::new(snapdex_memory::runtime(&mut builder)?)).handle().clone();
+        let runtime = snapdex_memory::runtime(builder.enable_all(), Priority::Prompt)?;
+        let runtime = Box::leak(Box::new(runtime)).handle().clone();
         let state = Mutex::new(State {
             queue: VecDeque::new(),
             has_runner: false,

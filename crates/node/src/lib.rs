@@ -219,6 +219,5 @@ async fn serve(
 fn replica_runtime(cores: usize) -> Result<&'static Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(cores.clamp(2, 8)).thread_name("replica").enable_time();
-    builder.on_thread_start(|| Priority::Ordinary.adopt());
-    Ok(Box::leak(Box::new(snapdex_memory::runtime(&mut builder)?)))
+    Ok(Box::leak(Box::new(snapdex_memory::runtime(&mut builder, Priority::Ordinary)?)))
 }

@@ -53,8 +53,7 @@ impl Threads {
             let mut builder = Builder::new_multi_thread();
             // If these ran out, a worker that meets large work could not hand its tasks over.
             builder.worker_threads(session_workers()).max_blocking_threads(2 * MAX_SESSIONS);
-            builder.on_thread_start(move || priority.adopt());
-            snapdex_memory::runtime(builder.thread_name(name).enable_all())
+            snapdex_memory::runtime(builder.thread_name(name).enable_all(), priority)
         };
         let foreground = runtime("session", Priority::Ordinary)?;
         let background = runtime("large-session", Priority::Background)?;
