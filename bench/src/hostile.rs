@@ -57,7 +57,7 @@ enum Action {
     IdlePeer,
     /// Sends many HTTP requests on one connection, and reads the responses meanwhile.
     Pipeline(Bytes),
-    /// Opens a session, runs these statements, and leaves.
+    /// Opens a session, runs these statements, and leaves. `{random}` stands for a new number each time.
     Sql(String),
     /// Sends many messages to the SQL port, and reads the replies meanwhile.
     SqlPipeline(Bytes),
@@ -136,6 +136,13 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, Action)>> {
         ("large_sql_values", 24, sql("SELECT length(upper(repeat('x', 60000000)))")),
         ("unread_sql_results", 100, Action::SqlStall(unread.into())),
         ("sql_tokens", 10, sql(&format!("BEGIN; {} ROLLBACK", token.repeat(500)))),
+        ("sql_connections", 200, sql("SELECT 1")),
+        (
+            "index_churn",
+            4,
+            sql(&format!("BEGIN; {SCRATCH_TABLE}; {SCRATCH_INDEX}; ROLLBACK")
+                .replace("scratch", "t{random}")),
+        ),
         ("bulk_writes", 2, write("'some words ' || random()::text", 20_000)),
         ("large_rows", 2, write("repeat(random()::text || ' ', 180000)", 1)),
     ];
@@ -145,6 +152,8 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, Action)>> {
         let vacuum = sql("VACUUM FULL pg_class, pg_type, pg_depend, snapdex.indexes, scratch");
         attacks.push(("vacuum_full", 2, Action::Mix(vec![temporary, vacuum])));
     }
+    // This comes last, because the tables stay.
+    attacks.push(("many_tables", 12, sql(&SCRATCH_TABLE.replace("scratch", "t{random}"))));
     Ok(attacks)
 }
 
@@ -291,7 +300,8 @@ impl Action {
     async fn perform(&self, snapdex: &Snapdex, address: &str) -> Result<String> {
         let bytes = match self {
             Action::Sql(statement) => {
-                snapdex.session().await?.batch_execute(statement).await?;
+                let statement = statement.replace("{random}", &rand::random::<u64>().to_string());
+                snapdex.session().await?.batch_execute(&statement).await?;
                 return Ok("done".into());
             }
             Action::Pipeline(bytes) | Action::SqlPipeline(bytes) => {

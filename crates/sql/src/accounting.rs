@@ -49,6 +49,11 @@ pub(crate) fn charge_to<F: Future>(
     ACCOUNT.scope(Arc::new(Mutex::new(account)), session)
 }
 
+/// What the current session holds.
+pub(crate) fn held_bytes() -> usize {
+    ACCOUNT.with(|account| account.lock().held_bytes)
+}
+
 impl Account {
     fn resize(&mut self, bytes: usize) -> Result<()> {
         self.reservation.resize(bytes.saturating_sub(FREE_BYTES_PER_SESSION)).map_err(

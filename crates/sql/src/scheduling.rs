@@ -51,7 +51,7 @@ const MAX_USAGE: Duration = Duration::from_millis(8);
 /// time for which the thread was preempted. So a turn that is timed in that way adds at most this.
 const MAX_ROUGH_USAGE: Duration = Duration::from_millis(1);
 
-const WORKERS_PER_DETACHED_THREAD: usize = 4;
+const WORKERS_PER_DETACHED_THREAD: usize = 8;
 /// Tokio takes a worker's tasks back after `block_in_place`, unless a new thread has them by then.
 const HANDOVER_TIME: Duration = Duration::from_millis(1);
 

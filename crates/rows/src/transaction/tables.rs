@@ -11,6 +11,10 @@ use crate::catalogue::Definition;
 use crate::locks::{Mode, Name};
 use crate::{Error, Index, Position, Result, Schema, SqlState, Table};
 
+/// Every fresh snapshot goes through all the tables, on a thread that commits need. Transactions that
+/// create tables at the same time do not see one another's, and so may pass this limit together.
+const MAX_RELATIONS: usize = 4096;
+
 impl Transaction {
     /// The table with this name, unlocked: enough to describe a statement, but not to run it.
     pub fn table(&self, name: &str) -> Option<Table> {
@@ -111,6 +115,12 @@ impl Transaction {
     }
 
     async fn claim_name(&mut self, name: &str) -> Result<()> {
+        let relations: usize = self.tables().iter().map(|table| 1 + table.indexes().len()).sum();
+        if relations >= MAX_RELATIONS && !self.name_is_taken(name) {
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(
+                "the database may have {MAX_RELATIONS} tables and indexes; drop some"
+            )));
+        }
         let held = self.locks.count();
         if !self.name_is_taken(name) {
             let database = self.database.clone();

@@ -59,6 +59,11 @@ impl Block {
         self.work.as_ref().is_some_and(|(work, _)| work.transaction.has_changes())
     }
 
+    /// The size of the transaction's changes.
+    pub fn changed_bytes(&self) -> usize {
+        self.work.as_ref().map_or(0, |(work, _)| work.transaction.size_bytes())
+    }
+
     /// How many savepoints are open.
     pub fn depth(&self) -> usize {
         self.marks.len()

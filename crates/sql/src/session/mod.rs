@@ -17,7 +17,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 use tokio::sync::Semaphore;
 
-use crate::accounting::Memory;
+use crate::accounting::{self, Memory};
 use crate::backends::Backend;
 use crate::bind::Parameters;
 use crate::error::{Error, Result, SqlState};
@@ -30,6 +30,8 @@ use portal::{Portal, Prepared};
 
 /// The work of parsing and binding, for each byte of a statement.
 const WORK_BYTES_PER_TEXT_BYTE: usize = 32;
+/// A session does not commit or free more than this in the foreground.
+const MAX_FOREGROUND_FREE_BYTES: usize = 4 << 20;
 /// A shorter text is parsed without waiting for [`PARSING`].
 const LONG_TEXT_BYTES: usize = 64 << 10;
 
@@ -75,6 +77,14 @@ impl<'a> Session<'a> {
 
     /// Runs until the client leaves, or returns why the session was cut short.
     pub async fn run(mut self) -> Result<()> {
+        let outcome = self.serve_messages().await;
+        if self.block.changed_bytes() + accounting::held_bytes() > MAX_FOREGROUND_FREE_BYTES {
+            scheduling::move_to_background().await;
+        }
+        outcome
+    }
+
+    async fn serve_messages(&mut self) -> Result<()> {
         let key = BackendKeyData::new(self.backend.pid, SecretKey::I32(self.backend.secret()));
         self.client.connection.send(Authentication::Ok);
         self.report_settings();
@@ -96,6 +106,10 @@ impl<'a> Session<'a> {
                 _ => {}
             }
             ends_exchange = matches!(kind, b'Q' | b'S');
+            // Any statement may end the transaction, if only by failing.
+            if self.block.changed_bytes() > MAX_FOREGROUND_FREE_BYTES {
+                scheduling::move_to_background().await;
+            }
             if let Err(error) = self.handle(message).await {
                 self.fail(&error).await?;
                 self.is_skipping = !ends_exchange;

@@ -143,6 +143,19 @@ async fn all_sessions_share_one_budget_which_spares_small_statements() {
 }
 
 #[tokio::test]
+async fn the_number_of_tables_is_limited() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    let create = |number| format!("CREATE TABLE t{number} (id bigint PRIMARY KEY);");
+    for number in 1..4096 {
+        assert_eq!(session.run(&create(number)).await, "");
+    }
+    assert_eq!(session.run(&create(0)).await, "54000");
+    assert_eq!(session.run("CREATE INDEX ON t (v)").await, "54000");
+    assert_eq!(session.run(&format!("DROP TABLE t; {}", create(0))).await, "");
+}
+
+#[tokio::test]
 async fn what_is_left_out_is_refused_plainly() {
     let server = Server::start().await;
     let session = server.session().await;
