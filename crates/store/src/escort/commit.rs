@@ -151,6 +151,10 @@ fn queue(leader: &Leader, handoff: &Weak<Mutex<Handoff>>, starts: u64, for_feed:
         relay.hand_over();
         handoff.queued = Some((leader.queue.push_with(commit, receipt), Instant::now()));
     });
+    // If a capture has begun, the commit was not queued. Dropping its receipt tells the session so.
+    if let Some(ready) = &mut handoff.lock().ready {
+        ready.receipt = oneshot::channel().0;
+    }
 }
 
 fn change_count(transaction: &Transaction) -> usize {
