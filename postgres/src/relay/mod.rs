@@ -60,6 +60,8 @@ pub struct Relay {
     succession: Succession,
     shared: &'static Shared,
     runtime: Handle,
+    /// Backends decide how large the answers to their searches are, so those have threads of their own.
+    search_runtime: Handle,
     network: Network,
     feed: Arc<Feed>,
     leases: Leases,
@@ -127,14 +129,17 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     Priority::Prompt.adopt();
     let threads = std::thread::available_parallelism()
         .map_or(1, |cores| (cores.get() / 2).clamp(1, MAX_THREADS));
-    // It is never shut down, as that could wait for the clerk.
-    let runtime = Box::leak(Box::new(
-        Builder::new_multi_thread()
+    // They are never shut down, as that could wait for the clerk.
+    let start_runtime = |name| {
+        let runtime = Builder::new_multi_thread()
             .worker_threads(threads)
-            .thread_name("relay")
+            .thread_name(name)
             .enable_all()
-            .build()?,
-    ));
+            .build();
+        runtime.map(|runtime| Box::leak(Box::new(runtime)))
+    };
+    let runtime = start_runtime("relay")?;
+    let search_runtime = start_runtime("relay-search")?;
     let _within = runtime.enter();
     // It has a socket for each backend, and PostgreSQL has allowed for none of them.
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
@@ -158,12 +163,14 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let log =
         Log::open(worker::in_transaction(|| !catalogue::read(&Snapshot::executing()).is_empty()))?;
 
-    let (network, (jobs, queue)) = (Network::new(cluster), mpsc::channel());
+    let (network, (jobs, queue)) =
+        (Network::with_search_runtime(cluster, search_runtime.handle().clone()), mpsc::channel());
     let directory = Directory::open(Path::new("snapdex"), network.clone());
     let relay = Arc::new(Relay {
         succession: log.chronicle.succession,
         shared,
         runtime: runtime.handle().clone(),
+        search_runtime: search_runtime.handle().clone(),
         feed: log.feed.clone(),
         leases: Leases::inherit(&network.nodes(), log.chronicle.horizon.position(), Instant::now()),
         network,

@@ -3,6 +3,7 @@
 //! Its requests are taken in order, so a search or a commit follows all the changes before it. When
 //! the socket closes, for whatever reason, its tokens are closed and then its writer aborts.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use snapdex_mvcc::{Command, Commit, Generation, RolledBack, Snapshot};
 use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
+use tokio::task::JoinSet;
 
 use super::Relay;
 use super::clerk::Clerk;
@@ -56,14 +58,17 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
     let mut session =
         Session { relay, pid, tokens: Vec::new(), xid: Xid(0), writer: Ok(None), base: Ok(None) };
     // A backend that has given a call up may write instead of reading, so we never only write.
-    let (mut unsent, mut overtaking) = (Vec::new(), None);
+    let (mut unsent, mut overtaking) = (VecDeque::new(), None);
     loop {
         let next = match overtaking.take() {
             Some(next) => next,
             None => tokio::select! {
                 biased;
-                Ok(count) = replies.write(&unsent), if !unsent.is_empty() => {
-                    unsent = unsent.split_off(count);
+                Ok(count) = replies.write(unsent.as_slices().0), if !unsent.is_empty() => {
+                    unsent.drain(..count);
+                    if unsent.is_empty() {
+                        unsent.shrink_to_fit();
+                    }
                     continue;
                 }
                 next = requests.next() => next,
@@ -72,7 +77,9 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
         match next {
             Ok(Some(Request::Call(number, call))) => tokio::select! {
                 biased;
-                reply = session.answer(number, call) => unsent.extend(reply),
+                reply = session.answer(number, call) => {
+                    if unsent.is_empty() { unsent = reply.into() } else { unsent.extend(reply) }
+                }
                 next = requests.next() => overtaking = Some(next),
             },
             Ok(Some(request)) => session.take(request).await,
@@ -126,7 +133,8 @@ impl Session {
             Call::Prepare(rolled_back) => frame(number, self.prepare(rolled_back).await),
             Call::Resume(xid) => frame(number, writer::resume(&self.relay, xid).await),
             Call::Search { target, view, body } => {
-                frame(number, self.search(target, view, &body).await)
+                let answer = self.search(number, target, view, body.into()).await;
+                answer.unwrap_or_else(|error| frame::<String>(number, Err(error)))
             }
             Call::Export { view, own_indexes, own_drops } => {
                 let holder = Holder::Transaction { pid: self.pid, own_indexes, own_drops };
@@ -170,8 +178,15 @@ impl Session {
         })
     }
 
-    /// If a rebuild takes over meanwhile, the search starts again on the new generation.
-    async fn search(&self, target: Target, view: View, body: &str) -> Result<String> {
+    /// Returns the frame of the answer to call `number`. If a rebuild takes over meanwhile, the search
+    /// starts again on the new generation.
+    async fn search(
+        &self,
+        number: u64,
+        target: Target,
+        view: View,
+        body: Arc<str>,
+    ) -> Result<Vec<u8>> {
         let (mut lost, mut has_doubted) = (None, false);
         loop {
             let (locate, target, seen) = (self.locate(&view)?, target.clone(), view.seen.clone());
@@ -196,7 +211,15 @@ impl Session {
                 return Err(ErrorKind::Unavailable
                     .because("the nodes have lost this index; run `snapdex rebuild`"));
             }
-            match self.link()?.search(generation, snapshot, body).await {
+            let link = self.link()?.clone();
+            let body = body.clone();
+            let searching = async move {
+                Ok::<_, Error>(frame(number, Ok(link.search(generation, snapshot, &body).await?)))
+            };
+            // The set cancels the search if the backend gives the call up.
+            let mut tasks = JoinSet::new();
+            tasks.spawn_on(searching, &self.relay.search_runtime);
+            match tasks.join_all().await.remove(0) {
                 Err(error) if error.kind == ErrorKind::NoIndex => lost = Some(generation),
                 outcome => return outcome,
             }
