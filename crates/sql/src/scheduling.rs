@@ -103,6 +103,10 @@ pub(crate) async fn run(future: BoxFuture<'static, ()>, background: Handle) {
 pub(crate) async fn yield_now() {
     PAUSE.set(Pause::Yielded);
     tokio::task::yield_now().await;
+    // A `select!` may poll this again within the same turn. Only the end of a turn resets the pause.
+    while POOL.get().is_some() && PAUSE.get() == Pause::Yielded {
+        tokio::task::yield_now().await;
+    }
 }
 
 /// Announces work. It begins a new turn if this one is full, and in the background if it is large.
