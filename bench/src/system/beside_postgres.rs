@@ -25,7 +25,7 @@ const SETTINGS: [&str; 3] =
 const READERS: usize = 8;
 const CHUNK_BYTES: usize = 1 << 20;
 
-/// Whole lines of `COPY`'s text. No value of a listing is NULL or needs an escape.
+/// Whole lines of `COPY`'s text. No value of a listing needs an escape.
 struct Lines {
     chunks: Vec<String>,
     mapping: Mapping,
@@ -44,7 +44,8 @@ pub fn tune(cluster: &Cluster) -> Result<()> {
 pub async fn scan(system: &dyn System, pin: &Pin, body: &str) -> Result<Bytes> {
     let read = async |reader: usize| {
         let session = pin.import(system).await?;
-        let copy = format!("COPY (SELECT * FROM {NAME} WHERE id % {READERS} = {reader}) TO STDOUT");
+        let copy =
+            format!("COPY (SELECT * FROM {NAME} WHERE abs(id) % {READERS} = {reader}) TO STDOUT");
         let (mut lines, mut chunks) = (pin!(session.copy_out(&copy).await?), vec![String::new()]);
         while let Some(line) = lines.try_next().await? {
             match chunks.last_mut() {
@@ -95,6 +96,7 @@ fn row(mapping: &Mapping, line: &str) -> Result<Row> {
     let key = Key::Int(cells.next().context("the line is empty")?.parse()?);
     let value = |(field, cell): (&Field, &str)| {
         Ok(match field.kind {
+            _ if cell == r"\N" => Value::Null,
             FieldType::Long | FieldType::Integer => Value::Int(cell.parse()?),
             FieldType::Date => Value::Date(cell.parse::<jiff::Timestamp>()?.as_microsecond()),
             FieldType::Keyword { array: true } => {
