@@ -147,6 +147,8 @@ impl Execution<'_> {
                 return Ok(Outcome::CopyIn(Box::new(loader)));
             }
             Action::Define(definition) => {
+                // Checking a name goes through all the tables.
+                crate::scheduling::move_to_background().await;
                 let defining = Box::pin(self.define(definition, tables));
                 defining.await.map(|()| Outcome::Defined)?
             }
