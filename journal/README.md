@@ -35,6 +35,7 @@ in the history, at the commit that its page names.
 - [Why commits stalled](commit-stalls.md)
 - [Hedging, and failing over in a second](hedging-and-failover.md)
 - [Overload and hostile clients](overload.md)
+- [Large statements beside small ones](large-statements.md)
 - [What grew with the number of nodes](many-nodes.md)
 
 **Storage and search**

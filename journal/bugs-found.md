@@ -120,3 +120,6 @@
 | On PostgreSQL, the relay failed at every start after `pg_resetwal`, so indexed tables could not be written until somebody dropped the slot. | review | A missing file of the WAL begins a new feed. | `wraparound::an_index_is_stale_after_pg_resetwal_and_exact_across_a_wraparound` |
 | On PostgreSQL, a cancellation that arrived while a build sent its notice of progress jumped over Rust's frames. Every later statement of that session failed. | review | The notice is guarded, like every other call into PostgreSQL. | None, since the moment is microseconds long. It was reproduced with a debugger's breakpoint on `errfinish`. |
 | On PostgreSQL, a value of over 64 MiB in a routing column that was not mapped made the relay hang up, and the writer was told to try again. | review | It has the same limit as a row, and a clear error. | `postgres/refusals/a_long_routing_value` |
+| A few sessions that made values of many megabytes stopped commits for over a second at a time, and 100 unread results took a store to 8 GB. | `bench/run hostile` | Large work moves to threads with a low priority, and all sessions share one budget of memory. | `scheduling::tests`, `hostile::all_sessions_share_one_budget_which_spares_small_statements` |
+| One `LIKE` on two long texts kept a session's thread for hours, and could not be cancelled. | reading the code | One row's expressions may do a limited amount of work. | `hostile::one_row_cannot_keep_a_thread_for_long` |
+| A commit that met the start of an index build was retried only after 100 ms, so a client that kept creating indexes set the p99 of all commits. | `bench/run hostile --attacks index_churn` | The session is woken at once. | that attack, since only the time differs |
