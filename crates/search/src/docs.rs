@@ -327,16 +327,26 @@ impl DocSet {
     pub fn each_block(
         &self,
         deadline: &Deadline,
+        each: impl FnMut(&[Doc]) -> Result<()>,
+    ) -> Result<()> {
+        self.each_block_of(BLOCK_DOCS, deadline, each)
+    }
+
+    /// The same with blocks of `len` docs, or up to [`BLOCK_DOCS`] more.
+    pub fn each_block_of(
+        &self,
+        len: usize,
+        deadline: &Deadline,
         mut each: impl FnMut(&[Doc]) -> Result<()>,
     ) -> Result<()> {
         let mut each = |block: &[Doc]| deadline.spend(block.len()).and_then(|()| each(block));
         match self {
-            DocSet::Listed { docs, .. } => docs.chunks(BLOCK_DOCS).try_for_each(each),
+            DocSet::Listed { docs, .. } => docs.chunks(len).try_for_each(each),
             DocSet::Bits(bits) => {
-                let mut block = Vec::with_capacity(2 * BLOCK_DOCS);
+                let mut block = Vec::with_capacity(len + BLOCK_DOCS);
                 for first in bits.span().step_by(BLOCK_WORDS) {
                     bits.push_docs(&mut block, first..first + BLOCK_WORDS);
-                    if block.len() >= BLOCK_DOCS {
+                    if block.len() >= len {
                         each(&block)?;
                         block.clear();
                     }

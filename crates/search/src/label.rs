@@ -13,8 +13,6 @@
 //! A descending value is inverted. No value's bytes are a prefix of another's, so lists compare
 //! value by value.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use snapdex_query::{Nulls, Scalar};
@@ -147,17 +145,6 @@ impl From<&Label> for Label {
     fn from(label: &Label) -> Self {
         label.clone()
     }
-}
-
-/// The numbers that the first value of a label can be, if it lies from one label to another.
-pub(crate) fn numbers_between(
-    first: Option<&Label>,
-    last: Option<&Label>,
-    descending: bool,
-) -> RangeInclusive<i128> {
-    let (least, most) = if descending { (last, first) } else { (first, last) };
-    let number = |end: Option<&Label>| end?.first_number();
-    number(least).unwrap_or(i128::MIN)..=number(most).unwrap_or(i128::MAX)
 }
 
 /// The number that a column would hold for a value that is not text.

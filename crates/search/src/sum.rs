@@ -1,11 +1,10 @@
 //! Sums that are exact, and so the same in any order.
 //!
 //! Every finite double is a whole number of 2^−1074, so doubles can be added as integers and
-//! rounded once, at the end. While values go by, the sum is a row of wide limbs, each standing for
-//! 32 bits: a value touches one limb, which has room for the carries of 2^42 others. Only a finished
-//! sum becomes a big integer, to be shipped and added to those of other shares.
-
-use std::ops::Range;
+//! rounded once, at the end. While values go by, the sum is a row of wide limbs, each worth 2^16
+//! of the one before. A value is added to one limb, shifted by fewer than 32 bits, which leaves room for
+//! the carries of 2^42 others. Only a finished sum becomes a big integer, to be shipped and added to
+//! those of other shares.
 
 use num_bigint::{BigInt, Sign};
 use serde::{Deserialize, Serialize};
@@ -13,19 +12,21 @@ use snapdex_segment::{number_to_double, vectorised};
 
 use crate::label::number_of_double;
 
-const LIMB_BITS: usize = 32;
+const LIMB_BITS: usize = 16;
+/// A limb takes the doubles of this many exponents, and a low digit has this many bits.
+pub(crate) const DIGIT_BITS: usize = 32;
 const FRACTION_BITS: u32 = 52;
 /// The smallest double is 2 to the minus this.
 pub(crate) const DOUBLE_SHIFT: u64 = 1074;
 
 /// The limbs after those of finite numbers count the −∞s, the +∞s and the NaNs.
-const FINITE_LIMBS: usize = 64;
+const FINITE_LIMBS: usize = 128;
 
 /// A sum in progress for each of many buckets, of integers or else of doubles.
 ///
-/// It is indexed by limb and then by bucket, and both grow as needed. Real values use only a few limbs.
+/// It has only the limbs that are used, each after its number and indexed by bucket. Real values use few.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Sums(Vec<Vec<i128>>);
+pub(crate) struct Sums(Vec<(usize, Vec<i128>)>);
 
 impl Sums {
     /// Adds any integer if `sign` is 1, and takes it away if that is −1.
@@ -45,44 +46,48 @@ impl Sums {
         let (significand, shift) = parts_of(double);
         let shift = shift as usize;
         let signed = if double < 0.0 { -(significand as i64) } else { significand as i64 };
-        let units = i128::from(signed * sign) * i128::from(1i64 << (shift % LIMB_BITS));
-        self.add(shift / LIMB_BITS, bucket, units, 1);
+        let units = i128::from(signed * sign) * i128::from(1i64 << (shift % DIGIT_BITS));
+        self.add((shift - shift % DIGIT_BITS) / LIMB_BITS, bucket, units, 1);
     }
 
     #[inline]
     fn add(&mut self, limb: usize, bucket: usize, units: i128, sign: i64) {
-        let units = units * i128::from(sign);
-        match self.0.get_mut(limb).and_then(|sums| sums.get_mut(bucket)) {
-            Some(sum) => *sum += units,
-            None => self.limb(limb, bucket + 1)[bucket] += units,
-        }
+        self.limb(limb, bucket + 1)[bucket] += units * i128::from(sign);
     }
 
     /// One limb of the first `buckets` buckets. Integers of 64 bits are added to limb 0.
+    #[inline]
     pub fn limb(&mut self, limb: usize, buckets: usize) -> &mut [i128] {
-        self.0.resize(self.0.len().max(limb + 1), Vec::new());
-        let sums = &mut self.0[limb];
+        let place = self.0.iter().position(|it| it.0 == limb).unwrap_or_else(|| {
+            self.0.push((limb, Vec::new()));
+            self.0.len() - 1
+        });
+        let sums = &mut self.0[place].1;
         sums.resize(sums.len().max(buckets), 0);
         sums
     }
 
-    fn get(&self, limb: usize, bucket: usize) -> i128 {
-        self.0.get(limb).and_then(|sums| sums.get(bucket)).copied().unwrap_or(0)
+    /// Each of a bucket's limbs that is not zero, after its number.
+    fn limbs(&self, bucket: usize) -> impl Iterator<Item = (usize, i128)> {
+        let limbs = self.0.iter().filter_map(move |(limb, sums)| Some((*limb, *sums.get(bucket)?)));
+        limbs.filter(|&(_, units)| units != 0)
     }
 
     /// The sum of a bucket's finite numbers.
     pub fn total(&self, bucket: usize) -> BigInt {
-        let limbs = (1..self.0.len().min(FINITE_LIMBS)).map(|limb| (limb, self.get(limb, bucket)));
-        let limbs = limbs.filter(|&(_, units)| units != 0);
-        limbs.fold(self.get(0, bucket).into(), |sum: BigInt, (limb, units)| {
-            sum + (BigInt::from(units) << (limb * LIMB_BITS))
-        })
+        let finite = self.limbs(bucket).filter(|&(limb, _)| limb < FINITE_LIMBS);
+        let terms = finite.map(|(limb, units)| BigInt::from(units) << (limb * LIMB_BITS));
+        terms.reduce(|sum, term| sum + term).unwrap_or_default()
     }
 
     /// A bucket's sum of integers, if no wide one has been added to any.
     #[inline]
     pub fn narrow_total(&self, bucket: usize) -> Option<i128> {
-        (self.0.len() <= 1).then(|| self.get(0, bucket))
+        match &self.0[..] {
+            [] => Some(0),
+            [(0, sums)] => Some(sums.get(bucket).copied().unwrap_or(0)),
+            _ => None,
+        }
     }
 
     /// The least and the greatest of a bucket's doubles that are not finite, as a column's numbers.
@@ -90,7 +95,7 @@ impl Sums {
         let kinds = [f64::NEG_INFINITY, f64::INFINITY, f64::NAN]
             .into_iter()
             .zip(FINITE_LIMBS..FINITE_LIMBS + 3);
-        let present = kinds.filter(|&(_, limb)| self.get(limb, bucket) > 0);
+        let present = kinds.filter(|&(_, limb)| self.limbs(bucket).any(|it| it.0 == limb));
         let mut numbers = present.map(|(double, _)| number_of_double(double));
         let least = numbers.next()?;
         Some((least, numbers.next_back().unwrap_or(least)))
@@ -98,14 +103,17 @@ impl Sums {
 
     /// The sums of some buckets, which are in ascending order.
     pub fn selected(&self, buckets: &[u32]) -> Sums {
-        let select = |sums: &Vec<i128>| {
-            buckets.iter().map_while(|&bucket| sums.get(bucket as usize).copied()).collect()
+        let select = |(limb, sums): &(usize, Vec<i128>)| {
+            (
+                *limb,
+                buckets.iter().map_while(|&bucket| sums.get(bucket as usize).copied()).collect(),
+            )
         };
         Sums(self.0.iter().map(select).collect())
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.0.iter().map(|sums| size_of_val(&sums[..])).sum()
+        self.0.iter().map(|(_, sums)| size_of_val(&sums[..])).sum()
     }
 }
 
@@ -117,45 +125,82 @@ fn parts_of(double: f64) -> (u64, u64) {
     (fraction | u64::from(exponent > 0) << FRACTION_BITS, exponent.saturating_sub(1))
 }
 
-/// The limbs that hold all of some doubles, given as a column's numbers, if those are finite and few
-/// limbs do. The last takes up to 63 bits of each.
-pub(crate) fn limbs_of(numbers: &[i64]) -> Option<Range<usize>> {
-    const MAX_LIMBS: usize = 4;
+/// The limbs that take all of some doubles, given as a column's numbers, if those are finite and few
+/// limbs do. Doubles whose exponents differ by no more than 16 need only one.
+pub(crate) fn limbs_of(numbers: &[i64]) -> Option<impl Iterator<Item = usize> + use<>> {
+    const MAX_LIMBS: usize = 3;
     /// The shift of the infinities and NaN.
     const NOT_FINITE: u64 = 2046;
     let (least, most) = vectorised(
         #[inline(always)]
         || {
-            numbers.iter().fold((u64::MAX, 0), |(least, most), &number| {
-                let (significand, shift) = parts_of(number_to_double(number));
-                (least.min(if significand == 0 { u64::MAX } else { shift }), most.max(shift))
-            })
+            let mut least = u64::MAX;
+            let mut most = 0;
+            for &number in numbers {
+                // These are the bits of the double's magnitude. A zero wraps round, and is left out.
+                let magnitude = (number ^ number >> 63) as u64;
+                least = least.min(magnitude.wrapping_sub(1));
+                most = most.max(magnitude);
+            }
+            (least.saturating_add(1), most)
         },
     );
-    let first = least.min(most) as usize / LIMB_BITS;
-    let top_bit = most as usize + FRACTION_BITS as usize;
-    let last = top_bit.saturating_sub(62).div_ceil(LIMB_BITS).max(first);
-    (most < NOT_FINITE && last < FINITE_LIMBS && last - first < MAX_LIMBS)
-        .then_some(first..last + 1)
+    let [least, most] = [least, most].map(|bits| parts_of(f64::from_bits(bits)).1);
+    let limbs = least.min(most) as usize / LIMB_BITS..most as usize / LIMB_BITS + 1;
+    let limbs = limbs.step_by(DIGIT_BITS / LIMB_BITS);
+    (most < NOT_FINITE && limbs.len() <= MAX_LIMBS).then_some(limbs)
 }
 
-/// Replaces `digits` with what each double has in one of those limbs.
-pub(crate) fn digits_of(numbers: &[i64], limb: usize, is_last: bool, digits: &mut Vec<i64>) {
-    let start = (limb * LIMB_BITS) as u64;
-    let mask = if is_last { u64::MAX } else { (1 << LIMB_BITS) - 1 };
-    digits.resize(numbers.len(), 0);
-    vectorised(
-        #[inline(always)]
-        || {
-            for (digit, &number) in digits.iter_mut().zip(numbers) {
+/// Numbers cut into two digits each, so that [`Digits::MAX_ROWS`] of either add up within 64 bits.
+/// A number is `low + high × 2^32`.
+#[derive(Default)]
+pub(crate) struct Digits {
+    pub low: Vec<i64>,
+    pub high: Vec<i64>,
+}
+
+impl Digits {
+    pub const MAX_ROWS: usize = 1024;
+    /// No digit is further from zero.
+    pub const MAX: u64 = 1 << 52;
+
+    /// Cuts integers, and multiplies them by a `sign` of 1 or −1.
+    pub fn cut_integers(&mut self, integers: &[i64], sign: i64) {
+        self.cut(
+            integers,
+            #[inline(always)]
+            move |integer| (i64::from(integer as u32) * sign, (integer >> DIGIT_BITS) * sign),
+        );
+    }
+
+    /// The same for what each double has in one of [their limbs](limbs_of), which is all or nothing.
+    pub fn cut_doubles(&mut self, numbers: &[i64], limb: usize, sign: i64) {
+        let start = (limb * LIMB_BITS) as u64;
+        self.cut(
+            numbers,
+            #[inline(always)]
+            move |number| {
                 let (significand, shift) = parts_of(number_to_double(number));
-                // Shifting by 63 already leaves nothing of a significand within the mask.
-                let raised = significand << shift.saturating_sub(start).min(63);
-                let bits = (raised >> start.saturating_sub(shift).min(63) & mask) as i64;
-                *digit = if number < 0 { -bits } else { bits };
-            }
-        },
-    );
+                let shift = shift.wrapping_sub(start);
+                let significand = if shift < DIGIT_BITS as u64 { significand } else { 0 };
+                let shift = shift % DIGIT_BITS as u64;
+                let low = i64::from((significand << shift) as u32);
+                let high = (significand >> (DIGIT_BITS as u64 - shift)) as i64;
+                if number ^ sign < 0 { (-low, -high) } else { (low, high) }
+            },
+        );
+    }
+
+    #[inline]
+    fn cut(&mut self, numbers: &[i64], cut: impl Fn(i64) -> (i64, i64)) {
+        self.low.resize(numbers.len(), 0);
+        self.high.resize(numbers.len(), 0);
+        let rows = self.low.iter_mut().zip(&mut self.high).zip(numbers);
+        vectorised(
+            #[inline(always)]
+            move || rows.for_each(|((low, high), &number)| (*low, *high) = cut(number)),
+        );
+    }
 }
 
 /// The double nearest to `units / 2^shift`, with ties to even. `shift` is at most [`DOUBLE_SHIFT`].
@@ -221,10 +266,13 @@ mod tests {
             let mut plain = Sums::default();
             doubles.for_each(|double| plain.add_double(0, double, 1));
             let mut sum = Sums::default();
-            let mut digits = Vec::new();
-            for limb in limbs.clone() {
-                digits_of(&numbers, limb, limb + 1 == limbs.end, &mut digits);
-                sum.limb(limb, 1)[0] += digits.iter().map(|&it| i128::from(it)).sum::<i128>();
+            let mut digits = Digits::default();
+            for limb in limbs {
+                digits.cut_doubles(&numbers, limb, 1);
+                for (&low, &high) in digits.low.iter().zip(&digits.high) {
+                    prop_assert!(low.unsigned_abs().max(high.unsigned_abs()) <= Digits::MAX);
+                    sum.limb(limb, 1)[0] += i128::from(low) + (i128::from(high) << DIGIT_BITS);
+                }
             }
             prop_assert_eq!(sum.total(0), plain.total(0));
         }

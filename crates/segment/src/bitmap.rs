@@ -169,6 +169,10 @@ mod wide {
 
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
     pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
+        if words.iter().all(|&word| word == u64::MAX) {
+            return docs
+                .extend((0..64 * words.len() as u32).map(|at| Doc(first.0.wrapping_add(at))));
+        }
         for (words, chunk) in words.chunks(64).zip(0..) {
             // Which words are empty, and how many bits the others have, cannot be predicted. So the
             // empty ones are found all at once, and a few docs are written for each of the others.

@@ -32,6 +32,7 @@ mod segment;
 mod simd;
 mod tail;
 mod terms;
+mod vector;
 mod view;
 mod write;
 
@@ -51,5 +52,6 @@ pub use segment::{Segment, are_sound};
 pub use simd::{prefetch_each, vectorised};
 pub use tail::Tail;
 pub use terms::{Bands, BlockMax, Impact, Piece, Positions, Postings, Sketch, Terms};
+pub use vector::{bits_where, bounds_of, compact, count_where, look_up};
 pub use view::{FieldTotals, View};
 pub use write::{DocMap, Scribe, write};

@@ -1,9 +1,13 @@
 //! The rows that flow from one collector to the next, and the loops that every collector needs.
 
+use std::borrow::Cow;
 use std::ops::{AddAssign, Mul, Range};
 
-use bytemuck::cast_slice;
-use snapdex_segment::{Doc, push_bits, vectorised};
+use bytemuck::{Pod, cast_slice};
+use snapdex_schema::Result;
+use snapdex_segment::{Doc, bits_where, bounds_of, compact, count_where, push_bits, vectorised};
+
+use crate::bitmap::count_bits;
 
 /// A bucket's place among those of one collector. They are numbered from 0, without gaps.
 pub(super) type BucketOrdinal = u32;
@@ -11,10 +15,13 @@ pub(super) type BucketOrdinal = u32;
 /// Stands in for the ordinal of a row that is in no bucket.
 pub(super) const NO_BUCKET: BucketOrdinal = u32::MAX;
 
-/// Up to this many buckets, a vector pass for each bucket is quicker than a step for each row.
-pub(super) const FEW_BUCKETS: usize = 8;
-/// This many neighbours are handled together if they are in one bucket, as sorted rows often are.
-pub(super) const RUN_ROWS: usize = 16;
+/// About how many rows a block has. Each step has a fixed cost for a block, but its arrays should
+/// stay in the processor's nearest caches.
+pub(super) const BLOCK_ROWS: usize = 4096;
+
+/// Up to this many neighbouring buckets, a vector pass over bytes for each is quicker than an
+/// increment for each row.
+const MAX_BUCKETS_COUNTED_BY_PASSES: u32 = 48;
 
 /// Some docs of one part, in ascending order. A doc is repeated if it is in several buckets.
 #[derive(Clone, Copy)]
@@ -28,6 +35,12 @@ impl<'a> Block<'a> {
     #[inline]
     pub fn bucket(&self, row: usize) -> BucketOrdinal {
         self.buckets.map_or(0, |buckets| buckets[row])
+    }
+
+    /// The first and the last bucket that any row is in.
+    pub fn bucket_bounds(&self) -> (usize, usize) {
+        let (first, last) = self.buckets.and_then(bounds_of).unwrap_or_default();
+        (first as usize, last as usize)
     }
 
     /// The same rows, at most `rows` at a time.
@@ -61,66 +74,59 @@ impl<'a> Block<'a> {
         })
     }
 
-    fn slice(self, rows: Range<usize>) -> Block<'a> {
+    pub fn slice(self, rows: Range<usize>) -> Block<'a> {
         Block { docs: &self.docs[rows.clone()], buckets: self.buckets.map(|it| &it[rows]) }
     }
 }
 
-/// A selection vector: the positions of some of a block's rows, and room for a copy of those rows.
+/// Some of a block's rows as a bitmap, and room for a copy of those rows.
 #[derive(Default)]
 pub(super) struct Selection {
-    /// They are typed as docs only because [`push_bits`] makes them.
-    positions: Vec<Doc>,
-    mask: Vec<u64>,
+    words: Vec<u64>,
+    len: usize,
     docs: Vec<Doc>,
     buckets: Vec<BucketOrdinal>,
 }
 
 impl Selection {
-    /// Selects the positions of the values that pass a test, with no branch on the outcome.
+    /// Selects the rows whose values pass a test, and gives their number.
     #[inline]
-    pub fn select<T: Copy>(&mut self, values: &[T], test: impl Fn(T) -> bool) {
-        self.mask.clear();
-        self.mask.resize(values.len().div_ceil(64), 0);
-        vectorised(
-            #[inline(always)]
-            || {
-                for (word, values) in self.mask.iter_mut().zip(values.chunks(64)) {
-                    let mut bits = 0;
-                    for (bit, &value) in values.iter().enumerate() {
-                        bits |= u64::from(test(value)) << bit;
-                    }
-                    *word = bits;
-                }
-            },
-        );
-        self.positions.clear();
-        push_bits(&mut self.positions, Doc(0), &self.mask);
+    pub fn select<T: Copy>(&mut self, values: &[T], test: impl Fn(T) -> bool) -> usize {
+        bits_where(values, test, &mut self.words);
+        self.len = count_bits(&self.words) as usize;
+        self.len
     }
 
-    pub fn positions(&self) -> &[u32] {
-        cast_slice(&self.positions)
+    /// Visits the position of each selected row.
+    #[inline(always)]
+    pub fn for_each(&self, mut visit: impl FnMut(usize)) {
+        for (place, mut word) in self.words.iter().copied().enumerate() {
+            while word != 0 {
+                visit(64 * place + word.trailing_zeros() as usize);
+                word &= word - 1;
+            }
+        }
     }
 
     /// Keeps only the selected values.
-    pub fn compact<T: Copy>(&self, values: &mut Vec<T>) {
-        if self.positions.len() < values.len() {
-            let all = &mut values[..];
-            for (to, from) in self.positions.iter().enumerate() {
-                all[to] = all[from.index()];
-            }
-            values.truncate(self.positions.len());
+    pub fn compact<T: Pod>(&self, values: &mut Vec<T>) {
+        match self.len {
+            0 => values.clear(),
+            len if len < values.len() => compact(values, &self.words),
+            _ => {}
         }
     }
 
     /// The selected rows of a block.
     pub fn rows<'a>(&'a mut self, block: Block<'a>) -> Block<'a> {
-        if self.positions.len() == block.docs.len() {
-            return block;
+        if self.len == 0 || self.len == block.docs.len() {
+            return block.slice(0..self.len);
         }
-        gather(block.docs, cast_slice(&self.positions), &mut self.docs);
+        block.docs.clone_into(&mut self.docs);
+        compact(&mut self.docs, &self.words);
         if let Some(buckets) = block.buckets {
-            gather(buckets, cast_slice(&self.positions), &mut self.buckets);
+            buckets.clone_into(&mut self.buckets);
+            compact(&mut self.buckets, &self.words);
         }
         Block { docs: &self.docs, buckets: block.buckets.and(Some(&self.buckets)) }
     }
@@ -139,115 +145,119 @@ impl Selection {
     }
 }
 
-/// Replaces `to` with the table's entry for each index. The last entry stands for all later ones.
+/// Replaces `to` with a function of each value, in a vectorised loop. Mark it `#[inline(always)]`
+/// unless it is tiny.
 #[inline]
-pub(super) fn gather<T: Copy>(table: &[T], indexes: &[u32], to: &mut Vec<T>) {
-    let Some(&filler) = table.first() else { return to.clear() };
-    to.resize(indexes.len(), filler);
-    if let Some(only) = only_value(indexes) {
-        return to.fill(table[(only as usize).min(table.len() - 1)]);
-    }
+pub(super) fn map_into<T: Copy, U: Copy + Default>(
+    values: &[T],
+    to: &mut Vec<U>,
+    map: impl Fn(T) -> U,
+) {
+    to.resize(values.len(), U::default());
     vectorised(
         #[inline(always)]
-        || gather_into(table, indexes, to),
+        move || to.iter_mut().zip(values).for_each(|(to, &value)| *to = map(value)),
     );
 }
 
-/// As a function of its own, this tells the compiler that the slices do not overlap.
-#[inline(always)]
-fn gather_into<T: Copy>(table: &[T], indexes: &[u32], to: &mut [T]) {
-    let Some(last) = table.len().checked_sub(1) else { return };
-    for (value, &index) in to.iter_mut().zip(indexes) {
-        *value = table[(index as usize).min(last)];
-    }
-}
-
-/// How many values pass a test.
+/// Changes each of `to` by the value in the same row, in a vectorised loop.
 #[inline]
-pub(super) fn count_where<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> u32 {
+pub(super) fn update<T: Copy, U: Copy>(to: &mut [U], values: &[T], change: impl Fn(U, T) -> U) {
     vectorised(
         #[inline(always)]
-        || values.iter().map(|&value| u32::from(test(value))).sum(),
-    )
+        move || to.iter_mut().zip(values).for_each(|(to, &value)| *to = change(*to, value)),
+    );
 }
 
 /// Adds `sign` to the count of each row's bucket.
-pub(super) fn count_rows<T>(counts: &mut [T], block: Block, sign: T)
+pub(super) fn count_rows(counts: &mut [i64], block: Block, sign: i64) {
+    match block.buckets {
+        None => counts[0] += sign * block.docs.len() as i64,
+        Some(buckets) => count_buckets(counts, buckets, sign),
+    }
+}
+
+/// The same for the buckets alone.
+///
+/// An increment is quick unless it must wait for an earlier one of the same count. So the buckets
+/// that have many of the rows are counted by vector passes.
+pub(super) fn count_buckets<T>(counts: &mut [T], buckets: &[BucketOrdinal], sign: T)
 where
     T: Copy + From<u32> + AddAssign + Mul<Output = T>,
 {
-    let Some(buckets) = block.buckets else {
-        return counts[0] += sign * (block.docs.len() as u32).into();
-    };
-    if counts.len() <= FEW_BUCKETS && buckets.len() >= 4 * RUN_ROWS {
-        for (count, bucket) in counts.iter_mut().zip(0..) {
-            *count += sign * count_where(buckets, |it| it == bucket).into();
+    const MIN_ROWS: usize = 64;
+    let mut buckets = Cow::Borrowed(buckets);
+    while buckets.len() >= MIN_ROWS {
+        let (first, last) = bounds_of(&buckets).expect("there are rows");
+        if first == last {
+            return counts[first as usize] += sign * (buckets.len() as u32).into();
         }
-        return;
+        if last - first < MAX_BUCKETS_COUNTED_BY_PASSES.min(buckets.len() as u32 / 8) {
+            // Bytes beyond the rows fill the last vector, and are in no bucket.
+            let mut offsets = Vec::with_capacity(buckets.len() + 64);
+            map_into(&buckets, &mut offsets, move |bucket| (bucket - first) as u8);
+            offsets.resize(buckets.len().next_multiple_of(64), u8::MAX);
+            for (count, offset) in counts[first as usize..=last as usize].iter_mut().zip(0..) {
+                *count += sign * count_where(&offsets, move |it| it == offset).into();
+            }
+            return;
+        }
+        // The bucket of any one row is likely to be the most common, if there is such a bucket.
+        let common = buckets[buckets.len() / 2];
+        if (count_where(&buckets[..MIN_ROWS], move |it| it == common) as usize) < MIN_ROWS / 4 {
+            break;
+        }
+        let mut others = Selection::default();
+        let rows = buckets.len() - others.select(&buckets, move |bucket| bucket != common);
+        counts[common as usize] += sign * (rows as u32).into();
+        others.compact(buckets.to_mut());
     }
-    let (runs, rest) = buckets.as_chunks::<RUN_ROWS>();
-    for run in runs {
-        if is_one_bucket(run) {
-            counts[run[0] as usize] += sign * (RUN_ROWS as u32).into();
-        } else {
-            run.iter().for_each(|&bucket| counts[bucket as usize] += sign);
+    buckets.iter().for_each(|&bucket| counts[bucket as usize] += sign);
+}
+
+/// Visits the places of the counts that are not zero, with those counts, a batch at a time.
+pub(super) fn each_nonzero(
+    counts: &[u32],
+    mut visit: impl FnMut(&[u32], &[u32]) -> Result<()>,
+) -> Result<()> {
+    const BATCH: usize = 4096;
+    let mut selection = Selection::default();
+    let mut places = Vec::new();
+    let mut nonzero = Vec::new();
+    for (counts, first) in counts.chunks(BATCH).zip((0..).step_by(BATCH)) {
+        if selection.select(counts, |count| count > 0) > 0 {
+            places.clear();
+            push_bits(&mut places, Doc(first), &selection.words);
+            counts.clone_into(&mut nonzero);
+            selection.compact(&mut nonzero);
+            visit(cast_slice(&places), &nonzero)?;
         }
     }
-    rest.iter().for_each(|&bucket| counts[bucket as usize] += sign);
+    Ok(())
 }
 
-/// The runs of equal neighbours in a block, as rows that are sorted by their keys have.
-#[derive(Default)]
-pub(super) struct Runs {
-    changes: Vec<bool>,
-    starts: Selection,
-}
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
 
-impl Runs {
-    /// Finds the runs of rows with the same value and the same parent, if they are long.
-    pub fn find<T: Copy + Eq>(&mut self, values: &[T], parents: Option<&[BucketOrdinal]>) -> bool {
-        // A few neighbours show most blocks to have no runs, at no cost.
-        let is_in_run =
-            |row: usize| values[row] == values[row + 1] && values[row] == values[row + 2];
-        let len = values.len();
-        if len < 4 * RUN_ROWS || ![0, len / 3, len / 2].into_iter().all(is_in_run) {
-            return false;
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn buckets_are_counted_however_they_are_spread(
+            first in 0..100u32,
+            spread in prop_oneof![1..4u32, 1..60u32, 1..900u32],
+            skew in 0..4u32,
+            draws in vec((any::<u32>(), 0..4u32), 0..1500),
+        ) {
+            let bucket = |&(any, chance): &(u32, u32)| first + if chance < skew { chance } else { any % spread };
+            let buckets = Vec::from_iter(draws.iter().map(bucket));
+            let mut expected = vec![5i64; 1000];
+            buckets.iter().for_each(|&bucket| expected[bucket as usize] -= 1);
+            let mut counts = vec![5; 1000];
+            count_buckets(&mut counts, &buckets, -1);
+            prop_assert_eq!(counts, expected);
         }
-        self.changes.resize(len, true);
-        vectorised(
-            #[inline(always)]
-            || {
-                let rows = self.changes[1..].iter_mut().zip(values.iter().zip(&values[1..]));
-                rows.for_each(|(change, (before, value))| *change = before != value);
-                if let Some(parents) = parents {
-                    let rows = self.changes[1..].iter_mut().zip(parents.iter().zip(&parents[1..]));
-                    rows.for_each(|(change, (before, parent))| *change |= before != parent);
-                }
-            },
-        );
-        self.starts.select(&self.changes, |change| change);
-        self.starts.positions().len() <= len / RUN_ROWS
     }
-
-    /// The rows of each run.
-    pub fn iter(&self) -> impl Iterator<Item = Range<usize>> {
-        let starts = self.starts.positions().iter().map(|&start| start as usize);
-        starts
-            .clone()
-            .zip(starts.skip(1).chain([self.changes.len()]))
-            .map(|(start, end)| start..end)
-    }
-}
-
-/// The value that all of many rows have, if they have but one.
-#[inline]
-pub(super) fn only_value<T: Copy + Eq>(values: &[T]) -> Option<T> {
-    let first =
-        *values.first().filter(|&it| values.len() > RUN_ROWS && values.last() == Some(it))?;
-    (count_where(values, |value| value != first) == 0).then_some(first)
-}
-
-#[inline(always)]
-pub(super) fn is_one_bucket(run: &[BucketOrdinal; RUN_ROWS]) -> bool {
-    run.iter().fold(0, |differences, &bucket| differences | bucket ^ run[0]) == 0
 }

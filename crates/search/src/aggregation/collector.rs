@@ -10,18 +10,17 @@ use std::mem::{Discriminant, discriminant};
 use foldhash::HashMap;
 use snapdex_query::{Aggregation, AggregationKind, MetricKind, Query};
 use snapdex_schema::{FieldId, FieldType, Mapping, Result};
-use snapdex_segment::Doc;
+use snapdex_segment::{Doc, look_up};
 
-use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, gather};
+use super::block::{BLOCK_ROWS, Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, update};
 use super::scan::{Context, FilterId, Scan};
 use super::state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
-use crate::docs::BLOCK_DOCS;
 use crate::round::{Ask, Reply, inline_metrics, malformed};
 
-/// A collector that groups by an array gets a row for each element, and a nested one gets the same
-/// doc once for each parent bucket. So it is given no more than this many elements at once, or else
-/// one doc. Time and memory are checked in between.
+/// A collector that groups by an array gets a row for each element, or for each combination if there
+/// are several arrays, and a nested one gets the same doc once for each parent bucket. So it is given
+/// no more than this many at once, or else one doc. Time and memory are checked in between.
 const MAX_BLOCK_ELEMENTS: usize = 1 << 15;
 
 /// Answers one kind of ask about one aggregation, in any number of parent buckets.
@@ -52,18 +51,17 @@ pub(super) trait Collector<'a> {
 pub(super) type CollectorFactory<'a> =
     fn(&'a Aggregation, &Ask, &mut Planner<'a, '_>) -> Result<Box<dyn Collector<'a> + 'a>>;
 
-/// The first array among the fields by which an aggregation groups rows.
-fn grouped_array(of: &Aggregation, mapping: &Mapping) -> Option<FieldId> {
+/// The arrays among the fields by which an aggregation groups rows.
+fn grouped_arrays(of: &Aggregation, mapping: &Mapping) -> Vec<FieldId> {
     use AggregationKind::{Composite, Filter, Filters, Histogram, Metric, Ranges, Terms};
     let is_array =
         |&field: &FieldId| mapping.field(field).kind == FieldType::Keyword { array: true };
+    let only = |field| Vec::from_iter(Some(field).filter(is_array));
     match &of.kind {
-        Terms(terms) => Some(terms.values.field).filter(is_array),
-        Metric(metric) if metric.kind == MetricKind::Cardinality => {
-            Some(metric.values.field).filter(is_array)
-        }
-        Composite(it) => it.sources.iter().map(|source| source.values.field).find(is_array),
-        Metric(_) | Filter(_) | Filters(_) | Histogram(_) | Ranges(_) => None,
+        Terms(terms) => only(terms.values.field),
+        Metric(metric) if metric.kind == MetricKind::Cardinality => only(metric.values.field),
+        Composite(it) => it.sources.iter().map(|it| it.values.field).filter(is_array).collect(),
+        Metric(_) | Filter(_) | Filters(_) | Histogram(_) | Ranges(_) => Vec::new(),
     }
 }
 
@@ -123,8 +121,8 @@ impl<'a, 'c> Planner<'a, 'c> {
 /// One aggregation, in all the buckets of its parent.
 pub(super) struct Node<'a> {
     of: &'a Aggregation,
-    /// The array field by which it groups rows, if there is one.
-    array: Option<FieldId>,
+    /// The array fields by which it groups rows.
+    arrays: Vec<FieldId>,
     parents: usize,
     branches: Vec<Branch<'a>>,
     row_buckets: Vec<BucketOrdinal>,
@@ -145,7 +143,7 @@ impl<'a> Node<'a> {
     pub fn new(of: &'a Aggregation) -> Self {
         Node {
             of,
-            array: None,
+            arrays: Vec::new(),
             parents: 0,
             branches: Vec::new(),
             row_buckets: Vec::new(),
@@ -176,7 +174,7 @@ impl<'a> Collector<'a> for Node<'a> {
         let place = self.branches.iter().position(|branch| branch.kind == kind);
         if place.is_none() {
             planner.collectors += 1;
-            self.array = grouped_array(self.of, planner.context.mapping);
+            self.arrays = grouped_arrays(self.of, planner.context.mapping);
             let collector = (planner.new_collector)(self.of, ask, planner)?;
             self.branches.push(Branch { kind, collector, ordinals: Vec::new(), len: 0 });
         }
@@ -192,26 +190,34 @@ impl<'a> Collector<'a> for Node<'a> {
         for branch in self.branches.iter_mut().filter(|_| !block.docs.is_empty()) {
             let mut rows = block;
             if let Some(parents) = block.buckets.filter(|_| branch.len < self.parents) {
-                gather(&branch.ordinals, parents, &mut self.row_buckets);
+                look_up(&branch.ordinals, parents, &mut self.row_buckets);
                 rows.buckets = Some(&self.row_buckets);
                 rows = self.selection.rows_in_buckets(rows);
             }
             rows.buckets = rows.buckets.filter(|_| branch.len > 1);
             // Arrays make blocks longer at every level, unless they are cut again.
-            for rows in rows.chunks(2 * BLOCK_DOCS) {
-                let array = self.array.map(|field| scan.reader.keywords(field));
-                let Some(array) = array.filter(|it| it.is_array()) else {
+            for rows in rows.chunks(2 * BLOCK_ROWS) {
+                let mut arrays = self.arrays.iter().map(|&field| scan.reader.keywords(field));
+                let Some(array) = arrays.next().filter(|it| it.is_array()) else {
                     branch.collector.collect(rows, scan)?;
                     continue;
                 };
                 // In one bucket no doc is repeated, so the block's ends often show that it is small.
                 let elements = array.elements_between(rows.docs[0], rows.docs[rows.docs.len() - 1]);
-                if rows.buckets.is_none() && elements <= MAX_BLOCK_ELEMENTS {
+                if rows.buckets.is_none() && arrays.len() == 0 && elements <= MAX_BLOCK_ELEMENTS {
                     scan.context.deadline.spend(elements)?;
                     branch.collector.collect(rows, scan)?;
                     continue;
                 }
-                let lengths = array.array_lengths(rows.docs).expect("the field is an array");
+                let mut lengths = array.array_lengths(rows.docs).expect("the field is an array");
+                for others in arrays.filter_map(|array| array.array_lengths(rows.docs)) {
+                    // A row that is too long by itself goes alone, whatever its length is.
+                    let combinations =
+                        |ours: u32, theirs: u32| ours.max(1).saturating_mul(theirs.max(1));
+                    update(&mut lengths, &others, |a, b| {
+                        combinations(a, b).min(MAX_BLOCK_ELEMENTS as u32)
+                    });
+                }
                 for (rows, elements) in rows.chunks_by_weight(&lengths, MAX_BLOCK_ELEMENTS) {
                     scan.context.deadline.spend(elements)?;
                     branch.collector.collect(rows, scan)?;

@@ -3,10 +3,11 @@
 //! What comes back has one row for each value: a row with no value is left out unless it is to get
 //! a stand-in, and a row with several is repeated.
 
+use bytemuck::cast_slice;
 use snapdex_schema::{FieldId, FieldType};
-use snapdex_segment::{Doc, Ordinal, vectorised};
+use snapdex_segment::{Doc, Numbers, Ordinal, count_where, look_up, vectorised};
 
-use super::block::{Block, BucketOrdinal, Selection, count_where, gather};
+use super::block::{Block, BucketOrdinal, Selection};
 use super::scan::Scan;
 
 /// What a column holds for −0.
@@ -31,6 +32,37 @@ impl NumberValues {
     }
 }
 
+/// The bounds of the zones that a block's docs lie in, which can make it needless to read them.
+///
+/// They include rows that nobody can see. Such a row can only cause its own zone to be read.
+#[derive(Default)]
+pub(super) struct ZoneBounds {
+    /// Every zone from that of the first doc to that of the last.
+    pub zones: Vec<u32>,
+    pub least: Vec<i64>,
+    pub greatest: Vec<i64>,
+}
+
+impl ZoneBounds {
+    /// Reads them, unless there are fewer docs than zones.
+    pub fn read(&mut self, field: FieldId, docs: &[Doc], scan: &Scan) -> bool {
+        let &[first, .., last] = docs else { return false };
+        let zones = first.0 / Numbers::ZONE_DOCS..last.0 / Numbers::ZONE_DOCS + 1;
+        if zones.len() > docs.len() {
+            return false;
+        }
+        self.zones.clear();
+        self.zones.extend(zones);
+        let map = scan.reader.numbers(field).zone_map();
+        map.gather_least(&self.zones, &mut self.least);
+        map.gather_greatest(&self.zones, &mut self.greatest);
+        if scan.context.mapping.field(field).kind == FieldType::Double {
+            self.greatest.iter_mut().for_each(|it| *it += i64::from(*it == NEGATIVE_ZERO));
+        }
+        true
+    }
+}
+
 /// Reads any field that is not text.
 #[derive(Default)]
 pub(super) struct NumberReader {
@@ -41,6 +73,22 @@ pub(super) struct NumberReader {
 }
 
 impl NumberReader {
+    /// The rows that are not NULL, and room for their numbers, which are left for the caller to read.
+    pub fn present<'a>(
+        &'a mut self,
+        field: FieldId,
+        mut block: Block<'a>,
+        scan: &Scan,
+    ) -> (Block<'a>, &'a mut NumberValues) {
+        let column = scan.reader.numbers(field);
+        if !column.is_full() {
+            column.gather_present(block.docs, &mut self.present);
+            self.selection.select(&self.present, |flag| flag != 0);
+            block = self.selection.rows(block);
+        }
+        (block, &mut self.values)
+    }
+
     /// The rows and their numbers, with `missing` in place of NULL and 0 in place of −0.
     pub fn read<'a>(
         &'a mut self,
@@ -98,7 +146,7 @@ pub(super) struct KeywordReader {
     selection: Selection,
     /// For an array, the position in the block of the row that each ordinal came from.
     owners: Vec<u32>,
-    docs: Vec<Doc>,
+    docs: Vec<u32>,
     buckets: Vec<BucketOrdinal>,
 }
 
@@ -107,7 +155,7 @@ impl KeywordReader {
     pub fn read_any(&mut self, field: FieldId, block: Block, scan: &Scan) -> &mut Vec<Ordinal> {
         let column = scan.reader.keywords(field);
         if column.is_array() {
-            column.gather_all(block.docs, &mut self.ordinals, &mut self.owners);
+            column.gather_all(block.docs, &mut self.ordinals, None);
         } else {
             gather_single_values(field, block.docs, &mut self.ordinals, scan);
         }
@@ -134,18 +182,18 @@ impl KeywordReader {
             return (selection.rows(block), ordinals);
         }
 
-        column.gather_all(block.docs, ordinals, owners);
+        column.gather_all(block.docs, ordinals, Some(owners));
         selection.select(ordinals, |it| it != Ordinal::NULL);
         selection.compact(ordinals);
         selection.compact(owners);
         if keeps_nulls {
             add_nulls(block.docs.len(), ordinals, owners);
         }
-        gather(block.docs, owners, docs);
+        look_up(cast_slice(block.docs), owners, docs);
         if let Some(parents) = block.buckets {
-            gather(parents, owners, buckets);
+            look_up(parents, owners, buckets);
         }
-        (Block { docs, buckets: block.buckets.and(Some(buckets)) }, ordinals)
+        (Block { docs: cast_slice(docs), buckets: block.buckets.and(Some(buckets)) }, ordinals)
     }
 }
 

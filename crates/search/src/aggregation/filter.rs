@@ -3,7 +3,7 @@
 use snapdex_query::{Aggregation, Query};
 use snapdex_schema::Result;
 
-use super::block::{Block, BucketOrdinal, Selection};
+use super::block::{Block, BucketOrdinal, Selection, map_into};
 use super::collector::{Buckets, Collector, Planner, Replies};
 use super::scan::{FilterId, Scan};
 use super::state::{StateReader, StateWriter};
@@ -44,8 +44,7 @@ impl<'a> Collector<'a> for FilterCollector<'a> {
                 self.buckets.collect_into(place, rows.docs, scan)?;
                 continue;
             };
-            self.row_buckets.clear();
-            self.row_buckets.extend(parents.iter().map(|parent| parent * per_parent + place));
+            map_into(parents, &mut self.row_buckets, move |parent| parent * per_parent + place);
             self.buckets
                 .collect(Block { docs: rows.docs, buckets: Some(&self.row_buckets) }, scan)?;
         }

@@ -10,75 +10,57 @@
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use snapdex_query::Aggregation;
-use snapdex_schema::{FieldId, FieldType, Result};
-use snapdex_segment::Ordinal;
+use snapdex_schema::{FieldType, Result};
+use snapdex_segment::{Doc, Ordinal, look_up};
 
-use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, count_where, gather};
+use super::block::{Block, BucketOrdinal, Selection, count_buckets, count_rows};
 use super::columns::{KeywordReader, NumberReader};
+use super::dense::DenseCounts;
 use super::metric::Metrics;
 use super::scan::{Context, Scan};
-use super::source::{FIRST_PLAIN_KEY, Keys, NO_KEY, Source, TermKeys};
+use super::source::{FIRST_PLAIN_KEY, Keys, NO_KEY, Source};
 use super::state::{StateReader, StateWriter};
 use super::table::GroupTable;
-use super::term_counts::{MIN_PART_ROWS, TermCounts};
-use super::window::Window;
+use super::terms::TermSlots;
+use super::window::{Prefix, Window, WindowFilter, Windows};
 use crate::cache::CacheKey;
 use crate::deadline::Deadline;
 use crate::docs::BLOCK_DOCS;
 use crate::label::Label;
 use crate::round::{Group, GroupList, inline_metrics, malformed};
 
-/// Marks a term of the part whose group has not been looked up yet.
-const UNSEEN: BucketOrdinal = NO_BUCKET - 1;
-/// A table from a part's terms to their groups pays if the part has this many rows for each term.
-const ROWS_PER_TERM: u64 = 4;
-
 /// The groups of one aggregation, in all its parent buckets.
 pub(super) struct GroupBy<'a> {
     levels: Vec<Level<'a>>,
-    /// With several arrays a row has very many combinations of values, so rows go one at a time.
+    /// With several arrays, one row may have very many combinations of values.
     has_several_arrays: bool,
-    /// Whether any window rules out some first numbers.
-    pub has_bounded_windows: bool,
+    /// How many parent buckets there are.
+    pub parents: usize,
 }
 
 struct Level<'a> {
     source: Source<'a>,
+    reader: KeyReader,
     table: GroupTable,
-    buffers: Buffers,
+    /// The group of each row of a block.
+    groups: Vec<BucketOrdinal>,
     /// What each group stands for, if there is a later level and labels will be wanted.
     prefixes: Vec<Prefix>,
+    /// For each of those, 1 if a label that begins with it may be inside its window, and 0 if not.
+    is_in_window: Vec<u32>,
+    flags: Vec<u32>,
     next_rows: Selection,
 }
 
-/// The first values of some labels.
-struct Prefix {
-    label: Label,
-    /// The bucket that the whole aggregation is in.
-    parent: BucketOrdinal,
-    is_in_window: bool,
-}
-
+/// Reads the keys of one source.
 #[derive(Default)]
-struct Buffers {
+struct KeyReader {
     keywords: KeywordReader,
     numbers: NumberReader,
-    selection: Selection,
-    in_window: Vec<bool>,
+    with_keys: Selection,
+    filter: WindowFilter,
     keys: Vec<i64>,
-    groups: Vec<BucketOrdinal>,
-    term_groups: TermGroups,
-}
-
-/// The group of each of one part's terms, which saves translating and looking up every row.
-#[derive(Default)]
-struct TermGroups {
-    /// The [`Scan::id`] that it is for.
-    scan: Option<usize>,
-    /// For each ordinal and then for NULL. It is empty if it would not pay.
-    groups: Vec<BucketOrdinal>,
-    unseen: Selection,
-    found: Vec<BucketOrdinal>,
+    slots: TermSlots,
 }
 
 impl<'a> GroupBy<'a> {
@@ -91,20 +73,23 @@ impl<'a> GroupBy<'a> {
         let level = |source| Level {
             source,
             table: GroupTable::default(),
-            buffers: Buffers::default(),
+            reader: KeyReader::default(),
+            groups: Vec::new(),
             prefixes: Vec::new(),
+            is_in_window: Vec::new(),
+            flags: Vec::new(),
             next_rows: Selection::default(),
         };
         Ok(GroupBy {
             levels: sources.into_iter().map(level).collect(),
             has_several_arrays,
-            has_bounded_windows: false,
+            parents: 0,
         })
     }
 
-    /// The most rows that [`assign`](Self::assign) should be given at once.
-    pub fn max_block_rows(&self) -> usize {
-        if self.has_several_arrays { 1 } else { usize::MAX }
+    /// Says that the tables will be cleared after about so many rows.
+    pub fn expect_rows(&mut self, rows: u64) {
+        self.levels.iter_mut().for_each(|level| level.table.max_rows = Some(rows));
     }
 
     /// Makes the groups of some labels the only ones, numbered in that order.
@@ -136,7 +121,7 @@ impl<'a> GroupBy<'a> {
     pub fn assign<'b>(
         &'b mut self,
         mut block: Block<'b>,
-        windows: &mut [Window],
+        windows: &mut Windows,
         scan: &Scan,
     ) -> Result<(Block<'b>, usize)> {
         let last_depth = self.levels.len() - 1;
@@ -149,24 +134,39 @@ impl<'a> GroupBy<'a> {
             }
         }
         for (depth, level) in self.levels.iter_mut().enumerate() {
-            let Level { source, table, buffers, prefixes, next_rows } = level;
-            let own_windows =
-                if depth == 0 && self.has_bounded_windows { &mut *windows } else { &mut [] };
-            block = buffers.assign(source, table, block, own_windows, scan)?;
+            let Level { source, reader, table, groups, prefixes, is_in_window, flags, next_rows } =
+                level;
+            // Only the first level knows how many parent buckets there will be.
+            let uses_slots = depth == 0
+                && source.is_of_terms()
+                && reader.slots.prepare_groups(source.values.field, self.parents, scan);
+            let docs = if uses_slots {
+                reader.group_by_slots(source, table, block, windows, groups, scan)?
+            } else {
+                let (rows, keys) = reader.read(source, outer, block, windows, scan)?;
+                table.look_up(keys, rows.buckets, groups, scan);
+                rows.docs
+            };
+            block = Block { docs, buckets: Some(groups) };
             scan.context.deadline.spend(block.docs.len())?;
             if table.is_closed {
                 block = next_rows.rows_in_buckets(block);
             } else if depth < last_depth {
-                add_prefixes(prefixes, source, table, outer, windows, scan.context.deadline)?;
-                let groups = block.buckets.unwrap_or_default();
-                let last = value_counts.get(depth + 1..).and_then(|later| {
+                add_prefixes(prefixes, source, table, outer, scan.context.deadline)?;
+                let is_in = |it: &Prefix| {
+                    windows
+                        .list
+                        .get(it.parent as usize)
+                        .is_none_or(|window| !window.excludes(&it.label))
+                };
+                is_in_window
+                    .extend(prefixes[is_in_window.len()..].iter().map(|it| u32::from(is_in(it))));
+                look_up(is_in_window, groups, flags);
+                if let Some(later) = value_counts.get(depth + 1..) {
                     let endings = later.iter().copied().fold(1, usize::saturating_mul);
-                    last_useful(groups, endings, prefixes, windows)
-                });
-                next_rows.select(groups, |group| {
-                    let prefix = &prefixes[group as usize];
-                    prefix.is_in_window && last.is_none_or(|last| prefix.label <= *last)
-                });
+                    drop_useless(flags, groups, endings, prefixes, &windows.list);
+                }
+                next_rows.select(flags, |flag| flag != 0);
                 block = next_rows.rows(block);
                 outer = Some(prefixes);
             }
@@ -181,10 +181,6 @@ impl<'a> GroupBy<'a> {
     pub fn last(&self) -> (&Source<'a>, &GroupTable) {
         let last = self.levels.last().expect("at least one level");
         (&last.source, &last.table)
-    }
-
-    pub fn first_source(&self) -> &Source<'a> {
-        &self.levels[0].source
     }
 
     pub fn first_source_mut(&mut self) -> &mut Source<'a> {
@@ -223,7 +219,8 @@ fn labels_of(
     let mut keys = Vec::new();
     for groups in groups.chunks(BLOCK_DOCS) {
         deadline.spend(groups.len())?;
-        gather(&table.keys, groups, &mut keys);
+        keys.clear();
+        keys.extend(groups.iter().map(|&group| table.keys[group as usize]));
         let keep = |label: &mut Label| labels.push(std::mem::take(label));
         source.write_labels(&keys, &mut Label::default(), deadline, keep)?;
     }
@@ -243,138 +240,103 @@ fn add_prefixes(
     source: &Source,
     table: &GroupTable,
     outer: Option<&[Prefix]>,
-    windows: &[Window],
     deadline: &Deadline,
 ) -> Result<()> {
+    if prefixes.len() == table.len() {
+        return Ok(());
+    }
     let new = Vec::from_iter(prefixes.len() as BucketOrdinal..table.len() as BucketOrdinal);
     for (label, group) in labels_of(&new, source, table, outer, deadline)?.into_iter().zip(new) {
         let parent = table.parent(group as usize);
         let parent = outer.map_or(parent, |outer| outer[parent as usize].parent);
-        let is_in_window = windows.get(parent as usize).is_none_or(|it| !it.excludes(&label));
-        prefixes.push(Prefix { label, parent, is_in_window });
+        prefixes.push(Prefix { label, parent });
     }
     Ok(())
 }
 
-/// The last of one row's prefixes that could have a group on the page, if any come after it.
+/// Clears the flags of those of one row's prefixes that come too late to have a group on the page.
 ///
 /// Each of a row's prefixes has the same number of `endings`. Only the first can lose some of those
 /// to the start of the window, and one group more than the page holds shows that it is not the last.
-fn last_useful<'p>(
+fn drop_useless(
+    flags: &mut [u32],
     groups: &[BucketOrdinal],
     endings: usize,
-    prefixes: &'p [Prefix],
+    prefixes: &[Prefix],
     windows: &[Window],
-) -> Option<&'p Label> {
+) {
     let prefixes = groups.iter().map(|&group| &prefixes[group as usize]);
-    let window = windows.get(prefixes.clone().next()?.parent as usize)?;
+    let Some(window) = prefixes.clone().next().and_then(|it| windows.get(it.parent as usize))
+    else {
+        return;
+    };
     let place = window.limit.saturating_add(1).div_ceil(endings);
-    let mut labels: Vec<_> = prefixes.filter(|it| it.is_in_window).map(|it| &it.label).collect();
-    (place < labels.len()).then(|| *labels.select_nth_unstable(place).1)
+    let inside = prefixes.clone().zip(&*flags).filter(|&(_, &flag)| flag != 0);
+    let mut labels: Vec<_> = inside.map(|(prefix, _)| &prefix.label).collect();
+    if place < labels.len() {
+        let last = *labels.select_nth_unstable(place).1;
+        flags.iter_mut().zip(prefixes).for_each(|(flag, it)| *flag &= u32::from(it.label <= *last));
+    }
 }
 
-impl Buffers {
-    /// One level's part of [`GroupBy::assign`]. A closed table may give [`NO_BUCKET`].
-    fn assign<'b>(
+fn rank_of_term(ordinal: Ordinal) -> (i64, bool) {
+    (ordinal.0.into(), ordinal != Ordinal::NULL)
+}
+
+impl KeyReader {
+    /// Finds the groups of a keyword's rows through the part's slots, and gives the rows' docs.
+    fn group_by_slots<'b>(
         &'b mut self,
         source: &mut Source,
         table: &mut GroupTable,
         block: Block<'b>,
-        windows: &mut [Window],
+        windows: &mut Windows,
+        groups: &mut Vec<BucketOrdinal>,
         scan: &Scan,
-    ) -> Result<Block<'b>> {
-        let Buffers { keywords, numbers, selection, in_window, keys, groups, term_groups } = self;
+    ) -> Result<&'b [Doc]> {
+        let KeyReader { keywords, filter, keys, slots, .. } = self;
+        filter.prepare(source, None, windows, scan);
+        let (block, ordinals) =
+            keywords.read(source.values.field, source.keeps_nulls(), block, scan);
+        let block = filter.apply(block, ordinals, rank_of_term, Some(&mut windows.totals), scan);
+        slots.find_groups(block, ordinals, groups, |ordinals, parents, groups| {
+            source.encode_terms(ordinals, keys, scan)?;
+            table.look_up(keys, parents, groups, scan);
+            Ok(())
+        })?;
+        Ok(block.docs)
+    }
+
+    /// The rows that have keys, and those keys. Rows that are outside their windows may be left out.
+    fn read<'b>(
+        &'b mut self,
+        source: &mut Source,
+        outer: Option<&[Prefix]>,
+        block: Block<'b>,
+        windows: &mut Windows,
+        scan: &Scan,
+    ) -> Result<(Block<'b>, &'b mut Vec<i64>)> {
+        let KeyReader { keywords, numbers, with_keys, filter, keys, .. } = self;
         let values = source.values;
         let keeps_nulls = source.keeps_nulls();
         let missing = source.missing_number();
-        let docs = match &mut source.keys {
-            Keys::Terms(terms) => {
+        filter.prepare(source, outer, windows, scan);
+        let totals = outer.is_none().then_some(&mut windows.totals[..]);
+        match &mut source.keys {
+            Keys::Terms(_) => {
                 let (block, ordinals) = keywords.read(values.field, keeps_nulls, block, scan);
-                let mut look_up = |terms: &mut TermKeys, ordinals: &[Ordinal], groups: &mut _| {
-                    terms.encode(values, ordinals, keys, scan)?;
-                    table.look_up(keys, block.buckets, groups, scan);
-                    Ok(())
-                };
-                if block.buckets.is_none() && term_groups.prepare(values.field, scan) {
-                    term_groups.look_up(ordinals, groups, |it, found| look_up(terms, it, found))?;
-                } else {
-                    look_up(terms, ordinals, groups)?;
-                }
-                block.docs
+                let block = filter.apply(block, ordinals, rank_of_term, totals, scan);
+                source.encode_terms(ordinals, keys, scan)?;
+                Ok((block, keys))
             }
             Keys::Numbers(encoder) => {
-                let (mut block, numbers) = numbers.read(values.field, missing, block, scan);
-                encoder.encode(numbers, values.missing.is_none(), scan);
-                let keys = &mut numbers.narrow;
-                if !windows.is_empty() && encoder.has_keys_of_labels() {
-                    // Rows outside the window take no room in the table. They are only counted.
-                    let is_outside =
-                        |it: &Window, key| (key >= FIRST_PLAIN_KEY) & !it.may_hold(key);
-                    if let [window] = windows {
-                        let outside = count_where(keys, |key| is_outside(window, key));
-                        window.total += scan.sign * i64::from(outside);
-                        selection.select(keys, |key| !is_outside(window, key) & (key != NO_KEY));
-                    } else {
-                        in_window.clear();
-                        in_window.extend(keys.iter().enumerate().map(|(row, &key)| {
-                            let window = &mut windows[block.bucket(row) as usize];
-                            window.total += scan.sign * i64::from(is_outside(window, key));
-                            !is_outside(window, key) & (key != NO_KEY)
-                        }));
-                        selection.select(in_window, |it| it);
-                    }
-                    selection.compact(keys);
-                    block = selection.rows(block);
-                } else if count_where(keys, |key| key == NO_KEY) > 0 {
-                    selection.select(keys, |key| key != NO_KEY);
-                    selection.compact(keys);
-                    block = selection.rows(block);
-                }
-                table.look_up(keys, block.buckets, groups, scan);
-                block.docs
-            }
-        };
-        Ok(Block { docs, buckets: Some(groups) })
-    }
-}
-
-impl TermGroups {
-    /// Gets ready for the part that is being scanned, and says whether to use the table there.
-    fn prepare(&mut self, field: FieldId, scan: &Scan) -> bool {
-        if self.scan.replace(scan.id) != Some(scan.id) {
-            self.groups.clear();
-            if scan.part_rows >= MIN_PART_ROWS {
-                let terms = scan.reader.terms(field).len();
-                if u64::from(terms) * ROWS_PER_TERM <= scan.part_rows {
-                    self.groups.resize(terms as usize + 1, UNSEEN);
-                }
+                let (block, keys) = encoder.read(values, missing, numbers, block, scan);
+                with_keys.select(keys, |key| key != NO_KEY);
+                with_keys.compact(keys);
+                let rank = |key| (key, key >= FIRST_PLAIN_KEY);
+                Ok((filter.apply(with_keys.rows(block), keys, rank, totals, scan), keys))
             }
         }
-        !self.groups.is_empty()
-    }
-
-    /// Replaces `groups` with those of `ordinals`, using `find` for the terms that are new.
-    fn look_up(
-        &mut self,
-        ordinals: &mut Vec<Ordinal>,
-        groups: &mut Vec<BucketOrdinal>,
-        find: impl FnOnce(&[Ordinal], &mut Vec<BucketOrdinal>) -> Result<()>,
-    ) -> Result<()> {
-        gather(&self.groups, bytemuck::cast_slice(ordinals), groups);
-        if count_where(groups, |group| group == UNSEEN) == 0 {
-            return Ok(());
-        }
-        self.unseen.select(groups, |group| group == UNSEEN);
-        self.unseen.compact(ordinals);
-        find(ordinals, &mut self.found)?;
-        let null_place = self.groups.len() - 1;
-        for ((&row, ordinal), &group) in
-            self.unseen.positions().iter().zip(&*ordinals).zip(&self.found)
-        {
-            groups[row as usize] = group;
-            self.groups[ordinal.index().min(null_place)] = group;
-        }
-        Ok(())
     }
 }
 
@@ -384,57 +346,90 @@ pub(super) struct Groups<'a> {
     /// A count can be zero, or for a while negative, once rows have been taken out.
     pub counts: Vec<i64>,
     pub metrics: Vec<Metrics>,
-    /// How many parent buckets there are.
-    pub parents: usize,
-    /// Rows that have not reached their groups yet, if the groups are of one keyword with no metrics.
-    term_counts: Option<TermCounts>,
+    /// Rows that have not reached their groups yet, if there is one source and there are no metrics.
+    dense: Option<DenseCounts>,
+    /// The same for the part that is being scanned, by its own ordinals.
+    term_counts: TermSlots,
 }
 
 impl<'a> Groups<'a> {
     pub fn new(of: &'a Aggregation, context: Context) -> Result<Self> {
         let by = GroupBy::new(of, context)?;
         let metrics: Vec<_> = inline_metrics(of).map(|(_, it)| Metrics::new(it, context)).collect();
-        let is_of_terms =
-            matches!(by.levels[..], [Level { source: Source { keys: Keys::Terms(_), .. }, .. }]);
-        let term_counts = (is_of_terms && metrics.is_empty()).then(TermCounts::default);
-        Ok(Groups { by, counts: Vec::new(), metrics, parents: 0, term_counts })
+        let dense = (by.levels.len() == 1 && metrics.is_empty()).then(DenseCounts::default);
+        Ok(Groups { by, counts: Vec::new(), metrics, dense, term_counts: TermSlots::default() })
     }
 
-    pub fn collect(&mut self, block: Block, windows: &mut [Window], scan: &Scan) -> Result<()> {
-        let source = self.by.first_source();
-        let column = (source.values.field, source.keeps_nulls());
-        if self
-            .term_counts
-            .as_mut()
-            .is_some_and(|it| it.try_count(column, block, self.parents, scan))
-        {
+    pub fn collect(&mut self, block: Block, windows: &mut Windows, scan: &Scan) -> Result<()> {
+        // A table that is soon to be cleared has to see its groups as they come.
+        let is_expected_to_grow = self.by.levels[0].table.max_rows.is_none();
+        let Some(dense) = self.dense.as_mut().filter(|_| is_expected_to_grow) else {
+            let (block, len) = self.by.assign(block, windows, scan)?;
+            self.counts.resize(len, 0);
+            count_rows(&mut self.counts, block, scan.sign);
+            return self.metrics.iter_mut().try_for_each(|it| it.collect(block, len, scan));
+        };
+        let Level { source, reader, table, groups, .. } = &mut self.by.levels[0];
+        let field = source.values.field;
+        if source.is_of_terms() && self.term_counts.prepare_counts(field, self.by.parents, scan) {
+            // NULLs are counted too, and dropped at the end if they are not wanted. But an array's
+            // NULL elements must not be taken for rows with no value.
+            let (block, ordinals) = match block.buckets.is_none() && !source.keeps_nulls() {
+                true => (block, reader.keywords.read_any(field, block, scan)),
+                false => reader.keywords.read(field, source.keeps_nulls(), block, scan),
+            };
+            self.term_counts.count(ordinals, block.buckets);
             return scan.context.deadline.spend(block.docs.len());
         }
-        let (block, len) = self.by.assign(block, windows, scan)?;
-        self.counts.resize(len, 0);
-        count_rows(&mut self.counts, block, scan.sign);
-        self.metrics.iter_mut().try_for_each(|metrics| metrics.collect(block, len, scan))
+        let (block, keys) = reader.read(source, None, block, windows, scan)?;
+        scan.context.deadline.spend(keys.len())?;
+        let rest = dense.count(keys, block, self.by.parents, scan);
+        table.look_up(keys, rest.buckets, groups, scan);
+        self.counts.resize(table.len(), 0);
+        count_buckets(&mut self.counts, groups, scan.sign);
+        if dense.is_off() { self.settle(scan) } else { Ok(()) }
     }
 
-    /// Adds the rows that were counted by the part's own ordinals to their groups.
     pub fn end_part(&mut self, scan: &Scan) -> Result<()> {
-        let Level { source, table, buffers, .. } = &mut self.by.levels[0];
-        let counted = self.term_counts.as_mut().and_then(|it| it.take(source.keeps_nulls()));
-        let (Some(counted), Keys::Terms(terms)) = (counted, &mut source.keys) else {
-            return Ok(());
-        };
-        for (block, counts) in counted.counts.chunks(BLOCK_DOCS).enumerate() {
-            scan.context.deadline.spend(counts.len())?;
-            let rows = block * BLOCK_DOCS..block * BLOCK_DOCS + counts.len();
-            let parents = counted.parents.as_ref().map(|parents| &parents[rows.clone()]);
-            terms.encode(source.values, &counted.ordinals[rows], &mut buffers.keys, scan)?;
-            table.look_up(&buffers.keys, parents, &mut buffers.groups, scan);
-            self.counts.resize(table.len(), 0);
-            for (&group, &count) in buffers.groups.iter().zip(counts) {
-                self.counts[group as usize] += scan.sign * i64::from(count);
+        if scan.is_last_part { self.settle(scan) } else { self.translate_counts(scan) }
+    }
+
+    /// Moves the counts by the part's own ordinals on, to the dense counts or else to their groups.
+    fn translate_counts(&mut self, scan: &Scan) -> Result<()> {
+        let Some(dense) = &mut self.dense else { return Ok(()) };
+        let Level { source, table, reader, .. } = &mut self.by.levels[0];
+        let keys = &mut reader.keys;
+        self.term_counts.drain_counts(source.keeps_nulls(), |parent, ordinals, counts| {
+            source.encode_terms(ordinals, keys, scan)?;
+            if !dense.add(parent, keys, counts, self.by.parents, scan) {
+                let parent = (self.by.parents > 1).then_some(parent);
+                add_counts(table, &mut self.counts, parent, keys, counts, scan);
             }
-        }
-        Ok(())
+            scan.context.deadline.spend(keys.len())
+        })
+    }
+
+    /// Whether all the rows so far are in their groups, if those are of numbers.
+    pub fn is_settled(&self) -> bool {
+        self.dense.as_ref().is_none_or(DenseCounts::is_empty)
+    }
+
+    /// Puts all the rows so far in their groups.
+    pub fn settle(&mut self, scan: &Scan) -> Result<()> {
+        self.translate_counts(scan)?;
+        let Some(dense) = self.dense.as_mut().filter(|it| !it.is_empty()) else { return Ok(()) };
+        let table = &mut self.by.levels[0].table;
+        let are_all_new = table.len() == 0;
+        dense.drain(|parent, keys, counts| {
+            if are_all_new {
+                table.extend(parent, keys.iter().copied());
+                self.counts.extend(counts.iter().map(|&count| scan.sign * i64::from(count)));
+            } else {
+                let parent = (self.by.parents > 1).then_some(parent);
+                add_counts(table, &mut self.counts, parent, keys, counts, scan);
+            }
+            scan.context.deadline.spend(keys.len())
+        })
     }
 
     /// Appends groups that were counted elsewhere, in the order of their parent buckets.
@@ -445,10 +440,10 @@ impl<'a> Groups<'a> {
 
     /// The groups of each parent bucket.
     pub fn by_parent(&self) -> Vec<Vec<BucketOrdinal>> {
-        if self.parents == 1 {
+        if self.by.parents == 1 {
             return vec![(0..self.counts.len() as BucketOrdinal).collect()];
         }
-        let mut lists = vec![Vec::new(); self.parents];
+        let mut lists = vec![Vec::new(); self.by.parents];
         let outer = self.by.last_prefixes();
         let table = self.by.last().1;
         for group in 0..table.len() as BucketOrdinal {
@@ -499,8 +494,12 @@ impl<'a> Groups<'a> {
         for level in &mut self.by.levels {
             level.table = GroupTable::default();
             level.prefixes = Vec::new();
-            level.buffers.term_groups.scan = None;
+            level.is_in_window = Vec::new();
+            level.reader.filter = WindowFilter::default();
+            level.reader.slots.clear();
         }
+        self.term_counts.clear();
+        self.dense.iter_mut().for_each(DenseCounts::clear);
         self.counts = Vec::new();
         self.metrics.iter_mut().for_each(Metrics::clear);
     }
@@ -535,7 +534,7 @@ impl<'a> Groups<'a> {
         Some(())
     }
 
-    pub fn load(&mut self, windows: &[Window], state: &mut StateReader) -> Result<()> {
+    pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
         let last_depth = self.by.levels.len() - 1;
         let mut outer: Option<&[Prefix]> = None;
         for (depth, Level { source, table, prefixes, .. }) in self.by.levels.iter_mut().enumerate()
@@ -543,11 +542,29 @@ impl<'a> Groups<'a> {
             source.load(state)?;
             table.load(state)?;
             if depth < last_depth {
-                add_prefixes(prefixes, source, table, outer, windows, state.deadline)?;
+                add_prefixes(prefixes, source, table, outer, state.deadline)?;
                 outer = Some(prefixes);
             }
         }
         self.counts = state.take()?;
         self.metrics.iter_mut().try_for_each(|metrics| metrics.load(state))
+    }
+}
+
+/// Adds the counts of some keys to those of their groups. `parent` is `None` if there is only one.
+fn add_counts(
+    table: &mut GroupTable,
+    to: &mut Vec<i64>,
+    parent: Option<BucketOrdinal>,
+    keys: &[i64],
+    counts: &[u32],
+    scan: &Scan,
+) {
+    let parents = parent.map(|parent| vec![parent; keys.len()]);
+    let mut groups = Vec::new();
+    table.look_up(keys, parents.as_deref(), &mut groups, scan);
+    to.resize(table.len(), 0);
+    for (group, &count) in groups.into_iter().zip(counts) {
+        to[group as usize] += scan.sign * i64::from(count);
     }
 }

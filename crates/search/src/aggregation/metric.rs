@@ -1,28 +1,25 @@
 //! The counts, exact sums and extremes of a field, in each of many buckets.
-//!
-//! Counts and sums can have rows taken out of them. An extreme cannot, so it is kept with the number
-//! of rows that have it. If the last of those is taken out, the extreme is no longer known, and the
-//! aggregation is collected afresh.
 
 use std::hash::Hash;
 
-use serde::{Deserialize, Serialize};
 use snapdex_query::{Metric, MetricKind};
 use snapdex_schema::{FieldId, FieldType, Result};
-use snapdex_segment::{number_to_double, vectorised};
+use snapdex_segment::{bounds_of, number_to_double, vectorised};
 
-use super::block::{
-    Block, BucketOrdinal, FEW_BUCKETS, RUN_ROWS, count_rows, count_where, is_one_bucket, only_value,
-};
+use super::block::{Block, BucketOrdinal, Selection, count_rows};
 use super::collector::{Collector, Planner, Replies, ReplySlot};
-use super::columns::{NumberReader, NumberValues};
+use super::columns::{NumberReader, NumberValues, ZoneBounds};
+use super::extremes::Extremes;
 use super::scan::{Context, Scan};
 use super::state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
 use crate::figures::{Figure, Figures, units_in_one};
 use crate::label::{number_of, number_of_double};
 use crate::round::{Ask, Reply};
-use crate::sum::{Sums, digits_of, limbs_of};
+use crate::sum::{DIGIT_BITS, Digits, Sums, limbs_of};
+
+/// Up to this many vector passes, one for each bucket and digit, are quicker than an addition for each row.
+const MAX_SUM_PASSES: usize = 10;
 
 /// One metric in each of some buckets. Only what its kind needs is kept.
 pub(super) struct Metrics {
@@ -31,19 +28,13 @@ pub(super) struct Metrics {
     missing: Option<i128>,
     counts: Option<Vec<i64>>,
     sums: Option<Sums>,
-    /// Of the numbers with their bits inverted, so that the least is the greatest.
-    least: Option<Vec<Extreme>>,
-    greatest: Option<Vec<Extreme>>,
+    least: Option<Extremes>,
+    greatest: Option<Extremes>,
     numbers: NumberReader,
     lengths: Vec<u32>,
-    digits: Vec<i64>,
-}
-
-/// The greatest of some numbers.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Extreme {
-    number: i128,
-    rows: i64,
+    digits: Digits,
+    zones: ZoneBounds,
+    selection: Selection,
 }
 
 impl Metrics {
@@ -55,11 +46,13 @@ impl Metrics {
             missing: metric.values.missing.as_ref().map(number_of),
             counts: matches!(metric.kind, ValueCount | Avg | Stats).then(Vec::new),
             sums: matches!(metric.kind, Sum | Avg | Stats).then(Sums::default),
-            least: matches!(metric.kind, Min | Stats).then(Vec::new),
-            greatest: matches!(metric.kind, Max | Stats).then(Vec::new),
+            least: matches!(metric.kind, Min | Stats).then(Extremes::least),
+            greatest: matches!(metric.kind, Max | Stats).then(Extremes::greatest),
             numbers: NumberReader::default(),
             lengths: Vec::new(),
-            digits: Vec::new(),
+            digits: Digits::default(),
+            zones: ZoneBounds::default(),
+            selection: Selection::default(),
         }
     }
 
@@ -70,28 +63,30 @@ impl Metrics {
             self.count_keywords(block, len, scan);
             return Ok(());
         }
+        let mut block = block;
+        self.least.iter_mut().chain(&mut self.greatest).for_each(|extremes| extremes.resize(len));
+        if let (Some(only), None) | (None, Some(only)) = (&mut self.least, &mut self.greatest)
+            && self.missing.is_none()
+            && let Some(threshold) = only.threshold(block.bucket_bounds(), scan)
+            && self.zones.read(self.field, block.docs, scan)
+        {
+            block = only.promising_rows(block, threshold, &self.zones, &mut self.selection);
+        }
+        if block.docs.is_empty() {
+            return Ok(());
+        }
         let (block, values) = self.numbers.read(self.field, self.missing, block, scan);
         if let Some(counts) = &mut self.counts {
             counts.resize(len, 0);
             count_rows(counts, block, scan.sign);
         }
         if let Some(sums) = &mut self.sums {
-            if self.field_type == FieldType::Double {
-                add_doubles(sums, len, block, &values.narrow, &mut self.digits, scan.sign);
-            } else if values.wide.is_empty() {
-                add_integers(sums.limb(0, len), block, &values.narrow, scan.sign);
-            } else {
-                for (row, number) in values.iter().enumerate() {
-                    sums.add_wide_integer(block.bucket(row) as usize, number, scan.sign);
-                }
+            match self.field_type == FieldType::Double {
+                true => add_doubles(sums, len, block, &values.narrow, &mut self.digits, scan.sign),
+                false => add_integers(sums, len, block, values, &mut self.digits, scan.sign),
             }
         }
-        for (extremes, flip) in [(&mut self.least, !0), (&mut self.greatest, 0)] {
-            if let Some(extremes) = extremes {
-                extremes.resize(len, Extreme::NONE);
-                add_extremes(extremes, block, values, flip, scan.sign);
-            }
-        }
+        self.least.iter_mut().chain(&mut self.greatest).for_each(|it| it.add(block, values, scan));
         Ok(())
     }
 
@@ -115,10 +110,9 @@ impl Metrics {
     /// A bucket's figures, unless an extreme is no longer known.
     pub fn figures(&self, bucket: BucketOrdinal) -> Option<Figures> {
         let bucket = bucket as usize;
-        let extreme = |extremes: &Option<Vec<Extreme>>| {
-            extremes.as_ref().and_then(|it| it.get(bucket)).unwrap_or(&Extreme::NONE).get()
-        };
-        let least = extreme(&self.least)?.map(|flipped| !flipped);
+        let extreme =
+            |extremes: &Option<Extremes>| extremes.as_ref().map_or(Some(None), |it| it.get(bucket));
+        let least = extreme(&self.least)?;
         let greatest = extreme(&self.greatest)?;
         let count = self.counts.as_ref().and_then(|it| it.get(bucket)).copied().unwrap_or(0);
         Some(Figures {
@@ -139,13 +133,15 @@ impl Metrics {
         // The usual figures are read without making a big integer.
         let quick = match figure {
             MetricKind::Sum => sum().map(Some),
-            MetricKind::Avg => sum().zip(self.counts.as_ref()).map(|(sum, counts)| {
-                let sum = i64::try_from(sum).map_or_else(|_| sum as f64, |sum| sum as f64);
-                let mean = sum / units_in_one(self.field_type) / counts[at] as f64;
-                (counts[at] > 0).then(|| number_of_double(mean))
-            }),
-            MetricKind::Min => Some(self.least.as_ref()?[at].get()?.map(|flipped| !flipped)),
-            MetricKind::Max => Some(self.greatest.as_ref()?[at].get()?),
+            MetricKind::Avg => {
+                sum().zip(self.counts.as_ref().and_then(|it| it.get(at))).map(|(sum, &count)| {
+                    let sum = i64::try_from(sum).map_or_else(|_| sum as f64, |sum| sum as f64);
+                    let mean = sum / units_in_one(self.field_type) / count as f64;
+                    (count > 0).then(|| number_of_double(mean))
+                })
+            }
+            MetricKind::Min => Some(self.least.as_ref()?.get(at)?),
+            MetricKind::Max => Some(self.greatest.as_ref()?.get(at)?),
             MetricKind::ValueCount | MetricKind::Cardinality | MetricKind::Stats => None,
         };
         quick.or_else(|| match self.figures(bucket)?.get(figure, self.field_type) {
@@ -159,12 +155,12 @@ impl Metrics {
     pub fn clear(&mut self) {
         self.counts = self.counts.take().map(|_| Vec::new());
         self.sums = self.sums.take().map(|_| Sums::default());
-        self.least = self.least.take().map(|_| Vec::new());
-        self.greatest = self.greatest.take().map(|_| Vec::new());
+        self.least = self.least.take().map(|_| Extremes::least());
+        self.greatest = self.greatest.take().map(|_| Extremes::greatest());
     }
 
     pub fn size_bytes(&self) -> usize {
-        let extremes = self.least.iter().chain(&self.greatest).map(|it| size_of_val(&it[..]));
+        let extremes = self.least.iter().chain(&self.greatest).map(Extremes::size_bytes);
         let counts = self.counts.iter().map(|it| size_of_val(&it[..]));
         extremes.chain(counts).chain(self.sums.iter().map(Sums::size_bytes)).sum()
     }
@@ -178,23 +174,23 @@ impl Metrics {
     pub fn save(&self, buckets: &[BucketOrdinal], state: &mut StateWriter) {
         self.counts.iter().for_each(|counts| state.put_selected(counts, buckets));
         self.sums.iter().for_each(|sums| state.put(&sums.selected(buckets)));
-        self.least.iter().chain(&self.greatest).for_each(|it| state.put_selected(it, buckets));
+        self.least.iter().chain(&self.greatest).for_each(|it| it.save(buckets, state));
     }
 
     pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
         self.counts.iter_mut().try_for_each(|it| state.take_into(it))?;
         self.sums.iter_mut().try_for_each(|it| state.take_into(it))?;
-        self.least.iter_mut().chain(&mut self.greatest).try_for_each(|it| state.take_into(it))
+        self.least.iter_mut().chain(&mut self.greatest).try_for_each(|it| it.load(state))
     }
 }
 
-/// Doubles of like size are cut into a few digits each, which are then added as integers.
+/// Doubles of like size are cut into digits, which are then added as integers.
 fn add_doubles(
     sums: &mut Sums,
     len: usize,
     block: Block,
     numbers: &[i64],
-    digits: &mut Vec<i64>,
+    digits: &mut Digits,
     sign: i64,
 ) {
     let Some(limbs) = limbs_of(numbers) else {
@@ -203,117 +199,76 @@ fn add_doubles(
         }
         return;
     };
-    for limb in limbs.clone() {
-        digits_of(numbers, limb, limb + 1 == limbs.end, digits);
-        add_integers(sums.limb(limb, len), block, digits, sign);
+    for limb in limbs {
+        digits.cut_doubles(numbers, limb, sign);
+        add_digits(sums.limb(limb, len), block, &digits.low, Some(&digits.high));
     }
 }
 
-/// No sum can overflow: it would take 2^64 rows.
-fn add_integers(sums: &mut [i128], block: Block, numbers: &[i64], sign: i64) {
-    let sign = i128::from(sign);
-    let Some(buckets) = block.buckets else {
-        return sums[0] += sign * sum_of(numbers.iter().copied());
-    };
-    if let Some(only) = only_value(buckets) {
-        return sums[only as usize] += sign * sum_of(numbers.iter().copied());
-    }
-    if sums.len() <= FEW_BUCKETS && numbers.len() >= 4 * RUN_ROWS {
-        for (sum, bucket) in sums.iter_mut().zip(0..) {
-            let rows = numbers.iter().zip(buckets);
-            *sum += sign * sum_of(rows.map(|(&number, &it)| if it == bucket { number } else { 0 }));
+fn add_integers(
+    sums: &mut Sums,
+    len: usize,
+    block: Block,
+    values: &NumberValues,
+    digits: &mut Digits,
+    sign: i64,
+) {
+    let Some((least, most)) = bounds_of(&values.narrow) else { return };
+    if !values.wide.is_empty() {
+        for (row, number) in values.iter().enumerate() {
+            sums.add_wide_integer(block.bucket(row) as usize, number, sign);
         }
-        return;
+    } else if sign > 0 && least.unsigned_abs().max(most.unsigned_abs()) <= Digits::MAX {
+        add_digits(sums.limb(0, len), block, &values.narrow, None);
+    } else {
+        digits.cut_integers(&values.narrow, sign);
+        add_digits(sums.limb(0, len), block, &digits.low, Some(&digits.high));
     }
-    for (buckets, numbers) in buckets.chunks(RUN_ROWS).zip(numbers.chunks(RUN_ROWS)) {
-        if buckets.first_chunk().is_some_and(is_one_bucket) {
-            sums[buckets[0] as usize] +=
-                sign * numbers.iter().map(|&it| i128::from(it)).sum::<i128>();
-        } else {
-            for (&bucket, &number) in buckets.iter().zip(numbers) {
-                sums[bucket as usize] += sign * i128::from(number);
+}
+
+/// Adds each row's [`Digits`] to its bucket's sum.
+fn add_digits(sums: &mut [i128], block: Block, low: &[i64], high: Option<&[i64]>) {
+    let join = |low: i128, high: i128| low + (high << DIGIT_BITS);
+    let (first, last) = block.bucket_bounds();
+    let passes = (last - first + 1) * (1 + usize::from(high.is_some()));
+    match (block.buckets.filter(|_| first < last), high) {
+        (Some(buckets), None) if passes > MAX_SUM_PASSES => {
+            for (&bucket, &low) in buckets.iter().zip(low) {
+                sums[bucket as usize] += i128::from(low);
+            }
+        }
+        (Some(buckets), Some(high)) if passes > MAX_SUM_PASSES => {
+            for ((&bucket, &low), &high) in buckets.iter().zip(low).zip(high) {
+                sums[bucket as usize] += join(low.into(), high.into());
+            }
+        }
+        (buckets, _) => {
+            for (sum, bucket) in sums[first..=last].iter_mut().zip(first as BucketOrdinal..) {
+                let sum_of = |digits| sum_in_bucket(digits, buckets, bucket);
+                *sum += join(sum_of(low), high.map_or(0, sum_of));
             }
         }
     }
 }
 
-/// The halves of the numbers are added up apart, so that fewer than 2^31 never outgrow 64 bits.
-#[inline(always)]
-fn sum_of(numbers: impl Iterator<Item = i64>) -> i128 {
-    let (highs, lows) = vectorised(
+/// The sum of the digits in one bucket, or of all if there are no `buckets`.
+fn sum_in_bucket(digits: &[i64], buckets: Option<&[BucketOrdinal]>, bucket: BucketOrdinal) -> i128 {
+    vectorised(
         #[inline(always)]
-        || {
-            numbers.fold((0i64, 0i64), |(highs, lows), number| {
-                (highs + (number >> 32), lows + i64::from(number as u32))
-            })
+        move || {
+            let mut sum = 0;
+            for (digits, first) in
+                digits.chunks(Digits::MAX_ROWS).zip((0..).step_by(Digits::MAX_ROWS))
+            {
+                let own = |(&digit, &its): (&i64, &u32)| if its == bucket { digit } else { 0 };
+                sum += i128::from(match buckets {
+                    None => digits.iter().sum::<i64>(),
+                    Some(buckets) => digits.iter().zip(&buckets[first..]).map(own).sum(),
+                });
+            }
+            sum
         },
-    );
-    (i128::from(highs) << 32) + i128::from(lows)
-}
-
-/// Offers each row's number, with the bits of `flip` inverted, to its bucket.
-fn add_extremes(
-    extremes: &mut [Extreme],
-    block: Block,
-    values: &NumberValues,
-    flip: i64,
-    sign: i64,
-) {
-    let numbers = &values.narrow[..];
-    if !values.wide.is_empty() {
-        for (row, number) in values.iter().enumerate() {
-            extremes[block.bucket(row) as usize].offer(number ^ i128::from(flip), sign);
-        }
-    } else if let Some(buckets) = block.buckets {
-        // Once a few blocks have been seen, a row seldom reaches its bucket's extreme. With few
-        // buckets, passes show that more quickly than offering each row does.
-        let reaches = |(extreme, bucket): (&Extreme, BucketOrdinal)| {
-            let least = extreme.number.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
-            let rows = numbers.iter().zip(buckets);
-            vectorised(
-                #[inline(always)]
-                || {
-                    rows.fold(false, |any, (number, &it)| {
-                        any | (it == bucket) & (number ^ flip >= least)
-                    })
-                },
-            )
-        };
-        if extremes.len() <= FEW_BUCKETS && !extremes.iter().zip(0..).any(reaches) {
-            return;
-        }
-        for (&bucket, &number) in buckets.iter().zip(numbers) {
-            extremes[bucket as usize].offer((number ^ flip).into(), sign);
-        }
-    } else if !numbers.is_empty() {
-        let greatest = vectorised(
-            #[inline(always)]
-            || numbers.iter().fold(i64::MIN, |greatest, number| greatest.max(number ^ flip)),
-        );
-        let rows = count_where(numbers, |number| number ^ flip == greatest);
-        extremes[0].offer(greatest.into(), sign * i64::from(rows));
-    }
-}
-
-impl Extreme {
-    const NONE: Extreme = Extreme { number: i128::MIN, rows: 0 };
-
-    /// Adds rows with a number, or takes them out if `rows` is negative. All adding comes first.
-    #[inline]
-    fn offer(&mut self, number: i128, rows: i64) {
-        if number >= self.number {
-            self.rows = if number == self.number { self.rows + rows } else { rows };
-            self.number = number;
-        }
-    }
-
-    /// It is `None` if the extreme is not known, and `Some(None)` if there are no numbers.
-    fn get(&self) -> Option<Option<i128>> {
-        match self.rows {
-            1.. => Some(Some(self.number)),
-            _ => (self.number == Extreme::NONE.number).then_some(None),
-        }
-    }
+    )
 }
 
 /// Answers [`Ask::Figures`].

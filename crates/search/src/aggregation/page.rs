@@ -5,6 +5,7 @@
 //! label closes the [`Window`], and most later rows are dropped before they reach a table.
 
 use foldhash::HashMap;
+use snapdex_query::limits::MAX_BUCKETS;
 use snapdex_query::{Aggregation, AggregationKind, Terms};
 use snapdex_schema::{FieldType, Result};
 
@@ -16,7 +17,7 @@ use super::scan::{Context, Purpose, Scan};
 use super::source::Keys;
 use super::state::{StateReader, StateWriter};
 use super::values::first_keywords;
-use super::window::Window;
+use super::window::{Window, Windows};
 use crate::cache::CacheKey;
 use crate::docs::Rows;
 use crate::label::Label;
@@ -27,16 +28,19 @@ use crate::round::{
 /// Groups are flushed once there is one for each so many bytes of the share's budget, and they are
 /// also twice as many as the pages can hold.
 const BUDGET_BYTES_PER_GROUP: usize = 16 << 10;
+/// If the state will not be saved, an early flush closes the window sooner. It waits for this many
+/// groups at first, and for twice as many each time, in case the window rules out little.
+const FIRST_FLUSH_GROUPS: usize = 64;
 
 /// Answers [`Ask::Page`] and [`Ask::Numbers`].
 pub(super) struct PageCollector<'a> {
     groups: Groups<'a>,
     /// These two have an element for each parent bucket.
-    windows: Vec<Window>,
+    windows: Windows,
     pages: Vec<PartialPage>,
     /// How many groups all the pages can hold.
     capacity: usize,
-    has_flushed: bool,
+    flushes: u32,
     /// If it is a `terms` that wants empty buckets.
     visible_values: Option<VisibleValues<'a>>,
 }
@@ -53,10 +57,10 @@ impl<'a> PageCollector<'a> {
     pub fn new(of: &'a Aggregation, context: Context) -> Result<Self> {
         Ok(PageCollector {
             groups: Groups::new(of, context)?,
-            windows: Vec::new(),
+            windows: Windows::default(),
             pages: Vec::new(),
             capacity: 0,
-            has_flushed: false,
+            flushes: 0,
             visible_values: VisibleValues::if_wanted(of),
         })
     }
@@ -83,20 +87,29 @@ impl<'a> PageCollector<'a> {
     }
 
     fn add_page(&mut self, after: Option<Label>, limit: usize, page: PartialPage) {
-        let mut window = Window::new(after, limit);
-        window.update_numbers(self.groups.by.first_source().descending);
-        self.groups.by.has_bounded_windows |= window.is_bounded();
         self.capacity = self.capacity.saturating_add(limit);
-        self.groups.parents += 1;
-        self.windows.push(window);
+        self.groups.by.parents += 1;
+        self.windows.list.push(Window { after, last: None, limit });
+        self.windows.totals.push(0);
         self.pages.push(page);
     }
 
-    fn flush_if_full(&mut self, scan: &Scan) -> Result<()> {
+    /// How many groups there may be before they are flushed.
+    fn max_groups(&self, scan: &Scan) -> usize {
         let always_kept = scan.context.cache.limits().group_bytes / BUDGET_BYTES_PER_GROUP;
-        let max_groups = self.capacity.saturating_mul(2).max(always_kept);
-        // Rows cannot be taken out of what has been flushed.
-        if scan.purpose != Purpose::Correction && self.groups.by.total_len() > max_groups {
+        let on_pages = self.capacity.saturating_mul(2);
+        let early = on_pages.max(FIRST_FLUSH_GROUPS).saturating_mul(1 << self.flushes.min(20));
+        match scan.purpose {
+            Purpose::Reply => early.min(always_kept).max(on_pages),
+            Purpose::Base => always_kept.max(on_pages),
+            // Rows cannot be taken out of what has been flushed.
+            Purpose::Correction => usize::MAX,
+        }
+    }
+
+    fn flush_if_full(&mut self, scan: &Scan) -> Result<()> {
+        if self.groups.by.total_len() > self.max_groups(scan) {
+            self.groups.settle(scan)?;
             self.flush(scan.context)?;
         }
         Ok(())
@@ -106,11 +119,12 @@ impl<'a> PageCollector<'a> {
     fn flush(&mut self, context: Context) -> Result<bool> {
         let lists = self.groups.by_parent();
         let counts = &self.groups.counts;
-        for ((mut groups, window), page) in
-            lists.into_iter().zip(&mut self.windows).zip(&mut self.pages)
+        let windows = self.windows.list.iter_mut().zip(&mut self.windows.totals);
+        for ((mut groups, (window, total)), page) in
+            lists.into_iter().zip(windows).zip(&mut self.pages)
         {
             context.deadline.spend(8 * groups.len())?;
-            window.total += groups.iter().map(|&group| counts[group as usize]).sum::<i64>();
+            *total += groups.iter().map(|&group| counts[group as usize]).sum::<i64>();
             groups.retain(|&group| counts[group as usize] > 0);
             let (source, table) = self.groups.by.last();
             if let (Some(numbers), Keys::Numbers(keys)) = (&mut page.numbers, &source.keys) {
@@ -130,11 +144,9 @@ impl<'a> PageCollector<'a> {
                 let Some(new) = new.collect() else { return Ok(false) };
                 add_groups(&mut page.groups, new, window);
             }
-            window.update_numbers(self.groups.by.first_source().descending);
-            self.groups.by.has_bounded_windows |= window.is_bounded();
         }
         self.groups.clear();
-        self.has_flushed = true;
+        self.flushes = self.flushes.saturating_add(1);
         Ok(true)
     }
 }
@@ -155,8 +167,9 @@ fn add_groups(page: &mut Vec<Group>, new: Vec<Group>, window: &mut Window) {
 
 fn add_numbers(page: &mut Vec<i64>, new: impl Iterator<Item = i64>, window: &mut Window) {
     let after = window.after.as_ref().and_then(Label::first_number);
+    let last = window.last.as_ref().and_then(Label::first_number).unwrap_or(i128::MAX);
     let mut new: Vec<_> =
-        new.filter(|&it| window.may_hold(it) && Some(it.into()) > after).collect();
+        new.filter(|&it| Some(it.into()) > after && i128::from(it) <= last).collect();
     if new.len() > window.limit {
         new.select_nth_unstable(window.limit);
         new.truncate(window.limit + 1);
@@ -191,11 +204,12 @@ impl<'a> Collector<'a> for PageCollector<'a> {
     }
 
     fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
-        for block in block.chunks(self.groups.by.max_block_rows()) {
-            self.groups.collect(block, &mut self.windows, scan)?;
-            self.flush_if_full(scan)?;
+        let max_groups = self.max_groups(scan);
+        if max_groups < MAX_BUCKETS / 2 && scan.purpose == Purpose::Reply {
+            self.groups.by.expect_rows(4 * max_groups as u64);
         }
-        Ok(())
+        self.groups.collect(block, &mut self.windows, scan)?;
+        self.flush_if_full(scan)
     }
 
     fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
@@ -205,7 +219,8 @@ impl<'a> Collector<'a> for PageCollector<'a> {
 
     fn reply(&mut self, replies: &mut Replies) -> Result<()> {
         let is_known = self.flush(replies.context)?;
-        for (page, window) in self.pages.drain(..).zip(&mut self.windows) {
+        let windows = self.windows.list.iter_mut().zip(&self.windows.totals);
+        for (page, (window, &total)) in self.pages.drain(..).zip(windows) {
             let PartialPage { slot: Some(slot), mut groups, numbers } = page else { continue };
             if let Some(visible) = &mut self.visible_values {
                 let labels =
@@ -222,7 +237,7 @@ impl<'a> Collector<'a> for PageCollector<'a> {
             groups.truncate(sent);
             let reply = match numbers {
                 Some(numbers) => Reply::Numbers(NumberPage { numbers, has_more }),
-                None => Reply::Page(Page { groups, has_more, total: window.total as u64 }),
+                None => Reply::Page(Page { groups, has_more, total: total as u64 }),
             };
             replies.set_if_known(slot, is_known.then_some(reply))?;
         }
@@ -231,22 +246,20 @@ impl<'a> Collector<'a> for PageCollector<'a> {
 
     fn describe(&self, key: &mut CacheKey) {
         self.groups.describe(key);
-        self.windows.iter().for_each(|window| key.add_len(window.limit));
+        self.windows.list.iter().for_each(|window| key.add_len(window.limit));
     }
 
     fn save(&self, state: &mut StateWriter) -> Option<()> {
-        if self.has_flushed {
+        if self.flushes > 0 {
             return None;
         }
-        state.put(&Vec::from_iter(self.windows.iter().map(|window| window.total)));
+        state.put(&self.windows.totals);
         self.groups.save(&Vec::from_iter(0..self.groups.counts.len() as BucketOrdinal), state)
     }
 
     fn load(&mut self, state: &mut StateReader) -> Result<()> {
-        for (window, total) in self.windows.iter_mut().zip(state.take::<Vec<i64>>()?) {
-            window.total = total;
-        }
-        self.groups.load(&self.windows, state)
+        state.take_into(&mut self.windows.totals)?;
+        self.groups.load(state)
     }
 }
 

@@ -61,10 +61,9 @@ impl PartitionedCounts {
     /// Adds a block's rows, or takes them out. The source must be one of numbers that are not rounded.
     pub fn collect(&mut self, source: &mut Source, block: Block, scan: &Scan) -> Result<()> {
         let missing = source.missing_number();
-        let (block, values) = self.numbers.read(source.values.field, missing, block, scan);
         let Keys::Numbers(encoder) = &mut source.keys else { unreachable!("a source of numbers") };
-        encoder.encode(values, false, scan);
-        for (row, &key) in values.narrow.iter().enumerate() {
+        let (block, keys) = encoder.read(source.values, missing, &mut self.numbers, block, scan);
+        for (row, &key) in keys.iter().enumerate() {
             let partition = &mut self.partitions[place(self.bits, block.bucket(row), key)];
             if scan.sign > 0 {
                 partition.waiting.push(key)
@@ -72,7 +71,7 @@ impl PartitionedCounts {
                 partition.counts.push((key, -1))
             }
         }
-        self.waiting_rows += values.narrow.len();
+        self.waiting_rows += keys.len();
         // Adding up reads all the groups again, so it waits for at least as many rows.
         if self.waiting_rows > self.max_waiting_rows.max(self.groups) {
             self.add_up(scan.context.deadline)?;

@@ -7,7 +7,7 @@ use snapdex_query::Query;
 use snapdex_schema::Result;
 use snapdex_segment::Doc;
 
-use super::block::Block;
+use super::block::{BLOCK_ROWS, Block};
 use super::collector::Collector;
 use super::scan::{Context, Purpose, Scan};
 use crate::bitmap::Bitmap;
@@ -94,10 +94,9 @@ impl<'a> Pass<'a> {
                     root: [].as_ptr_range(),
                     queries: self.filters,
                     filters: vec![None; self.filters.len()],
-                    members: Vec::new(),
-                    flags: Vec::new(),
+                    buffers: Default::default(),
                 };
-                docs.each_block(self.context.deadline, |docs| {
+                docs.each_block_of(BLOCK_ROWS, self.context.deadline, |docs| {
                     scan.root = docs.as_ptr_range();
                     let block = Block { docs, buckets: None };
                     collectors.iter_mut().try_for_each(|it| it.collect(block, &mut scan))
@@ -105,6 +104,7 @@ impl<'a> Pass<'a> {
                 collectors.iter_mut().try_for_each(|it| it.end_part(&mut scan))?;
             }
         }
+        assert_eq!(rows_to_come, 0, "collectors finish their counts in the last part");
         Ok(())
     }
 }

@@ -8,9 +8,9 @@ use std::ops::Range;
 
 use snapdex_query::{Aggregation, Ranges};
 use snapdex_schema::Result;
-use snapdex_segment::vectorised;
+use snapdex_segment::{count_where, look_up};
 
-use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, count_where, gather};
+use super::block::{Block, BucketOrdinal, NO_BUCKET, Selection, count_buckets, update};
 use super::collector::{Buckets, Collector, Planner, Replies, ReplySlot};
 use super::columns::{NumberReader, NumberValues};
 use super::scan::Scan;
@@ -121,11 +121,11 @@ impl<'a> Collector<'a> for RangeCollector<'a> {
             edges.count(&values.narrow, counts, scan.sign);
         } else {
             let slices = edges.slices() as u32;
-            row_buckets.clear();
-            row_buckets.extend(
-                row_slices.iter().enumerate().map(|(row, it)| block.bucket(row) * slices + it),
-            );
-            count_rows(counts, Block { docs: block.docs, buckets: Some(row_buckets) }, scan.sign);
+            row_buckets.clone_from(row_slices);
+            update(row_buckets, block.buckets.unwrap_or_default(), move |it, parent| {
+                parent * slices + it
+            });
+            count_buckets(counts, row_buckets, scan.sign);
         }
 
         let Some(buckets) = &mut self.buckets else { return Ok(()) };
@@ -134,12 +134,11 @@ impl<'a> Collector<'a> for RangeCollector<'a> {
             if self.are_slices_ranges {
                 std::mem::swap(row_buckets, row_slices);
             } else {
-                gather(range_of_slice, row_slices, row_buckets);
+                look_up(range_of_slice, row_slices, row_buckets);
             }
-            for (bucket, parent) in row_buckets.iter_mut().zip(block.buckets.unwrap_or_default()) {
-                // Saturating keeps `NO_BUCKET` as it is.
-                *bucket = bucket.saturating_add(parent * per_parent);
-            }
+            // Saturating keeps `NO_BUCKET` as it is.
+            let parents = block.buckets.unwrap_or_default();
+            update(row_buckets, parents, move |it, parent| it.saturating_add(parent * per_parent));
             let rows = Block { docs: block.docs, buckets: Some(row_buckets) };
             return buckets.collect(selection.rows_in_buckets(rows), scan);
         }
@@ -212,11 +211,9 @@ impl Edges {
         slices.resize(values.narrow.len(), self.before_narrow);
         if self.narrow.len() <= FEW_EDGES {
             for &edge in &self.narrow {
-                let rows = slices.iter_mut().zip(&values.narrow);
-                vectorised(
-                    #[inline(always)]
-                    || rows.for_each(|(slice, &number)| *slice += u32::from(edge <= number)),
-                );
+                update(slices, &values.narrow, move |slice, number| {
+                    slice + u32::from(edge <= number)
+                });
             }
         } else {
             for (slice, &number) in slices.iter_mut().zip(&values.narrow) {
@@ -228,7 +225,8 @@ impl Edges {
 
     /// Adds `sign` to the count of each number's slice, with a pass for each edge.
     fn count(&self, numbers: &[i64], counts: &mut [i64], sign: i64) {
-        let below = self.narrow.iter().map(|&edge| count_where(numbers, |number| number < edge));
+        let below =
+            self.narrow.iter().map(|&edge| count_where(numbers, move |number| number < edge));
         let below = below.chain([numbers.len() as u32]);
         let mut counted = 0;
         for (count, below) in counts[self.before_narrow as usize..].iter_mut().zip(below) {

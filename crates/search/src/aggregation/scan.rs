@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use snapdex_query::Query;
 use snapdex_schema::{Mapping, Result};
-use snapdex_segment::{Doc, Reader, View};
+use snapdex_segment::{Doc, Reader, View, look_up};
 
-use super::block::{Block, Selection};
+use super::block::{Block, Selection, map_into, update};
 use crate::cache::Cache;
 use crate::deadline::Deadline;
 use crate::docs::DocSet;
@@ -60,8 +60,15 @@ pub(super) struct Scan<'a> {
     pub queries: &'a [&'a Query],
     /// Those of `docs` that each query matches, once some collector has asked.
     pub filters: Vec<Option<DocSet>>,
-    pub members: Vec<Doc>,
-    pub flags: Vec<bool>,
+    pub buffers: FilterBuffers,
+}
+
+#[derive(Default)]
+pub(super) struct FilterBuffers {
+    members: Vec<Doc>,
+    words: Vec<u64>,
+    places: Vec<u32>,
+    flags: Vec<u32>,
 }
 
 impl Scan<'_> {
@@ -88,12 +95,27 @@ impl Scan<'_> {
         };
         // If no collector has left rows out, all the matches from `first` to `last` are in the block.
         let is_whole = block.buckets.is_none() && self.root.contains(&block.docs.as_ptr());
+        let FilterBuffers { members, words, places, flags } = &mut self.buffers;
+        let first_bit = first.0 / 64 * 64;
+        let span_words = (last.0 - first_bit) as usize / 64 + 1;
+        if !is_whole && span_words <= block.docs.len() {
+            // The docs lie close together, so each looks its bit up in a small bitmap.
+            words.clear();
+            words.resize(span_words, u64::MAX);
+            matches.mask(Doc(first_bit), words);
+            let halves = words.iter().flat_map(|&word| [word as u32, (word >> 32) as u32]);
+            map_into(block.docs, places, move |doc| (doc.0 - first_bit) / 32);
+            look_up(&Vec::from_iter(halves), places, flags);
+            update(flags, block.docs, |half, doc| half >> (doc.0 % 32) & 1);
+            selection.select(flags, |flag| flag != 0);
+            return Ok(selection.rows(block));
+        }
         let members = match matches {
             DocSet::Listed { docs, .. } => docs,
             DocSet::Bits(bits) if is_whole => {
-                self.members.clear();
-                bits.push_docs(&mut self.members, first.index() / 64..last.index() / 64 + 1);
-                &self.members
+                members.clear();
+                bits.push_docs(members, first.index() / 64..last.index() / 64 + 1);
+                members
             }
             DocSet::Bits(bits) => {
                 selection.select(block.docs, |doc| bits.contains(doc));
@@ -105,22 +127,22 @@ impl Scan<'_> {
         if is_whole {
             return Ok(selection.copy_of(members));
         }
-        mark_members(block.docs, members, &mut self.flags);
-        selection.select(&self.flags, |it| it);
+        mark_members(block.docs, members, flags);
+        selection.select(flags, |flag| flag != 0);
         Ok(selection.rows(block))
     }
 }
 
 /// Replaces `flags` with whether each of `docs` is among `members`. Both are in ascending order.
-fn mark_members(docs: &[Doc], members: &[Doc], flags: &mut Vec<bool>) {
+fn mark_members(docs: &[Doc], members: &[Doc], flags: &mut Vec<u32>) {
     flags.clear();
-    flags.resize(docs.len(), false);
+    flags.resize(docs.len(), 0);
     let mut row = 0;
     let mut member = 0;
     while row < docs.len() && member < members.len() {
         // Which list moves on is not predictable, so there is no branch on it.
         let is_behind = members[member] < docs[row];
-        flags[row] = members[member] == docs[row];
+        flags[row] = u32::from(members[member] == docs[row]);
         member += usize::from(is_behind);
         row += usize::from(!is_behind);
     }

@@ -17,10 +17,10 @@ use std::hint::black_box;
 use foldhash::HashMap;
 use snapdex_query::{AggregationKind, CompositeSource, Nulls, Order, Scalar, Steps, Values};
 use snapdex_schema::{FieldType, Result};
-use snapdex_segment::{Doc, Ordinal, double_to_number, number_to_double, vectorised};
+use snapdex_segment::{Doc, Ordinal, count_where, double_to_number, number_to_double, vectorised};
 
-use super::block::{BucketOrdinal, count_where};
-use super::columns::NumberValues;
+use super::block::{Block, BucketOrdinal, map_into};
+use super::columns::{NumberReader, NumberValues};
 use super::dates::DateRounding;
 use super::scan::{Context, Scan};
 use super::state::{StateReader, StateWriter};
@@ -45,7 +45,7 @@ pub(super) struct Source<'a> {
     pub values: &'a Values,
     pub descending: bool,
     /// Where rows with no value go, if they have a group of their own.
-    nulls: Option<Nulls>,
+    pub nulls: Option<Nulls>,
     pub keys: Keys<'a>,
 }
 
@@ -127,6 +127,27 @@ impl<'a> Source<'a> {
                 })
             }
         }
+    }
+
+    pub fn is_of_terms(&self) -> bool {
+        matches!(self.keys, Keys::Terms(_))
+    }
+
+    /// Replaces `keys` with those of some ordinals of the part that is being scanned.
+    pub fn encode_terms(
+        &mut self,
+        ordinals: &[Ordinal],
+        keys: &mut Vec<i64>,
+        scan: &Scan,
+    ) -> Result<()> {
+        let Keys::Terms(TermKeys { ordinals: globals, missing, buffer }) = &mut self.keys else {
+            unreachable!("only a keyword has ordinals");
+        };
+        let terms = || scan.reader.terms(self.values.field);
+        globals.translate(scan.view.part(), terms, ordinals, buffer, scan.context.deadline)?;
+        let missing = *missing;
+        map_into(buffer, keys, move |it| if it == NULL_ORDINAL { missing } else { it }.into());
+        Ok(())
     }
 
     /// The key of one value of a label.
@@ -310,38 +331,34 @@ impl TermKeys {
         };
         TermKeys { ordinals, missing, buffer: Vec::new() }
     }
-
-    /// Replaces `keys` with those of some ordinals of the part that is being scanned.
-    pub fn encode(
-        &mut self,
-        values: &Values,
-        ordinals: &[Ordinal],
-        keys: &mut Vec<i64>,
-        scan: &Scan,
-    ) -> Result<()> {
-        let terms = || scan.reader.terms(values.field);
-        let deadline = scan.context.deadline;
-        self.ordinals.translate(scan.view.part(), terms, ordinals, &mut self.buffer, deadline)?;
-        let missing = self.missing;
-        keys.resize(ordinals.len(), 0);
-        vectorised(
-            #[inline(always)]
-            || {
-                for (key, &global) in keys.iter_mut().zip(&self.buffer) {
-                    *key = if global == NULL_ORDINAL { missing } else { global }.into();
-                }
-            },
-        );
-        Ok(())
-    }
 }
 
 impl NumberKeys<'_> {
-    /// Replaces each of the `narrow` numbers with its key, which may be [`NO_KEY`].
-    pub fn encode(&mut self, values: &mut NumberValues, has_null_group: bool, scan: &Scan) {
+    /// The rows that have numbers or a stand-in, and their keys, which may be [`NO_KEY`].
+    pub fn read<'b>(
+        &mut self,
+        values: &Values,
+        missing: Option<i128>,
+        reader: &'b mut NumberReader,
+        block: Block<'b>,
+        scan: &Scan,
+    ) -> (Block<'b>, &'b mut Vec<i64>) {
+        if let (Some(dates), None) = (&mut self.dates, missing) {
+            let (block, numbers) = reader.present(values.field, block, scan);
+            let key_of = |start: i64| self.dictionary.key_of(start.into());
+            dates.read(values.field, block.docs, &mut numbers.narrow, key_of, scan);
+            return (block, &mut numbers.narrow);
+        }
+        let (block, numbers) = reader.read(values.field, missing, block, scan);
+        self.encode(numbers, values.missing.is_none());
+        (block, &mut numbers.narrow)
+    }
+
+    /// Replaces each of the `narrow` numbers with its key.
+    fn encode(&mut self, values: &mut NumberValues, has_null_group: bool) {
         let NumberValues { narrow, wide } = values;
         match (self.steps, &mut self.dates) {
-            (_, Some(dates)) => dates.round(narrow, |it| self.dictionary.key_of(it.into()), scan),
+            (_, Some(dates)) => dates.round(narrow, |it| self.dictionary.key_of(it.into())),
             (Some(&Steps::Numbers { interval, offset }), _) => {
                 // Steps that are too large or not finite are rare, and are left for the slow way.
                 self.unrounded.clone_from(narrow);
@@ -382,7 +399,7 @@ impl NumberKeys<'_> {
         let labels_by_key = self.labels_by_key;
         vectorised(
             #[inline(always)]
-            || {
+            move || {
                 for number in numbers {
                     let value = match is_double {
                         true => number_to_double(*number),

@@ -18,9 +18,9 @@ use std::sync::LazyLock;
 
 use foldhash::quality::RandomState;
 use snapdex_schema::Result;
-use snapdex_segment::{prefetch_each, vectorised};
+use snapdex_segment::{bounds_of, count_where, look_up, prefetch_each, vectorised};
 
-use super::block::{BucketOrdinal, NO_BUCKET, Runs, Selection, count_where, gather};
+use super::block::{BLOCK_ROWS, BucketOrdinal, NO_BUCKET, Selection};
 use super::scan::Scan;
 use super::state::{StateReader, StateWriter};
 
@@ -52,6 +52,8 @@ pub(super) struct GroupTable {
     parents: Vec<BucketOrdinal>,
     /// Whether a key that is not in the table gets [`NO_BUCKET`], in place of a new group.
     pub is_closed: bool,
+    /// If it will be cleared soon, the most rows that it should prepare for.
+    pub max_rows: Option<u64>,
     /// It is `None` until the slots have been made.
     coding: Option<Coding>,
     /// The array by code, if that is how slots are found. Its last slot is always empty.
@@ -63,7 +65,6 @@ pub(super) struct GroupTable {
     rows: u64,
     row_codes: Vec<u32>,
     unsettled: Selection,
-    runs: Runs,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -110,6 +111,7 @@ impl GroupTable {
     /// The same for many groups of one parent bucket.
     pub fn extend(&mut self, parent: BucketOrdinal, keys: impl Iterator<Item = i64>) {
         let first = self.len();
+        self.coding = None;
         self.keys.extend(keys);
         if parent > 0 {
             self.parents.resize(first, 0);
@@ -133,20 +135,10 @@ impl GroupTable {
         if keys.is_empty() {
             return ordinals.clear();
         }
-        if self.runs.find(keys, parents) {
-            let runs: Vec<_> = self.runs.iter().collect();
-            let first_keys: Vec<_> = runs.iter().map(|run| keys[run.start]).collect();
-            let first_parents =
-                parents.map(|all| Vec::from_iter(runs.iter().map(|it| all[it.start])));
-            let mut groups = Vec::new();
-            self.look_up(&first_keys, first_parents.as_deref(), &mut groups, scan);
-            ordinals.clear();
-            return runs
-                .iter()
-                .zip(groups)
-                .for_each(|(run, group)| ordinals.resize(run.end, group));
-        }
-        let coding = self.make_room(keys, parents, scan.pass_rows, scan.max_direct_slots);
+        // A table that gets only a few rows of each block will get only a few of the pass.
+        let rows = scan.pass_rows.min(scan.pass_rows * keys.len() as u64 / (BLOCK_ROWS / 8) as u64);
+        let rows = rows.min(self.max_rows.unwrap_or(u64::MAX));
+        let coding = self.make_room(keys, parents, rows, scan.max_direct_slots);
         self.look_up_in_slots(coding, keys, parents, ordinals);
     }
 
@@ -161,7 +153,7 @@ impl GroupTable {
         coding.encode(keys, parents, !is_direct, &mut self.row_codes);
         if is_direct {
             prefetch_each(&self.direct, self.row_codes.iter().map(|&code| code as usize));
-            gather(&self.direct, &self.row_codes, ordinals);
+            look_up(&self.direct, &self.row_codes, ordinals);
         } else {
             ordinals.resize(keys.len(), NO_BUCKET);
             let shift = 32 - self.hashed.len().ilog2();
@@ -178,14 +170,11 @@ impl GroupTable {
             );
         }
         let is_closed = self.is_closed;
-        let is_unsettled = |it| (it == COLLISION) | (it == NO_BUCKET) & !is_closed;
-        if count_where(ordinals, is_unsettled) == 0 {
+        let is_unsettled = move |it| (it == COLLISION) | (it == NO_BUCKET) & !is_closed;
+        if is_direct && is_closed || self.unsettled.select(ordinals, is_unsettled) == 0 {
             return;
         }
-
-        self.unsettled.select(ordinals, is_unsettled);
-        for &row in self.unsettled.positions() {
-            let row = row as usize;
+        self.unsettled.for_each(|row| {
             let code = self.row_codes[row];
             let next = if is_closed { NO_BUCKET } else { self.keys.len() as BucketOrdinal };
             let group = if is_direct {
@@ -211,7 +200,7 @@ impl GroupTable {
                 self.parents.extend(parents.map(|parents| parents[row]));
             }
             ordinals[row] = group;
-        }
+        });
     }
 
     /// Makes sure that there is a slot for each of these rows, even if all are new groups.
@@ -311,8 +300,8 @@ impl Coding {
     /// Whether all these rows have codes.
     fn covers(self, keys: &[i64], parents: Option<&[BucketOrdinal]>) -> bool {
         let Coding::Packed { first, span, parents: parent_count } = self else { return true };
-        count_where(keys, |key| key.wrapping_sub(first) as u64 >= span.into()) == 0
-            && parents.is_none_or(|parents| count_where(parents, |it| it >= parent_count) == 0)
+        count_where(keys, move |key| key.wrapping_sub(first) as u64 >= span.into()) == 0
+            && parents.is_none_or(|parents| count_where(parents, move |it| it >= parent_count) == 0)
     }
 
     /// Replaces `codes` with those of some rows, mixed if they are for a hash table.
@@ -321,7 +310,7 @@ impl Coding {
         codes.resize(keys.len(), 0);
         let seed = if mixes { *SEED } else { 0 };
         let Coding::Packed { first, span, parents: parent_count } = self else {
-            return fill(keys, parents, codes, |key, parent| {
+            return fill(keys, parents, codes, move |key, parent| {
                 let mixed = (key as u64 ^ seed).wrapping_mul(GOLDEN_RATIO);
                 let mixed = (mixed ^ mixed >> 32).wrapping_add(parent.into());
                 (mixed.wrapping_mul(GOLDEN_RATIO) >> 32) as u32
@@ -336,7 +325,7 @@ impl Coding {
             return fill(keys, parents, codes, pack);
         }
         // Each step can be undone, so different codes stay different.
-        fill(keys, parents, codes, |key, parent| {
+        fill(keys, parents, codes, move |key, parent| {
             let mixed = (pack(key, parent) ^ seed as u32).wrapping_mul((GOLDEN_RATIO >> 32) as u32);
             (mixed ^ mixed >> 15).wrapping_mul(GOLDEN_RATIO as u32)
         });
@@ -353,7 +342,7 @@ fn fill(
     let rows = codes.iter_mut().zip(keys);
     vectorised(
         #[inline(always)]
-        || match parents {
+        move || match parents {
             None => rows.for_each(|(code, &key)| *code = code_of(key, 0)),
             Some(parents) => {
                 rows.zip(parents).for_each(|((code, &key), &it)| *code = code_of(key, it));
@@ -376,15 +365,13 @@ impl Bounds {
     const NONE: Bounds = Bounds { least: i64::MAX, most: i64::MIN, last_parent: 0 };
 
     fn with(self, keys: &[i64], parents: Option<&[BucketOrdinal]>) -> Bounds {
-        vectorised(
-            #[inline(always)]
-            || Bounds {
-                least: keys.iter().fold(self.least, |least, &key| least.min(key)),
-                most: keys.iter().fold(self.most, |most, &key| most.max(key)),
-                last_parent: (parents.unwrap_or_default().iter())
-                    .fold(self.last_parent, |last, &parent| last.max(parent)),
-            },
-        )
+        let (least, most) = bounds_of(keys).unwrap_or((self.least, self.most));
+        let (_, last_parent) = parents.and_then(bounds_of).unwrap_or_default();
+        Bounds {
+            least: self.least.min(least),
+            most: self.most.max(most),
+            last_parent: self.last_parent.max(last_parent),
+        }
     }
 
     /// A packed coding and its number of codes, if those fit 32 bits. It has a margin, so that keys

@@ -16,8 +16,8 @@ use super::group_by::Groups;
 use super::page::VisibleValues;
 use super::partitions::PartitionedCounts;
 use super::scan::{Context, Purpose, Scan};
-use super::source::Keys;
 use super::state::{StateReader, StateWriter};
+use super::window::Windows;
 use crate::cache::CacheKey;
 use crate::deadline::Deadline;
 use crate::round::{Ask, RankingKey, Reply, Top, malformed, ranking_key};
@@ -100,9 +100,10 @@ impl<'a> TopCollector<'a> {
         if table.len() > max_groups
             && scan.pass_rows > 4 * table.len() as u64
             && table.is_hashed()
+            && self.groups.is_settled()
             && scan.purpose != Purpose::Correction
             && self.groups.metrics.is_empty()
-            && matches!(source.keys, Keys::Numbers(_))
+            && !source.is_of_terms()
         {
             let counts = PartitionedCounts::new(self.asks.len(), scan.pass_rows, budget_bytes / 4);
             let counts = self.partitioned.insert(counts);
@@ -279,7 +280,7 @@ fn reply_with(top: Top, allowance: usize) -> Reply {
 
 impl<'a> Collector<'a> for TopCollector<'a> {
     fn add_bucket(&mut self, ask: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()> {
-        self.groups.parents += 1;
+        self.groups.by.parents += 1;
         self.asks.push((ask, planner.next_reply()));
         Ok(())
     }
@@ -289,7 +290,7 @@ impl<'a> Collector<'a> for TopCollector<'a> {
             self.groups.clear_groups();
             partitioned.collect(self.groups.by.first_source_mut(), block, scan)?;
         } else if self.charged_bytes.is_some() {
-            self.groups.collect(block, &mut [], scan)?;
+            self.groups.collect(block, &mut Windows::default(), scan)?;
             self.partition_if_large(scan);
         }
         self.charge(scan);
@@ -355,7 +356,7 @@ impl<'a> Collector<'a> for TopCollector<'a> {
 
     fn load(&mut self, state: &mut StateReader) -> Result<()> {
         self.omitted = state.take()?;
-        self.groups.load(&[], state)?;
+        self.groups.load(state)?;
         self.loaded_groups = self.groups.counts.len();
         Ok(())
     }

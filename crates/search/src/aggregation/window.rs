@@ -1,25 +1,57 @@
-//! Which groups can still be on a page.
+//! Which groups can still be on a page, and dropping the rows of all others early.
 
-use crate::label::{Label, numbers_between};
+use snapdex_query::Nulls;
+
+use super::block::{Block, BucketOrdinal, Selection, count_rows};
+use super::scan::Scan;
+use super::source::{Keys, Source};
+use crate::label::{Datum, Label};
+
+/// Looking for a bound among a part's terms costs about as much as grouping this many rows.
+const ROWS_PER_BOUND: u64 = 64;
+const EVERYTHING: Bounds = (i64::MIN, i64::MAX);
+
+/// The least and the greatest of a part's ordinals, or of some keys, that may be inside a window.
+type Bounds = (i64, i64);
+
+/// A window for each parent bucket of a page. There are none if all groups are wanted.
+#[derive(Default)]
+pub(super) struct Windows {
+    pub list: Vec<Window>,
+    /// For each, the rows that are no longer in any table, inside the window or not.
+    pub totals: Vec<i64>,
+}
 
 /// The labels that can still be on a page.
 pub(super) struct Window {
     pub after: Option<Label>,
     /// It is `None` until some group has been pushed off the page.
     pub last: Option<Label>,
-    /// If the labels start with a number, it is from the first of these to the second.
-    numbers: (i64, i64),
     /// The most groups on the page.
     pub limit: usize,
-    /// The rows that are no longer in any table, inside the window or not.
-    pub total: i64,
+}
+
+/// The first values of some labels.
+pub(super) struct Prefix {
+    pub label: Label,
+    /// The bucket that the whole aggregation is in.
+    pub parent: BucketOrdinal,
+}
+
+/// Drops rows by one value of their labels, before they are grouped. It may keep some that are
+/// outside their windows, but never drops one that is inside.
+#[derive(Default)]
+pub(super) struct WindowFilter {
+    /// The [`Scan::id`] that the bounds are for.
+    scan: Option<usize>,
+    /// For each bucket that the rows come in.
+    bounds: Vec<Bounds>,
+    is_useful: bool,
+    flags: Vec<u32>,
+    selection: Selection,
 }
 
 impl Window {
-    pub fn new(after: Option<Label>, limit: usize) -> Self {
-        Window { after, last: None, numbers: (i64::MIN, i64::MAX), limit, total: 0 }
-    }
-
     /// Whether no label that starts with `prefix` is inside.
     pub fn excludes(&self, prefix: &Label) -> bool {
         let is_before =
@@ -32,20 +64,97 @@ impl Window {
         Some(label) > self.after.as_ref() && self.last.as_ref().is_none_or(|last| label <= last)
     }
 
-    /// Whether [`may_hold`](Self::may_hold) rules out any number.
-    pub fn is_bounded(&self) -> bool {
-        self.numbers != (i64::MIN, i64::MAX)
+    /// The bounds of the value that follows a prefix. Only an end that has the prefix limits it.
+    fn bounds_after(&self, prefix: &[u8], source: &Source, scan: &Scan) -> Bounds {
+        let value_of = |end: &Option<Label>| {
+            Label::from_bytes(end.as_ref()?.bytes().strip_prefix(prefix)?).values().next()
+        };
+        let ends = [&self.after, &self.last].map(value_of);
+        if let ([Some(Datum::Null), _], Some(Nulls::Last))
+        | ([_, Some(Datum::Null)], Some(Nulls::First)) = (&ends, source.nulls)
+        {
+            // Only NULLs are inside, and they are never dropped here.
+            return (i64::MAX, i64::MIN);
+        }
+        let [after, last] = ends.map(|end| match (end?, &source.keys) {
+            (Datum::Text(text), Keys::Terms(_)) => {
+                scan.reader.terms(source.values.field).count_before(text.as_bytes()).map(i64::from)
+            }
+            (Datum::Number(number), Keys::Numbers(keys)) if keys.has_keys_of_labels() => {
+                Some(number.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
+            }
+            _ => None,
+        });
+        let [least, most] = if source.descending { [last, after] } else { [after, last] };
+        (least.unwrap_or(i64::MIN), most.unwrap_or(i64::MAX))
+    }
+}
+
+impl WindowFilter {
+    /// Works out the bounds for the rows' buckets, which are the `outer` prefixes if there are any.
+    pub fn prepare(
+        &mut self,
+        source: &Source,
+        outer: Option<&[Prefix]>,
+        windows: &Windows,
+        scan: &Scan,
+    ) {
+        if self.scan.replace(scan.id) != Some(scan.id) {
+            self.bounds.clear();
+            self.is_useful = false;
+        }
+        if windows.list.is_empty()
+            || scan.part_rows < ROWS_PER_BOUND * (windows.list.len() as u64 - 1)
+        {
+            return;
+        }
+        for bucket in self.bounds.len()..outer.map_or(windows.list.len(), <[_]>::len) {
+            let bounds = match outer.map(|outer| &outer[bucket]) {
+                Some(it) => {
+                    windows.list[it.parent as usize].bounds_after(it.label.bytes(), source, scan)
+                }
+                None => windows.list[bucket].bounds_after(&[], source, scan),
+            };
+            self.is_useful |= bounds != EVERYTHING;
+            self.bounds.push(bounds);
+        }
     }
 
-    /// Whether a label that starts with this number may be inside.
+    /// The rows whose values may be inside, and keeps only their `values`. `rank` gives what is
+    /// compared with the bounds, and whether that can be done. Dropped rows are added to `totals`.
     #[inline]
-    pub fn may_hold(&self, number: i64) -> bool {
-        (self.numbers.0 <= number) & (number <= self.numbers.1)
-    }
-
-    pub fn update_numbers(&mut self, descending: bool) {
-        let numbers = numbers_between(self.after.as_ref(), self.last.as_ref(), descending);
-        let clamp = |number: &i128| (*number).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
-        self.numbers = (clamp(numbers.start()), clamp(numbers.end()));
+    pub fn apply<'b, T: bytemuck::Pod>(
+        &'b mut self,
+        block: Block<'b>,
+        values: &mut Vec<T>,
+        rank: impl Fn(T) -> (i64, bool),
+        totals: Option<&mut [i64]>,
+        scan: &Scan,
+    ) -> Block<'b> {
+        if !self.is_useful {
+            return block;
+        }
+        let is_inside = move |value: T, (least, most): Bounds| {
+            let (rank, is_ranked) = rank(value);
+            !is_ranked | (least <= rank) & (rank <= most)
+        };
+        let (first, last) = block.bucket_bounds();
+        if let Some(buckets) = block.buckets.filter(|_| first < last) {
+            self.flags.resize(values.len(), 0);
+            for ((flag, &value), &bucket) in self.flags.iter_mut().zip(&*values).zip(buckets) {
+                *flag = is_inside(value, self.bounds[bucket as usize]).into();
+            }
+            self.selection.select(&self.flags, |flag| flag != 0);
+        } else {
+            let bounds = self.bounds[first];
+            self.selection.select(values, move |value| is_inside(value, bounds));
+        }
+        self.selection.compact(values);
+        let kept = self.selection.rows(block);
+        if let Some(totals) = totals {
+            count_rows(totals, block, scan.sign);
+            count_rows(totals, kept, -scan.sign);
+        }
+        kept
     }
 }

@@ -8,6 +8,7 @@ use super::collector::{Buckets, Collector, Planner, Replies};
 use super::group_by::GroupBy;
 use super::scan::{Context, Scan};
 use super::state::{StateReader, StateWriter};
+use super::window::Windows;
 use crate::cache::CacheKey;
 use crate::label::Label;
 use crate::round::{Ask, malformed};
@@ -40,6 +41,7 @@ impl<'a> Collector<'a> for WithinCollector<'a> {
     fn add_bucket(&mut self, ask: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()> {
         let (Ask::Within(labels) | Ask::Count(labels)) = ask else { return Err(malformed()) };
         self.labels.push(labels);
+        self.groups.parents += 1;
         if let Ask::Count(_) = ask {
             labels.iter().try_for_each(|_| self.buckets.add_group(self.of, planner))
         } else {
@@ -54,11 +56,8 @@ impl<'a> Collector<'a> for WithinCollector<'a> {
                 labels.flat_map(|(labels, parent)| labels.iter().map(move |it| (parent, it)));
             self.groups.restrict_to(labels)?;
         }
-        for block in block.chunks(self.groups.max_block_rows()) {
-            let (block, _) = self.groups.assign(block, &mut [], scan)?;
-            self.buckets.collect(block, scan)?;
-        }
-        Ok(())
+        let (block, _) = self.groups.assign(block, &mut Windows::default(), scan)?;
+        self.buckets.collect(block, scan)
     }
 
     fn end_part(&mut self, scan: &mut Scan) -> Result<()> {

@@ -21,7 +21,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard};
 use snapdex_schema::Result;
-use snapdex_segment::{Ordinal, Part, PartId, Terms, vectorised};
+use snapdex_segment::{Ordinal, Part, PartId, Terms, bounds_of, look_up, vectorised};
 
 use crate::deadline::Deadline;
 
@@ -97,15 +97,21 @@ impl GlobalOrdinals {
         globals: &mut Vec<u32>,
         deadline: &Deadline,
     ) -> Result<()> {
-        globals.resize(ordinals.len(), UNKNOWN);
+        let mut places = vec![0; ordinals.len()];
+        vectorised(
+            #[inline(always)]
+            || {
+                places
+                    .iter_mut()
+                    .zip(ordinals)
+                    .for_each(|(to, &ordinal)| *to = place(ordinal) as u32)
+            },
+        );
         let contents = self.contents.read();
         let table = contents.tables.get(&part.address()).map_or(&[UNKNOWN][..], Vec::as_slice);
-        let highest = vectorised(
-            #[inline(always)]
-            || look_up(table, ordinals, globals),
-        );
+        look_up(table, &places, globals);
         drop(contents);
-        if highest == UNKNOWN {
+        if let Some((_, UNKNOWN)) = bounds_of(globals) {
             self.learn(part, &terms(), ordinals, globals, deadline)?;
         }
         Ok(())
@@ -245,18 +251,6 @@ pub(crate) fn first_batch<'a>(texts: impl Iterator<Item = &'a [u8]>) -> (usize, 
         }
     }
     (len, size_bytes)
-}
-
-/// Fills `globals` from a table whose last place stands for all later ones, and gives the highest.
-#[inline(always)]
-fn look_up(table: &[u32], ordinals: &[Ordinal], globals: &mut [u32]) -> u32 {
-    let Some(last) = table.len().checked_sub(1) else { return UNKNOWN };
-    let mut highest = 0;
-    for (global, &ordinal) in globals.iter_mut().zip(ordinals) {
-        *global = table[place(ordinal).min(last)];
-        highest = highest.max(*global);
-    }
-    highest
 }
 
 /// Where an ordinal is in a table. [`Ordinal::NULL`] comes first.

@@ -205,7 +205,7 @@ impl<'a> SortColumn<'a> {
             }
             Source::Keywords { keywords, terms, by_largest } => {
                 if keywords.is_array() && terms.is_sorted() {
-                    keywords.gather_all(docs, &mut self.ordinals, &mut self.owners);
+                    keywords.gather_all(docs, &mut self.ordinals, Some(&mut self.owners));
                     // NULL is the greatest ordinal, and stays so when the others are reversed.
                     let rank = |it: u32| if *by_largest { !it.wrapping_add(1) } else { it };
                     let mut chosen = vec![Ordinal::NULL; docs.len()];

@@ -93,6 +93,74 @@ fn sparse_numbers_and_distinct_values_are_cached_like_any_others() {
     }
 }
 
+/// Rows like a log's: in the order of their dates, with many distinct values and a few outliers.
+fn log_rows(table: &Table, size: i64, random: &mut Random) -> Vec<Row> {
+    let micros_per_row = pick(random, &[1_000_000, 20_000_000, 3_600_000_000]);
+    let distinct = pick(random, &[5, 300, 5000]);
+    let scale = pick(random, &[1, 1, 1 << 20, 1 << 50]);
+    let exponents = pick(random, &[1, 20, 70, 200]);
+    let row = |id: i64| {
+        let mut row = table.row(id, random);
+        let jitter = random.below(3 * micros_per_row as u64) as i64;
+        let date = SPRING_MILLIS * 1000 + (id - size / 2) * micros_per_row + jitter;
+        let double = (random.fraction() - 0.3) * 2f64.powi(random.below(exponents) as i32);
+        let values = [
+            (3, Value::Text(format!("c{}", skewed(random, distinct)))),
+            (5, Value::Int((skewed(random, distinct) as i64 - 20) * scale)),
+            (7, Value::Double(double)),
+            (8, Value::Decimal((id / 8 + random.below(50) as i64).into())),
+            (10, Value::Date(date)),
+        ];
+        // The rest keep the table's values, some of which are extreme.
+        for (field, value) in values {
+            if row.values[field] != Value::Null && random.below(1000) > 0 {
+                row.values[field] = value;
+            }
+        }
+        row
+    };
+    (0..size).map(row).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 16, max_shrink_iters: 0, ..Default::default() })]
+
+    /// Only large parts have several blocks, zones that need not be read, arrays of counts that grow,
+    /// and pages that close their windows early. Some of that is done only when nothing is cached.
+    #[test]
+    fn large_parts_give_the_oracle_s_answer_with_and_without_the_cache(seed: u64) {
+        let random = &mut Random::new(seed);
+        let table = Table {
+            key_type: KeyType::Int,
+            null_percent: pick(random, &[0, 0, 30]),
+            extreme_percent: pick(random, &[0, 50]),
+        };
+        let mapping = Arc::new(mapping(table.key_type, pick(random, &[None, None, Some(3), Some(10)])));
+        let rows = log_rows(&table, 16_000, random);
+        let (old, recent) = rows.split_at(pick(random, &[9000, 15_500]));
+        let mut layout = Layout::plain(&mapping, &[recent]);
+        layout.shares.insert(0, Layout::sealed(&mapping, old).shares.concat());
+        let mut requests = Requests(random.fork(0));
+        let body = |number| {
+            let query = if number % 3 > 0 { json!({"match_all": {}}) } else { requests.body()["query"].take() };
+            json!({"size": 0, "query": query, "aggs": requests.aggregations(2, true)}).to_string()
+        };
+        let bodies: Vec<_> = (0..12).map(body).collect();
+        for _ in 0..2 {
+            for body in &bodies {
+                let Ok(mut request) = layout.request(body) else { continue };
+                let scanned = layout.scan(&request).map_err(|it| it.kind);
+                assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "cached: {body}");
+                request.uses_cache = false;
+                assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "in one share: {body}");
+                let gathered = layout.gather(&request).map(|it| it.json).map_err(|it| it.kind);
+                assert_eq!(gathered, scanned, "in rounds: {body}");
+            }
+            layout.shares = changed(&layout.shares, &table, 3, random);
+        }
+    }
+}
+
 /// A search checks its deadline once for each fixed amount of work.
 struct CountChecks(Rc<Cell<usize>>);
 

@@ -1,14 +1,22 @@
 //! Reading a lane at many places at once.
 //!
-//! No load depends on another, so their cache misses overlap. Where the processor has AVX-512, one
-//! instruction makes eight or sixteen of them, and the shifts and masks are shared too. That needs
-//! all the loads to be inside the lane's bytes, which is checked once for the batch. A batch that
-//! fails the check is read the plain way.
+//! No load depends on another, so their cache misses overlap. Where the processor has AVX-512,
+//! sixteen places are read together, in one of two ways:
+//!
+//! - If their codes lie within 128 bytes, those are loaded into two registers, and a permutation
+//!   picks each code out. This is how a column is unpacked when most of its docs are wanted.
+//! - Otherwise one gather instruction makes the loads, which takes several times as long.
+//!
+//! Both need all the loads to be inside the lane's bytes, which is checked once for the batch. A
+//! batch that fails the check is read the plain way.
 
 use std::ops::RangeInclusive;
 
+use bytemuck::cast_slice;
+
 use super::lane::Lane;
 use crate::ids::Doc;
+use crate::vector::{bits_where, compact};
 
 impl Lane<'_> {
     /// Fills `values` with those at `places`, of which there are as many.
@@ -27,7 +35,7 @@ impl Lane<'_> {
     pub fn gather_low(&self, places: &[u32], values: &mut [u32]) {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: the processor has what the function needs.
-        if wide::pays(places.len()) && unsafe { wide::gather_low(self, places, values) } {
+        if wide::pays(places.len()) && unsafe { wide::gather(self, places, values) } {
             return;
         }
         for (value, &at) in values.iter_mut().zip(places) {
@@ -49,30 +57,43 @@ impl Lane<'_> {
 
     /// Keeps the docs whose values are in a range that is not empty.
     pub fn retain(&self, docs: &mut Vec<Doc>, range: RangeInclusive<i64>) {
-        let (least, span) = (*range.start(), range.end().abs_diff(*range.start()));
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: the processor has what the function needs.
-        if wide::pays(docs.len()) && unsafe { wide::retain(self, docs, least, span) } {
-            return;
+        const MIN_DOCS_FOR_BITMAP: usize = 32;
+        let least = *range.start();
+        let span = range.end().abs_diff(least);
+        let is_inside = move |value: i64| value.wrapping_sub(least) as u64 <= span;
+        if docs.len() < MIN_DOCS_FOR_BITMAP {
+            return Doc::retain(docs, |doc| is_inside(self.get(doc.index())));
         }
-        Doc::retain(docs, |doc| self.get(doc.index()).wrapping_sub(least) as u64 <= span);
+        let mut values = vec![0; docs.len()];
+        self.gather(cast_slice(docs), &mut values);
+        let mut words = Vec::new();
+        bits_where(&values, is_inside, &mut words);
+        compact(docs, &words);
     }
 }
 
 #[cfg(target_arch = "x86_64")]
 mod wide {
     use std::arch::x86_64::*;
+    use std::marker::PhantomData;
 
-    use bytemuck::{cast, cast_slice};
+    use bytemuck::{Pod, cast};
 
-    use super::{Doc, Lane};
+    use super::Lane;
+    use crate::vector::bounds_of;
+    use crate::vector::wide::in_chunks;
 
     const LANES: usize = 16;
     const LINE_BYTES: usize = 64;
     /// How far ahead of the loads memory is asked for.
     const AHEAD_BYTES: usize = 4096;
     /// A code may start seven bits into a load of 32.
-    const NARROW_MASK: u64 = (1 << 25) - 1;
+    const GATHERED_MASK: u64 = (1 << 25) - 1;
+    /// What two registers hold.
+    const WINDOW_BYTES: usize = 128;
+    /// Windows are tried if the places for each span at most this on average. Places are not evenly
+    /// spread, and a window that turns out too small costs a mispredicted branch.
+    const MAX_MEAN_WINDOW_BITS: usize = 6 * WINDOW_BYTES;
 
     #[inline]
     pub fn pays(places: usize) -> bool {
@@ -80,109 +101,190 @@ mod wide {
     }
 
     /// A lane, and the promise that it can be loaded from at each of some places.
-    struct Reach<'a> {
+    struct Reach<'a, T> {
+        /// Its bytes and its offset are moved on, so that its first place is `first`.
         lane: Lane<'a>,
-        /// Whether a load of 32 bits has all of a code.
-        is_narrow: bool,
+        first: u32,
+        /// How many places are expected to share a window: 16, 8 or none.
+        places_per_window: usize,
         /// How many cache lines to prefetch for each sixteen places. None, unless they lie so close
         /// together that the lane is being read from end to end.
         lines_ahead: usize,
+        /// Each type gets its own copy of the methods, which then have one caller and are inlined.
+        read_as: PhantomData<T>,
     }
 
-    impl<'a> Reach<'a> {
-        /// It must be that 32 bits can number the first bit of each place, and that eight bytes can
-        /// be loaded there.
+    impl<'a, T> Reach<'a, T> {
+        /// It must be that 31 bits can number the bits from the first place to the last, and that
+        /// eight bytes can be loaded there.
         #[target_feature(enable = "avx512f")]
         #[inline]
-        fn new(&lane: &Lane<'a>, places: &[u32]) -> Option<Self> {
-            let last = places.iter().fold(0, |last, &at| last.max(at));
-            let bit = last as usize * lane.stride_bits + lane.offset_bits;
-            let span_bits = last.saturating_sub(*places.first()?) as usize * lane.stride_bits;
-            let lines = (span_bits * LANES).div_ceil(places.len() * 8 * LINE_BYTES);
-            let lines_ahead = if lines <= LANES { lines } else { 0 };
+        fn new(lane: &Lane<'a>, places: &[u32]) -> Option<Self> {
+            let (first, last) = bounds_of(places)?;
+            let first_bit = first as usize * lane.stride_bits + lane.offset_bits;
+            let bytes = lane.bytes.get(first_bit / 8..)?;
+            let lane = Lane { bytes, offset_bits: first_bit % 8, ..*lane };
+            let last_bit = (last - first) as usize * lane.stride_bits + lane.offset_bits;
+            let spare_bytes = bytes.len().checked_sub(last_bit / 8 + 8)?;
+            i32::try_from(last_bit).ok()?;
+
+            let chunk_bits = last_bit * LANES / places.len();
+            let fits_a_load =
+                lane.mask < 1 << 57 || (lane.stride_bits | lane.offset_bits).is_multiple_of(8);
+            let places_per_window = if spare_bytes < WINDOW_BYTES || !fits_a_load {
+                0
+            } else if chunk_bits <= MAX_MEAN_WINDOW_BITS && lane.mask <= u32::MAX.into() {
+                LANES
+            } else if chunk_bits <= 2 * MAX_MEAN_WINDOW_BITS + 64 {
+                LANES / 2
+            } else {
+                0
+            };
+            let lines = chunk_bits.div_ceil(8 * LINE_BYTES);
             if lines > LANES {
                 // The processor has only a few gathers under way at once, but many prefetches.
                 for &place in places {
-                    let address =
-                        lane.bytes.as_ptr().wrapping_add(place as usize * lane.stride_bits / 8);
-                    _mm_prefetch::<_MM_HINT_T1>(address.wrapping_add(lane.offset_bits / 8).cast());
+                    let byte = (place - first) as usize * lane.stride_bits / 8;
+                    _mm_prefetch::<_MM_HINT_T1>(bytes.as_ptr().wrapping_add(byte).cast());
                 }
             }
-            (bit <= u32::MAX as usize && bit / 8 + 8 <= lane.bytes.len()).then_some(Reach {
-                lane,
-                is_narrow: lane.mask <= NARROW_MASK,
-                lines_ahead,
-            })
+            let lines_ahead = if lines <= LANES { lines } else { 0 };
+            Some(Reach { lane, first, places_per_window, lines_ahead, read_as: PhantomData })
         }
 
-        /// The processor's own prefetching stops at the end of each page.
-        #[target_feature(enable = "avx512f")]
-        #[inline]
-        fn prefetch_after(&self, place: u32) {
-            let ahead = place as usize * self.lane.stride_bits / 8 + AHEAD_BYTES;
-            for line in 0..self.lines_ahead {
-                let address = self.lane.bytes.as_ptr().wrapping_add(ahead + line * LINE_BYTES);
-                _mm_prefetch::<_MM_HINT_T0>(address.cast());
+        /// Whether [`narrow_codes`](Self::narrow_codes) is the way to read it.
+        fn is_narrow(&self) -> bool {
+            match self.places_per_window {
+                0 => self.lane.mask <= GATHERED_MASK,
+                places => places == LANES,
             }
         }
 
-        /// The byte in which each place starts, and the bit in that byte.
-        #[target_feature(enable = "avx512f")]
-        #[inline]
-        fn starts(&self, places: [u32; LANES]) -> (__m512i, __m512i) {
-            self.prefetch_after(places[0]);
-            let strides = _mm512_mullo_epi32(cast(places), splat(self.lane.stride_bits as u64));
-            let bits = _mm512_add_epi32(strides, splat(self.lane.offset_bits as u64));
-            (_mm512_srli_epi32::<3>(bits), _mm512_and_si512(bits, splat(7)))
+        /// The bit at which a place starts.
+        #[inline(always)]
+        fn bit(&self, place: u32) -> usize {
+            (place - self.first) as usize * self.lane.stride_bits + self.lane.offset_bits
         }
 
-        /// The codes of a narrow lane.
+        /// The same for sixteen places. It also prefetches what lies ahead of them, since the
+        /// processor's own prefetching stops at the end of each page.
+        #[target_feature(enable = "avx512f")]
+        #[inline]
+        fn bits(&self, places: [u32; LANES]) -> __m512i {
+            let ahead =
+                self.lane.bytes.as_ptr().wrapping_add(self.bit(places[0]) / 8 + AHEAD_BYTES);
+            _mm_prefetch::<_MM_HINT_T0>(ahead.cast());
+            if self.lines_ahead > 1 {
+                for line in 1..self.lines_ahead {
+                    _mm_prefetch::<_MM_HINT_T0>(ahead.wrapping_add(line * LINE_BYTES).cast());
+                }
+            }
+            let places = _mm512_sub_epi32(cast(places), splat(self.first.into()));
+            let strides = _mm512_mullo_epi32(places, splat(self.lane.stride_bits as u64));
+            _mm512_add_epi32(strides, splat(self.lane.offset_bits as u64))
+        }
+
+        /// The window that begins with the byte in which a place starts, and that byte's first bit.
+        ///
+        /// # Safety
+        ///
+        /// The place is among those that were given to [`new`](Self::new), which chose windows.
+        #[target_feature(enable = "avx512f")]
+        #[inline]
+        unsafe fn window(&self, place: u32) -> ([__m512i; 2], u64) {
+            let byte = self.bit(place) / 8;
+            // SAFETY: windows are chosen only if one can be loaded at the last place.
+            let window = unsafe {
+                self.lane.bytes.as_ptr().add(byte).cast::<[__m512i; 2]>().read_unaligned()
+            };
+            (window, 8 * byte as u64)
+        }
+
+        /// The codes of a lane that [`is_narrow`](Self::is_narrow).
         ///
         /// # Safety
         ///
         /// The places are among those that were given to [`new`](Self::new).
-        #[target_feature(enable = "avx512f")]
+        #[target_feature(enable = "avx512f,avx512dq")]
         #[inline]
-        unsafe fn codes(&self, places: [u32; LANES]) -> __m512i {
-            let (bytes, shifts) = self.starts(places);
+        unsafe fn narrow_codes(&self, places: [u32; LANES]) -> __m512i {
+            let bits = self.bits(places);
+            let mask = splat(self.lane.mask);
+            if self.places_per_window > 0 {
+                // SAFETY: the caller's promise.
+                let ([front, back], first_bit) = unsafe { self.window(places[0]) };
+                let offsets = _mm512_sub_epi32(bits, splat(first_bit));
+                if _mm512_cmpge_epu32_mask(offsets, splat(8 * WINDOW_BYTES as u64 - 32)) == 0 {
+                    // A code begins in one word of the window, and may end in the next.
+                    let words = _mm512_srli_epi32::<5>(offsets);
+                    let shifts = _mm512_and_si512(offsets, splat(31));
+                    let low = _mm512_permutex2var_epi32(front, words, back);
+                    let high =
+                        _mm512_permutex2var_epi32(front, _mm512_add_epi32(words, splat(1)), back);
+                    let high = _mm512_sllv_epi32(high, _mm512_sub_epi32(splat(32), shifts));
+                    return _mm512_and_si512(
+                        _mm512_or_si512(_mm512_srlv_epi32(low, shifts), high),
+                        mask,
+                    );
+                }
+                if self.lane.mask > GATHERED_MASK {
+                    let [low, high] = halves(bits);
+                    // SAFETY: the caller's promise.
+                    let [low, high] = unsafe { [self.gathered(low), self.gathered(high)] };
+                    return cast([_mm512_cvtepi64_epi32(low), _mm512_cvtepi64_epi32(high)]);
+                }
+            }
+            let bytes = _mm512_srli_epi32::<3>(bits);
             // SAFETY: the caller's promise.
             let words =
                 unsafe { _mm512_i32gather_epi32::<1>(bytes, self.lane.bytes.as_ptr().cast()) };
-            _mm512_and_si512(_mm512_srlv_epi32(words, shifts), splat(self.lane.mask))
+            _mm512_and_si512(_mm512_srlv_epi32(words, _mm512_and_si512(bits, splat(7))), mask)
         }
 
-        /// The values of any lane.
+        /// The codes of any lane that start at eight bits.
         ///
         /// # Safety
         ///
-        /// As for [`codes`](Self::codes).
+        /// The bits are those of places that were given to [`new`](Self::new).
         #[target_feature(enable = "avx512f,avx512dq")]
         #[inline]
-        unsafe fn values(&self, places: [u32; LANES]) -> [__m512i; 2] {
-            let Lane { bytes: lane, mask, base, step, .. } = self.lane;
-            let halves = |all: __m512i| cast::<_, [__m256i; 2]>(all);
-            let value = |codes| {
-                let steps = match step {
-                    1 => codes,
-                    _ => _mm512_mullo_epi64(codes, _mm512_set1_epi64(step)),
-                };
-                _mm512_add_epi64(steps, _mm512_set1_epi64(base))
-            };
-            if self.is_narrow {
+        unsafe fn gathered(&self, bits: __m256i) -> __m512i {
+            let bytes = _mm256_srli_epi32::<3>(bits);
+            let shifts = _mm512_and_si512(_mm512_cvtepu32_epi64(bits), splat_wide(7));
+            // SAFETY: the caller's promise.
+            let words =
+                unsafe { _mm512_i32gather_epi64::<1>(bytes, self.lane.bytes.as_ptr().cast()) };
+            _mm512_and_si512(_mm512_srlv_epi64(words, shifts), splat_wide(self.lane.mask))
+        }
+
+        /// The same, from the window at the `first` of their places if that has them all.
+        ///
+        /// # Safety
+        ///
+        /// As for [`gathered`](Self::gathered).
+        #[target_feature(enable = "avx512f,avx512dq")]
+        #[inline]
+        unsafe fn wide_codes(&self, first: u32, bits: __m256i) -> __m512i {
+            if self.places_per_window > 0 {
                 // SAFETY: the caller's promise.
-                let [low, high] = halves(unsafe { self.codes(places) });
-                return [value(_mm512_cvtepu32_epi64(low)), value(_mm512_cvtepu32_epi64(high))];
+                let ([front, back], first_bit) = unsafe { self.window(first) };
+                let offsets = _mm512_sub_epi64(_mm512_cvtepu32_epi64(bits), splat_wide(first_bit));
+                if _mm512_cmpge_epu64_mask(offsets, splat_wide(8 * WINDOW_BYTES as u64 - 64)) == 0 {
+                    let words = _mm512_srli_epi64::<6>(offsets);
+                    let shifts = _mm512_and_si512(offsets, splat_wide(63));
+                    let low = _mm512_permutex2var_epi64(front, words, back);
+                    let high = _mm512_permutex2var_epi64(
+                        front,
+                        _mm512_add_epi64(words, splat_wide(1)),
+                        back,
+                    );
+                    let high = _mm512_sllv_epi64(high, _mm512_sub_epi64(splat_wide(64), shifts));
+                    let codes = _mm512_or_si512(_mm512_srlv_epi64(low, shifts), high);
+                    return _mm512_and_si512(codes, splat_wide(self.lane.mask));
+                }
             }
-            let (bytes, shifts) = self.starts(places);
-            let half = |half: usize| {
-                // SAFETY: the caller's promise.
-                let words = unsafe {
-                    _mm512_i32gather_epi64::<1>(halves(bytes)[half], lane.as_ptr().cast())
-                };
-                let words = _mm512_srlv_epi64(words, _mm512_cvtepu32_epi64(halves(shifts)[half]));
-                value(_mm512_and_si512(words, _mm512_set1_epi64(mask as i64)))
-            };
-            [half(0), half(1)]
+            // SAFETY: the caller's promise.
+            unsafe { self.gathered(bits) }
         }
     }
 
@@ -192,41 +294,15 @@ mod wide {
         _mm512_set1_epi32(number as i32)
     }
 
-    /// Calls `read` for each sixteen places. The last sixteen may overlap those before.
+    #[target_feature(enable = "avx512f")]
+    #[inline]
+    fn splat_wide(number: u64) -> __m512i {
+        _mm512_set1_epi64(number as i64)
+    }
+
     #[inline(always)]
-    fn in_chunks<T>(places: &[u32], values: &mut [T], read: impl Fn([u32; LANES]) -> [T; LANES]) {
-        let whole = values.as_chunks_mut().0.iter_mut().zip(places.as_chunks().0);
-        whole.for_each(|(values, &places)| *values = read(places));
-        if let (Some(values), Some(&places)) = (values.last_chunk_mut(), places.last_chunk()) {
-            *values = read(places);
-        }
-    }
-
-    #[target_feature(enable = "avx512f,avx512dq")]
-    pub fn gather(lane: &Lane, places: &[u32], values: &mut [i64]) -> bool {
-        let Some(reach) = Reach::new(lane, places) else { return false };
-        // SAFETY: the places are those of `reach`.
-        in_chunks(places, values, |places| cast(unsafe { reach.values(places) }));
-        true
-    }
-
-    #[target_feature(enable = "avx512f,avx512dq")]
-    pub fn gather_low(lane: &Lane, places: &[u32], values: &mut [u32]) -> bool {
-        let Some(reach) = Reach::new(lane, places) else { return false };
-        let base = splat(lane.base as u64);
-        if reach.is_narrow && lane.step == 1 {
-            in_chunks(places, values, |at| {
-                // SAFETY: the places are those of `reach`.
-                cast(_mm512_add_epi32(unsafe { reach.codes(at) }, base))
-            });
-            return true;
-        }
-        in_chunks(places, values, |places| {
-            // SAFETY: the same.
-            let [low, high] = unsafe { reach.values(places) };
-            cast([_mm512_cvtepi64_epi32(low), _mm512_cvtepi64_epi32(high)])
-        });
-        true
+    fn halves(all: __m512i) -> [__m256i; 2] {
+        cast(all)
     }
 
     /// Sixteen codes are a whole number of bytes, and fit one load. Two shuffles then bring to each
@@ -256,28 +332,51 @@ mod wide {
         true
     }
 
-    #[target_feature(enable = "avx512f,avx512dq,popcnt")]
-    pub fn retain(lane: &Lane, docs: &mut Vec<Doc>, least: i64, span: u64) -> bool {
-        let Some(reach) = Reach::new(lane, cast_slice(docs)) else { return false };
-        let is_inside = |values| {
-            let distances = _mm512_sub_epi64(values, _mm512_set1_epi64(least));
-            u16::from(_mm512_cmple_epu64_mask(distances, _mm512_set1_epi64(span as i64)))
+    /// What a value is read as: all of it, or its lowest 32 bits.
+    pub trait Integer: Pod {}
+    impl Integer for i64 {}
+    impl Integer for u32 {}
+
+    /// Says whether it could do it.
+    #[target_feature(enable = "avx512f,avx512dq")]
+    pub fn gather<T: Integer>(lane: &Lane, places: &[u32], values: &mut [T]) -> bool {
+        let Some(reach) = Reach::<T>::new(lane, places) else { return false };
+        let Lane { base, step, .. } = *lane;
+        let finish = |codes: [__m512i; 2]| -> [T; LANES] {
+            let value = |codes| {
+                let steps = if step == 1 {
+                    codes
+                } else {
+                    _mm512_mullo_epi64(codes, splat_wide(step as u64))
+                };
+                _mm512_add_epi64(steps, splat_wide(base as u64))
+            };
+            let [low, high] = [value(codes[0]), value(codes[1])];
+            match size_of::<T>() {
+                8 => cast([low, high]),
+                _ => cast([_mm512_cvtepi64_epi32(low), _mm512_cvtepi64_epi32(high)]),
+            }
         };
-        let (mut kept, whole, all) = (0, docs.len() / LANES * LANES, &mut docs[..]);
-        for at in (0..whole).step_by(LANES) {
-            let places: [u32; LANES] = std::array::from_fn(|lane| all[at..][..LANES][lane].0);
-            // SAFETY: nothing has been stored this far on, so the places are those of `reach`.
-            let [low, high] = unsafe { reach.values(places) };
-            let mask = is_inside(low) | is_inside(high) << 8;
-            let chosen: [Doc; LANES] = cast(_mm512_maskz_compress_epi32(mask, cast(places)));
-            all[kept..][..LANES].copy_from_slice(&chosen);
-            kept += mask.count_ones() as usize;
+        if reach.is_narrow() {
+            in_chunks(places, values, |places| {
+                // SAFETY: the places are those of `reach`.
+                let codes = unsafe { reach.narrow_codes(places) };
+                if size_of::<T>() == 4 {
+                    let steps = _mm512_mullo_epi32(codes, splat(step as u64));
+                    return cast(_mm512_add_epi32(steps, splat(base as u64)));
+                }
+                let [low, high] = halves(codes);
+                finish([_mm512_cvtepu32_epi64(low), _mm512_cvtepu32_epi64(high)])
+            });
+        } else {
+            in_chunks(places, values, |places| {
+                let [low, high] = halves(reach.bits(places));
+                // SAFETY: the same.
+                finish(unsafe {
+                    [reach.wide_codes(places[0], low), reach.wide_codes(places[8], high)]
+                })
+            });
         }
-        for at in whole..all.len() {
-            all[kept] = all[at];
-            kept += usize::from(lane.get(all[at].index()).wrapping_sub(least) as u64 <= span);
-        }
-        docs.truncate(kept);
         true
     }
 }
@@ -307,15 +406,21 @@ mod tests {
 
         #[test]
         fn gathering_is_getting_one_by_one(
-            bytes in vec(any::<u8>(), 0..900),
+            bytes in vec(any::<u8>(), 0..2500),
             (width_bits, gap_bits, offset_bits) in (0..=64u8, 0..20u16, 0..20u16),
+            is_ascending: bool,
             base: i64,
             step in prop_oneof![Just(1), 0..5_000_000i64, any::<i64>()],
-            mut places in vec(0..60u32, 0..50),
+            mut places in vec(0..60u32, 0..90),
             stray in prop::option::weighted(0.1, any::<u32>()),
         ) {
             let stride_bits = u16::from(width_bits) + gap_bits;
             let lane = Lane::new(&bytes, Coding { width_bits, stride_bits, offset_bits, base, step });
+            if is_ascending {
+                // Most are so close that they share a window, but a few gaps are wider than one.
+                let gap = |place: u32| if place == 0 { 40 } else { place % 3 };
+                places = places.iter().scan(0, |at, &it| Some(std::mem::replace(at, *at + gap(it)))).collect();
+            }
             places.splice(0..0, stray);
             let plain: Vec<_> = places.iter().map(|&at| lane.get(at as usize)).collect();
             let (mut values, mut lows) = (vec![0; places.len()], vec![0; places.len()]);

@@ -13,6 +13,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use super::lane::Lane;
 use super::strings::Spans;
 use crate::ids::{Doc, Ordinal};
+use crate::simd::vectorised;
 
 /// One keyword field of one part. [`Terms`](crate::Terms) turns its ordinals into text.
 #[derive(Clone, Copy, Debug)]
@@ -81,11 +82,21 @@ impl Keywords<'_> {
     }
 
     /// Replaces `ordinals` with the distinct values of each doc in turn, among which there may be
-    /// any number of [`Ordinal::NULL`]s, and `owners` with the place in `docs` that each came from.
-    pub fn gather_all(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>, owners: &mut Vec<u32>) {
-        let places = self.spans.as_ref().and_then(|spans| spans.places(cast_slice(docs), owners));
+    /// any number of [`Ordinal::NULL`]s, and any `owners` with the place in `docs` that each came from.
+    pub fn gather_all(
+        &self,
+        docs: &[Doc],
+        ordinals: &mut Vec<Ordinal>,
+        mut owners: Option<&mut Vec<u32>>,
+    ) {
+        let places = self
+            .spans
+            .as_ref()
+            .and_then(|spans| spans.places(cast_slice(docs), owners.as_deref_mut()));
         let Some(places) = places else {
             ordinals.clear();
+            let mut unwanted = Vec::new();
+            let owners = owners.unwrap_or(&mut unwanted);
             owners.clear();
             for (&doc, owner) in docs.iter().zip(0..) {
                 self.each(doc, |ordinal| ordinals.push(ordinal));
@@ -95,9 +106,15 @@ impl Keywords<'_> {
         };
         ordinals.resize(places.len(), Ordinal::NULL);
         self.codes.gather_low(&places, cast_slice_mut(ordinals));
-        for ordinal in ordinals {
-            *ordinal = Element::from_code(ordinal.0.into()).counted().unwrap_or(Ordinal::NULL);
-        }
+        vectorised(
+            #[inline(always)]
+            || {
+                for ordinal in ordinals {
+                    *ordinal =
+                        Element::from_code(ordinal.0.into()).counted().unwrap_or(Ordinal::NULL);
+                }
+            },
+        );
     }
 
     /// How many elements each doc's array has, including NULLs and repeats. This is how much

@@ -4,6 +4,8 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use super::lane::Lane;
+use crate::simd::vectorised;
+use crate::vector::bounds_of;
 
 /// Where each thing ends, as a distance from the base of its block, which keeps the number small.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,54 +42,75 @@ impl<'a> Spans<'a> {
         self.bases.get(index / Self::BLOCK).wrapping_add(self.ends.get(index)) as usize
     }
 
-    /// All that lies in some spans, one after another, unless 32 bits cannot number it. `owners`
-    /// is replaced with the place in `spans` that each came from.
-    pub fn places(&self, spans: &[u32], owners: &mut Vec<u32>) -> Option<Vec<u32>> {
+    /// All that lies in some spans, one after another, unless 32 bits cannot number it. Any `owners`
+    /// are replaced with the place in `spans` that each came from.
+    pub fn places(&self, spans: &[u32], mut owners: Option<&mut Vec<u32>>) -> Option<Vec<u32>> {
         // Most spans are no longer than this. Writing so many places for each, and stepping back
         // over those too many, saves a branch that cannot be predicted.
-        const SHORT: usize = 8;
-        u32::try_from(self.end(*spans.iter().max()? as usize)).ok()?;
-        let starts = self.low_starts(spans);
-        let ends = self.low_ends(spans);
-        let runs =
-            || starts.iter().zip(&ends).map(|(&start, &end)| (start, end.saturating_sub(start)));
-        let mut places = vec![0; runs().map(|(_, len)| len as usize).sum::<usize>() + SHORT];
-        let mut filled = 0;
-        owners.resize(places.len(), 0);
-        for ((start, len), owner) in runs().zip(0..) {
-            let first: [u32; SHORT] = std::array::from_fn(|at| start.wrapping_add(at as u32));
-            places[filled..][..SHORT].copy_from_slice(&first);
-            owners[filled..][..SHORT].fill(owner);
-            for at in SHORT as u32..len {
-                places[filled + at as usize] = start + at;
-                owners[filled + at as usize] = owner;
-            }
-            filled += len as usize;
-        }
-        places.truncate(filled);
-        owners.truncate(filled);
-        Some(places)
+        const SHORT: usize = 16;
+        u32::try_from(self.end(bounds_of(spans)?.1 as usize)).ok()?;
+        let (starts, lengths) = self.low_starts_and_lengths(spans);
+        vectorised(
+            #[inline(always)]
+            move || {
+                let total = lengths.iter().map(|&len| len as usize).sum::<usize>();
+                let mut places = vec![0; total + SHORT];
+                let mut rest = &mut places[..];
+                for (&start, &len) in starts.iter().zip(&lengths) {
+                    let first: [u32; SHORT] =
+                        std::array::from_fn(|at| start.wrapping_add(at as u32));
+                    rest[..SHORT].copy_from_slice(&first);
+                    (SHORT as u32..len).for_each(|at| rest[at as usize] = start + at);
+                    rest = &mut rest[len as usize..];
+                }
+                places.truncate(total);
+                if let Some(owners) = &mut owners {
+                    owners.resize(total + SHORT, 0);
+                    let mut rest = &mut owners[..];
+                    for (owner, &len) in lengths.iter().enumerate() {
+                        rest[..SHORT].copy_from_slice(&[owner as u32; SHORT]);
+                        if len as usize > SHORT {
+                            rest[..len as usize].fill(owner as u32);
+                        }
+                        rest = &mut rest[len as usize..];
+                    }
+                    owners.truncate(total);
+                }
+                Some(places)
+            },
+        )
     }
 
     /// The length of each of some spans.
     pub fn lengths(&self, spans: &[u32]) -> Vec<u32> {
-        let mut lengths = self.low_ends(spans);
-        let starts = self.low_starts(spans);
-        lengths.iter_mut().zip(starts).for_each(|(end, start)| *end = end.wrapping_sub(start));
-        lengths
+        self.low_starts_and_lengths(spans).1
     }
 
-    fn low_starts(&self, spans: &[u32]) -> Vec<u32> {
-        let before: Vec<_> = spans.iter().map(|span| span.saturating_sub(1)).collect();
-        let mut starts = self.low_ends(&before);
-        starts.iter_mut().zip(spans).for_each(|(start, &span)| *start *= u32::from(span > 0));
-        starts
+    #[inline]
+    fn low_starts_and_lengths(&self, spans: &[u32]) -> (Vec<u32>, Vec<u32>) {
+        vectorised(
+            #[inline(always)]
+            || {
+                let mut before = spans.to_vec();
+                before.iter_mut().for_each(|span| *span = span.saturating_sub(1));
+                let mut starts = self.low_ends(&before);
+                let mut lengths = self.low_ends(spans);
+                for ((start, length), &span) in starts.iter_mut().zip(&mut lengths).zip(spans) {
+                    *start *= u32::from(span > 0);
+                    *length = length.wrapping_sub(*start);
+                }
+                (starts, lengths)
+            },
+        )
     }
 
+    #[inline(always)]
     fn low_ends(&self, spans: &[u32]) -> Vec<u32> {
-        let blocks: Vec<_> = spans.iter().map(|span| span / Self::BLOCK as u32).collect();
-        let (mut bases, mut ends) = (vec![0; spans.len()], vec![0; spans.len()]);
-        self.bases.gather_low(&blocks, &mut bases);
+        // This first holds each span's block.
+        let mut ends = spans.to_vec();
+        ends.iter_mut().for_each(|span| *span /= Self::BLOCK as u32);
+        let mut bases = vec![0; spans.len()];
+        self.bases.gather_low(&ends, &mut bases);
         self.ends.gather_low(spans, &mut ends);
         ends.iter_mut().zip(bases).for_each(|(end, base)| *end = end.wrapping_add(base));
         ends

@@ -158,7 +158,7 @@ fn check_keywords(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: 
     let mut all = Vec::new();
     docs.iter().for_each(|&doc| keywords.each(doc, |ordinal| all.push((doc.0, ordinal))));
     let mut owners = Vec::new();
-    keywords.gather_all(&docs, &mut gathered, &mut owners);
+    keywords.gather_all(&docs, &mut gathered, Some(&mut owners));
     let owned = owners.into_iter().zip(gathered.iter().copied());
     assert_eq!(Vec::from_iter(owned.filter(|&(_, ordinal)| ordinal != Ordinal::NULL)), all);
     keywords.gather(&docs, &mut gathered);
