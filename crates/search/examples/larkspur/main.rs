@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::time::ClockId;
-use snapdex_larkspur::{Catalogue, Random, table};
+use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random, table};
 use snapdex_query::{Body, Request};
 use snapdex_schema::Mapping;
 use snapdex_search::{
@@ -47,12 +47,15 @@ struct Options {
     /// Among how many nodes the shards are dealt out. Their costs are added up.
     #[arg(long, default_value_t = 1)]
     shares: usize,
-    /// Times only what one of so many leaves does in the first round. There are then no responses.
+    /// Times only what one of so many leaves does, and its part of the root's work. There are then no responses.
     #[arg(long)]
     leaf_of: Option<usize>,
     /// Takes only the queries that would keep to one of so many copies of the shards.
     #[arg(long, default_value_t = 1)]
     copies: u64,
+    /// Runs the finance report after each run of so many searches, at the first snapshot.
+    #[arg(long)]
+    report_every: Option<usize>,
     /// Also reports each run of so many searches from the first on, to show how the caches warm up.
     #[arg(long)]
     every: Option<usize>,
@@ -141,7 +144,14 @@ fn main() {
     };
     let mix = mix.filter(|(_, body)| options.copies == 1 || key(body) % options.copies == 0);
     let mix: Vec<_> = mix.take(options.warm_up + options.searches).collect();
+    let pinned = index.shares(options.shares);
+    let mut searches = 0;
+    let mut finance_reports = Vec::new();
     let mut run = |body: &str| {
+        searches += 1;
+        if options.report_every.is_some_and(|every| searches % every == 0) {
+            finance_reports.push(runner.run(FINANCE_REPORT, &pinned));
+        }
         if writes.percent(options.writes) {
             index.write(&mut writes);
         }
@@ -175,6 +185,7 @@ fn main() {
         let costs: Vec<_> = (0..options.heavy).map(|_| run(&body)).collect();
         report(name, costs.iter().collect());
     }
+    finance_reports.iter().for_each(|cost| report("pinned report", vec![cost]));
     println!("{:?}", caches.report());
     let digest = runner.digest.finish();
     println!("{:.1} bytes a version; digest {digest:016x}", index.bytes_a_version());
@@ -193,12 +204,8 @@ impl Runner<'_> {
         }
         let mut cost = Cost { parse: cpu_time() - start, ..Cost::default() };
         if let Some(leaves) = self.options.leaf_of {
-            let (_, round) = Gather::new(&request, self.mapping, leaves);
-            let deadline = Instant::now() + TIMEOUT;
-            let mut share = Share::new(&request, self.mapping, &shares[0], self.cache, deadline);
-            cost.bytes = postcard::to_stdvec(&share.reply(&round).unwrap()).unwrap().len();
-            drop(share);
-            return Cost { search: cpu_time() - start - cost.parse, rounds: 1, ..cost };
+            self.search_as_leaf(&request, &shares[0], leaves, &mut cost);
+            return cost;
         }
         let answer = self.search(&request, shares, &mut cost);
         cost.search = cpu_time() - start - cost.parse;
@@ -214,6 +221,27 @@ impl Runner<'_> {
             page_faults: faults - faults_before,
             ..cost
         }
+    }
+
+    /// The root is given the one leaf's replies as those of all. Its time for each counts as printing.
+    fn search_as_leaf(&self, request: &Request, views: &[View], leaves: usize, cost: &mut Cost) {
+        let start = cpu_time();
+        let (mut gather, mut round) = Gather::new(request, self.mapping, leaves);
+        loop {
+            let before = cpu_time();
+            let deadline = Instant::now() + TIMEOUT;
+            let partial = Share::new(request, self.mapping, views, self.cache, deadline).reply(&round);
+            let bytes = postcard::to_stdvec(&partial.unwrap()).unwrap();
+            cost.search += cpu_time() - before;
+            cost.bytes += bytes.len();
+            cost.rounds += 1;
+            let partials = gather.asked().iter().map(|_| postcard::from_bytes(&bytes).unwrap());
+            match gather.absorb(partials.collect()).unwrap() {
+                Step::Again(next) => round = next,
+                Step::Done(_) => break,
+            }
+        }
+        cost.print = (cpu_time() - start - cost.search) / leaves as u32;
     }
 
     /// With several shares, their partials are encoded and decoded.
