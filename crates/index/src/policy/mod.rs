@@ -64,7 +64,7 @@ impl Default for Limits {
         Limits {
             tail_bytes: 32 << 20,
             unsealed_bytes: 160 << 20,
-            segment_docs: 10_000_000,
+            segment_docs: 20_000_000,
             manifest_docs: 4096,
             undone_versions: 64,
             cached_views: 64,

@@ -13,9 +13,9 @@ use snapdex_schema::{Key, Mapping};
 use snapdex_segment::{Doc, Part, Segment, Tail, View, write};
 
 /// Where each loaded segment ends, in hundredths of the rows: what merging by fours leaves.
-const LOADED_ENDS: [u64; 4] = [64, 80, 96, 100];
+const LOADED_ENDS: &[u64] = &[64, 80, 96, 100];
 /// The same for a shard of over `MAX_ROWS_TO_MERGE_FREELY`, where merges stop at the largest segment.
-const CAPPED_LOADED_ENDS: [u64; 4] = [28, 56, 84, 100];
+const CAPPED_LOADED_ENDS: &[u64] = &[56, 100];
 const MAX_ROWS_TO_MERGE_FREELY: u64 = 25_000_000;
 /// The versions in each later part, for every 10,000 rows. The last is the tail.
 const WRITTEN: [u64; 5] = [200, 50, 12, 12, 6];
@@ -27,6 +27,8 @@ const TAIL_ROWS: u32 = 5500;
 pub struct Index<'a> {
     catalogue: &'a Catalogue,
     rows: u64,
+    /// How many segments each shard was loaded into.
+    loaded: usize,
     /// Where the segments that writes make are put for a moment.
     scratch: PathBuf,
     /// Each shard's views, oldest first.
@@ -44,6 +46,7 @@ impl<'a> Index<'a> {
     ) -> Self {
         std::fs::create_dir_all(dir).expect("a folder for the segments");
         let ids = ids_by_part(rows, shards);
+        let loaded = ids.len() - WRITTEN.len();
         let shard = |shard: u64| {
             let part = |(place, all): (usize, &Vec<i64>)| {
                 let own = all.iter().copied().filter(|&id| id as u64 % shards == shard);
@@ -55,13 +58,14 @@ impl<'a> Index<'a> {
                 View::all(segment(&path, catalogue, mapping, &own))
             };
             let mut views: Vec<_> = ids.par_iter().enumerate().map(part).collect();
-            let written = ids[LOADED_ENDS.len()..].iter().flatten();
+            let written = ids[loaded..].iter().flatten();
             let own = written.filter(|&&id| id as u64 % shards == shard);
             own.for_each(|&id| hide_all_but_newest(&mut views, id));
             views
         };
         let scratch = dir.join(format!("scratch-{}", std::process::id()));
-        Index { catalogue, rows, scratch, shards: (0..shards).into_par_iter().map(shard).collect() }
+        let shards = (0..shards).into_par_iter().map(shard).collect();
+        Index { catalogue, rows, loaded, scratch, shards }
     }
 
     /// Gives one row a new version.
@@ -74,7 +78,7 @@ impl<'a> Index<'a> {
         last.show(Doc(docs.start));
         hide_all_but_newest(views, id);
         if docs.end >= TAIL_ROWS {
-            seal_and_merge(views, &self.scratch);
+            seal_and_merge(views, self.loaded, &self.scratch);
         }
     }
 
@@ -96,12 +100,12 @@ impl<'a> Index<'a> {
 }
 
 /// Seals the tail, together with the longest run of written segments that a busy replica would merge.
-fn seal_and_merge(views: &mut Vec<View>, path: &Path) {
+fn seal_and_merge(views: &mut Vec<View>, loaded: usize, path: &Path) {
     let is_even = |&first: &usize| {
         let sizes = views[first..].iter().map(View::count);
         4 * sizes.clone().max().unwrap_or(0) <= 3 * sizes.sum::<u64>()
     };
-    let first = (LOADED_ENDS.len()..views.len()).find(is_even).unwrap_or(views.len() - 1);
+    let first = (loaded..views.len()).find(is_even).unwrap_or(views.len() - 1);
     let inputs = views.split_off(first);
     let parts: Vec<_> = inputs.iter().map(|view| view.part().clone()).collect();
     let mapping = parts[0].mapping();
@@ -116,8 +120,8 @@ fn ids_by_part(rows: u64, shards: u64) -> Vec<Vec<i64>> {
     let ends =
         if rows / shards > MAX_ROWS_TO_MERGE_FREELY { CAPPED_LOADED_ENDS } else { LOADED_ENDS };
     let end = |hundredths: u64| (rows * hundredths / 100) as i64 + 1;
-    let starts = [0].into_iter().chain(ends);
-    let loaded = starts.zip(ends).map(|(from, to)| Range::collect(end(from)..end(to)));
+    let starts = [0].iter().chain(ends);
+    let loaded = starts.zip(ends).map(|(&from, &to)| Range::collect(end(from)..end(to)));
     let mut random = Random::new(3);
     let written = WRITTEN
         .map(|share| (0..rows * share / 10_000).map(|_| written_id(rows, &mut random)).collect());

@@ -230,7 +230,8 @@ impl Runner<'_> {
         loop {
             let before = cpu_time();
             let deadline = Instant::now() + TIMEOUT;
-            let partial = Share::new(request, self.mapping, views, self.cache, deadline).reply(&round);
+            let partial =
+                Share::new(request, self.mapping, views, self.cache, deadline).reply(&round);
             let bytes = postcard::to_stdvec(&partial.unwrap()).unwrap();
             cost.search += cpu_time() - before;
             cost.bytes += bytes.len();

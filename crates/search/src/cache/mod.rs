@@ -41,8 +41,9 @@ pub(crate) use self::recall::Recall;
 const TERM_BYTES: usize = 64;
 /// About what a note takes.
 const NOTE_BYTES: usize = 2 << 10;
-/// The notes are spread over a lock for each so many bytes, which is also the largest entry.
-const LOCK_BYTES: usize = 32 << 20;
+/// The notes are spread over a lock for each so many bytes, which is also the largest entry. That
+/// of a report over all of a node's rows takes a bit for each.
+const LOCK_BYTES: usize = 256 << 20;
 
 /// The sizes at which the caches act. They change speed and memory, never an answer.
 #[derive(Clone, Copy, Debug)]
