@@ -168,7 +168,9 @@ impl Bitmap {
 
     #[cold]
     fn grow(&mut self, places: Range<usize>) {
-        if places.start < self.first {
+        if self.words.is_empty() {
+            self.first = places.start;
+        } else if places.start < self.first {
             self.words.splice(0..0, std::iter::repeat_n(0, std::mem::take(&mut self.first)));
         }
         if self.span().end < places.end {

@@ -88,6 +88,21 @@ impl DocSet {
         DocSet::Listed { most: docs.len(), docs }
     }
 
+    /// The same docs, as a bitmap if they lie close enough together for one.
+    pub fn compact(self) -> Self {
+        let Range { start, end } = self.reach();
+        match self {
+            DocSet::Listed { docs, .. }
+                if docs.len() > BLOCK_DOCS.max((end.index() - start.index()) / 16) =>
+            {
+                let mut bits = Bitmap::default();
+                bits.extend(&docs);
+                DocSet::Bits(bits)
+            }
+            set @ (DocSet::Listed { .. } | DocSet::Bits(_)) => set,
+        }
+    }
+
     pub fn size_bytes(&self) -> usize {
         match self {
             DocSet::Listed { docs, .. } => size_of::<Doc>() * docs.capacity(),

@@ -7,7 +7,7 @@
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
-use snapdex_query::Query;
+use snapdex_query::{Nulls, Query, SortBy, SortKey, Values};
 use snapdex_schema::FieldId;
 
 /// A hash of what a query matches. Queries with the same one share their counts.
@@ -53,6 +53,16 @@ pub(super) fn hash(value: impl Hash) -> u64 {
 pub(crate) struct CacheKey(pub(super) Vec<u8>);
 
 impl CacheKey {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// A longer query is seldom asked twice, and would be most of its note.
+    pub fn is_short(&self) -> bool {
+        const MAX_BYTES: usize = 1024;
+        self.len() <= MAX_BYTES
+    }
+
     pub fn add_len(&mut self, len: usize) {
         len.hash(self);
     }
@@ -75,6 +85,17 @@ impl CacheKey {
                 for queries in [&bool.must, &bool.filter, &bool.should, &bool.must_not] {
                     self.add_queries(queries);
                 }
+            }
+        }
+    }
+
+    /// Adds all that decides an order of hits.
+    pub fn add_sort(&mut self, sort: &[SortKey]) {
+        sort.len().hash(self);
+        for SortKey { by, descending, nulls, format: _ } in sort {
+            (std::mem::discriminant(by), descending, *nulls == Nulls::First).hash(self);
+            if let SortBy::Field { values: Values { field, missing }, largest } = by {
+                (field, missing, largest).hash(self);
             }
         }
     }

@@ -20,8 +20,6 @@ use super::{Cache, CacheKey, key};
 use crate::docs::LazyDocSet;
 use crate::matching::{Census, Compiler, count, find, find_all, is_worth_counting};
 
-/// A longer query is seldom asked twice, and would be most of its note.
-const LONGEST_QUERY_BYTES: usize = 1024;
 /// A disjunction with more clauses than this is not split, since no one of them is likely to dominate.
 const MAX_CLAUSES_TO_SPLIT: usize = 8;
 
@@ -61,9 +59,9 @@ impl<'a> Recall<'a> {
         let spelling = (cache.keeps && !is_listed(&query, mapping)).then(|| {
             let mut spelling = CacheKey::default();
             spelling.add_query(&query);
-            spelling.0
+            spelling
         });
-        let spelling = spelling.filter(|bytes| bytes.len() <= LONGEST_QUERY_BYTES);
+        let spelling = spelling.filter(CacheKey::is_short).map(|key| key.0);
         let spelling = spelling.map(|bytes| (Arc::from(&bytes[..]), key::hash(bytes)));
         Recall { query, cache, word: None, others: None, spelling, may_count: false }
     }
@@ -108,7 +106,7 @@ impl<'a> Recall<'a> {
             return find(filter, view, part.deadline).map(LazyDocSet::from);
         };
         let before = part.deadline.spent();
-        let mut matches = find_all(filter, part.reader.len(), part.deadline)?;
+        let mut matches = find_all(filter, part.reader.len(), part.deadline)?.compact();
         if let Some(place) = place(part.deadline.spent() - before) {
             let docs = Kept::new(&matches);
             let heap_bytes = docs.size_bytes() + spelling.len();

@@ -12,6 +12,7 @@ use snapdex_query::{Nulls, Query, Request, SortBy, SortKey};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
+use super::first_docs::FirstDocs;
 use super::pruning::{PartMatches, offer_by_field, offer_by_score};
 use super::sort_column::{BY_PRIMARY_KEY, Scores, SortColumn, SortValue, labels};
 use super::source::write_sources;
@@ -46,6 +47,7 @@ pub(crate) struct Collector<'a> {
     /// The sort values of the k-th best hit, once there are that many.
     threshold: Option<Vec<SortValue<'a>>>,
     max_score: Option<f32>,
+    first_docs: Option<FirstDocs<'a>>,
     /// Finds `max_score` when the sort does not begin with the best score.
     best_by_score: Option<Box<Collector<'a>>>,
 }
@@ -72,6 +74,7 @@ impl<'a> Collector<'a> {
             best: Vec::new(),
             threshold: None,
             max_score: None,
+            first_docs: None,
             best_by_score: None,
         };
         let after = request.search_after.as_ref();
@@ -80,6 +83,9 @@ impl<'a> Collector<'a> {
             after: after.map(|it| it.iter().map(|it| SortValue::of_scalar(it.as_ref())).collect()),
             best_by_score: (request.max_score && !sees_max_score)
                 .then(|| Box::new(collector(from_ref(BY_SCORE), 1))),
+            first_docs: has_constant_score(scored)
+                .then(|| FirstDocs::new(request, cache, k))
+                .flatten(),
             ..collector(&request.sort, k)
         }
     }
@@ -92,11 +98,29 @@ impl<'a> Collector<'a> {
         }
         match max_score(self.scored, &[]) {
             Some(score) if has_constant_score(self.scored) => {
-                self.collect_set(matches, Some(score))
+                self.collect_by_fields(matches, score)
             }
             Some(_) if begins_with_best_score(self.sort) => self.collect_tiers(matches),
             _ => self.collect_set(matches, None),
         }
+    }
+
+    /// Takes the hits among matches that all have one score.
+    fn collect_by_fields(&mut self, matches: PartMatches<'a, '_>, score: f32) -> Result<()> {
+        let Some(first_docs) = self.first_docs.take() else {
+            return self.collect_set(matches, Some(score));
+        };
+        let query = &self.request.query;
+        let sort_keys = self.sort_keys();
+        let sort = |all: PartMatches, depth| {
+            let columns = sort_keys.filter_map(|key| SortColumn::open(key, all.part));
+            let mut top = TopK::new(depth, columns.collect(), None, None);
+            offer_by_field(&mut top, all, query)?;
+            Ok(top.finish()?.iter().map(|entry| entry.doc).collect())
+        };
+        first_docs.narrow(matches, sort, |matches| self.collect_set(matches, Some(score)))?;
+        self.first_docs = Some(first_docs);
+        Ok(())
     }
 
     /// Takes the hits of a query whose clauses all have constant scores, best score first.

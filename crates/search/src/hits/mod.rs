@@ -16,6 +16,7 @@
 //! - [`collector`] merges the parts, and hands each one the threshold that the others have reached.
 
 mod collector;
+mod first_docs;
 mod provisional;
 mod pruning;
 mod shortlist;

@@ -19,14 +19,14 @@ use crate::rows::{Table, mapping, pick};
 const ROWS: i64 = 8000;
 const TITLE: FieldId = FieldId(0);
 
-fn flip_a_few(view: &mut View, random: &mut Random) {
+pub fn flip_a_few(view: &mut View, random: &mut Random) {
     for _ in 0..random.below(6) {
         let doc = Doc(random.below(u64::from(view.part().len()) + 1) as u32);
         view.set([doc], !view.contains(doc));
     }
 }
 
-fn hide_hits(view: &mut View, response: &str) {
+pub fn hide_hits(view: &mut View, response: &str) {
     let response: Json = serde_json::from_str(response).unwrap();
     for hit in response["hits"]["hits"].as_array().unwrap() {
         let key = Key::Int(hit["_id"].as_str().unwrap().parse().unwrap());

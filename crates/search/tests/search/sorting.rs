@@ -12,6 +12,7 @@ use snapdex_schema::{Key, KeyType, Row, Value};
 
 use crate::bounds::{Rows, row, words};
 use crate::layout::Layout;
+use crate::notes::{flip_a_few, hide_hits};
 use crate::rows::{NAMES, Table, mapping, pick};
 
 const ROWS: u64 = 5000;
@@ -120,6 +121,52 @@ proptest! {
                 _ => Json::Null,
             };
             check(&body);
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 8, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    /// The requests differ little, so that a cache which took one for another would be found out. Their
+    /// hits are hidden again and again, and older snapshots then show them once more.
+    #[test]
+    fn a_page_that_is_asked_for_again_is_that_of_the_scan_at_any_snapshot(seed: u64) {
+        let random = &mut Random::new(seed);
+        let table = Table { key_type: KeyType::Int, null_percent: pick(random, &[1, 40]), extreme_percent: 0 };
+        let mapping = Arc::new(mapping(table.key_type, pick(random, &[None, Some(2)])));
+        let visible = rows(&table, 1500, &[], random);
+        let hidden = rows(&table, 300, &[], random);
+        let mut layout = Layout::random(&mapping, &visible, &hidden, random);
+        let queries = [query(random), query(random)];
+        let fields = [pick(random, &FIELDS[..9]), pick(random, &FIELDS)];
+        let draw = |_| {
+            let sort = fields[..random.within(1..=2) as usize].iter().map(|field| sort_key(field, random));
+            let mut body = json!({"sort": Vec::from_iter(sort), "_source": false});
+            body["query"] = pick(random, &queries);
+            body["size"] = json!(pick(random, &[1, 6]));
+            if random.percent(30) {
+                body["post_filter"] = json!({"range": {"small": {"lt": random.below(3)}}});
+            }
+            body.to_string()
+        };
+        let bodies: Vec<_> = (0..12).map(draw).collect();
+        let mut snapshots = vec![layout.shares.clone()];
+        for _ in 0..20 {
+            if random.percent(20) {
+                layout.shares = pick(random, &snapshots);
+            }
+            layout.each_view(|view| flip_a_few(view, random));
+            for body in &bodies {
+                let request = layout.request(body).unwrap();
+                let scanned = layout.scan(&request).unwrap();
+                assert_eq!(layout.answer(&request).unwrap(), scanned, "{body}");
+                assert_eq!(layout.gather(&request).unwrap().json, scanned, "in rounds: {body}");
+                if random.percent(50) {
+                    layout.each_view(|view| hide_hits(view, &scanned));
+                }
+            }
+            snapshots.push(layout.shares.clone());
         }
     }
 }
