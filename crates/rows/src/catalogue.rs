@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::heap::Heap;
+use crate::latch::Latch;
 use crate::{Position, Schema};
 
 /// The committed tables, by name.
@@ -25,7 +25,7 @@ pub struct TableId(pub u64);
 #[derive(Clone)]
 pub struct Table {
     pub(crate) description: Arc<Description>,
-    pub(crate) heap: Arc<RwLock<Heap>>,
+    pub(crate) heap: Arc<Latch<Heap>>,
 }
 
 /// All that is known of a table, apart from its rows.
@@ -97,7 +97,7 @@ impl Table {
     }
 
     pub(crate) fn new(description: Description) -> Table {
-        let heap = Arc::new(RwLock::new(Heap::new(&description.schema)));
+        let heap = Arc::new(Latch::new(Heap::new(&description.schema)));
         Table { description: Arc::new(description), heap }
     }
 

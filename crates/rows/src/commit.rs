@@ -15,11 +15,10 @@ use crate::catalogue::{Catalogue, Definition};
 use crate::record::Step;
 use crate::{Database, Position, Record, Result, Row, SqlState, Table};
 
-/// Each hold of a table's write lock makes readers sleep and be woken, so it should do some work.
-/// But they all wait for it, so not much.
-const CHANGES_PER_WRITE_LOCK: usize = 64;
-/// Readers also wait while cleanup waits for us to release the read lock.
-const CHANGES_PER_READ_LOCK: usize = 8;
+/// So many changes are read before any is written. Readers may have to sleep for all of them.
+const CHANGES_PER_FLUSH: usize = 64;
+/// So few changes are written quickly enough that readers only spin.
+const CHANGES_PER_HOLD: usize = 4;
 
 /// A commit that nobody can see yet. It must be published, or the database must not be used again.
 pub struct PendingCommit {
@@ -94,7 +93,7 @@ impl PendingCommit {
             } else {
                 break;
             }
-            if self.changes.len() == CHANGES_PER_WRITE_LOCK {
+            if self.changes.len() == CHANGES_PER_FLUSH {
                 self.flush();
             }
         }
@@ -157,17 +156,30 @@ impl PendingCommit {
 
     fn flush(&mut self) {
         let Some(table) = self.table.as_ref().filter(|_| !self.changes.is_empty()) else { return };
-        // Nearly all of a change's time is cache misses, so those are taken under the read lock.
-        for changes in self.changes.chunks(CHANGES_PER_READ_LOCK) {
-            let heap = table.heap.read();
-            changes.iter().for_each(|(key, ..)| heap.warm(key));
-        }
-
-        let mut heap = table.heap.write();
-        for (key, change, position) in self.changes.drain(..) {
-            match change {
-                Change::Put(row) => heap.put(key, row, position),
-                Change::Remove { moved_to } => heap.remove(key, moved_to, position),
+        // Nearly all of a change's time is cache misses, so those are taken under the read latch.
+        let warm = |changes: &[(Key, Change, Position)]| {
+            for some in changes.chunks(CHANGES_PER_HOLD) {
+                let heap = table.heap.read();
+                some.iter().for_each(|(key, ..)| heap.warm(key));
+            }
+        };
+        let mut changes = self.changes.drain(..);
+        while changes.len() > 0 {
+            let (first, rest) = changes.as_slice().split_at(changes.len().min(CHANGES_PER_HOLD));
+            warm(first);
+            // Scans hold the latch for long. If we must wait for those, we do it only once.
+            let (mut heap, count) = match table.heap.write_without_sleeping() {
+                Some(heap) => (heap, first.len()),
+                None => {
+                    warm(rest);
+                    (table.heap.write(), changes.len())
+                }
+            };
+            for (key, change, position) in changes.by_ref().take(count) {
+                match change {
+                    Change::Put(row) => heap.put(key, row, position),
+                    Change::Remove { moved_to } => heap.remove(key, moved_to, position),
+                }
             }
         }
     }

@@ -6,14 +6,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 
 use crate::catalogue::Catalogue;
+use crate::latch::Latch;
 use crate::locks::{LockTable, Locks, Owner};
 use crate::snapshot::{Reach, Register};
 use crate::{
     Census, Kept, OpenSnapshot, PendingCommit, Position, Record, Result, Snapshot, Table, TableId,
 };
 
-/// The most that cleanup does under one hold of a table's lock.
-const CHORES: usize = 64;
+/// The most that cleanup does under one hold of a table's latch, and how often before it rests.
+const CHORES: usize = 8;
+const STEPS_BETWEEN_RESTS: usize = 16;
 
 /// A set of tables. Clones are handles on the same one.
 #[derive(Clone, Default)]
@@ -23,7 +25,7 @@ pub struct Database(Arc<Shared>);
 struct Shared {
     catalogue: RwLock<Arc<Catalogue>>,
     register: Arc<Register>,
-    locks: Arc<Mutex<LockTable>>,
+    locks: Arc<Latch<LockTable>>,
     /// Held while a commit is applied.
     applying: Mutex<()>,
     /// Held throughout a cleanup, so that each works from a later [`Kept`] than the one before.
@@ -76,7 +78,7 @@ impl Database {
                 table.heap.read().warm_chores(&kept, CHORES);
                 table.heap.write().clean(&kept, table.schema().key, CHORES)
             };
-            while step() {
+            while (0..STEPS_BETWEEN_RESTS).all(|_| step()) {
                 rest();
             }
         }
@@ -91,12 +93,12 @@ impl Database {
 
     /// How many transactions are waiting for a lock.
     pub fn lock_waits(&self) -> usize {
-        self.0.locks.lock().wait_count()
+        self.0.locks.read().wait_count()
     }
 
     /// The transactions whose locks `waiter` is waiting for, as `pg_blocking_pids` tells.
     pub fn blockers(&self, waiter: Owner) -> Vec<Owner> {
-        self.0.locks.lock().awaited(waiter)
+        self.0.locks.read().awaited(waiter)
     }
 
     /// The committed table with this name.

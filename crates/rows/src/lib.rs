@@ -23,6 +23,7 @@ mod database;
 mod datum;
 mod error;
 mod heap;
+mod latch;
 mod locks;
 mod overlay;
 mod record;

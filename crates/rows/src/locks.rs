@@ -8,16 +8,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use parking_lot::Mutex;
 use smallvec::SmallVec;
 use snapdex_schema::Key;
 use tokio::sync::Notify;
 
+use crate::latch::Latch;
 use crate::row::Slot;
 use crate::split_map::SplitMap;
 use crate::{Result, SqlState, TableId};
 
-/// The most locks that are released under one hold of the table's mutex.
+/// The most locks that are released under one hold of the table's latch.
 const RELEASE_CHUNK: usize = 256;
 const FEW_LOCKS: usize = 16;
 
@@ -69,7 +69,7 @@ pub(crate) struct LockTable {
 
 /// One transaction's locks, in the order it took them. Dropping it releases them.
 pub(crate) struct Locks {
-    table: Arc<Mutex<LockTable>>,
+    table: Arc<Latch<LockTable>>,
     owner: Owner,
     held: Vec<(Name, Mode)>,
     waited: Duration,
@@ -77,7 +77,7 @@ pub(crate) struct Locks {
 
 /// A place in a queue. Dropping it gives up the place, or the lock if that came meanwhile.
 struct Queued<'a> {
-    table: &'a Mutex<LockTable>,
+    table: &'a Latch<LockTable>,
     name: &'a Name,
     claim: Claim,
 }
@@ -95,7 +95,7 @@ impl Claim {
 }
 
 impl Locks {
-    pub fn new(table: Arc<Mutex<LockTable>>, owner: Owner) -> Locks {
+    pub fn new(table: Arc<Latch<LockTable>>, owner: Owner) -> Locks {
         Locks { table, owner, held: Vec::new(), waited: Duration::ZERO }
     }
 
@@ -127,13 +127,13 @@ impl Locks {
     ) -> Result<bool> {
         let claim = Claim { owner: self.owner, mode };
         // A table's name has a holder for every open transaction, so a short list of our own is
-        // far quicker to search, and needs no mutex.
+        // far quicker to search, and needs no latch.
         let has_few = self.held.len() <= FEW_LOCKS;
         if has_few && self.held.iter().any(|held| held.0 == name && held.1 >= mode) {
             return Ok(true);
         }
         let wake = {
-            let mut table = self.table.lock();
+            let mut table = self.table.write();
             if !has_few && table.holds(&name, claim) {
                 return Ok(true);
             }
@@ -141,12 +141,12 @@ impl Locks {
         };
         if let Some(wake) = wake {
             let queued = Queued { table: &self.table, name: &name, claim };
-            let handovers = || self.table.lock().waits.get(&self.owner).map(|wait| wait.handovers);
+            let handovers = || self.table.write().waits.get(&self.owner).map(|wait| wait.handovers);
             while let Some(handovers) = handovers() {
                 if !wanted() {
                     return Ok(false);
                 }
-                self.table.lock().keep_waiting(self.owner, handovers);
+                self.table.write().keep_waiting(self.owner, handovers);
                 let began = Instant::now();
                 wake.notified().await;
                 self.waited += began.elapsed();
@@ -161,7 +161,7 @@ impl Locks {
     pub fn release_from(&mut self, count: usize) {
         while self.held.len() > count {
             let from = count.max(self.held.len().saturating_sub(RELEASE_CHUNK));
-            let mut table = self.table.lock();
+            let mut table = self.table.write();
             for (name, mode) in self.held.drain(from..).rev() {
                 table.release(&name, Claim { owner: self.owner, mode });
             }
@@ -177,7 +177,7 @@ impl Drop for Locks {
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        let mut table = self.table.lock();
+        let mut table = self.table.write();
         table.dequeue(self.claim.owner);
         table.release(self.name, self.claim);
     }

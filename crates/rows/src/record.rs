@@ -16,6 +16,7 @@ use crate::row::{append, whole};
 
 /// A piece ends with the step that takes it past this size.
 const PIECE_BYTES: usize = 512 << 10;
+const USUAL_STEP_BYTES: usize = 256;
 
 /// What [`Database::apply`](crate::Database::apply) needs to commit a transaction.
 #[derive(Clone, Debug, Default)]
@@ -44,6 +45,7 @@ pub(crate) struct Recorder {
 
 impl Recorder {
     pub fn push(&mut self, step: &Step) {
+        self.piece.reserve(USUAL_STEP_BYTES);
         append(step, &mut self.piece);
         if self.piece.len() >= PIECE_BYTES {
             self.cut();
@@ -73,7 +75,8 @@ impl Recorder {
 
     fn cut(&mut self) {
         if !self.piece.is_empty() {
-            self.record.pieces.push(std::mem::take(&mut self.piece).into_boxed_slice().into());
+            self.record.pieces.push(Bytes::copy_from_slice(&self.piece));
+            self.piece.clear();
         }
     }
 }

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use crate::latch::Latch;
 
 /// A commit's number. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,7 +65,7 @@ struct Registration {
 pub(crate) struct Register {
     present: AtomicU64,
     opened: AtomicU64,
-    open: Mutex<BTreeMap<u64, OpenSnapshot>>,
+    open: Latch<BTreeMap<u64, OpenSnapshot>>,
 }
 
 impl Snapshot {
@@ -75,7 +76,7 @@ impl Snapshot {
 
     /// Notes that it stands for a snapshot that was opened `age` ago, as before a restart.
     pub fn backdate(&self, age: Duration) {
-        if let Some(open) = self.0.register.open.lock().get_mut(&self.0.number) {
+        if let Some(open) = self.0.register.open.write().get_mut(&self.0.number) {
             open.since = open.since.checked_sub(age).unwrap_or(open.since);
         }
     }
@@ -111,14 +112,14 @@ impl Register {
         let number = self.opened.fetch_add(1, Ordering::Relaxed);
         let since = Instant::now();
         // The present is read under the lock, so that no listing misses a snapshot of its past.
-        let mut open = self.open.lock();
+        let mut open = self.open.write();
         let position = position.unwrap_or_else(|| self.present());
         open.insert(number, OpenSnapshot { position, owner, since, reach });
         Snapshot(Arc::new(Registration { position, number, register: self.clone() }))
     }
 
     pub fn kept(&self) -> Kept {
-        let register = self.open.lock();
+        let register = self.open.read();
         let present = self.present();
         let past = || register.values().filter(|snapshot| snapshot.position < present);
         let following = past().filter(|snapshot| snapshot.reach == Reach::Onward);
@@ -131,12 +132,12 @@ impl Register {
     }
 
     pub fn list(&self) -> Vec<OpenSnapshot> {
-        self.open.lock().values().cloned().collect()
+        self.open.read().values().cloned().collect()
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.register.open.lock().remove(&self.number);
+        self.register.open.write().remove(&self.number);
     }
 }

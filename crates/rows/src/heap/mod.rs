@@ -168,7 +168,10 @@ impl Heap {
     /// Reads what a change to `key` will touch. Fetching that from memory is nearly all of a change's
     /// time, and this way readers are not shut out for it.
     pub fn warm(&self, key: &Key) {
-        black_box(self.computed.slot(key).map(|slot| self.computed.ended(slot..=slot).next()));
+        if let Some(slot) = self.computed.slot(key) {
+            black_box(self.computed.ended(slot..=slot).next());
+            black_box(self.departures.get(&(slot, NEVER)));
+        }
         if let Some(slot) = self.slot(key) {
             black_box((self.slots[slot].row.clone(), self.history.get(&(slot, NEVER))));
         }
