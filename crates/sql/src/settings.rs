@@ -89,6 +89,8 @@ pub(crate) struct Values {
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
+    pub default_isolation: &'static str,
+    pub is_read_only_by_default: bool,
 }
 
 impl Settings {
@@ -101,6 +103,8 @@ impl Settings {
             statement_timeout: None,
             lock_timeout: None,
             idle_timeout: None,
+            default_isolation: "read committed",
+            is_read_only_by_default: false,
         };
         values.texts.insert("session_authorization".into(), user.into());
         values.texts.insert("database".into(), database.into());
@@ -173,6 +177,8 @@ impl Values {
             "statement_timeout" => self.statement_timeout = timeout(),
             "lock_timeout" => self.lock_timeout = timeout(),
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout(),
+            "default_transaction_isolation" => self.default_isolation = isolation(name, &text)?,
+            "default_transaction_read_only" => self.is_read_only_by_default = text == "on",
             _ => {}
         }
         self.texts.insert(name.into(), text);

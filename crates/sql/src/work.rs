@@ -23,9 +23,9 @@ impl Work {
             escort: tenure.escort(),
             transaction: Transaction::begin(tenure.database(), owner),
             began_micros: time::now(),
-            is_read_only: defaults.get("default_transaction_read_only")? == "on",
+            is_read_only: defaults.is_read_only_by_default,
         };
-        work.set_isolation(defaults.get("default_transaction_isolation")?)?;
+        work.set_isolation(defaults.default_isolation)?;
         Ok(work)
     }
 
