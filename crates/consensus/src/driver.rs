@@ -8,8 +8,8 @@
 //! After a crowded turn it pauses. More is surely on its way, and what comes during a pause costs
 //! no wake-up here, and shares its bundles and its fsync. A lone caller never makes a turn crowded.
 //!
-//! For the same reason, news that several groups have committed waits a moment for another bundle to
-//! the same peer. A follower has little use for it until the database has logged the commits too.
+//! For the same reason, while proposals are frequent, news of a commit waits for the next bundle to the
+//! same peer. A follower has little use for it until the database has logged the commit too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -36,7 +36,9 @@ const INPUTS_A_TURN: usize = 4096;
 /// A turn is crowded if it has this many calls and messages.
 const CROWDED_TURN: usize = 4;
 const PAUSE: Duration = Duration::from_micros(250);
-const LONGEST_HOLD: Duration = Duration::from_millis(1);
+/// With so many proposals, another bundle is likely to leave before the longest hold is over.
+const FREQUENT_PROPOSALS_PER_TICK: usize = 25;
+const LONGEST_HOLD: Duration = Duration::from_millis(5);
 const BUNDLE_BYTES: usize = 1 << 20;
 /// Peers' messages are dropped while this much of them waits. Callers bound their own requests.
 const INBOX_BYTES: usize = 256 << 20;
@@ -211,14 +213,22 @@ pub struct Surroundings {
     pub writer: Sender<Vec<(GroupId, Change, Option<Seat>)>>,
 }
 
+/// What waits to be sent to one peer.
+struct Outgoing {
+    since: Instant,
+    envelopes: Vec<(GroupId, Envelope)>,
+}
+
 #[derive(Default)]
 struct Driver {
     groups: HashMap<GroupId, Box<Hosted>>,
     touched: Vec<GroupId>,
     changes: Vec<(GroupId, Change, Option<Seat>)>,
-    outgoing: HashMap<MemberId, Vec<(GroupId, Envelope)>>,
+    outgoing: HashMap<MemberId, Outgoing>,
     /// When what was left in `outgoing` must go.
     held_until: Option<Instant>,
+    proposals_this_tick: usize,
+    are_proposals_frequent: bool,
     vouched: bool,
     fitness: Fitness,
     ticks: u64,
@@ -305,6 +315,7 @@ impl Driver {
     }
 
     fn call(&mut self, seat: Seat, call: Call, around: &Surroundings) {
+        self.proposals_this_tick += usize::from(matches!(call, Call::Propose(_)));
         if let Some(hosted) = self.touch(seat.group).filter(|hosted| hosted.seat == seat) {
             hosted.call(call, &around.inbox);
         }
@@ -328,6 +339,8 @@ impl Driver {
                 hosted.member.tick();
             }
         }
+        self.are_proposals_frequent =
+            std::mem::take(&mut self.proposals_this_tick) >= FREQUENT_PROPOSALS_PER_TICK;
         self.ticks += 1;
         if self.ticks.is_multiple_of(RELEASE_TICKS) {
             snapdex_memory::release();
@@ -360,7 +373,8 @@ impl Driver {
             hosted.publish_status(around.me);
             let effects = hosted.member.flush();
             for (to, envelope) in effects.messages {
-                self.outgoing.entry(to).or_default().push((group, envelope));
+                let begin = || Outgoing { since: Instant::now(), envelopes: Vec::new() };
+                self.outgoing.entry(to).or_insert_with(begin).envelopes.push((group, envelope));
             }
             self.changes
                 .extend(effects.write.map(|w| (group, Change::Write(w), Some(hosted.seat))));
@@ -396,11 +410,12 @@ impl Driver {
 
     fn send(&mut self, around: &Surroundings) {
         let now = Instant::now();
-        let until = self.held_until.unwrap_or(now + LONGEST_HOLD);
-        let may_wait = |envelopes: &[(GroupId, Envelope)]| {
-            now < until && envelopes.len() > 1 && envelopes.iter().all(|(_, it)| it.is_news())
+        let may_wait = |Outgoing { since, envelopes }: &Outgoing| {
+            self.are_proposals_frequent
+                && now < *since + LONGEST_HOLD
+                && envelopes.iter().all(|(_, envelope)| envelope.is_news())
         };
-        for (to, envelopes) in self.outgoing.extract_if(|_, envelopes| !may_wait(envelopes)) {
+        for (to, Outgoing { envelopes, .. }) in self.outgoing.extract_if(|_, it| !may_wait(it)) {
             let Some(peer) = around.network.peer(to) else { continue };
             let mut envelopes = envelopes.into_iter().peekable();
             while envelopes.peek().is_some() {
@@ -413,7 +428,7 @@ impl Driver {
                 peer.send(&bundle);
             }
         }
-        self.held_until = (!self.outgoing.is_empty()).then_some(until);
+        self.held_until = self.outgoing.values().map(|held| held.since + LONGEST_HOLD).min();
     }
 }
 
