@@ -90,11 +90,11 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
         })
         .request(async |ReadLatencies| Latencies::of_this_process())
         .request_with(&database, async |db, Describe| db.describe().await)
-        .request_with(&database, async |db, ReadFeed { after, shard }| {
+        .request_with(&database, async |db, ReadFeed { after, shards }| {
             if !db.is_leading() {
                 return Err(Refusal::NotLeading);
             }
             let _ = tokio::time::timeout(LONG_POLL, db.feed().passes(after)).await;
-            Ok(db.feed().read(after, shard))
+            Ok(db.feed().read(after, shards))
         })
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Event, FeedBatch, FeedRecord, Position, ShardId};
+use snapdex_mvcc::{Commit, Event, FeedBatch, FeedRecord, Position, ShardId};
 use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::watch;
 
@@ -143,31 +143,37 @@ impl Feed {
         let _ = self.head.subscribe().wait_for(|head| *head > position).await;
     }
 
-    /// What follows `after`. If that is for one `shard`, other shards' commits may be left out.
-    pub(crate) fn read(&self, after: Position, shard: Option<ShardId>) -> FeedReply {
+    /// What follows `after`. If `shards` are given, commits that changed none of them are left out.
+    pub(crate) fn read(&self, after: Position, mut shards: Option<Vec<ShardId>>) -> FeedReply {
+        shards.iter_mut().for_each(|shards| shards.sort_unstable());
+        let is_wanted = |commit: &Commit| match &shards {
+            Some(shards) => commit.marks.iter().any(|it| shards.binary_search(&it.shard).is_ok()),
+            None => true,
+        };
         let image = self.image.lock();
-        let floor = image.trimmed.floor(shard);
+        let floors = shards.iter().flatten().map(|&shard| image.trimmed.floor(Some(shard)));
+        let floor = floors.max().unwrap_or(image.trimmed.through);
         if after < floor {
             return FeedReply::Trimmed(floor);
         }
-        let mut rest = image.records.after(after).flatten();
-        let mut records = Vec::new();
+        let mut batch = FeedBatch { after, through: after, records: Vec::new() };
         let mut items = 0;
-        while records.len() < MAX_BATCH_RECORDS
-            && items < MAX_BATCH_ITEMS
-            && let Some(record) = rest.next()
-        {
+        for (seen, record) in image.records.after(after).flatten().enumerate() {
+            // The records that are left out count too, because commits wait for this lock.
+            if seen >= MAX_BATCH_RECORDS || items >= MAX_BATCH_ITEMS {
+                return FeedReply::Batch(batch);
+            }
+            batch.through = record.position;
             if let Event::Commit(commit) = &record.event {
                 items += commit.marks.iter().count() + commit.rolled_back.range_count();
+                if !is_wanted(commit) {
+                    continue;
+                }
             }
-            records.push(record.clone());
+            batch.records.push(record.clone());
         }
-        let is_cut = rest.next().is_some();
-        let through = match records.last() {
-            Some(last) if is_cut => last.position,
-            _ => image.head.max(after),
-        };
-        FeedReply::Batch(FeedBatch { after, through, records })
+        batch.through = image.head.max(after);
+        FeedReply::Batch(batch)
     }
 }
 
@@ -185,7 +191,7 @@ fn is_horizon(record: &FeedRecord) -> bool {
 mod tests {
     use proptest::prelude::*;
     use snapdex_mvcc::{
-        Command, Commit, Generation, Horizon, Incarnation, Marks, Serial, Succession, Writer,
+        Command, Generation, Horizon, Incarnation, Marks, Serial, Succession, Writer,
     };
 
     use super::*;
@@ -267,6 +273,25 @@ mod tests {
         FeedRecord { position: Position(position), event: Event::Commit(commit) }
     }
 
+    #[test]
+    fn a_reader_gets_only_the_commits_to_its_shards_and_needs_all_of_them_untrimmed() {
+        let feed = Feed::default();
+        let commits = (2..=20_000).map(|position| commit(position, (position % 100) as u16));
+        feed.append([record(1)].into_iter().chain(commits), Position(20_000));
+        let read = |after| feed.read(after, Some(vec![shard(70), shard(7)]));
+        let (mut after, mut positions) = (Position(0), Vec::new());
+        while after < feed.head() {
+            let FeedReply::Batch(batch) = read(after) else { panic!("nothing was trimmed") };
+            positions.extend(batch.records.iter().map(|record| record.position.0));
+            after = batch.through;
+        }
+        let expected = (1..=20_000).filter(|at| *at == 1 || [7, 70].contains(&(at % 100)));
+        assert!(positions.into_iter().eq(expected));
+
+        feed.trim(Trim { through: Position(500), spared: [(shard(7), Position(0))].into() });
+        assert!(matches!(read(Position(0)), FeedReply::Trimmed(Position(500))));
+    }
+
     proptest! {
         /// Each record is a commit to one of three shards, or an incarnation.
         #[test]
@@ -292,7 +317,7 @@ mod tests {
             }
             let mut kept: std::collections::BTreeSet<u64> = (furthest + 1..=40).collect();
             for (number, floor) in (0..).zip(floors) {
-                let read = |after| feed.read(Position(after), Some(shard(number)));
+                let read = |after| feed.read(Position(after), Some(vec![shard(number)]));
                 prop_assert!(floor == 0 || matches!(read(floor - 1), FeedReply::Trimmed(_)));
                 let FeedReply::Batch(batch) = read(floor) else { panic!("it was trimmed too far") };
                 for (at, _) in numbered().filter(|(at, to)| *at > floor && to.is_none_or(|to| to == number)) {

@@ -125,8 +125,8 @@ impl Database {
     }
 
     /// The feed after a position. If there is nothing yet, it waits a while for something.
-    pub async fn read_feed(&self, after: Position, shard: Option<ShardId>) -> FeedReply {
-        let request = ReadFeed { after, shard };
+    pub async fn read_feed(&self, after: Position, shards: Option<Vec<ShardId>>) -> FeedReply {
+        let request = ReadFeed { after, shards };
         loop {
             // A long wait looks just like a paused leader, so we rely on other calls to notice one.
             let mut guess = self.stores.guess.subscribe();

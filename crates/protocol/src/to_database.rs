@@ -77,8 +77,8 @@ pub struct Unpin {
 pub struct ReadFeed {
     /// The position that the caller has reached.
     pub after: Position,
-    /// The shard that it reads for, unless it wants every record.
-    pub shard: Option<ShardId>,
+    /// The shards that it reads for, unless it wants every record. Commits to others are left out.
+    pub shards: Option<Vec<ShardId>>,
 }
 
 /// Asks any store, leader or not, how it is.

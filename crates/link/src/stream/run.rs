@@ -8,6 +8,7 @@ use snapdex_mvcc::{Change, Incarnation, Serial};
 
 /// The most that a batch's head takes.
 const HEAD_BYTES: usize = 32;
+const USUAL_CHANGE_BYTES: usize = 256;
 
 /// Consecutive changes of one stream.
 #[derive(Default)]
@@ -19,6 +20,7 @@ pub struct Run {
 impl Run {
     /// Adds a change at the end.
     pub fn push(&mut self, change: &Change) {
+        self.encoded.reserve(USUAL_CHANGE_BYTES);
         postcard::to_io(change, &mut self.encoded).expect("plain data always encodes");
         self.changes += 1;
     }

@@ -354,7 +354,7 @@ impl Driver {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            database.read_feed(received, Some(shard)).await
+            database.read_feed(received, Some(vec![shard])).await
         })
     }
 

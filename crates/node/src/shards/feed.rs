@@ -13,6 +13,9 @@
 //! Whoever finds a replica at the start of its lull may take it to be at the end. The work for a
 //! batch is thus in proportion to its commits, however many replicas the node has.
 //!
+//! A node with few replicas asks only for their shards' commits. A replica that opens while such a
+//! request is under way has no part in the reply, and so has missed that stretch.
+//!
 //! Each replica has its own position, which is saved with its files. One that has fallen behind the
 //! subscription, by restarting or by overflowing its inbox, sees a gap and reads the feed by itself
 //! until it is level again. So an inbox need not be reliable.
@@ -32,11 +35,13 @@ use crate::database::Database;
 use crate::metrics::{Metrics, Stopwatch};
 
 const INBOX_BATCHES: usize = 1024;
+/// A node with more replicas reads the whole feed, since naming them in each request would cost more.
+const MAX_NAMED_SHARDS: usize = 64;
 
 /// Every node reads the feed from one store, which is at its busiest when there are many commits. So
 /// a batch that shows a high rate is followed by a pause. A still larger one shows that the node is
 /// behind, and is not.
-const LARGE_BATCH_RECORDS: Range<usize> = 48..2048;
+const LARGE_BATCH_POSITIONS: Range<u64> = 48..2048;
 const PAUSE_AFTER_LARGE_BATCH: Duration = Duration::from_millis(3);
 
 /// The subscription.
@@ -88,21 +93,28 @@ impl Feed {
     pub async fn follow(&self, database: &Database, metrics: &Metrics) {
         let present = database.fresh().await.map(|grant| grant.snapshot.position);
         let mut reply = FeedReply::Trimmed(present.unwrap_or_default());
+        let mut shards = None;
         loop {
             let batch = match reply {
                 FeedReply::Batch(batch) => batch,
                 FeedReply::Trimmed(at) => FeedBatch { after: at, through: at, records: Vec::new() },
             };
-            metrics.count_feed(&batch, self.time.time(|| self.deal(&batch)));
-            if LARGE_BATCH_RECORDS.contains(&batch.records.len()) {
+            metrics.count_feed(&batch, self.time.time(|| self.deal(&batch, shards.as_deref())));
+            if LARGE_BATCH_POSITIONS.contains(&batch.through.0.saturating_sub(batch.after.0)) {
                 tokio::time::sleep(PAUSE_AFTER_LARGE_BATCH).await;
             }
-            reply = database.read_feed(batch.through, None).await;
+            shards = self.shards_to_read();
+            reply = database.read_feed(batch.through, shards.clone()).await;
         }
     }
 
-    /// Returns how many replicas it woke.
-    fn deal(&self, batch: &FeedBatch) -> usize {
+    fn shards_to_read(&self) -> Option<Vec<ShardId>> {
+        let subscribers = self.subscribers.lock();
+        (subscribers.len() <= MAX_NAMED_SHARDS).then(|| subscribers.keys().copied().collect())
+    }
+
+    /// Deals a batch that was read for `shards`, or for all. Returns how many replicas it woke.
+    fn deal(&self, batch: &FeedBatch, shards: Option<&[ShardId]>) -> usize {
         let mut subscribers = self.subscribers.lock();
         if batch.after > *self.dealt.borrow() {
             subscribers.values_mut().for_each(|each| each.skip_to(batch.after));
@@ -121,6 +133,12 @@ impl Feed {
                 }
             } else {
                 subscribers.iter_mut().for_each(|(shard, each)| add(*shard, each, record));
+            }
+        }
+        if let Some(shards) = shards {
+            for (_, latecomer) in subscribers.iter_mut().filter(|(it, _)| !shards.contains(it)) {
+                latecomer.records.clear();
+                latecomer.skip_to(batch.through);
             }
         }
         for shard in &concerned {
@@ -228,7 +246,7 @@ mod tests {
     fn a_commit_wakes_only_the_replicas_that_it_changed() {
         let feed = Feed::default();
         let mut inboxes: Vec<_> = (0..1000).map(|number| feed.subscribe(shard(number))).collect();
-        assert_eq!(feed.deal(&batch(1, Some(7))), 1);
+        assert_eq!(feed.deal(&batch(1, Some(7)), None), 1);
         assert_eq!(inboxes.iter().filter(|inbox| !inbox.batches.is_empty()).count(), 1);
         assert_eq!(inboxes[8].lull.stretch(), Position(0)..Position(1));
     }
@@ -237,8 +255,8 @@ mod tests {
     fn a_replica_whose_inbox_overflowed_has_no_lull_and_reads_by_itself() {
         let (feed, last) = (Feed::default(), INBOX_BATCHES as u64 + 1);
         let mut inbox = feed.subscribe(shard(0));
-        (1..=last).for_each(|position| _ = feed.deal(&batch(position, Some(0))));
-        feed.deal(&batch(last + 1, Some(1)));
+        (1..=last).for_each(|position| _ = feed.deal(&batch(position, Some(0)), None));
+        feed.deal(&batch(last + 1, Some(1)), None);
         let mut received = Position(0);
         while let Some(batch) = inbox.next(received).now_or_never().expect("it must not wait") {
             received = batch.through;
@@ -250,29 +268,30 @@ mod tests {
     fn what_is_doubted_moves_no_replica() {
         let feed = Feed::default();
         let mut inbox = feed.subscribe(shard(0));
-        (1..=9)
-            .for_each(|position| _ = feed.deal(&batch(position, Some(u16::from(position != 5)))));
+        (1..=9).for_each(|position| {
+            _ = feed.deal(&batch(position, Some(u16::from(position != 5))), None)
+        });
         assert!(inbox.lull.stretch().contains(&Position(6)));
         inbox.lull.doubt();
         assert!(!inbox.lull.stretch().contains(&Position(6)));
         assert!(inbox.next(Position(3)).now_or_never().expect("it must not wait").is_none());
-        feed.deal(&batch(10, Some(1)));
+        feed.deal(&batch(10, Some(1)), None);
         assert_eq!(inbox.lull.stretch(), Position(9)..Position(10));
     }
 
     proptest! {
-        /// Each step is a record, whether the subscription misses it, and whether the shard is
-        /// subscribed anew.
+        /// Each step is a record, whether the subscription misses it, whether the shard is
+        /// subscribed anew, and whether the record was read for the other shards only.
         #[test]
         fn neither_a_lull_nor_a_batch_hides_a_record(
             steps in prop::collection::vec(
-                (prop::option::weighted(0.9, 0..4_u16), prop::bool::weighted(0.1), prop::bool::weighted(0.05)),
+                (prop::option::weighted(0.9, 0..4_u16), prop::bool::weighted(0.1), prop::bool::weighted(0.05), prop::bool::weighted(0.2)),
                 1..100,
             ),
         ) {
             let (feed, mut ours, mut lulls) = (Feed::default(), Vec::new(), Vec::new());
             let mut inbox = feed.subscribe(shard(0));
-            for ((to, is_missed, is_reopened), position) in steps.into_iter().zip(1..) {
+            for ((to, is_missed, is_reopened, is_for_others), position) in steps.into_iter().zip(1..) {
                 ours.extend(to.is_none_or(|number| number == 0).then_some(Position(position)));
                 let within = |after: Position, through: Position| {
                     ours.iter().copied().filter(move |at| after < *at && *at <= through)
@@ -280,8 +299,12 @@ mod tests {
                 if is_reopened {
                     lulls.push(std::mem::replace(&mut inbox, feed.subscribe(shard(0))).lull);
                 }
-                if !is_missed {
-                    feed.deal(&batch(position, to));
+                if is_for_others {
+                    let mut batch = batch(position, to);
+                    batch.records.retain(|_| to != Some(0));
+                    feed.deal(&batch, Some(&[1, 2, 3].map(shard)));
+                } else if !is_missed {
+                    feed.deal(&batch(position, to), feed.shards_to_read().as_deref());
                 }
                 while let Ok(FeedBatch { after, through, records }) = inbox.batches.try_recv() {
                     prop_assert!(records.iter().map(|it| it.position).eq(within(after, through)));
