@@ -50,6 +50,11 @@ impl DocSet {
         set
     }
 
+    /// What it costs to make the union of so many postings, in units of the time to read one.
+    pub fn union_cost(part_docs: u32, postings: u64) -> u64 {
+        postings + (8 * postings).min(u64::from(part_docs) / 32)
+    }
+
     /// The docs of some bands, which have so many together.
     pub fn of_bands(
         part_docs: u32,

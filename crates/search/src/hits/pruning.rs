@@ -25,11 +25,11 @@ const MIN_ZONES_TO_FILTER: usize = 16;
 /// Matches that have not been found are looked for zone by zone, in at most one zone in so many.
 const MIN_ZONES_PER_SEARCHED_ZONE: usize = 32;
 
-/// A sort reads postings instead if it has at least so many matches for each of them.
+/// A sort may read postings instead: several times as many as it expects to need, or one for every
+/// so many matches.
 const MATCHES_PER_POSTING: u64 = 16;
-/// It may read as many as it has matches if zones cannot prune well. On a first page they do, and cost
-/// about as much as reading so many postings for each hit.
-const POSTINGS_PER_HIT: u64 = 64;
+/// For more hits than this, the first bands of a column beat its zones.
+const MAX_HITS_BY_ZONE: usize = 128;
 /// Opening a term's list costs about as much as reading so many postings.
 const POSTINGS_PER_TERM: u64 = 16;
 
@@ -185,6 +185,10 @@ fn docs_of_first_lists(
     let key_of_nulls = column.key_of_nulls();
     let (first_key, last_key) = top.first_keys().into_inner();
     let first_key = first_key.max(column.floor_of(query));
+    // The zones with the best numbers are sure to hold the first few hits.
+    if lists.are_bands() && first_key == i64::MIN && top.k() <= MAX_HITS_BY_ZONE {
+        return Ok(None);
+    }
 
     // A binary search for the first list that is not wholly before the page.
     let mut first_rank = 0;
@@ -199,10 +203,7 @@ fn docs_of_first_lists(
 
     // This should give twice the hits that are wanted, if the matches are spread evenly.
     let mut wanted_postings = 2 * top.k() as u64 * u64::from(part.reader.len()) / count;
-    let is_first_page = first_key == i64::MIN;
-    let max_postings = if is_first_page { POSTINGS_PER_HIT * top.k() as u64 } else { u64::MAX };
-    let budget =
-        (count / MATCHES_PER_POSTING).max(count.min(max_postings).min(4 * wanted_postings));
+    let budget = (count / MATCHES_PER_POSTING).max(count.min(4 * wanted_postings));
     let mut ranks = first_rank..first_rank;
     let mut postings = 0;
     // Without a threshold to stop at, the wanted postings must all be read.

@@ -439,6 +439,10 @@ impl SortedLists<'_> {
         }
     }
 
+    pub fn are_bands(&self) -> bool {
+        matches!(self.lists, Lists::Bands(_))
+    }
+
     /// The keys of a list's values.
     pub fn keys(&self, rank: usize) -> RangeInclusive<i64> {
         let place = self.place(rank);

@@ -82,8 +82,12 @@ impl<'a> BandLookup<'a> {
     }
 
     /// What it costs to find the [`matches`](Self::matches) within some docs.
-    pub fn cost(&self, reach: &Range<Doc>) -> u64 {
-        let inside = self.nearest_bins(reach).map_or_else(|| self.inside_docs(), |(_, cost)| cost);
+    pub fn cost(&self, part_docs: u32, reach: &Range<Doc>) -> u64 {
+        let inside = match (self.nearest_bins(reach), &self.inside[..]) {
+            (Some((_, cost)), _) => cost + u64::from(part_docs) / 256,
+            (None, [run]) if run.len() == 1 => self.inside_docs(),
+            (None, _) => DocSet::union_cost(part_docs, self.inside_docs()),
+        };
         inside + self.crossing_docs() * (1 + COST_TO_READ_VALUE)
     }
 

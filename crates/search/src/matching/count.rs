@@ -33,7 +33,7 @@ pub(crate) fn is_worth_counting(filter: &Filter, view: &View) -> bool {
         Filter::Range(range) => range.lookup().is_some_and(|lookup| {
             let hidden = u64::from(part_docs) - view.count();
             lookup.inside_docs() >= min_matches
-                && hidden * COST_TO_READ_VALUE <= lookup.cost(&(Doc(0)..Doc(part_docs)))
+                && hidden * COST_TO_READ_VALUE <= lookup.cost(part_docs, &(Doc(0)..Doc(part_docs)))
         }),
         Filter::Not(filter) => filter.cost() <= u64::from(part_docs) / 2,
         Filter::AtLeast(1, clauses) => clauses.split_last().is_some_and(|(largest, others)| {

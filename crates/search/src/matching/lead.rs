@@ -126,7 +126,8 @@ impl Search<'_> {
     /// testing about `asked` docs on the column. Such a set is right only within the reach.
     fn use_indexes<'a>(&self, filter: Filter<'a>, asked: u64) -> Result<Filter<'a>> {
         let Search { part_docs, deadline, .. } = *self;
-        let column_cost = asked * COST_TO_READ_VALUE;
+        // Values that lie close together share their cache lines.
+        let column_cost = (asked * COST_TO_READ_VALUE).min(asked + self.reach_docs());
         let reach = &self.reach;
         Ok(match filter {
             Filter::Keywords(set) => {
@@ -142,7 +143,7 @@ impl Search<'_> {
             Filter::Numbers(mut set) if asked >= MIN_DOCS_TO_TRY_BANDS => {
                 deadline.spend(64 * set.ranges.len())?;
                 let lookup = set.bands.map(|bands| BandLookup::new(bands, &set.ranges));
-                match lookup.filter(|lookup| lookup.cost(reach) <= column_cost) {
+                match lookup.filter(|lookup| lookup.cost(part_docs, reach) <= column_cost) {
                     Some(lookup) => {
                         let retain = |docs: &mut Vec<Doc>| set.retain(docs);
                         Filter::set(lookup.matches(part_docs, reach, retain, deadline)?)
@@ -154,7 +155,7 @@ impl Search<'_> {
                 let Some(lookup) = range.lookup() else { return Ok(Filter::Range(range)) };
                 // A column without a sketch is clustered, so its zone map decides most docs.
                 let docs_per_cost = if lookup.has_sketch() { 1 } else { SKETCH_DOCS_PER_COST };
-                if lookup.cost(reach) > column_cost.min(self.reach_docs() / docs_per_cost) {
+                if lookup.cost(part_docs, reach) > column_cost.min(self.reach_docs() / docs_per_cost) {
                     return Ok(Filter::Range(range));
                 }
                 let retain = |docs: &mut Vec<Doc>| range.filter.retain_unordered(docs);
