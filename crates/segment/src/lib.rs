@@ -49,9 +49,11 @@ pub use paging::limit_resident_bytes;
 pub use part::{Part, PartId};
 pub use reader::Reader;
 pub use segment::{Segment, are_sound};
-pub use simd::{prefetch_each, vectorised};
+pub use simd::{equal_bits, prefetch_each, vectorised};
 pub use tail::Tail;
-pub use terms::{Bands, BlockMax, Impact, Piece, Positions, Postings, Sketch, Terms};
+pub use terms::{
+    Bands, BlockMax, Impact, Piece, Positions, Postings, Sketch, Terms, count_through,
+};
 pub use vector::{bits_where, bounds_of, compact, count_where, look_up};
 pub use view::{FieldTotals, View};
 pub use write::{DocMap, Scribe, write};

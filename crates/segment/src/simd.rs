@@ -42,6 +42,68 @@ pub fn vectorised<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
+/// A bit for each of sixteen numbers, which is set if that number is `wanted`.
+#[inline(always)]
+pub fn equal_bits(numbers: &[u32; 16], wanted: u32) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 has SSE2.
+    unsafe {
+        use std::arch::x86_64::*;
+        let [a, b, c, d]: [__m128i; 4] = bytemuck::cast(*numbers);
+        let equal = |four| _mm_cmpeq_epi32(four, _mm_set1_epi32(wanted as i32));
+        let [low, high] =
+            [_mm_packs_epi32(equal(a), equal(b)), _mm_packs_epi32(equal(c), equal(d))];
+        _mm_movemask_epi8(_mm_packs_epi16(low, high)) as u32
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    numbers.iter().zip(0..).fold(0, |bits, (&number, at)| bits | u32::from(number == wanted) << at)
+}
+
+/// Replaces each number with the sum of `start` and the numbers up to it, each increased by `step`.
+/// Returns the last sum. They wrap around.
+#[inline]
+pub(crate) fn prefix_sums(numbers: &mut [u32], start: u32, step: u32) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    if numbers.len() >= 8 && has_avx512() {
+        // SAFETY: the processor has what the function needs.
+        return unsafe { wide_prefix_sums(numbers, start, step) };
+    }
+    numbers.iter_mut().fold(start, |sum, number| {
+        *number = sum.wrapping_add(number.wrapping_add(step));
+        *number
+    })
+}
+
+/// The scan of Hillis and Steele, on sixteen numbers at a time.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512f")]
+fn wide_prefix_sums(numbers: &mut [u32], start: u32, step: u32) -> u32 {
+    use std::arch::x86_64::*;
+    let zero = _mm512_setzero_si512();
+    let step = _mm512_set1_epi32(step as i32);
+    let mut carry = _mm512_set1_epi32(start as i32);
+    for chunk in numbers.chunks_mut(16) {
+        let lanes = (u32::from(u16::MAX) >> (16 - chunk.len())) as u16;
+        // SAFETY: only as many are loaded as the chunk has.
+        let mut sums = unsafe { _mm512_maskz_loadu_epi32(lanes, chunk.as_ptr().cast()) };
+        sums = _mm512_maskz_add_epi32(lanes, sums, step);
+        sums = _mm512_add_epi32(sums, _mm512_alignr_epi32::<15>(sums, zero));
+        sums = _mm512_add_epi32(sums, _mm512_alignr_epi32::<14>(sums, zero));
+        sums = _mm512_add_epi32(sums, _mm512_alignr_epi32::<12>(sums, zero));
+        sums = _mm512_add_epi32(sums, _mm512_alignr_epi32::<8>(sums, zero));
+        // SAFETY: only as many are stored as the chunk has.
+        unsafe {
+            _mm512_mask_storeu_epi32(
+                chunk.as_mut_ptr().cast(),
+                lanes,
+                _mm512_add_epi32(sums, carry),
+            );
+        }
+        carry = _mm512_add_epi32(carry, _mm512_permutexvar_epi32(_mm512_set1_epi32(15), sums));
+    }
+    _mm512_cvtsi512_si32(carry) as u32
+}
+
 /// Asks for the first few cache lines of some bytes, without waiting for them.
 #[inline(always)]
 pub(crate) fn prefetch<const LINES: usize>(bytes: &[u8]) {

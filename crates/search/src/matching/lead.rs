@@ -155,7 +155,9 @@ impl Search<'_> {
                 let Some(lookup) = range.lookup() else { return Ok(Filter::Range(range)) };
                 // A column without a sketch is clustered, so its zone map decides most docs.
                 let docs_per_cost = if lookup.has_sketch() { 1 } else { SKETCH_DOCS_PER_COST };
-                if lookup.cost(part_docs, reach) > column_cost.min(self.reach_docs() / docs_per_cost) {
+                if lookup.cost(part_docs, reach)
+                    > column_cost.min(self.reach_docs() / docs_per_cost)
+                {
                     return Ok(Filter::Range(range));
                 }
                 let retain = |docs: &mut Vec<Doc>| range.filter.retain_unordered(docs);

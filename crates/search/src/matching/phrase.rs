@@ -6,26 +6,28 @@
 //! together take about one lookup for each occurrence.
 //!
 //! That would not hold if a word had a pass for each time that the phrase repeats it: a thousand
-//! b's would cost a thousand lookups for each b of a text. So only a word's first place in the
-//! phrase gets a pass, and a phrase with repeats is then counted by the Knuth-Morris-Pratt algorithm,
-//! in the docs that are left.
+//! b's would cost a thousand lookups for each b of a text. So in a phrase with more than a few
+//! repeats only a word's first place gets a pass, and the phrase is then counted by the
+//! Knuth-Morris-Pratt algorithm, in the docs that are left.
 
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Postings};
 
-use super::postings::{Cursor, Occurrence};
+use super::postings::{Cursor, Occurrences};
 use crate::deadline::Deadline;
 
 /// About how many starts are thinned out together.
 const STARTS_PER_PASS: usize = 2048;
+/// A phrase with at most so many repeats has a pass for each of its places.
+const MAX_REPEATS_WITH_PASSES: usize = 2;
 
 /// A phrase in one part. The docs that it is asked about must ascend.
 pub(crate) struct Phrase<'a> {
-    /// Each distinct word with its first place in the phrase, the rarest first.
+    /// The words that get a pass, each with its place in the phrase, the rarest first.
     words: Vec<(Cursor<'a>, u32)>,
     /// The rarest word's occurrences that may yet be in the phrase.
-    starts: Vec<Occurrence>,
-    /// Present if the phrase has some word more than once.
+    starts: Occurrences,
+    /// Present if some places get no pass.
     repeats: Option<Box<KnuthMorrisPratt<'a>>>,
 }
 
@@ -52,10 +54,16 @@ impl<'a> Phrase<'a> {
             pattern.push(first_place as u32);
         }
         words.first()?;
+        let repeats = if pattern.len() - words.len() > MAX_REPEATS_WITH_PASSES {
+            Some(Box::new(KnuthMorrisPratt::new(&words, pattern)))
+        } else {
+            for (place, _) in (0..).zip(pattern).filter(|(place, first)| place != first) {
+                words.push((Cursor::new(postings(&phrase[place as usize])?), place));
+            }
+            None
+        };
         words.sort_by_key(|(cursor, _)| cursor.len());
-        let has_repeats = words.len() < pattern.len();
-        let repeats = has_repeats.then(|| Box::new(KnuthMorrisPratt::new(&words, pattern)));
-        Some(Phrase { words, starts: Vec::new(), repeats })
+        Some(Phrase { words, starts: Occurrences::default(), repeats })
     }
 
     /// New cursors for the words that are worth asking about before any positions are read: the
@@ -95,15 +103,16 @@ impl<'a> Phrase<'a> {
         mut each: impl FnMut(Doc, u32),
     ) -> Result<()> {
         let Some(((rarest, own), others)) = self.words.split_first_mut() else { return Ok(()) };
+        rarest.postings.prefetch(docs);
         while !docs.is_empty() {
             docs = rarest.occurrences(docs, STARTS_PER_PASS, &mut self.starts);
-            deadline.spend(self.starts.len())?;
+            deadline.spend(self.starts.docs.len())?;
             for (cursor, place) in &mut *others {
                 cursor.retain_beside(&mut self.starts, place.wrapping_sub(*own));
-                deadline.spend(self.starts.len())?;
+                deadline.spend(self.starts.docs.len())?;
             }
-            for starts in self.starts.chunk_by(|a, b| a.doc == b.doc) {
-                let doc = starts[0].doc;
+            for starts in self.starts.docs.chunk_by(Doc::eq) {
+                let doc = starts[0];
                 let frequency = match &mut self.repeats {
                     Some(repeats) => repeats.count(doc, deadline)?,
                     None => starts.len() as u32,
@@ -141,11 +150,11 @@ impl<'a> KnuthMorrisPratt<'a> {
     /// At how many positions of the doc the phrase starts.
     fn count(&mut self, doc: Doc, deadline: &Deadline) -> Result<u32> {
         let mut text = Vec::new();
-        let mut found = Vec::new();
+        let mut found = Occurrences::default();
         for (cursor, name) in &mut self.words {
             cursor.occurrences(&[doc], usize::MAX, &mut found);
-            deadline.spend(Postings::BLOCK_DOCS + found.len())?;
-            text.extend(found.iter().map(|occurrence| (occurrence.at, *name)));
+            deadline.spend(Postings::BLOCK_DOCS + found.docs.len())?;
+            text.extend(found.positions.iter().map(|&position| (position, *name)));
         }
         // The stable sort merges the words' runs, which are in order already.
         text.sort();

@@ -1,8 +1,9 @@
 //! Finding which docs of a block have a term.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use snapdex_segment::{Doc, Postings, set_bits};
+use snapdex_segment::{Doc, Positions, Postings, count_through, equal_bits, set_bits, vectorised};
 
 use crate::bitmap::and;
 use crate::docs::WindowWords;
@@ -10,28 +11,100 @@ use crate::docs::WindowWords;
 /// Looking one doc up in a list costs about as much as turning so many postings into bits.
 const POSTINGS_PER_LOOKUP: u64 = 6;
 
+/// The positions of several docs are decoded together only if they are at most so many.
+const MAX_POSITIONS_AT_ONCE: usize = 8192;
+
 const TABLE_DOCS: usize = 8192;
 const MIN_LOOKUPS_FOR_TABLE: usize = 16;
 
 /// One term's postings. The docs that it is asked about must ascend from call to call.
 pub(crate) struct Cursor<'a> {
     pub postings: Postings<'a>,
+    /// The places of the docs that were last [located](Self::locate).
     places: Vec<u8>,
+    positions: Vec<u32>,
     /// Room for the table of a [`Locator`].
     table: Option<Box<[u8; TABLE_DOCS]>>,
 }
 
-/// A doc, and a position in its text.
-#[derive(Clone, Copy)]
-pub(super) struct Occurrence {
-    pub doc: Doc,
-    pub at: u32,
+/// Some positions in the texts of some docs, in ascending order of both.
+#[derive(Default)]
+pub(super) struct Occurrences {
+    pub docs: Vec<Doc>,
+    pub positions: Vec<u32>,
+}
+
+/// A term's positions in some docs that are all within one block.
+struct Stretch<'c> {
+    /// The place of each of those docs in the block.
+    places: &'c [u8],
+    block: Positions<'c>,
+    /// The block's positions from the `first` on, and padding. It is empty if no doc has the term.
+    decoded: &'c [u32],
+    first: usize,
+}
+
+impl Stretch<'_> {
+    /// How many positions the doc at a place has, and a slice that begins with them.
+    #[inline(always)]
+    fn positions(&self, place: u8) -> (usize, &[u32]) {
+        let span = self.block.span(place);
+        let start =
+            span.start.wrapping_sub(self.first).min(self.decoded.len() - Positions::PADDING);
+        (span.end.wrapping_sub(span.start), &self.decoded[start..])
+    }
+
+    /// Appends the occurrences in its docs to the first `len` of `found`, and returns the new length.
+    #[inline(always)]
+    fn write(&self, docs: &[Doc], found: &mut Occurrences, mut len: usize) -> usize {
+        // Few docs have a word more often than this, and how often cannot be predicted. So this many
+        // occurrences are written for each doc, and the next doc overwrites the spare ones.
+        const USUAL: usize = 8;
+        let room = len + self.decoded.len();
+        if found.docs.len() < room {
+            found.docs.resize(2 * room, Doc(0));
+            found.positions.resize(2 * room, 0);
+        }
+        let found_docs = &mut found.docs[..room];
+        let found_positions = &mut found.positions[..room];
+        for (&doc, &place) in docs.iter().zip(self.places) {
+            let (count, positions) = self.positions(place);
+            found_docs[len..][..USUAL].fill(doc);
+            found_positions[len..][..USUAL].copy_from_slice(&positions[..USUAL]);
+            if count > USUAL {
+                found_docs[len..][..count].fill(doc);
+                found_positions[len..][..count].copy_from_slice(&positions[..count]);
+            }
+            len += count;
+        }
+        len
+    }
+
+    /// Finds which of its docs have the term at `distance` from their own one of `positions`. It
+    /// writes their indexes, counted from `first`, to `found`, and returns how many they are.
+    #[inline(never)]
+    fn find(&self, positions: &[u32], distance: u32, first: u32, found: &mut [u32]) -> usize {
+        let mut len = 0;
+        for ((&place, position), index) in self.places.iter().zip(positions).zip(first..) {
+            let wanted = position.wrapping_add(distance);
+            let (count, own) = self.positions(place);
+            let is_found = match own.first_chunk() {
+                Some(own) if count <= own.len() => {
+                    ((equal_bits(own, wanted) | 1 << own.len()).trailing_zeros() as usize) < count
+                }
+                _ => own[..count].binary_search(&wanted).is_ok(),
+            };
+            found[len] = index;
+            len += usize::from(is_found);
+        }
+        len
+    }
 }
 
 impl<'a> Cursor<'a> {
     #[inline]
     pub fn new(postings: Postings<'a>) -> Self {
-        Cursor { postings, places: Vec::new(), table: None }
+        Cursor { postings, places: Vec::new(), positions: Vec::new(), table: None }
     }
 
     /// How many docs have the term, visible or not.
@@ -64,11 +137,12 @@ impl<'a> Cursor<'a> {
             let byte = |doc: Doc| bytes.get(doc.index() / 8).copied().unwrap_or(0);
             return Doc::retain(docs, |doc| byte(doc) >> (doc.0 % 8) & 1 == 1);
         }
+        self.postings.prefetch(docs);
         let mut at = 0;
         let mut kept = 0;
         while docs.get(at).is_some_and(|&doc| self.postings.reach(doc)) {
             let block = self.postings.docs();
-            let end = at + count_within(&docs[at..], block, |&doc| doc);
+            let end = at + count_through(&docs[at..], block[block.len() - 1]);
             let locator = Locator::new(block, end - at, &mut self.table);
             for at in at..end {
                 docs[kept] = docs[at];
@@ -109,18 +183,66 @@ impl<'a> Cursor<'a> {
         and(words, &own);
     }
 
+    /// Moves to the block that the first of some docs would be in, and replaces `places` with the
+    /// place there of each of the first few. It says whether there are any, or the list has ended.
+    #[inline(always)]
+    fn locate(&mut self, docs: &[Doc]) -> bool {
+        self.places.clear();
+        if self.postings.bitmap().is_some() {
+            self.postings.locate_by_bitmap(docs, &mut self.places);
+        } else if docs.first().is_some_and(|&doc| self.postings.reach(doc)) {
+            let block = self.postings.docs();
+            let within = &docs[..count_through(docs, block[block.len() - 1])];
+            let locator = Locator::new(block, within.len(), &mut self.table);
+            self.places.extend(within.iter().map(|&doc| {
+                let (place, is_there) = locator.find(doc);
+                select_unpredictable(is_there, place as u8, Postings::ABSENT)
+            }));
+        }
+        !self.places.is_empty()
+    }
+
     /// Replaces `frequencies` with how often each doc has the term.
     pub fn frequencies(&mut self, docs: &[Doc], frequencies: &mut Vec<u32>) {
         frequencies.clear();
-        while docs.get(frequencies.len()).is_some_and(|&doc| self.postings.reach(doc)) {
-            let (block, known) = self.postings.docs_and_frequencies();
-            let rest = &docs[frequencies.len()..];
-            let within = &rest[..count_within(rest, block, |&doc| doc)];
-            let locator = Locator::new(block, within.len(), &mut self.table);
-            let found = within.iter().map(|&doc| locator.find(doc));
-            frequencies.extend(found.map(|(place, is_there)| known[place] * u32::from(is_there)));
-        }
+        self.postings.prefetch(docs);
+        vectorised(
+            #[inline(always)]
+            || {
+                while self.locate(&docs[frequencies.len()..]) {
+                    let is_absent = self.places[..] == [Postings::ABSENT];
+                    let known = if is_absent { &[0] } else { self.postings.frequencies() };
+                    frequencies.extend(self.places.iter().map(|&place| {
+                        let frequency = known[usize::from(place).min(known.len() - 1)];
+                        select_unpredictable(place == Postings::ABSENT, 0, frequency)
+                    }));
+                }
+            },
+        );
         frequencies.resize(docs.len(), 0);
+    }
+
+    /// Decodes the positions in the first few of some docs. It returns how many docs that covers,
+    /// which is 0 at the end of the list, and their positions unless none has the term.
+    #[inline(always)]
+    fn next_stretch(&mut self, docs: &[Doc]) -> (usize, Option<Stretch<'_>>) {
+        self.locate(docs);
+        let mut places = &self.places[..];
+        let is_present = |place: &&u8| **place != Postings::ABSENT;
+        let Some((&first, &last)) =
+            places.iter().find(is_present).zip(places.iter().rfind(is_present))
+        else {
+            return (places.len(), None);
+        };
+        let block = self.postings.positions();
+        let mut span = block.span(first).start..block.span(last).end;
+        if span.len() > MAX_POSITIONS_AT_ONCE {
+            let is_first = |place: &&u8| **place == first || !is_present(place);
+            places = &places[..places.iter().take_while(is_first).count()];
+            span = block.span(first);
+        }
+        let decoded = block.decode(span.clone(), &mut self.positions);
+        (places.len(), Some(Stretch { places, block, decoded, first: span.start }))
     }
 
     /// Replaces `found` with the term's occurrences in the first docs, and stops once it has about
@@ -129,80 +251,53 @@ impl<'a> Cursor<'a> {
         &mut self,
         mut docs: &'d [Doc],
         enough: usize,
-        found: &mut Vec<Occurrence>,
+        found: &mut Occurrences,
     ) -> &'d [Doc] {
-        // `found` keeps its length until the end, so that it can be written to beyond `len`.
         let mut len = 0;
-        while let Some(&first) = docs.first().filter(|_| len < enough) {
-            if !self.postings.reach(first) {
-                docs = &[];
-                break;
-            }
-            let positions = self.postings.positions();
-            let within = &docs[..count_within(docs, positions.docs(), |&doc| doc)];
-            let locator = Locator::new(positions.docs(), within.len(), &mut self.table);
-            for &doc in within {
-                if len >= enough {
-                    break;
+        vectorised(
+            #[inline(always)]
+            || {
+                while len < enough && !docs.is_empty() {
+                    let (covered, stretch) = self.next_stretch(docs);
+                    if let Some(stretch) = stretch {
+                        len = stretch.write(docs, found, len);
+                    }
+                    docs = if covered == 0 { &[] } else { &docs[covered..] };
                 }
-                docs = &docs[1..];
-                let (place, true) = locator.find(doc) else { continue };
-                let room = len + positions.count(place) + 2;
-                if found.len() < room {
-                    found.resize(room + within.len(), Occurrence { doc, at: 0 });
-                }
-                len += positions.write(place, &mut found[len..], |at| Occurrence { doc, at });
-            }
-        }
-        found.truncate(len);
+            },
+        );
+        found.docs.truncate(len);
+        found.positions.truncate(len);
         docs
     }
 
     /// Keeps the occurrences of another word that have this one so many positions on, or back if that
     /// wraps around.
-    pub(super) fn retain_beside(&mut self, others: &mut Vec<Occurrence>, distance: u32) {
-        let mut at = 0;
+    pub(super) fn retain_beside(&mut self, others: &mut Occurrences, distance: u32) {
+        let Occurrences { docs, positions } = others;
+        self.postings.prefetch(docs);
+        let mut found = vec![0; docs.len()];
         let mut kept = 0;
-        while others.get(at).is_some_and(|other| self.postings.reach(other.doc)) {
-            // First those whose docs have the word at all, which needs no positions.
-            let block = self.postings.docs();
-            let end = at + count_within(&others[at..], block, |other| other.doc);
-            let locator = Locator::new(block, end - at, &mut self.table);
-            let first = kept;
-            self.places.resize(end - at, 0);
-            for at in at..end {
-                let (place, is_there) = locator.find(others[at].doc);
-                others[kept] = others[at];
-                self.places[kept - first] = place as u8;
-                kept += usize::from(is_there);
-            }
-            at = end;
-            if kept > first {
-                let positions = self.postings.positions();
-                let places = &self.places[..kept - first];
-                kept = first;
-                for (from, &place) in (first..).zip(places) {
-                    let other = others[from];
-                    others[kept] = other;
-                    kept +=
-                        usize::from(positions.has(place.into(), other.at.wrapping_add(distance)));
+        vectorised(
+            #[inline(always)]
+            || {
+                let mut first = 0;
+                while let (covered @ 1.., stretch) = self.next_stretch(&docs[first..]) {
+                    let find = |it: Stretch| {
+                        it.find(&positions[first..], distance, first as u32, &mut found[kept..])
+                    };
+                    kept += stretch.map_or(0, find);
+                    first += covered;
                 }
-            }
+            },
+        );
+        for (to, &from) in found[..kept].iter().enumerate() {
+            docs[to] = docs[from as usize];
+            positions[to] = positions[from as usize];
         }
-        others.truncate(kept);
+        others.docs.truncate(kept);
+        others.positions.truncate(kept);
     }
-}
-
-/// How many of some items, which ascend by their docs, are not beyond a block. It gallops, because
-/// that may be one or all of them.
-#[inline]
-fn count_within<T>(items: &[T], block: &[Doc], doc: impl Fn(&T) -> Doc) -> usize {
-    let is_within = |item: &T| Some(&doc(item)) <= block.last();
-    let mut end = 1;
-    while items.get(end).is_some_and(is_within) {
-        end *= 8;
-    }
-    items[..end.min(items.len())].partition_point(is_within)
 }
 
 /// Finds the places of docs in a block of postings.

@@ -70,38 +70,11 @@ impl<'a> Lane<'a> {
         self.base.wrapping_add(self.step.wrapping_mul(code as i64))
     }
 
-    /// Whether any of some neighbouring codes of a [packed](Self::packed) lane is `code`, or `None`
-    /// if they do not fit in two loads. It compares all the codes of a load at once, without a
-    /// branch, by the test for a zero byte from Hacker's Delight.
+    /// The lane from `index` on, which is a multiple of eight.
     #[inline]
-    pub fn short_run_contains(&self, run: Range<usize>, code: u64) -> Option<bool> {
-        const LOAD_BITS: usize = 57;
-        /// For each width, how many codes a load has, and a word with the lowest bit of each set.
-        const LAYOUTS: [(usize, u64); 32] = {
-            let mut layouts = [(0, 0); 32];
-            let mut width = 1;
-            while width < 32 {
-                let codes = LOAD_BITS / width;
-                layouts[width] = (codes, ((1 << (codes * width)) - 1) / ((1 << width) - 1));
-                width += 1;
-            }
-            layouts
-        };
-        let width = self.stride_bits;
-        let &(per_load, ones) =
-            LAYOUTS.get(width).filter(|it| (1..=2 * it.0).contains(&run.len()))?;
-        let loads = Lane { mask: u64::MAX, base: 0, step: 1, ..*self };
-        let equal_codes = |first: usize, count: usize| {
-            let differences = loads.get(first) as u64 ^ (code & self.mask).wrapping_mul(ones);
-            differences.wrapping_sub(ones)
-                & !differences
-                & ones << (width - 1)
-                & !(u64::MAX << (count * width))
-        };
-        let in_first = run.len().min(per_load);
-        let found = equal_codes(run.start, in_first)
-            | equal_codes(run.start + in_first, run.len() - in_first);
-        Some((found != 0) & (code <= self.mask))
+    pub fn skip(&self, index: usize) -> Self {
+        debug_assert!(index.is_multiple_of(8));
+        Lane { bytes: self.bytes.get(index / 8 * self.stride_bits..).unwrap_or_default(), ..*self }
     }
 }
 

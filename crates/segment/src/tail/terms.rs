@@ -22,13 +22,15 @@ use super::columns::GrowingStrings;
 use super::table::Table;
 use crate::column::Strings;
 use crate::ids::{Doc, Ordinal};
-use crate::terms::{Occurrence, by_doc};
+use crate::terms::{Occurrence, Terms, by_doc};
 
 /// The terms of one field, numbered as they first appeared.
 #[derive(Default)]
 pub(super) struct GrowingTerms {
     hasher: RandomState,
     texts: GrowingStrings,
+    /// Each term's [head](Terms::head), by which a range of terms is found.
+    heads: AppendVec<u32>,
     lists: AppendVec<List>,
 }
 
@@ -113,6 +115,7 @@ impl GrowingTerms {
         self.find(state, label, term, appender.epoch()).unwrap_or_else(|| {
             let ordinal = Ordinal(state.len);
             self.texts.push(term, appender);
+            self.heads.push(Terms::head(term), appender);
             let list = List { label, occurrences: AppendVec::default(), docs: AtomicU64::new(0) };
             self.lists.push(list, appender);
             state.table.insert(self.hash(label), ordinal.0, |_| false);
@@ -152,6 +155,10 @@ impl TermsState {
 }
 
 impl<'a> TailTerms<'a> {
+    pub fn heads(&self) -> &'a [u32] {
+        &self.terms.heads.read(self.epoch)[..self.state.len as usize]
+    }
+
     pub fn len(&self) -> u32 {
         self.state.len
     }

@@ -42,6 +42,11 @@ impl<'a> Terms<'a> {
         i64::from_be_bytes(term.first_chunk().copied().unwrap_or_else(padded)) ^ i64::MIN
     }
 
+    /// The first four bytes of a term. They order as the term does, but for ties.
+    pub(crate) fn head(term: &[u8]) -> u32 {
+        ((Self::guide_entry(term) ^ i64::MIN) >> 32) as u32
+    }
+
     pub(crate) fn none() -> Self {
         Self::sealed(0, Strings::default(), Lane::default(), Strings::default(), None)
     }
@@ -137,40 +142,34 @@ impl<'a> Terms<'a> {
         for first in candidates.clone().step_by(BATCH_TERMS as usize) {
             let read = first..candidates.end.min(first.saturating_add(BATCH_TERMS));
             batch.clear();
-            if self.is_sorted() {
-                batch.extend(read.clone().map(Ordinal));
-            } else {
-                self.scan(read.clone(), bounds, &mut batch);
+            match self.index {
+                Index::Sealed { .. } => batch.extend(read.clone().map(Ordinal)),
+                Index::Growing(terms) => self.scan(terms.heads(), read.clone(), bounds, &mut batch),
             }
             each(read.len(), &batch)?;
         }
         Ok(())
     }
 
-    /// Appends the terms at some ordinals that are within bounds. Their first eight bytes, compared
-    /// as an integer, rule nearly all the others out.
-    fn scan(&self, ordinals: Range<u32>, bounds: Bounds, found: &mut Vec<Ordinal>) {
+    /// Appends the terms at some ordinals that are within bounds. Their heads rule nearly all the
+    /// others out.
+    fn scan(&self, heads: &[u32], ordinals: Range<u32>, bounds: Bounds, found: &mut Vec<Ordinal>) {
+        const LANES: usize = 32;
         let head = |bound, unbounded| match bound {
-            Bound::Included(text) | Bound::Excluded(text) => Self::guide_entry(text),
+            Bound::Included(text) | Bound::Excluded(text) => Self::head(text),
             Bound::Unbounded => unbounded,
         };
-        let least = head(bounds.0, i64::MIN);
-        let span = head(bounds.1, i64::MAX).wrapping_sub(least) as u64;
-        let Strings { spans, bytes } = self.texts;
-        let mut start = spans.get(ordinals.start as usize).start;
-        for ordinal in ordinals.map(Ordinal) {
-            let end = spans.end(ordinal.index());
-            let may_be_within =
-                bytes.get(start..).and_then(<[u8]>::first_chunk).is_none_or(|&eight| {
-                    let beyond_the_term =
-                        u64::MAX.unbounded_shr(8 * end.wrapping_sub(start).min(8) as u32);
-                    let head = (u64::from_be_bytes(eight) & !beyond_the_term) as i64 ^ i64::MIN;
-                    head.wrapping_sub(least) as u64 <= span
-                });
-            if may_be_within && RangeBounds::<[u8]>::contains(&bounds, self.bytes(ordinal)) {
-                found.push(ordinal);
+        let least = head(bounds.0, u32::MIN);
+        let span = head(bounds.1, u32::MAX).wrapping_sub(least);
+        let may_be_within = |head: &u32| head.wrapping_sub(least) <= span;
+        let chunks = heads[ordinals.start as usize..ordinals.end as usize].chunks(LANES);
+        for (heads, first) in chunks.zip(ordinals.step_by(LANES)) {
+            if heads.iter().fold(false, |any, head| any | may_be_within(head)) {
+                let candidates = heads.iter().zip(first..).filter(|(head, _)| may_be_within(head));
+                let is_within =
+                    |&it: &Ordinal| RangeBounds::<[u8]>::contains(&bounds, self.bytes(it));
+                found.extend(candidates.map(|(_, ordinal)| Ordinal(ordinal)).filter(is_within));
             }
-            start = end;
         }
     }
 

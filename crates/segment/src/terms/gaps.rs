@@ -20,6 +20,7 @@ use bytemuck::cast_slice_mut;
 use crate::bitmap::spell;
 use crate::column::{BitWriter, Lane, width_of};
 use crate::ids::Doc;
+use crate::simd::prefix_sums;
 
 pub(super) const BLOCK_DOCS: usize = BitPacker4x::BLOCK_LEN;
 /// The most words that a block takes as a bitmap.
@@ -142,11 +143,7 @@ impl Gaps {
                 patch(read_block(bytes, low_bits, docs)?, low_bits, docs)?
             }
         };
-        let mut last = after.unwrap_or(u32::MAX);
-        for doc in docs {
-            last = last.wrapping_add(doc.wrapping_add(1));
-            *doc = last;
-        }
+        prefix_sums(docs, after.unwrap_or(u32::MAX), 1);
         Some(rest)
     }
 }

@@ -18,6 +18,6 @@ pub use impact::{BlockMax, Impact};
 pub(crate) use occurrence::{Occurrence, by_doc};
 pub(crate) use packed::{Decoder, ListWriter, Source};
 pub use positions::Positions;
-pub use postings::{Piece, Postings};
+pub use postings::{Piece, Postings, count_through};
 pub use sketch::Sketch;
 pub(crate) use table::TermTable;

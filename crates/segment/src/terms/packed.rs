@@ -14,6 +14,8 @@
 //! A dense list has all its docs in one bitmap, and none in its blocks. It can then be intersected,
 //! united and counted at the speed of memory, and any doc is looked up with one load.
 
+use std::ops::RangeInclusive;
+
 use super::gaps::{
     BLOCK_DOCS, Gaps, push_block, push_run, read_bitmap, read_block, run_bytes, widest,
 };
@@ -166,6 +168,7 @@ impl ListWriter {
             self.repeats.push(run.len() as u32 - 1);
             taken += run.len();
         }
+        assert!(u32::try_from(taken).is_ok(), "a reader numbers a block's positions in 32 bits");
         let positions = all[..taken].iter().map(|occurrence| occurrence.position);
         let widths = Widths {
             gaps: Gaps::choose(&self.docs, after),
@@ -340,17 +343,24 @@ impl<'a> ListReader<'a> {
     /// Passes over the blocks that end before `target`.
     #[inline]
     pub fn skip_to(&mut self, target: Doc) {
-        let (blocks, mut next) = (self.entries(), self.next);
+        self.next = self.block_of(target, self.next);
+    }
+
+    /// The first block from `first` on that does not end before `target`.
+    #[inline]
+    fn block_of(&self, target: Doc, mut first: usize) -> usize {
+        let blocks = self.entries();
         let is_before = |block| self.last_doc(block) < target.0;
-        if next < blocks && is_before(next) {
-            // Most seeks are short, so look nearby first.
-            let mut reach = 1;
-            while next + reach < blocks && is_before(next + reach) {
-                next += reach;
-                reach *= 2;
-            }
-            self.next = partition_point(next + 1..blocks.min(next + reach), is_before);
+        if first >= blocks || !is_before(first) {
+            return first;
         }
+        // Most seeks are short, so look nearby first.
+        let mut reach = 1;
+        while first + reach < blocks && is_before(first + reach) {
+            first += reach;
+            reach *= 2;
+        }
+        partition_point(first + 1..blocks.min(first + reach), is_before)
     }
 
     /// Passes over blocks for as long as their impacts are not wanted.
@@ -406,16 +416,15 @@ impl<'a> ListReader<'a> {
         Ok(())
     }
 
-    /// Decodes the next block's docs, and returns how many it has: 0 at the end.
-    pub fn read_block(&mut self, docs: &mut [u32; BLOCK_DOCS]) -> usize {
+    /// Moves to the next block, and returns how many docs it has: 0 at the end. It decodes them, unless
+    /// they are in the [`bitmap`](Self::bitmap).
+    #[inline]
+    pub fn enter_block(&mut self, docs: &mut [u32; BLOCK_DOCS]) -> usize {
         let Some((widths, bytes, after)) = self.next_block() else { return 0 };
         let len = BLOCK_DOCS.min(self.len as usize - self.next * BLOCK_DOCS);
-        let repeats = if self.bitmap.is_empty() {
-            widths.gaps.read(bytes, after, &mut docs[..len])
-        } else {
-            let range = after.map_or(0, |doc| doc.wrapping_add(1))..=self.last_doc(self.next);
-            spell_range(bytemuck::cast_slice_mut(&mut docs[..len]), self.bitmap, range)
-                .then_some(bytes)
+        let repeats = match self.bitmap {
+            [] => widths.gaps.read(bytes, after, &mut docs[..len]),
+            _ => Some(bytes),
         };
         let Some(repeats) = repeats else { return 0 };
         self.repeats = (repeats, widths.repeat);
@@ -423,6 +432,44 @@ impl<'a> ListReader<'a> {
             Lane::packed(skip(repeats, run_bytes(len, widths.repeat)), widths.position);
         self.next += 1;
         len
+    }
+
+    /// The same, but it decodes the docs wherever they are.
+    pub fn read_block(&mut self, docs: &mut [u32; BLOCK_DOCS]) -> usize {
+        let len = self.enter_block(docs);
+        if len == 0 || self.bitmap.is_empty() { len } else { self.spell_block(&mut docs[..len]) }
+    }
+
+    /// Decodes the docs of the present block from the bitmap, and returns how many they are.
+    pub fn spell_block(&self, docs: &mut [u32]) -> usize {
+        let is_whole = spell_range(bytemuck::cast_slice_mut(docs), self.bitmap, self.block_range());
+        if is_whole { docs.len() } else { 0 }
+    }
+
+    /// The docs that the present block of a list with a table covers.
+    #[inline]
+    pub fn block_range(&self) -> RangeInclusive<u32> {
+        let first = self.next.checked_sub(2).map_or(0, |it| self.last_doc(it).wrapping_add(1));
+        first..=self.last_doc(self.next.saturating_sub(1))
+    }
+
+    /// Asks for the blocks that some ascending docs would be in, if few of them share a block.
+    #[inline]
+    pub fn prefetch_blocks(&self, docs: &[Doc]) {
+        let (&[first, .., last], Some(end)) = (docs, self.last()) else { return };
+        let blocks = u64::from(last.0 - first.0) * self.entries() as u64 / (u64::from(end.0) + 1);
+        if blocks < docs.len() as u64 {
+            return;
+        }
+        docs.iter().for_each(|doc| {
+            self.bitmap.get(doc.index() / 64).inspect(|word| prefetch::<1>(*word));
+        });
+        let mut block = self.next;
+        for &doc in docs {
+            block = self.block_of(doc, block);
+            let start = block.checked_sub(1).map_or(0, |before| self.end(before));
+            prefetch::<3>(skip(self.blocks, start));
+        }
     }
 
     /// Decodes the frequencies of the block that was read last, one for each of its docs.

@@ -1,20 +1,18 @@
 //! Where a term stands in the docs of one block.
 //!
 //! A block's positions lie end to end, so a doc's begin at the sum of the frequencies before it.
-//! Those sums are taken once for the block, and then any doc's positions are a load away.
+//! Those sums are taken once for the block, and then any stretch of its positions can be decoded.
 
 use std::ops::Range;
 
 use super::gaps::BLOCK_DOCS;
 use super::occurrence::Occurrence;
-use crate::column::{Lane, partition_point};
-use crate::ids::Doc;
+use crate::column::Lane;
 
 /// The positions of one block of [`Postings`](super::Postings).
 pub struct Positions<'a> {
-    docs: &'a [Doc],
-    /// How many positions come before each doc's, and last how many there are.
-    starts: [usize; BLOCK_DOCS + 1],
+    /// How many positions come before each place's. Every place after the last doc has none.
+    starts: [u32; BLOCK_DOCS + 2],
     kept: Kept<'a>,
 }
 
@@ -24,68 +22,42 @@ pub(super) enum Kept<'a> {
 }
 
 impl<'a> Positions<'a> {
+    /// [`decode`](Self::decode) leaves room to load so many positions from any that it decodes.
+    pub const PADDING: usize = 16;
+
     #[inline]
-    pub(super) fn new(docs: &'a [Doc], frequencies: &[u32], kept: Kept<'a>) -> Self {
-        let (mut starts, mut sum) = ([0; BLOCK_DOCS + 1], 0);
-        for (end, &frequency) in starts[1..].iter_mut().zip(frequencies) {
-            sum += frequency as usize;
-            *end = sum;
+    pub(super) fn new(frequencies: &[u32], kept: Kept<'a>) -> Self {
+        let mut starts = [0; BLOCK_DOCS + 2];
+        let (ends, beyond) = starts[1..].split_at_mut(frequencies.len());
+        ends.copy_from_slice(frequencies);
+        beyond.fill(crate::simd::prefix_sums(ends, 0, 0));
+        Positions { starts, kept }
+    }
+
+    /// Which of the block's positions are those of the doc at `place`. There are none at
+    /// [`Postings::ABSENT`](super::Postings::ABSENT).
+    #[inline(always)]
+    pub fn span(&self, place: u8) -> Range<usize> {
+        let place = usize::from(place).min(BLOCK_DOCS);
+        self.starts[place] as usize..self.starts[place + 1] as usize
+    }
+
+    /// Decodes a span of the block's positions into `buffer`, and returns them and the padding.
+    #[inline]
+    pub fn decode<'b>(&self, span: Range<usize>, buffer: &'b mut Vec<u32>) -> &'b [u32] {
+        // Eight positions are a whole number of bytes.
+        let skipped = span.start % 8;
+        let len = skipped + span.len();
+        if buffer.len() < len + Self::PADDING {
+            buffer.resize(len + Self::PADDING, 0);
         }
-        Positions { docs, starts, kept }
-    }
-
-    /// The block's docs.
-    #[inline]
-    pub fn docs(&self) -> &'a [Doc] {
-        self.docs
-    }
-
-    /// Those of the doc at `place` in the block, ascending.
-    #[inline]
-    pub fn of(&self, place: usize) -> impl Iterator<Item = u32> {
-        self.span(place).map(|nth| self.get(nth))
-    }
-
-    /// Writes `make(position)` for each of those into `room`, which must have two slots more than
-    /// that needs. Returns how many there are.
-    #[inline]
-    pub fn write<T>(&self, place: usize, room: &mut [T], make: impl Fn(u32) -> T) -> usize {
-        let Range { start, end } = self.span(place);
-        // Most docs have a word once or twice, and which it is cannot be predicted.
-        room[0] = make(self.get(start));
-        room[1] = make(self.get((start + 1).min(end - 1)));
-        (start + 2..end).zip(&mut room[2..]).for_each(|(nth, slot)| *slot = make(self.get(nth)));
-        end - start
-    }
-
-    /// How many positions the doc at `place` has.
-    #[inline]
-    pub fn count(&self, place: usize) -> usize {
-        self.span(place).len()
-    }
-
-    /// Whether the doc at `place` has the term at `position`.
-    #[inline]
-    pub fn has(&self, place: usize, position: u32) -> bool {
-        let Range { start, end } = self.span(place);
-        if let Kept::Packed(lane) = &self.kept
-            && let Some(is_found) = lane.short_run_contains(start..end, position.into())
-        {
-            return is_found;
-        }
-        self.get(partition_point(start..end - 1, |nth| self.get(nth) < position)) == position
-    }
-
-    #[inline]
-    fn span(&self, place: usize) -> Range<usize> {
-        self.starts[place]..self.starts[place + 1]
-    }
-
-    #[inline]
-    fn get(&self, nth: usize) -> u32 {
         match &self.kept {
-            Kept::Packed(lane) => lane.get(nth) as u32,
-            Kept::Growing(occurrences) => occurrences[nth].position,
+            Kept::Packed(lane) => lane.skip(span.start - skipped).read_first(&mut buffer[..len]),
+            Kept::Growing(occurrences) => {
+                let slots = buffer[skipped..].iter_mut().zip(&occurrences[span]);
+                slots.for_each(|(slot, occurrence)| *slot = occurrence.position);
+            }
         }
+        &buffer[skipped..len + Self::PADDING]
     }
 }

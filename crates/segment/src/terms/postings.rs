@@ -4,6 +4,7 @@
 //! nothing of how it was kept. Frequencies and positions cost nothing until they are asked for.
 
 use std::convert::Infallible;
+use std::hint::select_unpredictable;
 
 use smallvec::SmallVec;
 
@@ -24,6 +25,8 @@ pub struct Postings<'a> {
     block_len: usize,
     docs: [u32; BLOCK_DOCS],
     frequencies: [u32; BLOCK_DOCS],
+    /// False if the block was entered by its bitmap, and `docs` has not been filled.
+    has_docs: bool,
     has_frequencies: bool,
 }
 
@@ -63,6 +66,8 @@ enum Source<'a> {
 impl<'a> Postings<'a> {
     /// The most docs that a block can have.
     pub const BLOCK_DOCS: usize = BLOCK_DOCS;
+    /// The place of a doc that a block lacks.
+    pub const ABSENT: u8 = BLOCK_DOCS as u8;
 
     pub(super) fn growing(docs: u32, all: &'a [Occurrence]) -> Self {
         Self::new(docs, Source::Growing { all, block: &[], rest: all })
@@ -75,7 +80,15 @@ impl<'a> Postings<'a> {
     #[inline]
     fn new(len: u32, source: Source<'a>) -> Self {
         let [docs, frequencies] = [[0; BLOCK_DOCS]; 2];
-        Postings { len, source, block_len: 0, docs, frequencies, has_frequencies: false }
+        Postings {
+            len,
+            source,
+            block_len: 0,
+            docs,
+            frequencies,
+            has_docs: true,
+            has_frequencies: false,
+        }
     }
 
     /// A new cursor over the same docs.
@@ -100,6 +113,7 @@ impl<'a> Postings<'a> {
 
     /// Moves to the next block. After the last it returns false, and [`docs`](Self::docs) is empty.
     pub fn next_block(&mut self) -> bool {
+        self.has_docs = true;
         self.has_frequencies = matches!(self.source, Source::Growing { .. });
         match &mut self.source {
             Source::Sealed(list) => self.block_len = list.read_block(&mut self.docs),
@@ -132,6 +146,10 @@ impl<'a> Postings<'a> {
     /// The same, but if it has to move, it may go on past blocks whose impacts are not wanted.
     #[inline]
     pub fn reach_with(&mut self, target: Doc, is_wanted: impl Fn(Impact) -> bool) -> bool {
+        if let (false, Source::Sealed(list)) = (self.has_docs, &self.source) {
+            self.block_len = list.spell_block(&mut self.docs[..self.block_len]);
+            self.has_docs = true;
+        }
         while self.docs().last().is_none_or(|&last| last < target) {
             match &mut self.source {
                 Source::Sealed(list) => {
@@ -149,9 +167,67 @@ impl<'a> Postings<'a> {
         true
     }
 
+    /// For a list with a [`bitmap`](Self::bitmap), moves to the block that the first of some ascending
+    /// docs would be in. It appends to `places` the place of each doc that the block covers, or
+    /// [`ABSENT`](Self::ABSENT), and so appends nothing at the end of the list.
+    ///
+    /// A doc's place is the number of bits before it, so the block's [`docs`](Self::docs) are not decoded,
+    /// and must not be asked for until the next [`reach`](Self::reach).
+    #[inline(always)]
+    pub fn locate_by_bitmap(&mut self, docs: &[Doc], places: &mut Vec<u8>) {
+        const WORDS_AT_ONCE: usize = 64;
+        let (Source::Sealed(list), Some(&first)) = (&mut self.source, docs.first()) else { return };
+        if self.block_len == 0 || *list.block_range().end() < first.0 {
+            list.skip_to(first);
+            self.block_len = list.enter_block(&mut self.docs);
+            self.has_docs = self.block_len == 0;
+            self.has_frequencies = false;
+            if self.block_len == 0 {
+                return;
+            }
+        }
+        let (start, last) = list.block_range().into_inner();
+        if first.0 < start {
+            // The cursor has been moved past blocks that were not wanted.
+            return places
+                .extend(docs.iter().take_while(|doc| doc.0 < start).map(|_| Self::ABSENT));
+        }
+        let word = |at: usize| list.bitmap.get(at).map_or(0, |&word| u64::from_le_bytes(word));
+        let count_below =
+            |word: u64, doc: u32| (word & !(u64::MAX << (doc % 64))).count_ones() as u8;
+        let first_word = first.index() / 64;
+        let last = last.min((64 * (first_word + WORDS_AT_ONCE) - 1).try_into().unwrap_or(u32::MAX));
+        let docs = &docs[..count_through(docs, Doc(last))];
+        let start_word = start as usize / 64;
+        let before: u32 = (start_word..first_word).map(|at| word(at).count_ones()).sum();
+        // How many of the block's docs come before each word. It is negative for the block's first.
+        let mut rank = (before as u8).wrapping_sub(count_below(word(start_word), start));
+        let mut ranks = [0; WORDS_AT_ONCE];
+        let mut words = [0; WORDS_AT_ONCE];
+        for at in first_word..=docs.last().map_or(0, |doc| doc.index() / 64) {
+            ranks[at % WORDS_AT_ONCE] = rank;
+            words[at % WORDS_AT_ONCE] = word(at);
+            rank = rank.wrapping_add(word(at).count_ones() as u8);
+        }
+        places.extend(docs.iter().map(|doc| {
+            let at = doc.index() / 64 % WORDS_AT_ONCE;
+            let place = ranks[at].wrapping_add(count_below(words[at], doc.0));
+            select_unpredictable(words[at] >> (doc.0 % 64) & 1 == 1, place, Self::ABSENT)
+        }));
+    }
+
+    /// Asks for what looking up some ascending docs will read, so that the cache misses overlap.
+    #[inline]
+    pub fn prefetch(&self, docs: &[Doc]) {
+        if let Source::Sealed(list) = &self.source {
+            list.prefetch_blocks(docs);
+        }
+    }
+
     /// The docs of the present block.
     #[inline]
     pub fn docs(&self) -> &[Doc] {
+        debug_assert!(self.has_docs);
         bytemuck::cast_slice(&self.docs[..self.block_len])
     }
 
@@ -219,7 +295,7 @@ impl<'a> Postings<'a> {
             Source::Sealed(list) => Kept::Packed(list.positions),
             Source::Growing { block, .. } => Kept::Growing(block),
         };
-        Positions::new(self.docs(), &self.frequencies[..self.block_len], kept)
+        Positions::new(&self.frequencies[..self.block_len], kept)
     }
 
     /// Visits all the docs, in whichever form is at hand. The cursor must not have been moved.
@@ -245,4 +321,15 @@ impl<'a> Postings<'a> {
             Ok::<(), Infallible>(())
         });
     }
+}
+
+/// How many of some ascending docs are not beyond `last`. It gallops, because that may be one or all
+/// of them.
+#[inline]
+pub fn count_through(docs: &[Doc], last: Doc) -> usize {
+    let mut end = 1;
+    while docs.get(end).is_some_and(|&doc| doc <= last) {
+        end *= 8;
+    }
+    docs[..end.min(docs.len())].partition_point(|&doc| doc <= last)
 }

@@ -218,23 +218,47 @@ fn check_blocks(mut postings: Postings<'_>, list: &List, lengths: Lengths<'_>) {
         }
         found.extend(docs.iter().zip(frequencies).map(|(&doc, &n)| (doc, n as usize)));
         for place in (0..docs.len()).rev() {
-            let positions = postings.positions();
-            let expected = &list[&positions.docs()[place]];
-            assert_eq!(&Vec::from_iter(positions.of(place)), expected);
-            for near in expected.iter().flat_map(|at| [at.wrapping_sub(1), *at, at + 1]) {
-                assert_eq!(positions.has(place, near), expected.binary_search(&near).is_ok());
-            }
+            assert_eq!(positions(&mut postings, place as u8), list[&docs[place]]);
         }
     }
     assert!(postings.docs().is_empty() && !postings.next_block());
     assert_eq!(found, Vec::from_iter(list.iter().map(|(&doc, positions)| (doc, positions.len()))));
 }
 
+fn positions(postings: &mut Postings<'_>, place: u8) -> Vec<u32> {
+    let positions = postings.positions();
+    let span = positions.span(place);
+    positions.decode(span.clone(), &mut Vec::new())[..span.len()].to_vec()
+}
+
+fn check_locating(mut postings: Postings<'_>, list: &List, stride: u32) {
+    let Some(last) = postings.last().filter(|_| postings.bitmap().is_some()) else { return };
+    let all = Vec::from_iter((0..last.0 + 100).step_by(stride as usize).map(Doc));
+    let mut docs = &all[..];
+    while let Some(&first) = docs.first() {
+        let mut places = Vec::new();
+        postings.locate_by_bitmap(docs, &mut places);
+        if places.is_empty() {
+            return assert!(first > last);
+        }
+        for (doc, &place) in docs.iter().zip(&places) {
+            assert_eq!(positions(&mut postings, place), list.get(doc).cloned().unwrap_or_default());
+        }
+        // The cursor can go on in the usual way.
+        if first.0 % 2 == 0 {
+            let place = postings.seek(first).unwrap();
+            assert_eq!(Some(&postings.docs()[place]), list.range(first..).next().map(|it| it.0));
+        }
+        docs = &docs[places.len()..];
+    }
+}
+
 fn check_seeks(mut postings: Postings<'_>, list: &List, stride: u32) {
+    check_locating(postings.restart(), list, stride);
     let mut target = Doc(stride - 1);
     while let Some((&doc, expected)) = list.range(target..).next() {
         let place = postings.seek(target).expect("a doc at or after the target");
-        let positions = Vec::from_iter(postings.positions().of(place));
+        let positions = positions(&mut postings, place as u8);
         assert_eq!((postings.docs()[place], &positions), (doc, expected));
         target = Doc(doc.0 + stride);
     }
