@@ -20,11 +20,11 @@ use super::top_k::{Boundary, TopK};
 use super::wanted;
 use crate::cache::Cache;
 use crate::deadline::Deadline;
-use crate::docs::LazyDocSet;
+use crate::docs::{DocSet, LazyDocSet};
 use crate::label::Label;
-use crate::matching::MatchSet;
+use crate::matching::{Filter, MatchSet};
 use crate::round::{Hit, Hits};
-use crate::scoring::{Tiers, TopTier, Weights, max_score, needs_scores};
+use crate::scoring::{Tiers, TopTier, Weights, clauses_with_words, max_score, needs_scores};
 
 const BY_SCORE: &SortKey =
     &SortKey { by: SortBy::Score, descending: true, nulls: Nulls::Last, format: None };
@@ -32,6 +32,8 @@ const BY_SCORE: &SortKey =
 /// With fewer matches than this, scoring them all is quicker than splitting them into tiers.
 const MIN_MATCHES_FOR_TIERS: u64 = 1024;
 const MIN_MATCHES_FOR_TOP_TIER: u64 = 64;
+/// The matches with words are taken apart from the others if they are at most one in so many.
+const MIN_MATCHES_PER_MATCH_WITH_WORDS: u64 = 4;
 
 /// The best hits so far.
 pub(crate) struct Collector<'a> {
@@ -101,6 +103,7 @@ impl<'a> Collector<'a> {
                 self.collect_by_fields(matches, score)
             }
             Some(_) if begins_with_best_score(self.sort) => self.collect_tiers(matches),
+            None if begins_with_best_score(self.sort) => self.collect_by_words(matches),
             _ => self.collect_set(matches, None),
         }
     }
@@ -123,22 +126,53 @@ impl<'a> Collector<'a> {
         Ok(())
     }
 
+    /// Takes the hits of a query that scores words. If few of its matches have any, the others tie in
+    /// large numbers, which no bound on scores can tell apart. So those are taken in tiers.
+    fn collect_by_words(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
+        let PartMatches { part, count, .. } = matches;
+        let clauses = if count < MIN_MATCHES_FOR_TIERS { vec![] } else { clauses_with_words(self.scored) };
+        if clauses.first().is_none_or(|&clause| std::ptr::eq(clause, self.scored)) {
+            return self.collect_set(matches, None);
+        }
+        let filters = clauses.iter().map(|clause| part.filter(clause)).collect::<Result<_>>()?;
+        let has_words = Filter::at_least(1, filters);
+        if has_words.cost() > count / MIN_MATCHES_PER_MATCH_WITH_WORDS {
+            return self.collect_set(matches, None);
+        }
+        let with_words = matches.docs.passing(has_words)?;
+        self.collect_docs(matches, with_words.clone(), None)?;
+        if self.min_score() <= max_score(self.scored, &clauses) {
+            let others = matches.docs.all()?.without(&with_words);
+            self.collect_each_tier(matches, Tiers::new(self.scored, part, &others, clauses))?;
+        }
+        Ok(())
+    }
+
     /// Takes the hits of a query whose clauses all have constant scores, best score first.
     fn collect_tiers(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
-        let PartMatches { view, part, count, .. } = matches;
+        let PartMatches { part, count, .. } = matches;
         if count >= MIN_MATCHES_FOR_TOP_TIER && self.collect_top_tier(matches)? {
             return Ok(());
         }
         if count < MIN_MATCHES_FOR_TIERS {
             return self.collect_set(matches, None);
         }
-        let mut tiers = Tiers::new(self.scored, part, matches.docs.all()?, count);
+        self.collect_each_tier(matches, Tiers::new(self.scored, part, matches.docs.all()?, Vec::new()))
+    }
+
+    fn collect_each_tier(&mut self, matches: PartMatches<'a, '_>, mut tiers: Tiers) -> Result<()> {
         while let Some(tier) = tiers.next(self.min_score())? {
-            let docs = LazyDocSet::from(tier.docs.into_owned());
-            let docs = &MatchSet::new(part, view, &docs, self.scored);
-            self.collect_set(PartMatches { docs, count: tier.count, ..matches }, tier.score)?;
+            self.collect_docs(matches, tier.docs.into_owned(), tier.score)?;
         }
         Ok(())
+    }
+
+    /// As [`collect_set`](Self::collect_set), for only some `docs` of the matches.
+    fn collect_docs(&mut self, matches: PartMatches<'a, '_>, docs: DocSet, constant_score: Option<f32>) -> Result<()> {
+        let docs = LazyDocSet::from(docs);
+        let count = docs.len();
+        let docs = &MatchSet::new(matches.part, matches.view, &docs, self.scored);
+        if count == 0 { Ok(()) } else { self.collect_set(PartMatches { docs, count, ..matches }, constant_score) }
     }
 
     /// Tries to fill the page from the top tier alone, without listing it, and says whether that

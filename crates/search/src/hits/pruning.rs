@@ -4,7 +4,7 @@
 //! and scores have the impacts of their postings. Bounds only ever rule out docs that lie beyond the
 //! threshold, so they change the cost of a search and never its answer.
 
-use snapdex_query::{Query, Request};
+use snapdex_query::{Bool, Query, Request};
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Numbers, View, ZoneMap};
 
@@ -22,8 +22,11 @@ const MIN_MATCHES_PER_ZONE: u64 = 4;
 /// With fewer zones left than this, reading them costs less than making a filter.
 const MIN_ZONES_TO_FILTER: usize = 16;
 
-/// Matches that have not been found are looked for zone by zone, in at most one zone in so many.
-const MIN_ZONES_PER_SEARCHED_ZONE: usize = 32;
+/// Matches that have not been found are looked for zone by zone, until that has cost as much as
+/// finding them all. To begin on a new run of zones costs as much as searching so many more.
+const ZONES_PER_RUN: usize = 16;
+/// And searching a zone costs so many times its share of finding them all.
+const COST_PER_ZONE: usize = 3;
 
 /// A sort may read postings instead: several times as many as it expects to need, or one for every
 /// so many matches.
@@ -87,7 +90,11 @@ fn offer_by_zone(
     // Most zones of a clustered column are pruned a coarse zone at a time, and cost nothing.
     let has_coarse_zones = top.columns()[0].has_coarse_zones();
     let zones_read = range.len() as u64 / if has_coarse_zones { 8 } else { 1 };
-    let min_matches = MIN_MATCHES_TO_PRUNE.max(MIN_MATCHES_PER_ZONE * zones_read);
+    let min_matches = match matches.known() {
+        Some(_) => MIN_MATCHES_TO_PRUNE.max(MIN_MATCHES_PER_ZONE * zones_read),
+        // Pruning then saves finding them too.
+        None => u64::from(!has_coarse_zones) * MIN_MATCHES_TO_PRUNE,
+    };
     if count < min_matches || !top.columns()[0].has_zone_map() {
         return matches.all()?.each_block(deadline, |docs| top.offer(docs));
     }
@@ -106,7 +113,7 @@ fn offer_by_zone(
     // fewer do, so a large k starts small. The batches grow fast, since each reads all the bounds.
     let mut batch_size = top.k().min(24 + top.k() / 32);
     let mut offered = 0;
-    let mut zones_offered = 0;
+    let mut search_cost = 0;
     let mut narrowed = None;
     loop {
         deadline.spend(zones.len() + coarse.len())?;
@@ -150,10 +157,9 @@ fn offer_by_zone(
 
         let mut batch = top.take_best_zones(&mut zones, batch_size, Unit::Zones)?;
         batch.sort_unstable();
-        zones_offered += batch.len();
-        if narrowed.is_none()
-            && zones_offered > top.k().max(range.len() / MIN_ZONES_PER_SEARCHED_ZONE)
-        {
+        let runs = batch.chunk_by(|zone, next| zone + 1 == *next).count();
+        search_cost += COST_PER_ZONE * (batch.len() + ZONES_PER_RUN * runs);
+        if narrowed.is_none() && search_cost > range.len() {
             // The hits are not where they were expected, and all the matches are found sooner at once.
             matches.all()?;
         }
@@ -269,10 +275,12 @@ pub(super) fn offer_by_score(
         return matches.docs.all()?.each_block(part.deadline, offer);
     }
 
-    let mut competitive = MaxScore::new(query, weights, part, matches.docs.all()?, count);
+    // If any word is enough to match, the view tells whether a word's doc is a match.
+    let view = Some(view).filter(|_| request.post_filter.is_none() && is_union_of_words(query));
+    let mut competitive = MaxScore::new(query, weights, part, matches.docs, view, count);
     if is_first_page && top.min_score()?.is_none() {
         // Scoring a few likely hits first gives a high threshold to begin with.
-        let mut likely = competitive.likely_hits();
+        let mut likely = competitive.likely_hits()?;
         likely.truncate(3 * top.k());
         likely.sort_unstable();
         if likely.len() >= top.k() {
@@ -288,5 +296,16 @@ pub(super) fn offer_by_score(
             return Ok(());
         }
         top.offer_scored(&docs, scores.of(&docs)?)?;
+    }
+}
+
+fn is_union_of_words(query: &Query) -> bool {
+    if let Query::Bool(Bool { must, filter, must_not, should, minimum_should_match, .. }) = query {
+        let is_union = *minimum_should_match == 1 && [must, filter, must_not].iter().all(|it| it.is_empty());
+        is_union && should.iter().all(is_union_of_words)
+    } else if let Query::DisMax { queries, .. } = query {
+        queries.iter().all(is_union_of_words)
+    } else {
+        matches!(query, Query::Word { .. })
     }
 }

@@ -204,7 +204,9 @@ impl<'a> TopK<'a> {
                 *key = key.saturating_add(i64::from(*key == floor && second == i64::MAX));
             }
         }
-        let last = first_key(&self.threshold).unwrap_or(i64::MAX);
+        // A zone that is wholly before the page has the greatest key, which only a NULL can have too.
+        let greatest = if list[0].may_have_max_key() { i64::MAX } else { i64::MAX - 1 };
+        let last = first_key(&self.threshold).unwrap_or(i64::MAX).min(greatest);
         // No branch depends on a key, since which zones pass cannot be predicted.
         let mut entries = vec![Entry { key: 0, doc: Doc(0) }; zones.len()];
         let mut kept = 0;

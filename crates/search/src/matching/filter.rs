@@ -80,7 +80,7 @@ impl<'a> Filter<'a> {
         if clauses.len() > 1 { Filter::And(clauses) } else { clauses.pop().unwrap_or(Filter::All) }
     }
 
-    pub(super) fn at_least(least: usize, mut clauses: Vec<Filter<'a>>) -> Self {
+    pub fn at_least(least: usize, mut clauses: Vec<Filter<'a>>) -> Self {
         let certain = clauses.iter().filter(|clause| matches!(clause, Filter::All)).count();
         clauses.retain(|clause| !matches!(clause, Filter::All | Filter::None));
         match least.saturating_sub(certain) {
@@ -95,7 +95,7 @@ impl<'a> Filter<'a> {
     }
 
     /// How many candidates it would list if it led.
-    pub(super) fn cost(&self) -> u64 {
+    pub fn cost(&self) -> u64 {
         match self {
             Filter::None => 0,
             Filter::Term(cursor) => cursor.len(),

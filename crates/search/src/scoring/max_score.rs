@@ -32,13 +32,12 @@ use std::slice::from_ref;
 
 use snapdex_query::{Bool, Query};
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Doc, Postings};
+use snapdex_segment::{Doc, Postings, View};
 
 use super::bm25::{Formula, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
 use super::statistics::Weights;
 use crate::deadline::Deadline;
-use crate::docs::DocSet;
-use crate::matching::{Compiler, Cursor};
+use crate::matching::{Compiler, Cursor, MatchSet};
 
 /// Probing costs more than reading, so words are non-essential only while their maxima add up to
 /// this share of the threshold.
@@ -67,7 +66,9 @@ pub(crate) struct MaxScore<'a> {
     constants: f32,
     /// The most by which rounding can leave a bound below the score that it bounds.
     margin: f32,
-    matches: &'a DocSet,
+    matches: &'a MatchSet<'a>,
+    /// Present if every visible doc of every word matches, so that the matches need not be listed.
+    view: Option<&'a View>,
     match_count: u64,
     /// The first doc that has not been considered, or `None` once no more can be competitive.
     position: Option<Doc>,
@@ -98,7 +99,8 @@ impl<'a> MaxScore<'a> {
         query: &Query,
         weights: &Weights,
         part: Compiler<'a>,
-        matches: &'a DocSet,
+        matches: &'a MatchSet<'a>,
+        view: Option<&'a View>,
         match_count: u64,
     ) -> Self {
         let mut clauses = Clauses::default();
@@ -122,6 +124,7 @@ impl<'a> MaxScore<'a> {
             constants: clauses.constants,
             margin: rounding_margin(clauses.count, total_weight),
             matches,
+            view,
             match_count,
             position: Some(Doc(0)),
             scores: Vec::new(),
@@ -133,11 +136,11 @@ impl<'a> MaxScore<'a> {
 
     /// The matches that score most by the rarest words alone, best first. They are likely to be
     /// hits, so their scores are a high threshold to begin with. There are none if that would save little.
-    pub fn likely_hits(&mut self) -> Vec<Doc> {
+    pub fn likely_hits(&mut self) -> Result<Vec<Doc>> {
         let postings = self.words.iter().map(|word| word.cursor.len()).sum::<u64>();
         let postings = postings.min(self.match_count * POSTINGS_PER_PROBE) as usize;
         if self.words.len() < 2 || postings < POSTINGS_PER_SAMPLE * Postings::BLOCK_DOCS {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         let sampled = MAX_SAMPLED_POSTINGS.min(postings / POSTINGS_PER_SAMPLE);
         let mut docs = Vec::new();
@@ -158,7 +161,17 @@ impl<'a> MaxScore<'a> {
             sums.truncate(MAX_LIKELY_HITS);
         }
         sums.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));
-        sums.into_iter().map(|(doc, _)| doc).filter(|&doc| self.matches.contains(doc)).collect()
+        let is_match = self.test_of_matches()?;
+        Ok(sums.into_iter().map(|(doc, _)| doc).filter(|&doc| is_match(doc)).collect())
+    }
+
+    /// A test of whether a doc that has one of the words is a match.
+    fn test_of_matches(&self) -> Result<impl Fn(Doc) -> bool + use<'a>> {
+        let view = self.view;
+        let matches = if view.is_some() { None } else { Some(self.matches.all()?) };
+        Ok(move |doc| {
+            view.is_none_or(|it| it.contains(doc)) & matches.is_none_or(|it| it.contains(doc))
+        })
     }
 
     /// Replaces `docs` with the next matches that may score `threshold`, and says whether there
@@ -180,7 +193,7 @@ impl<'a> MaxScore<'a> {
             self.scores.clear();
             match essential {
                 None => {
-                    self.matches.next_docs(first, MATCHES_PER_BATCH, docs);
+                    self.matches.all()?.next_docs(first, MATCHES_PER_BATCH, docs);
                     self.scores.resize(docs.len(), 0.0);
                     self.position = docs.last().map(|last| Doc(last.0 + 1));
                     deadline.spend(docs.len())?;
@@ -191,7 +204,8 @@ impl<'a> MaxScore<'a> {
                     {
                         self.position = self.read(essential, first, needed, docs, deadline)?;
                     }
-                    self.keep(docs, |matches, doc, _| matches.contains(doc));
+                    let is_match = self.test_of_matches()?;
+                    self.keep(docs, |doc, _| is_match(doc));
                 }
             }
             if needed > 0.0 {
@@ -319,19 +333,21 @@ impl<'a> MaxScore<'a> {
             formula.apply(docs, frequencies, scores);
             self.scores.iter_mut().zip(&*scores).for_each(|(sum, score)| *sum += score);
             still_possible -= *max_score;
-            self.keep(docs, |_, _, score| score >= needed - still_possible);
+            self.keep(docs, |_, score| score >= needed - still_possible);
         }
         Ok(())
     }
 
     /// Keeps some of the candidates, and their scores.
     #[inline]
-    fn keep(&mut self, docs: &mut Vec<Doc>, test: impl Fn(&DocSet, Doc, f32) -> bool) {
+    fn keep(&mut self, docs: &mut Vec<Doc>, test: impl Fn(Doc, f32) -> bool) {
         let mut kept = 0;
         for at in 0..docs.len() {
-            docs[kept] = docs[at];
-            self.scores[kept] = self.scores[at];
-            kept += usize::from(test(self.matches, docs[kept], self.scores[kept]));
+            let doc = docs[at];
+            let score = self.scores[at];
+            docs[kept] = doc;
+            self.scores[kept] = score;
+            kept += usize::from(test(doc, score));
         }
         docs.truncate(kept);
         self.scores.truncate(kept);

@@ -16,4 +16,4 @@ pub(crate) use max_score::MaxScore;
 pub(crate) use rescoring::{ScoreInputs, read_inputs, rescore, upper_bound};
 pub(crate) use scorer::Scorer;
 pub(crate) use statistics::{Weights, Words, needs_scores};
-pub(crate) use tiers::{Tiers, TopTier, max_score};
+pub(crate) use tiers::{Tiers, TopTier, clauses_with_words, max_score};

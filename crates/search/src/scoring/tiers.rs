@@ -4,6 +4,9 @@
 //! *tiers* of equal score, which can be found with set operations instead of scoring each doc. This
 //! is a best-first branch and bound: the set that could score most is split by its next optional
 //! clause, until it has none left. Sets that cannot reach the page are never split.
+//!
+//! A query may have [clauses with words](clauses_with_words) too. The matches that lack them all
+//! still fall into tiers.
 
 use std::borrow::Cow;
 
@@ -27,7 +30,6 @@ pub(crate) struct Tiers<'a> {
 /// Some matches.
 pub(crate) struct Tier<'a> {
     pub docs: Cow<'a, DocSet>,
-    pub count: u64,
     /// The score of them all. They have the same one unless [`MAX_SPLITS`] has been reached.
     pub score: Option<f32>,
 }
@@ -69,12 +71,12 @@ struct Set<'a> {
 }
 
 impl<'a> Tiers<'a> {
-    /// The query's [`max_score`] must not depend on words.
-    pub fn new(query: &'a Query, part: Compiler<'a>, docs: &'a DocSet, count: u64) -> Self {
-        let max_score = max_score(query, &[]).expect("the query scores no words");
+    /// The docs must have `failed` every clause with words.
+    pub fn new(query: &'a Query, part: Compiler<'a>, docs: &'a DocSet, failed: Vec<&'a Query>) -> Self {
+        let max_score = max_score(query, &failed).expect("no clause with words is left");
         let mut untried = Vec::new();
         add_optional_clauses(query, &mut untried);
-        let all = Set { docs: Cow::Borrowed(docs), count, untried, failed: Vec::new(), max_score };
+        let all = Set { docs: Cow::Borrowed(docs), count: docs.len(), untried, failed, max_score };
         Tiers { query, part, sets: vec![all], splits: 0 }
     }
 
@@ -84,12 +86,13 @@ impl<'a> Tiers<'a> {
             self.sets.sort_by(|a, b| a.max_score.total_cmp(&b.max_score));
             let is_competitive = |set: &mut Set| threshold.is_none_or(|it| set.max_score >= it);
             let Some(mut set) = self.sets.pop_if(is_competitive) else { return Ok(None) };
+            set.untried.retain(|&it| !set.failed.iter().any(|&failed| std::ptr::eq(it, failed)));
             let score = set.untried.is_empty().then_some(set.max_score);
             // Few docs match the usual term, which leaves few for the dearer clauses to test.
             set.untried.sort_by_key(|clause| is_term(clause));
             match set.untried.pop().filter(|_| self.splits < MAX_SPLITS) {
                 Some(clause) => self.split(set, clause)?,
-                None => return Ok(Some(Tier { docs: set.docs, count: set.count, score })),
+                None => return Ok(Some(Tier { docs: set.docs, score })),
             }
         }
     }
@@ -116,6 +119,24 @@ impl<'a> Tiers<'a> {
         }
         Ok(())
     }
+}
+
+/// The largest clauses whose scores depend on words and on no constant. A doc that matches none of
+/// them scores by constants alone.
+#[allow(clippy::wildcard_enum_match_arm, reason = "any other clause scores 0 where it does not match")]
+pub(crate) fn clauses_with_words(query: &Query) -> Vec<&Query> {
+    match query {
+        _ if max_score(query, &[]).is_some() => Vec::new(),
+        Query::Bool(bool) if has_constant(query) => {
+            bool.must.iter().chain(&bool.should).flat_map(clauses_with_words).collect()
+        }
+        _ => vec![query],
+    }
+}
+
+fn has_constant(query: &Query) -> bool {
+    let Query::Bool(bool) = query else { return matches!(query, Query::Constant { .. }) };
+    bool.must.iter().chain(&bool.should).any(has_constant)
 }
 
 fn is_term(query: &Query) -> bool {

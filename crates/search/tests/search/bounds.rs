@@ -96,6 +96,7 @@ pub fn body(random: &mut Random) -> Json {
     let name = json!({"term": {"name": pick(random, &NAMES)}});
     let word = json!({"match": {"title": one}});
     let bonus = json!({"constant_score": {"filter": name, "boost": pick(random, &[0.1, 5.0])}});
+    let rare = json!({"match": {"title": rare_word(random)}});
     let queries = [
         word.clone(),
         word.clone(),
@@ -116,6 +117,8 @@ pub fn body(random: &mut Random) -> Json {
         range,
         json!({"bool": {"filter": filter(3, random)}}),
         json!({"bool": {"filter": filter(2, random), "must": word}}),
+        json!({"bool": {"should": [filter(1, random), rare, {"match_phrase": {"title": some}}]}}),
+        json!({"bool": {"must": filter(1, random), "should": {"bool": {"should": [rare, name]}}}}),
         filter(1, random),
         filter(2, random),
         filter(3, random),
