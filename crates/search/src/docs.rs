@@ -26,6 +26,9 @@ pub(crate) const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
 pub(crate) const WINDOW_WORDS: usize = 256;
 pub(crate) type WindowWords = SmallVec<[u64; WINDOW_WORDS]>;
 
+/// Sorting a doc costs as much as clearing and reading so many bits of a bitmap.
+const DOCS_PER_SORTED_DOC: u32 = 512;
+
 /// Some docs of one part.
 #[derive(Clone)]
 pub(crate) enum DocSet {
@@ -38,11 +41,10 @@ impl DocSet {
         DocSet::Listed { docs: Vec::new(), most: BLOCK_DOCS.max(part_docs as usize / 16) }
     }
 
-    /// A set for about so many docs that will come out of order, but for a `last_run`. Sorting a doc
-    /// costs as much as clearing and reading some hundred bits.
+    /// A set for about so many docs that will come out of order, but for a `last_run`.
     pub fn for_union(part_docs: u32, docs: u64, last_run: u64) -> Self {
         let unsorted = docs.saturating_sub(last_run) + last_run / 8;
-        if unsorted > u64::from(part_docs) / 256 {
+        if unsorted > u64::from(part_docs / DOCS_PER_SORTED_DOC) {
             return DocSet::Bits(Bitmap::with_room(part_docs));
         }
         let mut set = DocSet::new(part_docs);
@@ -70,7 +72,7 @@ impl DocSet {
         Ok(docs)
     }
 
-    /// The docs of some terms, which have so many postings together.
+    /// The docs of some terms, which have at least so many postings together.
     pub fn of_terms(
         part_docs: u32,
         postings: u64,
@@ -78,6 +80,9 @@ impl DocSet {
         deadline: &Deadline,
     ) -> Result<Self> {
         let mut docs = DocSet::for_union(part_docs, postings, 0);
+        if let DocSet::Listed { most, .. } = &mut docs {
+            *most = (part_docs / DOCS_PER_SORTED_DOC) as usize;
+        }
         docs.add_terms(terms, ordinals, deadline)?;
         docs.sort();
         Ok(docs)

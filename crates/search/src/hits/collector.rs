@@ -130,7 +130,8 @@ impl<'a> Collector<'a> {
     /// large numbers, which no bound on scores can tell apart. So those are taken in tiers.
     fn collect_by_words(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
         let PartMatches { part, count, .. } = matches;
-        let clauses = if count < MIN_MATCHES_FOR_TIERS { vec![] } else { clauses_with_words(self.scored) };
+        let clauses =
+            if count < MIN_MATCHES_FOR_TIERS { vec![] } else { clauses_with_words(self.scored) };
         if clauses.first().is_none_or(|&clause| std::ptr::eq(clause, self.scored)) {
             return self.collect_set(matches, None);
         }
@@ -157,7 +158,10 @@ impl<'a> Collector<'a> {
         if count < MIN_MATCHES_FOR_TIERS {
             return self.collect_set(matches, None);
         }
-        self.collect_each_tier(matches, Tiers::new(self.scored, part, matches.docs.all()?, Vec::new()))
+        self.collect_each_tier(
+            matches,
+            Tiers::new(self.scored, part, matches.docs.all()?, Vec::new()),
+        )
     }
 
     fn collect_each_tier(&mut self, matches: PartMatches<'a, '_>, mut tiers: Tiers) -> Result<()> {
@@ -168,11 +172,20 @@ impl<'a> Collector<'a> {
     }
 
     /// As [`collect_set`](Self::collect_set), for only some `docs` of the matches.
-    fn collect_docs(&mut self, matches: PartMatches<'a, '_>, docs: DocSet, constant_score: Option<f32>) -> Result<()> {
+    fn collect_docs(
+        &mut self,
+        matches: PartMatches<'a, '_>,
+        docs: DocSet,
+        constant_score: Option<f32>,
+    ) -> Result<()> {
         let docs = LazyDocSet::from(docs);
         let count = docs.len();
         let docs = &MatchSet::new(matches.part, matches.view, &docs, self.scored);
-        if count == 0 { Ok(()) } else { self.collect_set(PartMatches { docs, count, ..matches }, constant_score) }
+        if count == 0 {
+            Ok(())
+        } else {
+            self.collect_set(PartMatches { docs, count, ..matches }, constant_score)
+        }
     }
 
     /// Tries to fill the page from the top tier alone, without listing it, and says whether that

@@ -301,7 +301,8 @@ pub(super) fn offer_by_score(
 
 fn is_union_of_words(query: &Query) -> bool {
     if let Query::Bool(Bool { must, filter, must_not, should, minimum_should_match, .. }) = query {
-        let is_union = *minimum_should_match == 1 && [must, filter, must_not].iter().all(|it| it.is_empty());
+        let is_union =
+            *minimum_should_match == 1 && [must, filter, must_not].iter().all(|it| it.is_empty());
         is_union && should.iter().all(is_union_of_words)
     } else if let Query::DisMax { queries, .. } = query {
         queries.iter().all(is_union_of_words)

@@ -184,7 +184,7 @@ impl<'a> Compiler<'a> {
             [only] => Filter::Term(Box::new(Cursor::new(terms.postings(only)))),
             // Text has no column to check a doc on.
             _ if self.mapping.field(field).kind == FieldType::Text => {
-                let docs = self.doc_count(field, &ordinals)?;
+                let docs = ordinals.len() as u64;
                 let chosen = (&terms, ordinals.into_iter());
                 Filter::set(DocSet::of_terms(self.reader.len(), docs, chosen, self.deadline)?)
             }

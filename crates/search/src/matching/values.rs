@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 
 use foldhash::HashSet;
 use snapdex_schema::Result;
-use snapdex_segment::{Bands, Doc, Keywords, Numbers, Ordinal, RangeFilter, Terms};
+use snapdex_segment::{Bands, Doc, Keywords, Numbers, Ordinal, RangeFilter, Terms, vectorised};
 
 use super::bands::BandLookup;
 use super::filter::overlaps;
@@ -124,7 +124,10 @@ impl<'a> NumberSet<'a> {
         column.gather(docs, &mut numbers);
         let mut kept = 0;
         for (numbers, first) in numbers.chunks(64).zip((0..).step_by(64)) {
-            let mut passed = table.may_contain(numbers);
+            let mut passed = vectorised(
+                #[inline(always)]
+                || table.may_contain(numbers),
+            );
             while passed != 0 {
                 let at = passed.trailing_zeros() as usize;
                 passed &= passed - 1;
@@ -157,13 +160,14 @@ impl NumberTable {
     }
 
     /// A bit for each of up to 64 numbers, which is set if it passes the Bloom filter.
-    #[inline]
+    #[inline(always)]
     fn may_contain(&self, numbers: &[i64]) -> u64 {
-        let passes = |(&number, at): (&i64, u32)| {
+        let bloom = &self.bloom[..=self.bloom.len() - 1];
+        let passes = |(at, &number): (usize, &i64)| {
             let (word, bit) = self.bloom_bit(number);
-            u64::from(self.bloom[word] & bit != 0) << at
+            u64::from(bloom[word] & bit != 0) << at
         };
-        numbers.iter().zip(0..).map(passes).fold(0, |all, bit| all | bit)
+        numbers.iter().enumerate().map(passes).fold(0, |all, bit| all | bit)
     }
 
     #[inline]

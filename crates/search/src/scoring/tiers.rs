@@ -72,7 +72,12 @@ struct Set<'a> {
 
 impl<'a> Tiers<'a> {
     /// The docs must have `failed` every clause with words.
-    pub fn new(query: &'a Query, part: Compiler<'a>, docs: &'a DocSet, failed: Vec<&'a Query>) -> Self {
+    pub fn new(
+        query: &'a Query,
+        part: Compiler<'a>,
+        docs: &'a DocSet,
+        failed: Vec<&'a Query>,
+    ) -> Self {
         let max_score = max_score(query, &failed).expect("no clause with words is left");
         let mut untried = Vec::new();
         add_optional_clauses(query, &mut untried);
@@ -123,7 +128,10 @@ impl<'a> Tiers<'a> {
 
 /// The largest clauses whose scores depend on words and on no constant. A doc that matches none of
 /// them scores by constants alone.
-#[allow(clippy::wildcard_enum_match_arm, reason = "any other clause scores 0 where it does not match")]
+#[allow(
+    clippy::wildcard_enum_match_arm,
+    reason = "any other clause scores 0 where it does not match"
+)]
 pub(crate) fn clauses_with_words(query: &Query) -> Vec<&Query> {
     match query {
         _ if max_score(query, &[]).is_some() => Vec::new(),

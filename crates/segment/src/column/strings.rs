@@ -131,9 +131,10 @@ impl<'a> Strings<'a> {
     }
 
     /// A string and whatever follows it, which lets a lane inside it load whole words.
-    #[inline]
+    #[inline(always)]
     pub fn onwards(&self, index: usize) -> &'a [u8] {
-        self.bytes.get(self.spans.get(index).start..).unwrap_or_default()
+        let start = index.checked_sub(1).map_or(0, |before| self.spans.end(before));
+        self.bytes.get(start..).unwrap_or_default()
     }
 }
 

@@ -118,7 +118,7 @@ impl<'a> Bands<'a> {
     ) -> Result<(), E> {
         let mut block = [0; Postings::BLOCK_DOCS];
         bands.try_for_each(|band| {
-            ListReader::new(self.lists.onwards(band)).each_piece(&mut block, &mut each)
+            ListReader::each_piece_of(self.lists.onwards(band), &mut block, &mut each)
         })
     }
 }

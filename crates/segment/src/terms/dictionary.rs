@@ -236,7 +236,11 @@ impl<'a> Terms<'a> {
             match self.index {
                 Index::Growing(_) => self.postings(ordinal).try_each_piece(&mut each)?,
                 Index::Sealed { lists, .. } => {
-                    self.list(lists, ordinal).each_piece(&mut block, &mut each)?;
+                    ListReader::each_piece_of(
+                        self.list_bytes(lists, ordinal),
+                        &mut block,
+                        &mut each,
+                    )?;
                 }
             }
         }

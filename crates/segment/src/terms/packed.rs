@@ -386,6 +386,23 @@ impl<'a> ListReader<'a> {
         Some((widths, bytes, before.map(|block| self.last_doc(block))))
     }
 
+    /// Visits all the docs of the list in these bytes. `docs` is room for a block.
+    #[inline(always)]
+    pub fn each_piece_of<E>(
+        bytes: &'a [u8],
+        docs: &mut [u32; BLOCK_DOCS],
+        mut each: impl FnMut(Piece) -> Result<(), E>,
+    ) -> Result<(), E> {
+        // Most lists are one short block, which is read sooner than a reader is made.
+        if let &[len @ 1..0x80, low, high, ref rest @ ..] = bytes {
+            let docs = &mut docs[..len.into()];
+            let gaps = Widths::from_header(u16::from_le_bytes([low, high])).gaps;
+            let is_read = gaps.read(rest, None, docs).is_some();
+            return if is_read { each(Piece::Docs(bytemuck::cast_slice(docs))) } else { Ok(()) };
+        }
+        ListReader::new(bytes).each_piece(docs, each)
+    }
+
     /// Visits all the docs, in whichever form is at hand. `docs` is room for a block.
     #[inline]
     pub fn each_piece<E>(

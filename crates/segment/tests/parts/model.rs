@@ -217,6 +217,7 @@ fn check_blocks(mut postings: Postings<'_>, list: &List, lengths: Lengths<'_>) {
             }
         }
         found.extend(docs.iter().zip(frequencies).map(|(&doc, &n)| (doc, n as usize)));
+        let docs = docs.to_vec();
         for place in (0..docs.len()).rev() {
             assert_eq!(positions(&mut postings, place as u8), list[&docs[place]]);
         }
