@@ -210,7 +210,8 @@ fn the_work_of_a_phrase_does_not_grow_with_its_repeats() {
     let rows = titles(["b ".repeat(200_000)]);
     for layout in both_layouts(&rows) {
         // A search checks its deadline once for each fixed amount of work.
-        let [short, long] = [2, 1000].map(|words| {
+        // Four words are the fewest whose repeats do not each get a pass of their own.
+        let [two, three, short, long] = [2, 3, 4, 1000].map(|words| {
             let query = json!({"match_phrase": {"title": "b ".repeat(words)}});
             let body = json!({"query": query, "_source": false});
             let (response, checks) = search(&layout, &body, |_| Ok(()));
@@ -218,6 +219,7 @@ fn the_work_of_a_phrase_does_not_grow_with_its_repeats() {
             checks
         });
         assert!(short > 4 && long <= 2 * short, "{short} checks, and then {long}");
+        assert!((5..=short).contains(&two) && (5..=short).contains(&three), "{two} and {three}");
     }
 }
 
