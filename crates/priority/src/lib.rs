@@ -11,10 +11,14 @@
 //! are also *nicer* than the threads that carry commits, and background work is nicer still. The
 //! differences are small: niceness counts against other programs too, and seals must not starve.
 
+mod spread;
+
 use std::io;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
+
+pub use self::spread::SpreadThread;
 
 /// The system's usual slice lies between these, at one to three milliseconds.
 const SHORT_SLICE: Duration = Duration::from_micros(300);

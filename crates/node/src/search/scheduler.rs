@@ -3,6 +3,9 @@
 //! A search is ordinary blocking code, so it gives way by putting its thread to sleep, at one of the
 //! points where it checks its [`Pace`], and another thread takes the core. A thread that finishes a
 //! search takes the next itself, so a busy node wakes none. The [`Queue`] makes the decisions.
+//!
+//! The threads are our own, and not a runtime's, because each must be steered to a free core before it is
+//! woken (see [`SpreadThread`]).
 
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -13,10 +16,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use snapdex_memory::{AllocationMeter, MemoryBudget, Reservation};
-use snapdex_priority::Priority;
+use snapdex_priority::{Priority, SpreadThread};
 use snapdex_schema::{ErrorKind, Result};
 use snapdex_search::Pace;
-use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use super::loads::LoadReport;
@@ -41,18 +43,28 @@ struct Shared {
     state: Mutex<State>,
     slice: Duration,
     max_asleep: usize,
-    threads: Handle,
     memory: MemoryBudget,
 }
 
 struct State {
     queue: Queue<Waiter>,
     asleep: usize,
+    workers: Vec<Arc<Worker>>,
+    /// The workers that have no job. The one that finished last is at the end, and is used first.
+    idle: Vec<Arc<Worker>>,
 }
 
 enum Waiter {
     New(Job),
-    Asleep(Arc<Signals>),
+    Asleep(Arc<Worker>),
+}
+
+/// One search thread.
+struct Worker {
+    thread: Mutex<SpreadThread>,
+    /// What it is to do, if it has just been taken from the idle ones.
+    job: Mutex<Option<Job>>,
+    has_core: Condvar,
 }
 
 /// What gives a search its place in the queue.
@@ -66,14 +78,8 @@ pub struct Standing {
 
 struct Job {
     account: Account,
-    signals: Arc<Signals>,
+    is_unwanted: Arc<AtomicBool>,
     work: Box<dyn FnOnce(CorePermit) + Send>,
-}
-
-#[derive(Default)]
-struct Signals {
-    is_unwanted: AtomicBool,
-    has_core: Condvar,
 }
 
 /// A running search's hold on its core.
@@ -81,7 +87,8 @@ pub struct CorePermit(Rc<Meter>);
 
 struct Meter {
     scheduler: Scheduler,
-    signals: Arc<Signals>,
+    worker: Arc<Worker>,
+    is_unwanted: Arc<AtomicBool>,
     account: Cell<Account>,
     slice_began: Cell<Instant>,
     /// A search has its thread to itself from start to end, so the thread's allocations are its own.
@@ -90,21 +97,21 @@ struct Meter {
 }
 
 /// Stops a search when its caller goes away.
-struct CancelOnDrop(Arc<Signals>);
+struct CancelOnDrop(Arc<AtomicBool>);
 
 impl Scheduler {
     /// The threads come and go as they are needed, for as long as the process lasts.
     pub fn new(cores: usize, memory_bytes: usize) -> std::io::Result<Scheduler> {
         let max_asleep = ASLEEP_PER_CORE * cores;
-        let mut builder = Builder::new_current_thread();
-        builder.thread_name("search").thread_keep_alive(snapdex_memory::PERIOD);
-        builder.on_thread_start(|| Priority::Search.adopt());
-        builder.max_blocking_threads(max_asleep + (BENCH_PER_CORE + 2) * cores);
-        let threads = Box::leak(Box::new(builder.build()?)).handle().clone();
-        let state = Mutex::new(State { queue: Queue::new(cores, Instant::now()), asleep: 0 });
+        let state = Mutex::new(State {
+            queue: Queue::new(cores, Instant::now()),
+            asleep: 0,
+            workers: Vec::new(),
+            idle: Vec::new(),
+        });
         let memory = MemoryBudget::new(memory_bytes);
         let slice = (SLICE_PER_CORE * cores as u32).clamp(MIN_SLICE, MAX_SLICE);
-        Ok(Scheduler(Arc::new(Shared { state, slice, max_asleep, threads, memory })))
+        Ok(Scheduler(Arc::new(Shared { state, slice, max_asleep, memory })))
     }
 
     /// The budget that running searches are charged to.
@@ -141,16 +148,14 @@ impl Scheduler {
             let output = work(permit);
             drop(reply.send((output, allocations.net_bytes())));
         });
-        let mut job = Job { account: Account::aged(age, now), signals: cancel.0.clone(), work };
+        let mut job = Job { account: Account::aged(age, now), is_unwanted: cancel.0.clone(), work };
         {
             let mut state = self.0.state.lock();
             if is_writer {
                 state.queue.favour(&mut job.account, now);
             }
             state.queue.join(job.account.due(), Waiter::New(job), now);
-            let next = state.next_job();
-            drop(state);
-            self.start(next);
+            self.dispatch(&mut state);
         }
         let failed = |_| ErrorKind::Unavailable.because("the search failed; see the node's log");
         let (output, output_bytes) = result.await.map_err(failed)?;
@@ -158,45 +163,108 @@ impl Scheduler {
         output
     }
 
-    fn start(&self, job: Option<Job>) {
-        let Some(mut job) = job else { return };
-        let scheduler = self.clone();
-        self.0.threads.spawn_blocking(move || {
-            while let Some(next) = scheduler.work_on(job) {
-                job = next;
-            }
-        });
+    /// Gives any free cores to the searches whose turn it is.
+    fn dispatch(&self, state: &mut State) {
+        while let Some(waiter) = state.queue.next() {
+            self.hand_over(state, waiter);
+        }
     }
 
-    /// Returns the job that gets the core next, unless that has a thread of its own.
-    fn work_on(&self, Job { account, signals, work }: Job) -> Option<Job> {
+    /// Wakes a thread for a search that the queue has given a core.
+    fn hand_over(&self, state: &mut State, waiter: Waiter) {
+        let worker = match waiter {
+            Waiter::Asleep(worker) => worker,
+            Waiter::New(job) => {
+                let Some(worker) = state.idle.pop() else { return self.spawn(state, job) };
+                *worker.job.lock() = Some(job);
+                worker
+            }
+        };
+        worker.thread.lock().avoid(state.busy_cores(&worker));
+        worker.has_core.notify_one();
+    }
+
+    fn spawn(&self, state: &mut State, job: Job) {
+        let account = job.account;
+        let scheduler = self.clone();
+        let builder = std::thread::Builder::new().name("search".into());
+        if let Err(error) = builder.spawn(move || scheduler.work(job)) {
+            // The job has been dropped, which fails its search.
+            tracing::warn!("cannot start a thread for a search: {error}");
+            state.queue.finish(&account, Duration::ZERO, Instant::now());
+        }
+    }
+
+    /// The life of one thread. It ends when it has had nothing to do for a while, which frees its memory.
+    fn work(&self, first_job: Job) {
+        Priority::Search.adopt();
+        let worker = Arc::new(Worker {
+            thread: Mutex::new(SpreadThread::current()),
+            job: Mutex::default(),
+            has_core: Condvar::new(),
+        });
+        self.0.state.lock().workers.push(worker.clone());
+        let mut next_job = Some(first_job);
+        while let Some(job) = next_job {
+            worker.thread.lock().start();
+            let (account, last_slice) = self.execute(&worker, job);
+            let mut state = self.0.state.lock();
+            state.queue.finish(&account, last_slice, Instant::now());
+            next_job = self.next_job(&mut state, &worker);
+        }
+    }
+
+    /// Finds more work for a worker that has finished a job, or else retires it.
+    fn next_job(&self, state: &mut MutexGuard<State>, worker: &Arc<Worker>) -> Option<Job> {
+        let next = match state.queue.next() {
+            Some(Waiter::New(job)) => {
+                // The kernel may have moved two busy threads to one core, and would leave them there.
+                let core = worker.thread.lock().core();
+                if state.busy_cores(worker).any(|other| Some(other) == core) {
+                    worker.thread.lock().avoid(state.busy_cores(worker));
+                }
+                return Some(job);
+            }
+            next => next,
+        };
+        worker.thread.lock().stop();
+        if let Some(asleep) = next {
+            self.hand_over(state, asleep);
+        }
+        state.idle.push(worker.clone());
+        let has_no_job = |_: &mut State| worker.job.lock().is_none();
+        worker.has_core.wait_while_for(state, has_no_job, snapdex_memory::PERIOD);
+        let job = worker.job.lock().take();
+        if job.is_none() {
+            state.idle.retain(|other| !Arc::ptr_eq(other, worker));
+            state.workers.retain(|other| !Arc::ptr_eq(other, worker));
+        }
+        job
+    }
+
+    /// Runs a job to its end. Returns what it has been charged, and the time that is still to charge.
+    fn execute(&self, worker: &Arc<Worker>, job: Job) -> (Account, Duration) {
         let meter = Rc::new(Meter {
             scheduler: self.clone(),
-            signals,
-            account: Cell::new(account),
+            worker: worker.clone(),
+            is_unwanted: job.is_unwanted,
+            account: Cell::new(job.account),
             slice_began: Cell::new(Instant::now()),
             allocations: AllocationMeter::start(),
             memory: RefCell::new(self.0.memory.empty_reservation()),
         });
-        if !meter.signals.is_unwanted.load(Relaxed) {
-            let _ = catch_unwind(AssertUnwindSafe(|| work(CorePermit(meter.clone()))));
+        if !meter.is_unwanted.load(Relaxed) {
+            let _ = catch_unwind(AssertUnwindSafe(|| (job.work)(CorePermit(meter.clone()))));
         }
-        let (now, mut state) = (Instant::now(), self.0.state.lock());
-        state.queue.finish(&meter.account.get(), now - meter.slice_began.get(), now);
-        state.next_job()
+        (meter.account.get(), meter.slice_began.get().elapsed())
     }
 }
 
 impl State {
-    /// Gives out a core, if one is free. A job that has not begun is returned, as it needs a thread.
-    fn next_job(&mut self) -> Option<Job> {
-        match self.queue.next()? {
-            Waiter::New(job) => Some(job),
-            Waiter::Asleep(signals) => {
-                signals.has_core.notify_one();
-                None
-            }
-        }
+    /// The cores on which workers other than `worker` are searching.
+    fn busy_cores(&self, worker: &Arc<Worker>) -> impl Iterator<Item = usize> {
+        let others = self.workers.iter().filter(move |other| !Arc::ptr_eq(other, worker));
+        others.filter_map(|other| other.thread.lock().core())
     }
 }
 
@@ -205,7 +273,7 @@ impl Pace for CorePermit {
         let meter = &self.0;
         let held_bytes = meter.allocations.net_bytes().try_into().unwrap_or(0);
         meter.memory.borrow_mut().resize(held_bytes).map_err(out_of_memory)?;
-        let is_wanted = || !meter.signals.is_unwanted.load(Relaxed);
+        let is_wanted = || !meter.is_unwanted.load(Relaxed);
         let is_over = meter.slice_began.get().elapsed() >= meter.scheduler.0.slice;
         if is_over && is_wanted() {
             meter.end_slice()?;
@@ -222,7 +290,7 @@ impl Meter {
         let (now, mut account) = (Instant::now(), self.account.get());
         let mut state = self.scheduler.0.state.lock();
         let may_wait = state.asleep < self.scheduler.0.max_asleep;
-        let waiter = || Waiter::Asleep(self.signals.clone());
+        let waiter = || Waiter::Asleep(self.worker.clone());
         let slice = now - self.slice_began.get();
         let verdict = state.queue.charge(&mut account, slice, may_wait, waiter, now);
         if let Ok(Verdict::Wait(ticket)) = verdict {
@@ -230,19 +298,21 @@ impl Meter {
             self.sleep(&mut state, ticket, &mut account);
             state.asleep -= 1;
         }
+        drop(state);
+        self.worker.thread.lock().start();
         self.account.set(account);
         self.slice_began.set(Instant::now());
         verdict.map(drop)
     }
 
     fn sleep(&self, state: &mut MutexGuard<State>, ticket: Ticket, account: &mut Account) {
-        let next = state.next_job();
-        MutexGuard::unlocked(state, || self.scheduler.start(next));
+        self.worker.thread.lock().stop();
+        self.scheduler.dispatch(state);
         while state.queue.is_waiting(ticket) {
-            if self.signals.is_unwanted.load(Relaxed) {
+            if self.is_unwanted.load(Relaxed) {
                 return state.queue.recall(ticket, account);
             }
-            self.signals.has_core.wait_for(state, NAP);
+            self.worker.has_core.wait_for(state, NAP);
         }
         account.resume(Instant::now());
     }
@@ -250,7 +320,7 @@ impl Meter {
 
 impl Drop for CancelOnDrop {
     fn drop(&mut self) {
-        self.0.is_unwanted.store(true, Relaxed);
+        self.0.store(true, Relaxed);
     }
 }
 
