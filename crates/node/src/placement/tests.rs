@@ -386,7 +386,7 @@ fn about_a_third_of_the_nodes_cover_an_index_however_the_cluster_came_to_be() {
         let mended = world.cover(None);
         println!("from {first} by {step}: {copied} copied, cover {grown:?}, then {mended:?}");
         world.expect_balance();
-        assert!(grown.asked.max(mended.asked) <= 17.0);
+        assert!(grown.asked.max(mended.asked) <= 18.0);
     }
 }
 
@@ -422,7 +422,7 @@ fn the_nodes_of_a_new_index_are_equally_busy_and_share_the_work_of_one_that_is_d
         println!(
             "{nodes} nodes, {zones} zones: {asked} asked, {loyalty} loyal, {busiest} or {worst}"
         );
-        assert!(asked < nodes as f32 / 3.0 + 1.0 && loyalty > 0.85);
-        assert!(busiest < 1.12 && worst < 1.45);
+        assert!(asked < nodes as f32 / 3.0 + 2.0 && loyalty > 0.92);
+        assert!(busiest < 1.12 && worst < 1.35);
     }
 }

@@ -8,7 +8,8 @@
 //! A late attempt is hedged if its node is silent, or is still waiting for a replica to catch up. One
 //! that is running may be late because the search is heavy, and it would be no lighter elsewhere. The
 //! other leaves show whether that is so, and it is hedged only if they have left it far behind. While
-//! most of them are late too, the trouble is not with one node, and hedges would only add to it.
+//! most of them are late too, the trouble is not with one node, and hedges would only add to it. Only a
+//! node that blocks a request is avoided by later searches. How busy the others are, they say themselves.
 
 use std::future::pending;
 use std::pin::pin;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep};
 use super::contexts::ContextId;
 use super::costs::{ReplicaCosts, UNPROMISING};
 use super::leaf::{AttemptId, LeafError, LeafRequest, LeafResponse, Work};
+use super::loads::Stall;
 use super::root::Root;
 use super::selection::Selected;
 
@@ -98,8 +100,8 @@ impl Attempts<'_> {
                     Err(error) => self.retry(&attempt, tried(), error).await,
                     done => done,
                 },
-                () = self.stalls(&attempt) => {
-                    if let Some(backups) = self.hedge(&attempt, &tried())? {
+                stall = self.stalls(&attempt) => {
+                    if let Some(backups) = self.hedge(&attempt, stall, &tried())? {
                         break backups;
                     }
                 }
@@ -170,14 +172,19 @@ impl Attempts<'_> {
     fn hedge(
         &self,
         stalled: &Attempt,
+        stall: Stall,
         tried: &[MemberId],
     ) -> Result<Option<Vec<Selected>>, LeafError> {
         let Assignment { node, ref shards, .. } = *stalled.assignment;
         let Root { leaves, layout, failures, .. } = self.root;
         let waited = stalled.sent.elapsed();
-        leaves.loads.record_wait(node, 2 * waited);
+        if stall == Stall::Blocked {
+            leaves.loads.record_delay(node, 2 * waited);
+        }
         let backups = ReplicaCosts::new(self.root, tried).backups(shards, waited);
-        let Some(backups) = backups.filter(|_| leaves.loads.buy_hedge()) else { return Ok(None) };
+        let Some(backups) = backups.filter(|_| leaves.loads.buy_hedge(stall)) else {
+            return Ok(None);
+        };
         leaves.hedges.inc();
         match self.can_use(&backups) {
             true => Ok(Some(backups)),
@@ -191,7 +198,7 @@ impl Attempts<'_> {
     }
 
     /// Ends when an attempt is later than most, and is either left behind or not known to be running.
-    async fn stalls(&self, attempt: &Attempt) {
+    async fn stalls(&self, attempt: &Attempt) -> Stall {
         let leaves = self.root.leaves;
         let node = attempt.assignment.node;
         if self.leaves == 1 && node == leaves.me && leaves.local.is_running(attempt.id) {
@@ -204,10 +211,11 @@ impl Attempts<'_> {
             if !finished.are_half_of(self.leaves) {
                 continue;
             }
-            if finished.have_left_behind(attempt)
-                || !leaves.is_running(node, attempt.id, interval).await
-            {
-                return;
+            if !leaves.is_running(node, attempt.id, interval).await {
+                return Stall::Blocked;
+            }
+            if finished.have_left_behind(attempt) {
+                return Stall::Slow;
             }
             interval = (2 * interval).min(MAX_CHECK_INTERVAL);
         }

@@ -13,7 +13,7 @@ use snapdex_protocol::map::Layout;
 use snapdex_search::query_key;
 
 use super::leaf::LeafError;
-use super::loads::LoadReport;
+use super::loads::{LoadReport, NodeStatus};
 use super::root::Root;
 use super::selection::{self, CostModel, Selected};
 
@@ -33,14 +33,8 @@ pub struct Failures {
 /// What a search expects of the replicas, at one moment.
 pub struct ReplicaCosts<'a> {
     root: &'a Root<'a>,
-    nodes: HashMap<MemberId, NodeCost>,
+    nodes: HashMap<MemberId, NodeStatus>,
     failures: Vec<(MemberId, u16)>,
-}
-
-struct NodeCost {
-    report: LoadReport,
-    /// What all its replicas have in common.
-    wait: Duration,
 }
 
 impl Failures {
@@ -73,17 +67,17 @@ impl<'a> ReplicaCosts<'a> {
     /// The costs as they are now. Nodes that have been `tried` count as having failed.
     pub fn new(root: &'a Root<'a>, tried: &[MemberId]) -> Self {
         let leaves = root.leaves;
-        let reports = leaves.load_reports();
+        let mut statuses = leaves.loads.statuses();
+        statuses.entry(leaves.me).or_default().report = leaves.local.scheduler.load_report();
         let mut nodes = HashMap::default();
         for &node in root.layout.shards.iter().flatten() {
             nodes.entry(node).or_insert_with(|| {
-                let report = reports.get(&node).copied().unwrap_or_default();
+                let mut status = statuses.get(&node).copied().unwrap_or_default();
                 let is_down = node != leaves.me && leaves.network.is_down(node);
-                let wait = report.wait
-                    + leaves.distances.round_trip(node)
+                status.delay += leaves.distances.round_trip(node)
                     + UNPROMISING * u32::from(is_down)
                     + WAIT_PER_FAILURE * u32::from(tried.contains(&node));
-                NodeCost { report, wait }
+                status
             });
         }
         ReplicaCosts { root, nodes, failures: root.failures.all.lock().clone() }
@@ -98,7 +92,8 @@ impl<'a> ReplicaCosts<'a> {
     /// The same, unless one of them has been tried, or would keep the search waiting for `too_long`.
     pub fn backups(&self, shards: &[u16], too_long: Duration) -> Option<Vec<Selected>> {
         let is_prompt = |Selected { node, shards }: &Selected| {
-            shards.iter().all(|&shard| self.wait(*node, shard) < too_long.min(WAIT_PER_FAILURE))
+            let wait = |shard| self.delay(*node, shard) + self.report(*node).wait;
+            shards.iter().all(|&shard| wait(shard) < too_long.min(WAIT_PER_FAILURE))
         };
         Some(self.select(shards)).filter(|backups| backups.iter().all(is_prompt))
     }
@@ -111,17 +106,17 @@ impl<'a> ReplicaCosts<'a> {
 }
 
 impl CostModel for ReplicaCosts<'_> {
-    fn wait(&self, node: MemberId, number: u16) -> Duration {
+    fn delay(&self, node: MemberId, number: u16) -> Duration {
         let Root { leaves, layout, .. } = self.root;
         let shard = ShardId { generation: layout.generation, number };
         let is_behind = node == leaves.me && !leaves.local.seems_current(shard);
         let failures = self.failures.iter().filter(|&&failure| failure == (node, number)).count();
-        self.nodes[&node].wait
+        self.nodes[&node].delay
             + UNPROMISING * u32::from(is_behind)
             + WAIT_PER_FAILURE * failures as u32
     }
 
-    fn load(&self, node: MemberId) -> f32 {
-        self.nodes[&node].report.load
+    fn report(&self, node: MemberId) -> LoadReport {
+        self.nodes[&node].report
     }
 }

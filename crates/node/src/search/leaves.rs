@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use foldhash::HashMap;
 use prometheus_client::metrics::counter::Counter;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -88,15 +87,6 @@ impl Leaves {
         }
         let reply = timeout(patience, self.network.call(node, &IsRunning(attempt))).await;
         matches!(reply, Ok(Ok(true)))
-    }
-
-    /// The load of each node that has been heard from lately, and of this one.
-    pub fn load_reports(&self) -> HashMap<MemberId, LoadReport> {
-        let mut reports = self.loads.reports();
-        let own = self.local.scheduler.load_report();
-        let recorded = reports.entry(self.me).or_default();
-        *recorded = LoadReport { wait: recorded.wait.max(own.wait), ..own };
-        reports
     }
 
     /// Keeps this node and the others informed about one another. It never ends.

@@ -1,11 +1,11 @@
 //! What a root expects of each node. It only steers: no answer depends on it.
 //!
-//! With every reply a node says how busy it has been and how long its queue is, and one that keeps a
-//! request waiting is recorded for that too. Both fade, so a node that was slow is soon tried again.
+//! With every reply a node says how busy it has been and how long its queue is. A node that keeps a
+//! request waiting for anything but a core is recorded for that too. All of it fades, so a node that was
+//! slow is soon tried again.
 //!
 //! A request is *late* when it has taken well over the usual time, reckoned as TCP does for its
-//! timeouts. Hedges are paid for out of a budget that finished requests refill, so at worst they add a
-//! tenth to the work.
+//! timeouts. Hedges are paid for out of budgets that finished requests refill, as gRPC's retries are.
 
 use std::time::Duration;
 
@@ -21,14 +21,11 @@ pub const LOAD_HALF_LIFE: Duration = Duration::from_millis(1400);
 /// Until a node has been silent for this long, its load is taken to be as it said.
 const LOAD_GRACE: Duration = Duration::from_millis(100);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
-const MAX_WAIT: Duration = Duration::from_secs(5);
+const MAX_DELAY: Duration = Duration::from_secs(5);
 const MIN_LATENESS: Duration = Duration::from_millis(10);
 const MAX_LATENESS: Duration = Duration::from_millis(100);
 /// The usual time is over about this many requests.
 const MEMORY: u32 = 32;
-const REQUESTS_PER_HEDGE: u32 = 10;
-/// Enough for all that are in flight to a node at the moment that it stops.
-const MAX_SAVED_HEDGES: u32 = 1000;
 
 /// How a node's cores are doing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -39,42 +36,80 @@ pub struct LoadReport {
     pub load: f32,
 }
 
+/// What is expected of one node.
+#[derive(Clone, Copy, Default)]
+pub struct NodeStatus {
+    pub report: LoadReport,
+    /// How long it keeps requests waiting before they even join its queue.
+    pub delay: Duration,
+}
+
+/// Why an attempt is worth hedging.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stall {
+    /// Its node is silent, or is waiting for a replica to catch up. A hedge repeats no work.
+    Blocked,
+    /// It is queued or running, but far behind the other leaves. A hedge doubles its work.
+    Slow,
+}
+
 /// What has been seen lately.
 #[derive(Default)]
 pub struct NodeLoads(Mutex<Seen>);
 
 #[derive(Default)]
 struct Seen {
-    nodes: HashMap<MemberId, (LoadReport, Instant)>,
+    nodes: HashMap<MemberId, (NodeStatus, Instant)>,
     usual: Duration,
     deviation: Duration,
-    /// The requests that must finish before the budget is full again.
-    owed_requests: u32,
+    /// For each kind of [`Stall`], the requests that must finish before its budget is full again.
+    owed_requests: [u32; 2],
+}
+
+impl Stall {
+    /// How many requests must finish to pay for one hedge.
+    fn requests_per_hedge(self) -> u32 {
+        match self {
+            Stall::Blocked => 10,
+            Stall::Slow => 100,
+        }
+    }
+
+    /// How many hedges can be saved up.
+    fn max_burst(self) -> u32 {
+        match self {
+            // This is enough for all that are in flight to a node at the moment that it stops.
+            Stall::Blocked => 1000,
+            Stall::Slow => 10,
+        }
+    }
 }
 
 impl NodeLoads {
     /// Records what `node` says of itself.
     pub fn record(&self, node: MemberId, report: LoadReport) {
-        self.revise(node, |known| LoadReport { wait: known.wait.max(report.wait), ..report });
+        self.revise(node, |status| status.report = report);
     }
 
-    /// Records that `node` keeps requests waiting for this long.
-    pub fn record_wait(&self, node: MemberId, wait: Duration) {
-        self.revise(node, |known| LoadReport { wait: known.wait.max(wait), ..known });
+    /// Records that `node` keeps requests out of its queue for this long.
+    pub fn record_delay(&self, node: MemberId, delay: Duration) {
+        self.revise(node, |status| status.delay = status.delay.max(delay.min(MAX_DELAY)));
     }
 
-    fn revise(&self, node: MemberId, revise: impl FnOnce(LoadReport) -> LoadReport) {
-        let (now, nodes) = (Instant::now(), &mut self.0.lock().nodes);
-        let known = nodes.entry(node).or_insert((LoadReport::default(), now));
-        let report = revise(faded(*known, now));
-        *known = (LoadReport { wait: report.wait.min(MAX_WAIT), ..report }, now);
+    fn revise(&self, node: MemberId, revise: impl FnOnce(&mut NodeStatus)) {
+        let now = Instant::now();
+        let mut seen = self.0.lock();
+        let known = seen.nodes.entry(node).or_insert((NodeStatus::default(), now));
+        *known = (faded(*known, now), now);
+        revise(&mut known.0);
     }
 
     /// What is expected of each node that has been heard of lately.
-    pub fn reports(&self) -> HashMap<MemberId, LoadReport> {
-        let (now, nodes) = (Instant::now(), &mut self.0.lock().nodes);
-        nodes.retain(|_, known| now - known.1 < FORGOTTEN_AFTER);
-        nodes.iter().map(|(&node, &known)| (node, faded(known, now))).collect()
+    pub fn statuses(&self) -> HashMap<MemberId, NodeStatus> {
+        let now = Instant::now();
+        let mut seen = self.0.lock();
+        seen.nodes.retain(|_, known| now - known.1 < FORGOTTEN_AFTER);
+        seen.nodes.iter().map(|(&node, &known)| (node, faded(known, now))).collect()
     }
 
     pub fn record_latency(&self, took: Duration) {
@@ -82,7 +117,7 @@ impl NodeLoads {
         let blend = |old: Duration, new: Duration| (old * (MEMORY - 1) + new) / MEMORY;
         seen.deviation = blend(seen.deviation, took.abs_diff(seen.usual));
         seen.usual = blend(seen.usual, took);
-        seen.owed_requests = seen.owed_requests.saturating_sub(1);
+        seen.owed_requests = seen.owed_requests.map(|owed| owed.saturating_sub(1));
     }
 
     /// The time after which a request is late.
@@ -92,19 +127,23 @@ impl NodeLoads {
     }
 
     /// Pays for a hedge, if the budget allows.
-    pub fn buy_hedge(&self) -> bool {
-        let owed = &mut self.0.lock().owed_requests;
-        let can_pay = *owed + REQUESTS_PER_HEDGE <= MAX_SAVED_HEDGES * REQUESTS_PER_HEDGE;
-        *owed += if can_pay { REQUESTS_PER_HEDGE } else { 0 };
+    pub fn buy_hedge(&self, stall: Stall) -> bool {
+        let price = stall.requests_per_hedge();
+        let owed = &mut self.0.lock().owed_requests[stall as usize];
+        let can_pay = *owed + price <= stall.max_burst() * price;
+        *owed += if can_pay { price } else { 0 };
         can_pay
     }
 }
 
-fn faded((LoadReport { wait, load }, since): (LoadReport, Instant), now: Instant) -> LoadReport {
-    let wait = wait.mul_f32(left_after(now - since, WAIT_HALF_LIFE));
-    LoadReport {
-        wait,
-        load: load * left_after((now - since).saturating_sub(LOAD_GRACE), LOAD_HALF_LIFE),
+fn faded((status, since): (NodeStatus, Instant), now: Instant) -> NodeStatus {
+    let age = now.saturating_duration_since(since);
+    let of_waits = left_after(age, WAIT_HALF_LIFE);
+    let of_load = left_after(age.saturating_sub(LOAD_GRACE), LOAD_HALF_LIFE);
+    let LoadReport { wait, load } = status.report;
+    NodeStatus {
+        report: LoadReport { wait: wait.mul_f32(of_waits), load: load * of_load },
+        delay: status.delay.mul_f32(of_waits),
     }
 }
 
@@ -118,14 +157,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn once_the_savings_are_spent_a_tenth_of_shares_are_hedged() {
+    fn once_the_savings_are_spent_only_a_small_part_of_requests_are_hedged() {
         let loads = NodeLoads::default();
-        assert_eq!((0..5000).filter(|_| loads.buy_hedge()).count(), 1000);
-        let finish_and_hedge = |_: &u32| {
-            loads.record_latency(Duration::ZERO);
-            loads.buy_hedge()
-        };
-        assert_eq!((0..5000).filter(finish_and_hedge).count(), 500);
+        for (stall, saved, earned) in [(Stall::Slow, 10, 50), (Stall::Blocked, 1000, 500)] {
+            assert_eq!((0..5000).filter(|_| loads.buy_hedge(stall)).count(), saved);
+            let finish_and_hedge = |_: &u32| {
+                loads.record_latency(Duration::ZERO);
+                loads.buy_hedge(stall)
+            };
+            assert_eq!((0..5000).filter(finish_and_hedge).count(), earned);
+        }
     }
 
     #[test]
@@ -142,11 +183,13 @@ mod tests {
     async fn a_slow_node_is_forgiven() {
         let (loads, node) = (NodeLoads::default(), MemberId(1));
         loads.record(node, LoadReport { wait: Duration::from_millis(400), load: 1.0 });
+        loads.record_delay(node, Duration::from_millis(800));
         tokio::time::sleep(2 * WAIT_HALF_LIFE).await;
-        loads.record_wait(node, Duration::from_millis(10));
-        let LoadReport { wait, load } = loads.reports()[&node];
+        loads.record_delay(node, Duration::from_millis(10));
+        let NodeStatus { report: LoadReport { wait, load }, delay } = loads.statuses()[&node];
         assert!(matches!((wait.as_millis(), load), (99..=100, 0.94..0.96)));
+        assert!(matches!(delay.as_millis(), 199..=200));
         tokio::time::sleep(FORGOTTEN_AFTER).await;
-        assert!(loads.reports().is_empty());
+        assert!(loads.statuses().is_empty());
     }
 }

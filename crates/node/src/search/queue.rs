@@ -32,6 +32,8 @@ pub const BENCH_PER_CORE: usize = 16;
 
 /// How much earlier a favoured search is due. It is longer than a standing queue.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// A search is favoured for this much work. A writer's first view of a large edit takes over 10 ms.
+const MAX_FAVOURED_WORK: Duration = Duration::from_millis(30);
 const CORES_PER_FAVOURED_CORE: u32 = 4;
 const FAVOURS_AT_ONCE_PER_CORE: u32 = 2;
 
@@ -44,7 +46,7 @@ const MAX_WORK_AHEAD: Duration = Duration::from_secs(4);
 const MAX_WAITING_PER_CORE: usize = 16 << 10;
 /// The mean cost is over about this many searches.
 const COST_MEMORY: u32 = 256;
-const MOST_LOAD: f32 = 1.25;
+const MAX_LOAD: f32 = 2.0;
 
 /// Finds a search in the queue.
 pub type Ticket = (Instant, u64);
@@ -123,7 +125,7 @@ impl<T> Queue<T> {
             heavy: 0,
             places_taken: 0,
             bench: VecDeque::new(),
-            credit: (SHORT, now),
+            credit: (MAX_FAVOURED_WORK, now),
         }
     }
 
@@ -139,7 +141,7 @@ impl<T> Queue<T> {
         let (before, since) = self.load;
         let present = (self.running + self.waiting.len()) as f32 / self.cores as f32;
         let left = left_after(now.saturating_duration_since(since), LOAD_HALF_LIFE);
-        self.load = (before * left + present.min(MOST_LOAD) * (1.0 - left), now.max(since));
+        self.load = (before * left + present.min(MAX_LOAD) * (1.0 - left), now.max(since));
         self.load.0
     }
 
@@ -165,9 +167,11 @@ impl<T> Queue<T> {
         let (cores, (credit, since)) = (self.cores as u32, &mut self.credit);
         let idle = now.saturating_duration_since(std::mem::replace(since, now));
         *credit += idle * cores / CORES_PER_FAVOURED_CORE;
-        *credit = (*credit).min(SHORT * FAVOURS_AT_ONCE_PER_CORE * cores);
-        if let Some(early) = account.due.checked_sub(HEAD_START).filter(|_| *credit >= SHORT) {
-            *credit -= SHORT;
+        *credit = (*credit).min(MAX_FAVOURED_WORK * FAVOURS_AT_ONCE_PER_CORE * cores);
+        if let Some(early) =
+            account.due.checked_sub(HEAD_START).filter(|_| *credit >= MAX_FAVOURED_WORK)
+        {
+            *credit -= MAX_FAVOURED_WORK;
             (account.due, account.is_favoured) = (early, true);
         }
     }
@@ -197,10 +201,10 @@ impl<T> Queue<T> {
     ) -> Result<Verdict> {
         self.heavy += usize::from(account.worked < SHORT && account.worked + slice >= SHORT);
         account.worked += slice;
-        if account.is_favoured && account.worked >= SHORT {
+        if account.is_favoured && account.worked >= MAX_FAVOURED_WORK {
             (account.due, account.is_favoured) = (account.due + HEAD_START, false);
         }
-        if account.worked >= SHORT {
+        if account.worked >= SHORT && !account.is_favoured {
             account.due += std::mem::take(&mut account.loan);
         }
         // Work done on an idle node is not held against it.
@@ -260,7 +264,7 @@ impl<T> Queue<T> {
         self.heavy -= usize::from(account.worked >= SHORT);
         let cost = (account.worked + last_slice).min(LONG);
         if account.is_favoured {
-            self.credit.0 += SHORT.saturating_sub(cost);
+            self.credit.0 += MAX_FAVOURED_WORK.saturating_sub(cost);
         }
         self.mean_cost = (self.mean_cost * (COST_MEMORY - 1) + cost) / COST_MEMORY;
         if account.has_place {

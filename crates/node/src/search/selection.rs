@@ -2,20 +2,25 @@
 //!
 //! Three things are wanted. Few nodes should be asked, since each costs messages and may be the slow
 //! one. All should be equally busy, since a search waits for the busiest. And a query should go where
-//! it went before, since its counts are kept there. So each node has a *price*, which is drawn from the
-//! query. The shards are taken in turn, from one that the query picks. For each that is not yet covered, a
-//! holder is added that is cheap and has much of what is left:
+//! it went before, with the same shards, since its counts are cached there. So there are two steps.
+//!
+//! First, the query alone picks its *usual* nodes, by a greedy set cover. The shards are taken in turn,
+//! from one that the query picks. Each that is not yet covered adds the holder with most of what is left:
 //!
 //! ```text
 //!   shards   0 1 2 3 4 5 6 7 8
 //!   node a   ━━━━━━━                 of those with shard 0, a has most
 //!   node b     ─────────
 //!   node c         ───────
-//!   node d           ━━━━━━━━━       and of those with shard 4, d has, unless it is dear
+//!   node d           ━━━━━━━━━       and of those with shard 4, d has
 //! ```
 //!
-//! That gives the query's *usual* nodes. Then it is done again, with each node's load added to its price
-//! and something off for the usual ones, so that a cover which steps round a busy node soon steps back.
+//! Then single shards move off nodes that are unavailable, or much busier than another holder. A move
+//! leaves the rest of the cover alone. The difference in load that it takes is drawn from the query, so a
+//! busy node always sheds the same queries first, and they warm the caches where they go.
+//!
+//! To avoid every node that has a queue would be unstable. The diverted searches miss the cache, which
+//! makes queues on the neighbours, which divert more searches (see `journal/even-covers.md`).
 
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
@@ -24,16 +29,25 @@ use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use snapdex_protocol::MemberId;
 
+use super::loads::LoadReport;
+
 /// A replica is passed over if it would wait this much longer than another, and twice as long.
 const TOLERANCE: Duration = Duration::from_millis(10);
 /// Or this much longer, whatever the ratio.
 const MAX_TOLERANCE: Duration = Duration::from_millis(200);
-/// The price of a node whose cores are all busy. Asking a node for only half of its shards costs 1.
-const FULL_PRICE: f32 = 12.0;
-/// The most that a query adds to a price.
-const WHIM: f32 = 0.5;
-/// The most that it takes off for its usual nodes. Queries differ, so that some give way before others.
-const HABIT: f32 = 1.5;
+
+// The rest are in the units of `LoadReport::load`, in which 1 means that all of a node's cores are busy.
+
+/// Every query leaves a node that is this much busier than another holder.
+const MAX_STICKINESS: f32 = 0.25;
+/// What is added for a node that would not be asked otherwise.
+const EXTRA_LEAF_COST: f32 = 0.04;
+/// A queue of this length adds 1. Every query thus leaves a queue long before it would be refused for it.
+const QUEUE_PER_LOAD: Duration = Duration::from_millis(500);
+
+/// In the usual cover, a node's score is lowered at random by up to this, so that queries differ. Having
+/// only half of its shards left to cover lowers it by 1.
+const MAX_JITTER: f32 = 0.5;
 
 /// The shards that one node answers for.
 #[derive(Debug, PartialEq, Eq)]
@@ -44,23 +58,22 @@ pub struct Selected {
 
 /// What replicas are chosen by.
 pub trait CostModel {
-    /// How long a replica would keep the search waiting.
-    fn wait(&self, node: MemberId, shard: u16) -> Duration;
+    /// How long a replica would keep the search waiting, apart from the wait for a core.
+    fn delay(&self, node: MemberId, shard: u16) -> Duration;
 
-    /// How many searches a node has had for each of its cores, lately.
-    fn load(&self, node: MemberId) -> f32;
+    /// How busy a node's cores are.
+    fn report(&self, node: MemberId) -> LoadReport;
 }
 
-/// What one node could do. Shards are known by their places among those to be covered.
-struct Offer {
+/// A node that holds some of the shards.
+struct Candidate {
     node: MemberId,
-    price: f32,
+    jitter: f32,
+    /// The shards that it holds, by their places in the list to be covered.
     places: Vec<usize>,
-    is_taken: bool,
 }
 
-/// Picks one replica of each of `shards`, given the nodes that hold each. A replica whose wait is far
-/// longer than another's is left out. If this node has all of them even so, it asks nobody else.
+/// Picks one replica of each of `shards`, given the nodes that hold each.
 pub fn choose(
     holders: &[Vec<MemberId>],
     shards: &[u16],
@@ -68,78 +81,97 @@ pub fn choose(
     query: u64,
     costs: &impl CostModel,
 ) -> Vec<Selected> {
-    let mut offers = offers(holders, shards, query, costs);
-    if offers.iter().any(|offer| offer.node == me && offer.places.len() == shards.len()) {
+    // A node that has every shard asks nobody else, unless it is slow. Clients bring it any query, so
+    // there is little in its cache to stay for, and a queue is reason enough to leave.
+    let has_all = shards.iter().all(|&shard| holders[usize::from(shard)].contains(&me));
+    let wait = |node, shard| match has_all {
+        true => costs.delay(node, shard) + costs.report(node).wait,
+        false => costs.delay(node, shard),
+    };
+    let prompt_holders = |shard: u16| {
+        let nodes = holders[usize::from(shard)].iter().copied();
+        let least = nodes.clone().map(|node| wait(node, shard)).min().unwrap_or_default();
+        let limit = least + (least + TOLERANCE).min(MAX_TOLERANCE);
+        nodes.filter(move |&node| wait(node, shard) <= limit)
+    };
+    if has_all && shards.iter().all(|&shard| prompt_holders(shard).any(|node| node == me)) {
         return vec![Selected { node: me, shards: shards.into() }];
     }
-    let first = query as usize % shards.len().max(1);
-    take_enough(&mut offers, shards.len(), first);
-    let habit = HABIT * fraction(query);
-    for offer in &mut offers {
-        let is_usual = std::mem::take(&mut offer.is_taken);
-        offer.price += FULL_PRICE * costs.load(offer.node) - if is_usual { habit } else { 0.0 };
-    }
-    take_enough(&mut offers, shards.len(), first);
 
-    // A shard that several of those nodes have goes to the cheapest.
-    offers.retain(|offer| offer.is_taken);
-    offers.sort_by(|a, b| a.price.total_cmp(&b.price));
-    let mut left: Vec<_> = shards.iter().copied().map(Some).collect();
-    let shares = offers.into_iter().map(|Offer { node, places, .. }| Selected {
-        node,
-        shards: places.into_iter().filter_map(|place| left[place].take()).collect(),
-    });
-    shares.filter(|share| !share.shards.is_empty()).collect()
-}
-
-fn offers(
-    holders: &[Vec<MemberId>],
-    shards: &[u16],
-    query: u64,
-    costs: &impl CostModel,
-) -> Vec<Offer> {
-    let (mut offers, mut by_node, mut waits) = (Vec::new(), HashMap::default(), Vec::new());
-    for (place, &shard) in shards.iter().enumerate() {
-        let nodes = &holders[usize::from(shard)];
-        waits.clear();
-        waits.extend(nodes.iter().map(|&node| costs.wait(node, shard)));
-        let least = waits.iter().min().copied().unwrap_or_default();
-        let bearable = least + (least + TOLERANCE).min(MAX_TOLERANCE);
-        for (&node, _) in nodes.iter().zip(&waits).filter(|(_, wait)| **wait <= bearable) {
-            let at = *by_node.entry(node).or_insert_with(|| {
-                let price = WHIM * fraction((query, node));
-                offers.push(Offer { node, price, places: Vec::new(), is_taken: false });
-                offers.len() - 1
-            });
-            offers[at].places.push(place);
+    let mut nodes = usual_nodes(holders, shards, query);
+    let mut shard_counts = HashMap::<MemberId, usize>::default();
+    nodes.iter().for_each(|&node| *shard_counts.entry(node).or_default() += 1);
+    let stickiness = MAX_STICKINESS * fraction(query);
+    for (&shard, chosen) in shards.iter().zip(&mut nodes) {
+        let usual = *chosen;
+        let cost = |node| {
+            let LoadReport { wait, load } = costs.report(node);
+            let is_asked = shard_counts.get(&node).is_some_and(|&count| count > 0);
+            let busyness = load + wait.div_duration_f32(QUEUE_PER_LOAD);
+            match (node == usual, is_asked) {
+                (true, _) => busyness - stickiness,
+                (false, true) => busyness,
+                (false, false) => busyness + EXTRA_LEAF_COST,
+            }
+        };
+        let priced = prompt_holders(shard).map(|node| (node, cost(node)));
+        *chosen = priced.min_by(|a, b| a.1.total_cmp(&b.1)).map_or(usual, |(node, _)| node);
+        if *chosen != usual {
+            *shard_counts.entry(usual).or_default() -= 1;
+            *shard_counts.entry(*chosen).or_default() += 1;
         }
     }
-    offers
+
+    let mut selection: Vec<Selected> = Vec::new();
+    for (&shard, node) in shards.iter().zip(nodes) {
+        match selection.iter_mut().rfind(|selected| selected.node == node) {
+            Some(selected) => selected.shards.push(shard),
+            None => selection.push(Selected { node, shards: vec![shard] }),
+        }
+    }
+    selection
+}
+
+/// The node for each of `shards` while all is well. Every root gets the same for the same query.
+fn usual_nodes(holders: &[Vec<MemberId>], shards: &[u16], query: u64) -> Vec<MemberId> {
+    let mut candidates = HashMap::<MemberId, Candidate>::default();
+    for (place, &shard) in shards.iter().enumerate() {
+        for &node in &holders[usize::from(shard)] {
+            let new = || Candidate {
+                node,
+                jitter: MAX_JITTER * fraction((query, node)),
+                places: Vec::new(),
+            };
+            candidates.entry(node).or_insert_with(new).places.push(place);
+        }
+    }
+    let most = candidates.values().map(|candidate| candidate.places.len()).max().unwrap_or(0);
+    let mut cover: Vec<Option<&Candidate>> = vec![None; shards.len()];
+    let first = query as usize % shards.len().max(1);
+    for place in (first..shards.len()).chain(0..first) {
+        if cover[place].is_some() {
+            continue;
+        }
+        let cost = |candidate: &Candidate| {
+            let left = candidate.places.iter().filter(|&&place| cover[place].is_none()).count();
+            candidate.jitter + most as f32 / left as f32
+        };
+        let of_shard = holders[usize::from(shards[place])].iter().map(|node| &candidates[node]);
+        let best = of_shard.min_by(|a, b| cost(a).total_cmp(&cost(b)));
+        let best = best.expect("the map gives every shard a holder");
+        // A shard that several of the chosen nodes hold goes to any of them, as the query decides.
+        for &place in &best.places {
+            if cover[place].is_none_or(|other| best.jitter < other.jitter) {
+                cover[place] = Some(best);
+            }
+        }
+    }
+    cover.into_iter().map(|candidate| candidate.expect("every shard is covered").node).collect()
 }
 
 /// A number from 0 to 1 that every node draws alike.
 fn fraction(from: impl Hash) -> f32 {
     FixedState::default().hash_one(from) as f32 / u64::MAX as f32
-}
-
-/// Takes offers until they have every place between them, beginning with the `first`.
-fn take_enough(offers: &mut [Offer], places: usize, first: usize) {
-    let mut bidders = vec![Vec::new(); places];
-    for (at, offer) in offers.iter().enumerate() {
-        offer.places.iter().for_each(|&place| bidders[place].push(at));
-    }
-    let most = offers.iter().map(|offer| offer.places.len()).max().unwrap_or(0);
-    for place in (first..places).chain(0..first) {
-        let cost = |offer: &Offer| {
-            let left = offer.places.iter().filter(|&&place| !bidders[place].is_empty());
-            offer.price + most as f32 / left.count() as f32
-        };
-        let costs = bidders[place].iter().map(|&at| (at, cost(&offers[at])));
-        if let Some((cheapest, _)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) {
-            offers[cheapest].is_taken = true;
-            offers[cheapest].places.iter().for_each(|&place| bidders[place].clear());
-        }
-    }
 }
 
 #[cfg(test)]
@@ -151,12 +183,15 @@ pub mod tests {
     struct Given<F>(HashMap<MemberId, f32>, F);
 
     impl<F: Fn(u64, u16) -> u64> CostModel for Given<F> {
-        fn wait(&self, node: MemberId, shard: u16) -> Duration {
+        fn delay(&self, node: MemberId, shard: u16) -> Duration {
             Duration::from_millis(self.1(node.0, shard))
         }
 
-        fn load(&self, node: MemberId) -> f32 {
-            self.0.get(&node).copied().unwrap_or_default()
+        fn report(&self, node: MemberId) -> LoadReport {
+            LoadReport {
+                load: self.0.get(&node).copied().unwrap_or_default(),
+                ..Default::default()
+            }
         }
     }
 
@@ -228,6 +263,29 @@ pub mod tests {
         let ask = |query| cover(&threes(), query, &Given(HashMap::default(), |_, _| 0));
         assert_eq!((ask(1).len(), ask(1)), (4, ask(1)));
         assert!((2..10).any(|query| ask(query) != ask(1)));
+    }
+
+    /// Sixty shards round a ring of forty nodes, which are numbered from 100.
+    fn ring() -> Vec<Vec<MemberId>> {
+        let row = |shard: u64| (0..3).map(move |copy| MemberId(100 + (shard * 2 / 3 + copy) % 40));
+        (0..60).map(|shard| row(shard).collect()).collect()
+    }
+
+    #[test]
+    fn avoiding_a_node_moves_only_its_own_shards() {
+        let avoided = MemberId(120);
+        let is_down = Given(HashMap::default(), |node, _| 1000 * u64::from(node == avoided.0));
+        let is_busy = Given([(avoided, 1.0)].into_iter().collect(), |_, _| 0);
+        for query in (0..200).map(|number| FixedState::default().hash_one(number)) {
+            let usual = cover(&ring(), query, &Given(HashMap::default(), |_, _| 0));
+            for changed in [cover(&ring(), query, &is_down), cover(&ring(), query, &is_busy)] {
+                assert!(changed.iter().all(|selected| selected.node != avoided));
+                for before in usual.iter().filter(|before| before.node != avoided) {
+                    let after = changed.iter().find(|after| after.node == before.node).unwrap();
+                    assert!(before.shards.iter().all(|shard| after.shards.contains(shard)));
+                }
+            }
+        }
     }
 
     #[test]
