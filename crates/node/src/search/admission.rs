@@ -5,9 +5,10 @@
 //! the node that receives the search decides once, before it sends any work, from the queueing delays
 //! that the other nodes report with their replies.
 //!
-//! The chance of a refusal rises from 0 to 1 as that delay goes from [`MIN_DELAY`] to [`MAX_DELAY`],
-//! as in random early detection (Floyd and Jacobson, 1993). With a single threshold, all nodes would
-//! start and stop refusing together.
+//! The chance of a refusal rises from 0 to 1 as that delay goes through [`BURST_DELAYS`], as in random
+//! early detection (Floyd and Jacobson, 1993). With a single threshold, all nodes would start and stop
+//! refusing together. A long queue is useful only to absorb a burst. So a node that has begun to refuse
+//! goes by the shorter [`OVERLOAD_DELAYS`], as CoDel does, until it has stopped again.
 //!
 //! A long queue does not always mean overload. While the database elects a leader no search can
 //! finish, and afterwards they all arrive at once. Those must be served. So twice the time for which
@@ -17,14 +18,17 @@
 //! A node that is refusing searches earns no allowance. Its own refusals leave gaps in which nothing
 //! finishes, and to count those as stalls would let the queue grow, and cause more gaps.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::Instant;
 
-const MIN_DELAY: Duration = Duration::from_millis(200);
-const MAX_DELAY: Duration = Duration::from_millis(400);
+const BURST_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(400);
+const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(150);
+/// An overload is over when no search has been refused for this long.
+const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 
 /// So many searches are always admitted. A few heavy ones make a long delay without any overload.
 const MIN_CONCURRENCY: usize = 32;
@@ -85,13 +89,19 @@ impl AdmissionControl {
         if in_progress <= MIN_CONCURRENCY.max(MIN_CONCURRENCY_PER_CORE * self.cores) {
             return Ok(());
         }
-        let allowance = state.allowance_at(Instant::now());
+        let now = Instant::now();
+        let allowance = state.allowance_at(now);
+        let delays = match state.has_refused_within(OVERLOAD_MEMORY, now) {
+            true => OVERLOAD_DELAYS,
+            false => BURST_DELAYS,
+        };
         drop(state);
 
-        let excess = delay().saturating_sub(MIN_DELAY + allowance);
+        let excess = delay().saturating_sub(delays.start + allowance);
+        let refusal_chance = excess.div_duration_f32(delays.end - delays.start);
         let has_too_many =
             allowance.is_zero() && in_progress > MAX_CONCURRENCY_PER_CORE * self.cores;
-        if has_too_many || rand::random::<f32>() < excess.div_duration_f32(MAX_DELAY - MIN_DELAY) {
+        if has_too_many || rand::random::<f32>() < refusal_chance {
             self.state.lock().last_refusal = Some(Instant::now());
             return Err(ErrorKind::Overloaded
                 .because("the cluster has more searches than it can serve; try again shortly"));
@@ -101,9 +111,13 @@ impl AdmissionControl {
 }
 
 impl State {
+    fn has_refused_within(&self, time: Duration, now: Instant) -> bool {
+        self.last_refusal.is_some_and(|at| now < at + time)
+    }
+
     fn allowance_at(&self, now: Instant) -> Duration {
         let elapsed = now.saturating_duration_since(self.last_progress);
-        let is_refusing = self.last_refusal.is_some_and(|at| now < at + REFUSAL_MEMORY);
+        let is_refusing = self.has_refused_within(REFUSAL_MEMORY, now);
         if self.in_progress > 0 && elapsed >= MIN_STALL && !is_refusing {
             (self.allowance + elapsed * ALLOWANCE_PER_STALL).min(MAX_STALL_ALLOWANCE)
         } else {
@@ -136,8 +150,6 @@ impl Drop for InProgress<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use futures::future::join_all;
     use tokio::time::sleep_until;
 
@@ -174,6 +186,7 @@ mod tests {
             let served = simulate(interval_ms, 0..0).await;
             assert!(served.len() >= 30_000 / 4);
             assert!(served.iter().all(|latency| latency.as_millis() <= 410));
+            assert!(served[500..].iter().all(|latency| latency.as_millis() <= 160));
         }
     }
 
@@ -181,7 +194,7 @@ mod tests {
     async fn a_burst_is_served_in_full_up_to_the_lower_limit() {
         let control = AdmissionControl::new(8);
         let search = async |place: u32| {
-            let delay = MIN_DELAY * place / 4000;
+            let delay = BURST_DELAYS.start * place / 4000;
             control.admit(|| delay)?;
             sleep_until(Instant::now() + delay + Duration::from_millis(1)).await;
             Ok(())
@@ -209,7 +222,7 @@ mod tests {
         let control = AdmissionControl::new(1);
         let _waiting: Vec<_> = (0..100).map(|_| InProgress::begin(&control)).collect();
         for _ in 0..20 {
-            assert!(control.admit(|| MAX_DELAY).is_err());
+            assert!(control.admit(|| BURST_DELAYS.end).is_err());
             tokio::time::advance(3 * MIN_STALL).await;
             control.track(async { Ok(()) }).await.unwrap();
         }
