@@ -1,9 +1,16 @@
 //! The database, as a node sees it: somewhere among the stores is a leader that grants snapshots.
+//!
+//! A node that cannot reach that leader may still reach other nodes. So when a snapshot is long in
+//! coming, it also asks one of them to *relay* the request. The other node's call begins after the search
+//! did, so its snapshot is just as fresh.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
@@ -11,15 +18,17 @@ use snapdex_protocol::to_database::{
     SetCleanup, SettleHorizon, TOKEN_BYTES, Terms, Unpin, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
-use snapdex_protocol::{Canvass, Channel, Member, MemberId, Network, Request};
+use snapdex_protocol::{Canvass, Channel, Member, MemberId, Network, Request, Router, requests};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// How long a store may take before the others are asked as well. It may have been paused.
 const PATIENCE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// How long a snapshot may take before another node is asked to get it, and how long that node tries.
+const RELAY_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_WAITING: usize = 4096;
 /// Calls that clients ask for share the stores' threads with Raft. So only this many are in flight,
 /// and each is small.
@@ -29,6 +38,18 @@ const MAX_RESOLVING: usize = 8;
 
 type Waiter = oneshot::Sender<Result<Grant>>;
 
+/// Asks for a snapshot, either of the database or of a node that is to relay the request.
+#[derive(Serialize, Deserialize)]
+enum GetSnapshot {
+    Fresh,
+    Resolve(Resolve),
+}
+
+requests! {
+    // There is no grant if that node gets no answer either.
+    GetSnapshot = 45 => Option<Result<Grant>>;
+}
+
 /// A client of the database. Its calls go on until a leader answers, so callers bring a deadline.
 #[derive(Clone)]
 pub struct Database {
@@ -37,6 +58,7 @@ pub struct Database {
 }
 
 struct Stores {
+    me: MemberId,
     network: Network,
     members: Vec<MemberId>,
     /// Which of them is thought to lead.
@@ -44,22 +66,34 @@ struct Stores {
     client_calls: Semaphore,
     /// Calls that may concern every pin take turns.
     bulk_call: Mutex<()>,
+    /// Whether the last snapshot came through another node.
+    needs_relay: AtomicBool,
 }
 
 impl Database {
     /// Clients' calls run on `requests`, so that a search need not cross to other threads and back.
-    pub fn new(network: Network, requests: &Handle) -> Self {
+    pub fn new(me: MemberId, network: Network, requests: &Handle) -> Self {
         let members: Vec<_> = network.cluster().stores.iter().map(Member::id).collect();
         let stores = Arc::new(Stores {
+            me,
             network,
             guess: watch::Sender::new(members[0]),
             members,
             client_calls: Semaphore::new(MAX_CLIENT_CALLS),
             bulk_call: Mutex::new(()),
+            needs_relay: AtomicBool::new(false),
         });
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
         requests.spawn(grant_in_rounds(stores.clone(), waiters));
         Database { stores, waiting }
+    }
+
+    /// Adds the answers to nodes that cannot reach the database themselves.
+    pub fn routes(&self, router: Router) -> Router {
+        router.request_with(&self.stores, async |stores, request: GetSnapshot| {
+            let _permit = stores.client_calls.try_acquire().ok()?;
+            timeout(RELAY_INTERVAL, stores.snapshot_from_leader(&request)).await.ok()
+        })
     }
 
     /// A snapshot with every commit that anybody could have seen before this call.
@@ -74,7 +108,9 @@ impl Database {
         if token.len() != TOKEN_BYTES {
             return Err(token_is_not_open());
         }
-        self.stores.call_for_client(&Resolve { token: token.into(), keep_alive }).await
+        let _permit = self.stores.client_calls.acquire().await;
+        let request = GetSnapshot::Resolve(Resolve { token: token.into(), keep_alive });
+        self.stores.snapshot(&request).await
     }
 
     /// Pins a fresh snapshot, and returns its token.
@@ -146,7 +182,7 @@ impl Database {
 async fn grant_in_rounds(stores: Arc<Stores>, mut waiters: mpsc::Receiver<Waiter>) {
     let mut round = Vec::new();
     while waiters.recv_many(&mut round, MAX_WAITING).await > 0 {
-        let grant = stores.call_on(Channel::Search, &Fresh, PATIENCE).await;
+        let grant = stores.snapshot(&GetSnapshot::Fresh).await;
         for waiter in round.drain(..) {
             let _ = waiter.send(grant.clone());
         }
@@ -154,6 +190,43 @@ async fn grant_in_rounds(stores: Arc<Stores>, mut waiters: mpsc::Receiver<Waiter
 }
 
 impl Stores {
+    async fn snapshot(&self, request: &GetSnapshot) -> Result<Grant> {
+        let (grant, was_relayed) = tokio::select! {
+            biased;
+            grant = self.snapshot_from_leader(request) => (grant, false),
+            grant = self.snapshot_by_relay(request) => (grant, true),
+        };
+        self.needs_relay.store(was_relayed, Relaxed);
+        grant
+    }
+
+    async fn snapshot_from_leader(&self, request: &GetSnapshot) -> Result<Grant> {
+        match request {
+            GetSnapshot::Fresh => self.call_on(Channel::Search, &Fresh, PATIENCE).await,
+            GetSnapshot::Resolve(resolve) => self.call_on(Channel::Search, resolve, PATIENCE).await,
+        }
+    }
+
+    /// Asks nodes at random, until one of them gets an answer from the database.
+    async fn snapshot_by_relay(&self, request: &GetSnapshot) -> Result<Grant> {
+        if !self.needs_relay.load(Relaxed) {
+            sleep(RELAY_INTERVAL).await;
+        }
+        let network = self.network.on(Channel::Search);
+        loop {
+            let nodes = network.nodes().into_iter().map(|node| node.id());
+            let others = nodes.filter(|&node| node != self.me && !network.is_down(node));
+            let relay = others.choose(&mut rand::rng());
+            if let Some(relay) = relay
+                && let Ok(Ok(Some(grant))) =
+                    timeout(2 * RELAY_INTERVAL, network.call(relay, request)).await
+            {
+                return grant;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
     async fn call_for_client<R, T>(&self, request: &R) -> Result<T>
     where
         R: Request<Reply = Result<T, Refusal>>,

@@ -129,7 +129,7 @@ async fn serve(
     let executor = Executor::start(resources.cores)?;
     let requests = &executor.runtime().clone();
     let network = Network::with_search_runtime(&cluster, requests.clone());
-    let database = Database::new(network.clone(), requests);
+    let database = Database::new(me, network.clone(), requests);
     let directory = Directory::open(folder.path(), network.clone());
     let consensus = disk.open_log(&network, Options::default()).await?;
     let keeper = Keeper::new(folder.path(), me, disk.clone(), consensus.clone(), directory.clone());

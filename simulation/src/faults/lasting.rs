@@ -60,6 +60,7 @@ impl Storm {
         host::with(|host| host.weather().cuts.extend(links));
         within(RESUME_AFTER_CUT, "commits did not resume", self.shop.write_everywhere()).await;
         self.expect_named(name, "broken_link").await;
+        within(RESUME_AFTER_CUT, "some node did not answer", self.shop.search_everywhere()).await;
         let leaders = self.leaders(name).await;
         within(2 * STEADY, "commits stopped again", self.slowest_commit(STEADY)).await;
         self.expect_same_leaders(name, leaders).await;

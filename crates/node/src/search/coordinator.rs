@@ -86,7 +86,8 @@ impl Coordinator {
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
         let cancelling = self.clone();
         let listening = self.clone();
-        router
+        self.database
+            .routes(router)
             .request_with(self, async |this, request| {
                 (this.serve(request).await, this.leaves.local.scheduler.load_report())
             })
