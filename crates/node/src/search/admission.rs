@@ -38,6 +38,8 @@ const MAX_CONCURRENCY_PER_CORE: usize = 512;
 
 /// A shorter time between two finished searches is not a stall.
 const MIN_STALL: Duration = Duration::from_millis(100);
+/// Nor is a time with fewer searches in progress. One of them may simply be slow.
+const MIN_STALLED_SEARCHES: usize = 4;
 /// The backlog falls unevenly, so the slowest nodes get a longer queue than the stall itself.
 const ALLOWANCE_PER_STALL: u32 = 2;
 const MAX_STALL_ALLOWANCE: Duration = Duration::from_secs(3);
@@ -54,7 +56,7 @@ pub struct AdmissionControl {
 
 struct State {
     in_progress: usize,
-    /// When a search last succeeded, or when one arrived at an idle node.
+    /// When a search last succeeded, or when one arrived at a node that had very few.
     last_progress: Instant,
     /// The stall allowance as of `last_progress`.
     allowance: Duration,
@@ -118,7 +120,7 @@ impl State {
     fn allowance_at(&self, now: Instant) -> Duration {
         let elapsed = now.saturating_duration_since(self.last_progress);
         let is_refusing = self.has_refused_within(REFUSAL_MEMORY, now);
-        if self.in_progress > 0 && elapsed >= MIN_STALL && !is_refusing {
+        if self.in_progress >= MIN_STALLED_SEARCHES && elapsed >= MIN_STALL && !is_refusing {
             (self.allowance + elapsed * ALLOWANCE_PER_STALL).min(MAX_STALL_ALLOWANCE)
         } else {
             self.allowance.saturating_sub(elapsed / STALL_RECOVERY_FACTOR)
@@ -134,7 +136,7 @@ impl State {
 impl<'a> InProgress<'a> {
     fn begin(control: &'a AdmissionControl) -> Self {
         let mut state = control.state.lock();
-        if state.in_progress == 0 {
+        if state.in_progress < MIN_STALLED_SEARCHES {
             state.record_progress(Instant::now());
         }
         state.in_progress += 1;
@@ -215,6 +217,15 @@ mod tests {
         tokio::time::advance(Duration::from_secs(1)).await;
         control.track(async { Ok(()) }).await.unwrap();
         assert!(control.admit(|| Duration::from_secs(2)).is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_slow_search_is_not_a_stall() {
+        let control = AdmissionControl::new(1);
+        let _slow = InProgress::begin(&control);
+        tokio::time::advance(Duration::from_secs(2)).await;
+        let _flood: Vec<_> = (0..100).map(|_| InProgress::begin(&control)).collect();
+        assert!(control.admit(|| BURST_DELAYS.end).is_err());
     }
 
     #[tokio::test(start_paused = true)]
