@@ -26,7 +26,7 @@ use super::contexts::ContextId;
 use super::costs::{ReplicaCosts, UNPROMISING};
 use super::leaf::{AttemptId, LeafError, LeafRequest, LeafResponse, Work};
 use super::loads::Stall;
-use super::root::Root;
+use super::plan::SearchPlan;
 use super::selection::Selected;
 
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -52,7 +52,7 @@ struct Attempt {
 
 /// The attempts of one round.
 struct Attempts<'a> {
-    root: &'a Root<'a>,
+    plan: &'a SearchPlan<'a>,
     work: &'a Work,
     /// How many leaves the round began with.
     leaves: usize,
@@ -75,11 +75,11 @@ impl Assignment {
 
 /// Has `work` done over the shards of each assignment, and returns the responses in the same order.
 pub async fn run(
-    root: &Root<'_>,
+    plan: &SearchPlan<'_>,
     work: &Work,
     assignments: Vec<Arc<Assignment>>,
 ) -> Result<Vec<Responses>, LeafError> {
-    let attempts = Attempts { root, work, leaves: assignments.len(), finished: Mutex::default() };
+    let attempts = Attempts { plan, work, leaves: assignments.len(), finished: Mutex::default() };
     try_join_all(assignments.into_iter().map(|assignment| attempts.run(assignment, &[]))).await
 }
 
@@ -116,22 +116,22 @@ impl Attempts<'_> {
 
     async fn send(&self, attempt: &Attempt) -> Result<Responses, LeafError> {
         let Assignment { context, node, ref shards } = *attempt.assignment;
-        let root = self.root;
+        let plan = self.plan;
         let request = LeafRequest {
             attempt: attempt.id,
             context,
-            generation: root.layout.generation,
+            generation: plan.layout.generation,
             shards: shards.clone(),
-            snapshot: root.snapshot.clone(),
-            age: root.request.deadline.age(),
+            snapshot: plan.snapshot.clone(),
+            age: plan.request.deadline.age(),
             work: self.work.clone(),
         };
-        let response = root.leaves.search(node, request, root).await;
-        let response = response.map_err(|error| root.failures.record(root.layout, node, error))?;
+        let response = plan.leaves.search(node, request, plan.request, || plan.text()).await;
+        let response = response.map_err(|error| plan.failures.record(plan.layout, node, error))?;
 
         let took = attempt.sent.elapsed();
-        root.leaves.loads.record_latency(took);
-        root.leaves.local.shared.stages.leaf_request.observe(took.as_secs_f64());
+        plan.leaves.loads.record_latency(took);
+        plan.leaves.local.shared.stages.leaf_request.observe(took.as_secs_f64());
         let mut finished = self.finished.lock();
         finished.attempts += 1;
         finished.shards += shards.len() as u32;
@@ -161,9 +161,9 @@ impl Attempts<'_> {
         if let LeafError::Failed(_) = error {
             return Err(error);
         }
-        self.root.leaves.retries.inc();
+        self.plan.leaves.retries.inc();
         let shards = &failed.assignment.shards;
-        let backups = ReplicaCosts::new(self.root, &tried).backups(shards, UNPROMISING);
+        let backups = ReplicaCosts::new(self.plan, &tried).backups(shards, UNPROMISING);
         let backups = backups.filter(|backups| self.can_use(backups)).ok_or(error)?;
         self.run_backups(backups, tried).await
     }
@@ -176,12 +176,12 @@ impl Attempts<'_> {
         tried: &[MemberId],
     ) -> Result<Option<Vec<Selected>>, LeafError> {
         let Assignment { node, ref shards, .. } = *stalled.assignment;
-        let Root { leaves, layout, failures, .. } = self.root;
+        let SearchPlan { leaves, layout, failures, .. } = self.plan;
         let waited = stalled.sent.elapsed();
         if stall == Stall::Blocked {
             leaves.loads.record_delay(node, 2 * waited);
         }
-        let backups = ReplicaCosts::new(self.root, tried).backups(shards, waited);
+        let backups = ReplicaCosts::new(self.plan, tried).backups(shards, waited);
         let Some(backups) = backups.filter(|_| leaves.loads.buy_hedge(stall)) else {
             return Ok(None);
         };
@@ -199,7 +199,7 @@ impl Attempts<'_> {
 
     /// Ends when an attempt is later than most, and is either left behind or not known to be running.
     async fn stalls(&self, attempt: &Attempt) -> Stall {
-        let leaves = self.root.leaves;
+        let leaves = self.plan.leaves;
         let node = attempt.assignment.node;
         if self.leaves == 1 && node == leaves.me && leaves.local.is_running(attempt.id) {
             return pending().await;

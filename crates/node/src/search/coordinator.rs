@@ -16,13 +16,14 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::admission::AdmissionControl;
+use super::costs::ReplicaCosts;
 use super::leaf::{
     Cancel, IsRunning, Leaf, LeafError, LeafResponse, RemoteLeafRequest, SearchResources,
 };
 use super::leaves::{Busy, Leaves};
+use super::plan::SearchPlan;
 use super::request::{BoundRequest, Response};
-use super::root::Root;
-use super::{Deadline, out_of_memory};
+use super::{Deadline, out_of_memory, root};
 use crate::database::Database;
 use crate::lease::InFlight;
 use crate::metrics::Metrics;
@@ -219,18 +220,20 @@ impl Coordinator {
             Arc::new(BoundRequest::new(body, layout.clone(), now_micros, deadline, caches)?);
         let snapshot = Arc::new(snapshot);
         loop {
-            let root = Root::new(&self.leaves, &layout, body, &request, snapshot.clone());
+            let plan = SearchPlan::new(&self.leaves, &layout, body, &request, snapshot.clone());
+            let costs = ReplicaCosts::new(&plan, &[]);
+            let selection = costs.select(&plan.shards);
             // A writer holds row locks while it searches, and would have to roll back if refused.
             if snapshot.own.is_none() {
-                self.admission.admit(|| root.queueing_delay())?;
+                self.admission.admit(|| costs.queueing_delay(&selection))?;
             }
-            let running = root.run(|| {
+            let running = root::run(&plan, selection, || {
                 let map = self.map.borrow();
                 map.layouts.get(&generation).is_none_or(|now| now.shards != layout.shards)
             });
             match timeout_at(deadline.instant(), running)
                 .await
-                .map_err(|_| root.timeout_error())??
+                .map_err(|_| plan.timeout_error())??
             {
                 Some(response) => return Ok(response),
                 None => layout = self.layout(generation, deadline).await?,

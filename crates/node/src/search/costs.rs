@@ -6,15 +6,12 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use parking_lot::Mutex;
 use snapdex_mvcc::ShardId;
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::Layout;
 use snapdex_search::query_key;
 
-use super::leaf::LeafError;
 use super::loads::{LoadReport, NodeStatus};
-use super::root::Root;
+use super::plan::SearchPlan;
 use super::selection::{self, CostModel, Selected};
 
 /// The wait that is expected of a replica that is down or far behind.
@@ -22,55 +19,21 @@ pub const UNPROMISING: Duration = Duration::from_secs(60);
 /// The same for each time that it has failed this search, so that replicas take turns.
 const WAIT_PER_FAILURE: Duration = Duration::from_secs(3600);
 
-/// The replicas that have failed one search, each as its node and its shard.
-#[derive(Default)]
-pub struct Failures {
-    /// Oldest first.
-    all: Mutex<Vec<(MemberId, u16)>>,
-    broken: Mutex<Vec<(MemberId, u16)>>,
-}
-
 /// What a search expects of the replicas, at one moment.
 pub struct ReplicaCosts<'a> {
-    root: &'a Root<'a>,
+    plan: &'a SearchPlan<'a>,
     nodes: HashMap<MemberId, NodeStatus>,
     failures: Vec<(MemberId, u16)>,
 }
 
-impl Failures {
-    /// Remembers a leaf's error. It becomes the search's failure if a shard has no replica left.
-    pub fn record(&self, layout: &Layout, node: MemberId, error: LeafError) -> LeafError {
-        let mut all = self.all.lock();
-        match error {
-            LeafError::Behind(ref shards) => all.extend(shards.iter().map(|&shard| (node, shard))),
-            LeafError::Broken(shard, ref cause) => {
-                let mut broken = self.broken.lock();
-                all.push((node, shard));
-                broken.push((node, shard));
-                let mut holders = layout.shards.get(usize::from(shard)).into_iter().flatten();
-                if holders.all(|&holder| broken.contains(&(holder, shard))) {
-                    return cause.clone().into();
-                }
-            }
-            LeafError::Failed(_) => {}
-        }
-        error
-    }
-
-    /// The shard of the latest failure.
-    pub fn last_shard(&self) -> Option<u16> {
-        self.all.lock().last().map(|&(_, shard)| shard)
-    }
-}
-
 impl<'a> ReplicaCosts<'a> {
     /// The costs as they are now. Nodes that have been `tried` count as having failed.
-    pub fn new(root: &'a Root<'a>, tried: &[MemberId]) -> Self {
-        let leaves = root.leaves;
+    pub fn new(plan: &'a SearchPlan<'a>, tried: &[MemberId]) -> Self {
+        let leaves = plan.leaves;
         let mut statuses = leaves.loads.statuses();
         statuses.entry(leaves.me).or_default().report = leaves.local.scheduler.load_report();
         let mut nodes = HashMap::default();
-        for &node in root.layout.shards.iter().flatten() {
+        for &node in plan.layout.shards.iter().flatten() {
             nodes.entry(node).or_insert_with(|| {
                 let mut status = statuses.get(&node).copied().unwrap_or_default();
                 let is_down = node != leaves.me && leaves.network.is_down(node);
@@ -80,12 +43,12 @@ impl<'a> ReplicaCosts<'a> {
                 status
             });
         }
-        ReplicaCosts { root, nodes, failures: root.failures.all.lock().clone() }
+        ReplicaCosts { plan, nodes, failures: plan.failures.list() }
     }
 
     /// The best replicas of `shards`.
     pub fn select(&self, shards: &[u16]) -> Vec<Selected> {
-        let Root { layout, leaves, request, .. } = self.root;
+        let SearchPlan { layout, leaves, request, .. } = self.plan;
         selection::choose(&layout.shards, shards, leaves.me, query_key(&request.parsed.query), self)
     }
 
@@ -98,16 +61,15 @@ impl<'a> ReplicaCosts<'a> {
         Some(self.select(shards)).filter(|backups| backups.iter().all(is_prompt))
     }
 
-    /// The longest wait for a core among the nodes that would be selected.
-    pub fn queueing_delay(&self, shards: &[u16]) -> Duration {
-        let selection = self.select(shards);
+    /// The longest wait for a core among the selected nodes.
+    pub fn queueing_delay(&self, selection: &[Selected]) -> Duration {
         selection.iter().map(|it| self.nodes[&it.node].report.wait).max().unwrap_or_default()
     }
 }
 
 impl CostModel for ReplicaCosts<'_> {
     fn delay(&self, node: MemberId, number: u16) -> Duration {
-        let Root { leaves, layout, .. } = self.root;
+        let SearchPlan { leaves, layout, .. } = self.plan;
         let shard = ShardId { generation: layout.generation, number };
         let is_behind = node == leaves.me && !leaves.local.seems_current(shard);
         let failures = self.failures.iter().filter(|&&failure| failure == (node, number)).count();

@@ -1,5 +1,6 @@
 //! The leaves that a root can call on: this node directly, and the others over the network.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
@@ -14,7 +15,7 @@ use super::leaf::{
     RequestSource,
 };
 use super::loads::{LoadReport, NodeLoads};
-use super::root::Root;
+use super::request::BoundRequest;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(25);
 /// A shorter wait is not worth reporting unasked.
@@ -56,22 +57,24 @@ struct CancelOnDrop<'a> {
 }
 
 impl Leaves {
-    /// Sends one request of `root`'s search to a leaf. Dropping the future cancels the request.
+    /// Sends one request of a search to a leaf. Another node needs the `body` as text.
+    /// Dropping the future cancels the request.
     pub async fn search(
         &self,
         node: MemberId,
         request: LeafRequest,
-        root: &Root<'_>,
+        bound: &Arc<BoundRequest>,
+        body: impl FnOnce() -> Arc<str>,
     ) -> Result<LeafResponse, LeafError> {
         if node == self.me {
-            return self.local.search(request, RequestSource::Local(root.request.clone())).await;
+            return self.local.search(request, RequestSource::Local(bound.clone())).await;
         }
         let cancel = CancelOnDrop { network: &self.network, node, attempt: request.attempt };
         let remote = RemoteLeafRequest {
             request,
-            body: root.text(),
-            now_micros: root.request.now_micros,
-            timeout: root.request.deadline.remaining() + TIMEOUT_SLACK,
+            body: body(),
+            now_micros: bound.now_micros,
+            timeout: bound.deadline.remaining() + TIMEOUT_SLACK,
         };
         let reply = self.network.call(node, &remote).await;
         std::mem::forget(cancel);

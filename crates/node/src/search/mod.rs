@@ -7,7 +7,7 @@
 //!   snapshot,       rounds,  retries,                           proofs,  a core
 //!   admission       merging  hedges                             views
 //!                     │
-//!                     └── pruning: which shards;  selection: which replicas, by their costs
+//!                     └── plan, pruning: which shards;  selection: which replicas, by their costs
 //! ```
 //!
 //! Every replica gives the same answer at a snapshot, and needs nothing from an earlier round. So a
@@ -23,6 +23,7 @@ mod distances;
 mod leaf;
 mod leaves;
 mod loads;
+mod plan;
 mod pruning;
 mod queue;
 mod request;

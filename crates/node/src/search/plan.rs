@@ -1,0 +1,104 @@
+//! What the root knows of one search: the request, the shards to visit, and the replicas that have failed.
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use snapdex_mvcc::Snapshot;
+use snapdex_protocol::MemberId;
+use snapdex_protocol::map::Layout;
+use snapdex_query::Body;
+use snapdex_schema::Error;
+
+use super::leaf::LeafError;
+use super::leaves::Leaves;
+use super::pruning::shards_to_visit;
+use super::request::BoundRequest;
+
+/// One search in progress, on the node that received it.
+pub struct SearchPlan<'a> {
+    pub leaves: &'a Leaves,
+    pub layout: &'a Arc<Layout>,
+    pub request: &'a Arc<BoundRequest>,
+    pub snapshot: Arc<Snapshot>,
+    pub failures: Failures,
+    pub shards: Vec<u16>,
+    body: &'a Body,
+    /// The body as JSON, if another node has needed it.
+    text: OnceLock<Arc<str>>,
+}
+
+/// The replicas that have failed one search, each as its node and its shard.
+#[derive(Default)]
+pub struct Failures {
+    /// Oldest first.
+    all: Mutex<Vec<(MemberId, u16)>>,
+    broken: Mutex<Vec<(MemberId, u16)>>,
+}
+
+impl<'a> SearchPlan<'a> {
+    pub fn new(
+        leaves: &'a Leaves,
+        layout: &'a Arc<Layout>,
+        body: &'a Body,
+        request: &'a Arc<BoundRequest>,
+        snapshot: Arc<Snapshot>,
+    ) -> Self {
+        SearchPlan {
+            leaves,
+            layout,
+            request,
+            snapshot,
+            failures: Failures::default(),
+            shards: shards_to_visit(&request.parsed, &layout.definition),
+            body,
+            text: OnceLock::new(),
+        }
+    }
+
+    /// The body, as other nodes are sent it.
+    pub fn text(&self) -> Arc<str> {
+        self.text.get_or_init(|| self.body.to_text().into()).clone()
+    }
+
+    /// The error for when the time is up.
+    pub fn timeout_error(&self) -> Error {
+        let name = &self.layout.definition.name;
+        self.request.deadline.missed(&match self.failures.last_shard() {
+            Some(shard) => {
+                format!("no replica of shard {shard} of [{name}] proved that it is caught up")
+            }
+            None => format!("the search of [{name}] did not finish"),
+        })
+    }
+}
+
+impl Failures {
+    /// Remembers a leaf's error. It becomes the search's failure if a shard has no replica left.
+    pub fn record(&self, layout: &Layout, node: MemberId, error: LeafError) -> LeafError {
+        let mut all = self.all.lock();
+        match error {
+            LeafError::Behind(ref shards) => all.extend(shards.iter().map(|&shard| (node, shard))),
+            LeafError::Broken(shard, ref cause) => {
+                let mut broken = self.broken.lock();
+                all.push((node, shard));
+                broken.push((node, shard));
+                let mut holders = layout.shards.get(usize::from(shard)).into_iter().flatten();
+                if holders.all(|&holder| broken.contains(&(holder, shard))) {
+                    return cause.clone().into();
+                }
+            }
+            LeafError::Failed(_) => {}
+        }
+        error
+    }
+
+    /// Each failure so far, as a node and a shard.
+    pub fn list(&self) -> Vec<(MemberId, u16)> {
+        self.all.lock().clone()
+    }
+
+    /// The shard of the latest failure.
+    fn last_shard(&self) -> Option<u16> {
+        self.all.lock().last().map(|&(_, shard)| shard)
+    }
+}
