@@ -113,7 +113,7 @@
 | After the leading store was killed, admission control refused part of the backlog, because slow nodes had a longer queue than the stall. | `bench/run full` with a fault | The allowance is twice the stall. | `admission::after_a_stall_a_slow_node_may_have_a_longer_queue_than_the_stall` |
 | While a new replica installed a peer's checkpoint, its Raft group began to copy the same checkpoint again, and was called off only afterwards. On a slow disk, that wasted up to a whole copy. | `nodes::a_new_replica_is_copied_only_once`, on a very busy machine; see [placement.md](placement.md) | The second copy waits until the first has been installed. | `no_second_copy_begins_while_the_caller_installs_the_first`, in the consensus crate's socket tests |
 | On PostgreSQL, a BRIN index's expression could write an indexed table during `VACUUM`. Other sessions leave that transaction out of their snapshots, so a reader marked its row as aborted. It then committed, and the index kept a row that SQL had lost. | review | A plain `VACUUM` cannot use the extension at all. | `postgres/refusals/a_write_during_vacuum` |
-| On PostgreSQL, `CLUSTER` on a damaged SQL index repeated a row, and the index kept only one. A table's owner could cause that damage. | review | The keys are compared before and after; see [postgres-identity.md](postgres-identity.md#storage-that-changes-harmlessly). | `postgres/refusals/cluster_on_a_damaged_index` |
+| On PostgreSQL, `CLUSTER` on a damaged SQL index repeated a row, and the index kept only one. A table's owner could cause that damage. | review | Such a copy counts as a rewrite; see [postgres-identity.md](postgres-identity.md#storage-that-changes-harmlessly). | `postgres/refusals/cluster_on_a_damaged_index` |
 | On PostgreSQL, `CLUSTER` on a GiST index that had been built concurrently discarded rows that a pin saw. | review | It is refused while such a pin, or an import of it, may be open. | `postgres/searching/a_pin_and_cluster_on_gist` |
 | On PostgreSQL with `old_snapshot_threshold`, SQL at an imported pin missed rows that `VACUUM` had removed. | review | The import is refused. | `postgres/refusals/an_import_with_old_snapshot_threshold` |
 | A token was refused (404) by an index that its own transaction had built, if others had committed between its snapshot and the build. | review | The grant names the base to search in place of the snapshot, as SQL searches already did. | `tokens/after_an_own_build` |
@@ -123,3 +123,7 @@
 | A few sessions that made values of many megabytes stopped commits for over a second at a time, and 100 unread results took a store to 8 GB. | `bench/run hostile` | Large work moves to threads with a low priority, and all sessions share one budget of memory. | `scheduling::tests`, `hostile::all_sessions_share_one_budget_which_spares_small_statements` |
 | One `LIKE` on two long texts kept a session's thread for hours, and could not be cancelled. | reading the code | One row's expressions may do a limited amount of work. | `hostile::one_row_cannot_keep_a_thread_for_long` |
 | A commit that met the start of an index build was retried only after 100 ms, so a client that kept creating indexes set the p99 of all commits. | `bench/run hostile --attacks index_churn` | The session is woken at once. | that attack, since only the time differs |
+| On PostgreSQL, a table's owner could stop the capture for good, and searches went on without an error. `ANALYZE` cleared `relhastriggers` in place after a `drop_index` that then aborted. | review | Removing the triggers makes a new version of the row in `pg_class`, and the flag is part of the identity; see [postgres-identity.md](postgres-identity.md#catalogue-changes-that-an-abort-does-not-undo). | `postgres/tables/analyze_after_an_aborted_drop` |
+| On PostgreSQL, a `drop_index` by a function that `VACUUM` called was taken for aborted by the relay. The index went on answering, and its triggers no longer fired. | review | A plain `VACUUM` cannot change `snapdex.indexes`. | `postgres/refusals/a_drop_during_vacuum` |
+| On PostgreSQL, `CLUSTER` on a damaged SQL index repeated a deleted row for older snapshots and pins, and their searches had it once. | review | `CLUSTER` sorts, or else counts as a rewrite. | `postgres/searching/before_cluster_on_a_damaged_index` |
+| On PostgreSQL, a table with two rows for one primary key was indexed, and a delete of one removed the other from the index. | review | A build sorts the keys, and refuses a repeated one. | `postgres/refusals/a_repeated_key` |

@@ -36,9 +36,24 @@ without the library makes the index stale. So does `ALTER DATABASE SET TABLESPAC
 
 "Keeps the rows" was too trusting for `CLUSTER`, which can copy by scanning an SQL index and does not check the primary key afterwards. An owner can damage a GiST index with an
 expression that updates the table during `CREATE INDEX`, and `CLUSTER` then repeated a row. Refusing such writes would not do, because the damage can be older than our index or have
-another cause. Rebuilding after each `CLUSTER` would refuse all older snapshots. So we compare a keyed hash of the live keys before and after, for two more sequential scans.
-The second scan waits until the old storage is dropped: at the swap itself, a key that the copy has just moved to the TOAST table cannot be read yet.
-Dead rows are not compared, because a sound copy drops some that are only recently dead. Pins need those, so a scan of a GiST index that is newer than a pin is refused separately.
+another cause.
+
+| option | outcome |
+|---|---|
+| Compare a keyed hash of the live keys before and after (commit 8b3792d) | It cost two more scans, and missed a deleted row that `CLUSTER` repeated for an older snapshot. Dead rows cannot be compared, because a sound copy drops some. |
+| Rebuild after every `CLUSTER` | It would refuse all older snapshots, even in the usual case of a B-tree. |
+| **Never trust the SQL index: sort for a B-tree, and rebuild after a scan of any other kind** | Chosen. Both mechanisms were there already. |
+
+A build now sorts its keys and refuses a repeated one, since the damage can also come before it. It does not prove that the primary key's index will keep out later duplicates.
+That takes a probe of the index for each row, which is random I/O, and would still miss damage that comes later, such as a change of collation. A shard that noticed a second live version of a key would cover both.
+Pins need rows that are already dead, so a scan of a GiST index that is newer than a pin is refused separately, for any table.
+
+### Catalogue changes that an abort does not undo
+
+We assumed that the catalogues are transactional. But `ANALYZE` and `VACUUM` clear `relhastriggers` and `relhasindex` in place. After `drop_index`, an `ANALYZE` and an abort,
+the triggers were back in `pg_trigger`, with the same `xmin`, and never fired again. Refusing `drop_index` while the table is in use would not do: with the extended protocol, a function that is
+folded while an earlier statement is bound runs in the same transaction, and `ANALYZE` still believes that it is alone. So removing the triggers gives the row in `pg_class` a new version, which the abort discards.
+The flag is also part of the identity now.
 
 ### What it leaves room for
 

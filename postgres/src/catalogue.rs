@@ -12,7 +12,7 @@ use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
 use crate::error::{no_index, raise, refuse};
-use crate::pg::{Identity, IndexesTable, Snapshot, TableId};
+use crate::pg::{Identity, IndexesTable, Snapshot, TableId, transaction};
 use crate::shape::Shape;
 use crate::xid::{PgSnapshot, Xid};
 
@@ -84,6 +84,7 @@ pub fn body(table: TableId) -> String {
 
 /// Replaces the table's row, or deletes it.
 pub fn write(table: TableId, row: Option<(&str, &Descriptor)>) {
+    transaction::expect_no_lazy_vacuum();
     let written = IndexesTable::with(|indexes| {
         indexes.delete(table);
         if let Some((body, descriptor)) = row {

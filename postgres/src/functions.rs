@@ -30,7 +30,8 @@ pub extern "C-unwind" fn _PG_init() {
         committing_prepared: backend::committing_prepared,
         importing: searches::import,
         imported: searches::imported,
-        truncating: backend::note_replaced,
+        replacing: backend::note_replaced,
+        replaced: indexes::replaced,
         between_commands: backend::between_commands,
         moved: backend::note_moved,
         dropping_extension: backend::note_edit,
@@ -109,7 +110,7 @@ fn capture(
 #[pg_extern]
 fn truncated(call: FunctionCallInfo) {
     // SAFETY: it is this call's own.
-    indexes::truncated(unsafe { Invocation::new(call) }.truncated_table());
+    indexes::replaced(unsafe { Invocation::new(call) }.truncated_table());
 }
 
 #[pg_extern]

@@ -41,6 +41,10 @@ impl Shape {
         Ok((definition, shape))
     }
 
+    pub fn has_text_key(&self) -> bool {
+        self.key.kind == Kind::Text
+    }
+
     /// The places of the columns that it reads.
     pub fn places(&self) -> Vec<u16> {
         self.columns().map(|column| column.place).collect()

@@ -18,8 +18,9 @@ use super::connection::Connection;
 use super::edits::Built;
 use super::session::Session;
 use crate::catalogue::{self, Descriptor, Origin};
+use crate::error::refuse;
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{Identity, Progress, Snapshot, Table};
+use crate::pg::{Identity, KeySorter, Progress, Snapshot, Table};
 use crate::shape::Shape;
 use crate::wire::{Call, Request};
 
@@ -88,8 +89,11 @@ fn send_base(
 ) -> Result<()> {
     let (mut scan, pages) = (table.scan(snapshot), u64::from(table.pages()));
     let (mut rows, mut next_notice) = (0, Instant::now() + NOTICE_INTERVAL);
+    let mut keys = KeySorter::new(shape.has_text_key());
     while let Some(cells) = scan.next() {
-        connection.queue(&Request::Base(shape.routing(&cells)?, shape.row(&cells)?));
+        let row = shape.row(&cells)?;
+        keys.add(&row.key);
+        connection.queue(&Request::Base(shape.routing(&cells)?, row));
         connection.keep_up()?;
         rows += 1;
         if rows % 256 == 0 {
@@ -100,6 +104,15 @@ fn send_base(
                 next_notice = Instant::now() + NOTICE_INTERVAL;
             }
         }
+    }
+    // A side record names a row by its key, and `CLUSTER` can break a primary key without an error.
+    if let Some(key) = keys.find_repeated() {
+        refuse!(
+            INDEX_CORRUPTED,
+            "cannot index \"{}\", because it would have several rows with the key {key}; the table \
+             or one of its SQL indexes is damaged, so delete any extra rows and REINDEX it",
+            table.name()
+        );
     }
     Ok(())
 }

@@ -72,9 +72,9 @@ pub fn start_over() {
     with_session(Session::start_over).or_raise();
 }
 
-/// Replaces the index of a table that has just been emptied.
-pub fn truncated(id: TableId) {
-    let table = Table::open(id, Lock::Held).expect("it is being truncated");
+/// Replaces the index of a table that has just been emptied, or copied from an SQL index.
+pub fn replaced(id: TableId) {
+    let table = Table::open(id, Lock::Held).expect("its command has locked it");
     match catalogue::find(id) {
         Some(entry) => renew(&table, &entry),
         None => settle(id),

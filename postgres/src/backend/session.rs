@@ -78,15 +78,7 @@ enum Stage {
 impl Session {
     /// Every write, build, search and token needs this.
     pub fn connection(&mut self) -> Result<&mut Connection> {
-        // VACUUM evaluates the expressions of BRIN indexes. Other sessions would take its rows for
-        // aborted ones, and mark them so for good, although it then commits.
-        if transaction::is_in_lazy_vacuum() {
-            refuse!(
-                NOT_SUPPORTED,
-                "a function that VACUUM calls cannot write or search an indexed table, because \
-                 other sessions do not know that its transaction is running"
-            );
-        }
+        transaction::expect_no_lazy_vacuum();
         if !self.connection.as_ref().is_some_and(Connection::is_sound) {
             if matches!(self.transaction.stage, Stage::Writing { .. }) {
                 return Err(lost());

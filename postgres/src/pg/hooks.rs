@@ -8,7 +8,6 @@ use std::sync::OnceLock;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 use pgrx::{is_a, pg_guard};
 
-use super::fingerprint::Fingerprint;
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, Fitting};
 use super::{Lock, RowCounts, Storage, Table, TableId, c_string, elements, planner, string};
@@ -29,9 +28,11 @@ pub struct Hooks {
     pub importing: fn(&str),
     /// It was given something that PostgreSQL did, and has succeeded.
     pub imported: fn(),
-    /// A command may be about to truncate this table. It has yet to lock it, and by then the name
-    /// may mean another table.
-    pub truncating: fn(TableId),
+    /// A command may be about to replace this table's rows. `TRUNCATE` has yet to lock it, and by
+    /// then the name may mean another table.
+    pub replacing: fn(TableId),
+    /// `CLUSTER` has replaced the rows of a table with our triggers by those of an SQL index.
+    pub replaced: fn(TableId),
     /// A utility command is about to begin or has succeeded. [`command_depth`] does not count it.
     pub between_commands: fn(),
     /// A table with our triggers has had its rows moved, unchanged, from one storage to another.
@@ -65,8 +66,8 @@ struct RunningCommand {
     /// Whether it is known to keep every row as it is, if it gives a table new storage.
     only_moves_rows: bool,
     kind: NodeTag,
-    /// For `CLUSTER`, the keys of the table whose storage it has just swapped, as they were before.
-    keys_before: Option<Fingerprint>,
+    /// For `CLUSTER`, the table that it has just copied by scanning an SQL index.
+    copied_by_index: Option<TableId>,
 }
 
 static INSTALLED: OnceLock<Installed> = OnceLock::new();
@@ -248,17 +249,17 @@ unsafe extern "C-unwind" fn on_access(
     {
         (installed().hooks.dropping_extension)();
     } else if access == pg_sys::ObjectAccessType::OAT_TRUNCATE {
-        (installed().hooks.truncating)(TableId(object.to_u32()));
+        (installed().hooks.replacing)(TableId(object.to_u32()));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
         && class == pg_sys::RelationRelationId
         && with_innermost(|it| it.only_moves_rows) == Some(true)
     {
         report_move(TableId(object.to_u32()));
     } else if access == pg_sys::ObjectAccessType::OAT_DROP
-        && let Some(keys) = with_innermost(|it| it.keys_before.take()).flatten()
+        && let Some(table) = with_innermost(|it| it.copied_by_index.take()).flatten()
     {
         // `CLUSTER` is dropping the old storage, so the new one and its TOAST table are in place.
-        keys.expect_unchanged();
+        (installed().hooks.replaced)(table);
     }
 }
 
@@ -283,16 +284,18 @@ unsafe extern "C-unwind" fn on_permissions(tables: *mut pg_sys::List, must_raise
 fn report_move(id: TableId) {
     let is_cluster = with_innermost(|it| it.kind == NodeTag::T_ClusterStmt) == Some(true);
     let Some(table) = Table::open(id, Lock::Held) else { return };
-    if is_cluster {
-        planner::expect_pinned_rows_kept(&table);
+    let scanned = is_cluster.then(|| planner::index_that_cluster_scans(&table)).flatten();
+    if let Some(index) = &scanned {
+        planner::expect_pinned_rows_kept(&table, index);
     }
-    if triggers::fitting(&table) != Fitting::Absent
-        && let Some((from, to)) = Storage::before_and_after(id)
-    {
-        if is_cluster {
-            let keys = Fingerprint::of(&table);
-            with_innermost(|it| it.keys_before = keys);
-        }
+    if triggers::fitting(&table) == Fitting::Absent {
+        return;
+    }
+    if scanned.is_some() {
+        // A damaged SQL index loses or repeats versions, so this copy counts as a rewrite.
+        (installed().hooks.replacing)(id);
+        with_innermost(|it| it.copied_by_index = Some(id));
+    } else if let Some((from, to)) = Storage::before_and_after(id) {
         (installed().hooks.moved)(id, from, to);
     }
 }
@@ -324,7 +327,7 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
     let kind = unsafe { (*command).type_ };
     (installed().hooks.between_commands)();
     let subtransaction = transaction::subtransaction();
-    let command = RunningCommand { subtransaction, only_moves_rows, kind, keys_before: None };
+    let command = RunningCommand { subtransaction, only_moves_rows, kind, copied_by_index: None };
     COMMANDS.with_borrow_mut(|all| {
         all.push(command);
         all.len() - 1

@@ -49,6 +49,8 @@ pub struct Identity {
     kind: u8,
     persistence: u8,
     has_row_security: bool,
+    /// Without `relhastriggers`, PostgreSQL ignores the table's rows in `pg_trigger`.
+    has_triggers: bool,
     has_parent_or_child: bool,
     /// The column numbers of the primary key, unless that is missing or deferrable.
     key: Vec<i16>,
@@ -98,6 +100,7 @@ impl Identity {
             kind: class.relkind as u8,
             persistence: class.relpersistence as u8,
             has_row_security: class.relrowsecurity,
+            has_triggers: class.relhastriggers,
             has_parent_or_child: is_related(PG_INHERITS_CHILD_INDEX, 1)
                 || is_related(PG_INHERITS_PARENT_INDEX, 2),
             key: primary_key(table, snapshot),

@@ -12,11 +12,11 @@
 //! What differs between versions of PostgreSQL is here and nowhere else.
 
 mod cells;
-mod fingerprint;
 mod hooks;
 mod identity;
 mod indexes_table;
 mod invalidation;
+mod keys;
 mod planner;
 mod progress;
 mod row_counts;
@@ -42,6 +42,7 @@ pub use self::hooks::{
 pub use self::identity::{DatabaseId, Identity, Storage, try_lock_system_catalogues};
 pub use self::indexes_table::IndexesTable;
 pub use self::invalidation::{Invalidated, has_altered_a_table, listen_for_invalidations};
+pub use self::keys::KeySorter;
 pub use self::planner::install_planner_hook;
 pub use self::progress::Progress;
 pub use self::row_counts::RowCounts;

@@ -12,12 +12,16 @@
 //! `CLUSTER` can copy a table by scanning such an index, and the pin's rows would then be gone for
 //! good. It asks the planner about a B-tree, and sorts the table if the planner ignores that. It
 //! always scans an index of another kind, so then it has to be refused.
+//!
+//! A table with our triggers is always sorted if it can be, because a damaged B-tree of any age
+//! would make the copy lose or repeat versions.
 
 use std::cell::Cell;
 use std::sync::OnceLock;
 
 use pgrx::{pg_guard, pg_sys};
 
+use super::triggers::{self, Fitting};
 use super::{Lock, Table, TableId, elements, extension, is_moving_rows, shared, transaction};
 use crate::error::refuse;
 
@@ -54,6 +58,12 @@ fn may_have_imported() -> bool {
 /// If only the table's older SQL indexes may be used, the id that they must precede.
 fn index_horizon(table: TableId) -> Option<pg_sys::TransactionId> {
     if is_moving_rows() && table.is_locked(Lock::Exclusive) && extension().is_some() {
+        if Table::open(table, Lock::Held)
+            .is_some_and(|it| triggers::fitting(&it) != Fitting::Absent)
+        {
+            // No id precedes this one.
+            return Some(pg_sys::TransactionId::INVALID);
+        }
         // SAFETY: without a table, it returns the oldest `xmin` of all backends and slots.
         return Some(unsafe { pg_sys::GetOldestNonRemovableTransactionId(std::ptr::null_mut()) });
     }
@@ -61,27 +71,32 @@ fn index_horizon(table: TableId) -> Option<pg_sys::TransactionId> {
     may_have_imported().then_some(unsafe { pg_sys::TransactionXmin })
 }
 
-/// Fails if `CLUSTER`, which has just copied the table, may have left out rows that a pin sees.
-pub(super) fn expect_pinned_rows_kept(table: &Table) {
+/// The SQL index that `CLUSTER` has been given for the table, if it cannot sort instead.
+pub(super) fn index_that_cluster_scans(table: &Table) -> Option<Table> {
+    // SAFETY: an open index has its rows of `pg_class` and `pg_index`.
+    let is_scanned = |index: &Table| unsafe {
+        let relation = index.relation();
+        (*relation.rd_index).indisclustered && (*relation.rd_rel).relam != pg_sys::BTREE_AM_OID
+    };
+    table.indexes().into_iter().filter_map(|id| Table::open(id, Lock::Read)).find(is_scanned)
+}
+
+/// Fails if `CLUSTER`, which has just scanned the index, may have left out rows that a pin sees.
+pub(super) fn expect_pinned_rows_kept(table: &Table, index: &Table) {
     let Some(shared) = shared::get().filter(|_| extension().is_some()) else { return };
-    for index in table.indexes().into_iter().filter_map(|id| Table::open(id, Lock::Read)) {
-        // SAFETY: both are open, and an open index has its rows of `pg_class` and `pg_index`.
-        let may_lack_rows = unsafe {
-            let horizon = pg_sys::GetOldestNonRemovableTransactionId(table.0);
-            let relation = index.relation();
-            (*relation.rd_index).indisclustered
-                && (*relation.rd_rel).relam != pg_sys::BTREE_AM_OID
-                && !is_older(relation, horizon)
-                && shared.may_have_pin(transaction::next_xid().nearest(horizon.into()))
-        };
-        if may_lack_rows {
-            refuse!(
-                WRONG_STATE,
-                "cannot CLUSTER using \"{}\", because it may lack rows that an open pin sees; try \
-                 again when the pins and the transactions that are open now have ended",
-                index.name()
-            );
-        }
+    // SAFETY: both are open, and the second is an index.
+    let may_lack_rows = unsafe {
+        let horizon = pg_sys::GetOldestNonRemovableTransactionId(table.0);
+        !is_older(index.relation(), horizon)
+            && shared.may_have_pin(transaction::next_xid().nearest(horizon.into()))
+    };
+    if may_lack_rows {
+        refuse!(
+            WRONG_STATE,
+            "cannot CLUSTER using \"{}\", because it may lack rows that an open pin sees; try \
+             again when the pins and the transactions that are open now have ended",
+            index.name()
+        );
     }
 }
 

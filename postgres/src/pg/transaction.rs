@@ -6,6 +6,7 @@ use std::time::Duration;
 use pgrx::{Spi, pg_sys};
 
 use super::{c_string, string};
+use crate::error::refuse;
 use crate::xid::Xid;
 
 unsafe extern "C" {
@@ -116,11 +117,18 @@ pub fn is_parallel_worker() -> bool {
     unsafe { pg_sys::ParallelWorkerNumber >= 0 }
 }
 
-/// Whether this process is running a plain `VACUUM`. All other processes then leave its transaction
-/// out of their snapshots, and ignore its `xmin`.
-pub fn is_in_lazy_vacuum() -> bool {
+/// Fails within a plain `VACUUM`, which evaluates the expressions of BRIN indexes. Other processes
+/// leave its transaction out of their snapshots. They would take its changes for aborted ones, and
+/// mark them so for good, although it then commits.
+pub fn expect_no_lazy_vacuum() {
     // SAFETY: only this process writes its flags.
-    u32::from(unsafe { (*pg_sys::MyProc).statusFlags }) & pg_sys::PROC_IN_VACUUM != 0
+    if u32::from(unsafe { (*pg_sys::MyProc).statusFlags }) & pg_sys::PROC_IN_VACUUM != 0 {
+        refuse!(
+            NOT_SUPPORTED,
+            "a function that VACUUM calls cannot change or search an indexed table, because other \
+             sessions do not know that its transaction is running"
+        );
+    }
 }
 
 /// Whether this process applies a subscription's changes, or copies its tables.

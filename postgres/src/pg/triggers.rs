@@ -16,7 +16,7 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
 
-use super::{Table, c_string, elements, is_in_extension, transaction};
+use super::{Lock, Table, TableId, c_string, elements, is_in_extension, transaction};
 use crate::error::refuse;
 
 /// Begins each one's name.
@@ -51,9 +51,14 @@ pub fn fitting(table: &Table) -> Fitting {
 
 /// Adds them, unless they are all there. That keeps writers out until the transaction ends.
 pub fn fit(table: &Table) {
-    if fitting(table) == Fitting::Whole {
-        return;
+    // This runs twice if `relhastriggers` was wrongly off, since adding a trigger then reveals the
+    // old ones. With both sets, each change would be captured twice.
+    while fitting(table) != Fitting::Whole {
+        replace(table);
     }
+}
+
+fn replace(table: &Table) {
     // A statement that is writing the table already would not use them.
     // SAFETY: the table is open, once.
     unsafe { pg_sys::CheckTableNotInUse(table.0, c"snapdex.create_index".as_ptr()) };
@@ -99,7 +104,11 @@ pub fn fit(table: &Table) {
 
 /// Removes them. That keeps everybody out until the transaction ends.
 pub fn remove(table: &Table) {
-    for (trigger, _) in ours(table) {
+    let triggers = ours(table);
+    if triggers.is_empty() {
+        return;
+    }
+    for (trigger, _) in triggers {
         let address = pg_sys::ObjectAddress {
             classId: pg_sys::TriggerRelationId,
             objectId: trigger,
@@ -109,7 +118,27 @@ pub fn remove(table: &Table) {
         // SAFETY: it takes its own locks.
         unsafe { pg_sys::performDeletion(&address, pg_sys::DropBehavior::DROP_RESTRICT, flags) };
     }
+    rewrite_class_row(table);
     transaction::next_command();
+}
+
+/// Gives the table's row in `pg_class` a new version, with the same contents.
+///
+/// `ANALYZE` clears `relhastriggers` in place if it finds no triggers, and an abort does not undo
+/// that. The triggers would come back and never fire. This way it clears the flag in a version that
+/// the abort discards.
+fn rewrite_class_row(table: &Table) {
+    let class = Table::open(TableId(pg_sys::RelationRelationId.to_u32()), Lock::Write);
+    let class = class.expect("pg_class exists");
+    // SAFETY: the table is locked exclusively, so nobody else changes its row, which we have copied.
+    unsafe {
+        let cache = pg_sys::SysCacheIdentifier::RELOID as _;
+        let none = pg_sys::Datum::null();
+        let row = pg_sys::SearchSysCacheCopy(cache, table.id().oid().into(), none, none, none);
+        assert!(!row.is_null(), "an open table has a row in pg_class");
+        pg_sys::CatalogTupleUpdate(class.0, &raw mut (*row).t_self, row);
+        pg_sys::heap_freetuple(row);
+    }
 }
 
 /// Whether another trigger's condition is evaluated between a row's change and its capture. That
