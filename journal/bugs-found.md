@@ -126,4 +126,5 @@
 | On PostgreSQL, a table's owner could stop the capture for good, and searches went on without an error. `ANALYZE` cleared `relhastriggers` in place after a `drop_index` that then aborted. | review | Removing the triggers makes a new version of the row in `pg_class`, and the flag is part of the identity; see [postgres-identity.md](postgres-identity.md#catalogue-changes-that-an-abort-does-not-undo). | `postgres/tables/analyze_after_an_aborted_drop` |
 | On PostgreSQL, a `drop_index` by a function that `VACUUM` called was taken for aborted by the relay. The index went on answering, and its triggers no longer fired. | review | A plain `VACUUM` cannot change `snapdex.indexes`. | `postgres/refusals/a_drop_during_vacuum` |
 | On PostgreSQL, `CLUSTER` on a damaged SQL index repeated a deleted row for older snapshots and pins, and their searches had it once. | review | `CLUSTER` sorts, or else counts as a rewrite. | `postgres/searching/before_cluster_on_a_damaged_index` |
-| On PostgreSQL, a table with two rows for one primary key was indexed, and a delete of one removed the other from the index. | review | A build sorts the keys, and refuses a repeated one. | `postgres/refusals/a_repeated_key` |
+| On PostgreSQL, a table with two rows for one primary key was indexed, and a delete of one removed the other from the index. | review | A build checks the primary key's B-tree against the rows. | `postgres/refusals/a_repeated_key` |
+| On PostgreSQL, an owner could make a primary key's B-tree lack a row, index the table, and then insert that key again. A delete then removed the wrong row from the index. | review | The same. | `postgres/refusals/a_damaged_primary_key` |

@@ -44,8 +44,16 @@ another cause.
 | Rebuild after every `CLUSTER` | It would refuse all older snapshots, even in the usual case of a B-tree. |
 | **Never trust the SQL index: sort for a B-tree, and rebuild after a scan of any other kind** | Chosen. Both mechanisms were there already. |
 
-A build now sorts its keys and refuses a repeated one, since the damage can also come before it. It does not prove that the primary key's index will keep out later duplicates.
-That takes a probe of the index for each row, which is random I/O, and would still miss damage that comes later, such as a change of collation. A shard that noticed a second live version of a key would cover both.
+The damage can also come before a build, and to the primary key itself, so a build has to check that.
+
+| option | outcome |
+|---|---|
+| Sort the keys, and refuse a repeated one (the commit "Fix what a seventh review...") | It passed a B-tree that lacked a row, and so admitted a second row for that key later. An owner can make one by clearing `relhasindex` (see below). |
+| Look each row up in the B-tree | Not built. It is random I/O. |
+| **Compare a keyed hash of (key, place) between the table and one pass over the B-tree, and check the order** (`pg/key_check.rs`) | Chosen. It needs no sort and no temporary files. |
+
+Damage that comes after the build, such as a change of collation, is still not noticed. A shard that refused a second live version of a key would cover that.
+
 Pins need rows that are already dead, so a scan of a GiST index that is newer than a pin is refused separately, for any table.
 
 ### Catalogue changes that an abort does not undo

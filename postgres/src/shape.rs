@@ -41,8 +41,8 @@ impl Shape {
         Ok((definition, shape))
     }
 
-    pub fn has_text_key(&self) -> bool {
-        self.key.kind == Kind::Text
+    pub fn key_kind(&self) -> Kind {
+        self.key.kind
     }
 
     /// The places of the columns that it reads.

@@ -20,7 +20,7 @@ use super::session::Session;
 use crate::catalogue::{self, Descriptor, Origin};
 use crate::error::refuse;
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{Identity, KeySorter, Progress, Snapshot, Table};
+use crate::pg::{Identity, KeyCheck, Progress, Snapshot, Table};
 use crate::shape::Shape;
 use crate::wire::{Call, Request};
 
@@ -89,10 +89,10 @@ fn send_base(
 ) -> Result<()> {
     let (mut scan, pages) = (table.scan(snapshot), u64::from(table.pages()));
     let (mut rows, mut next_notice) = (0, Instant::now() + NOTICE_INTERVAL);
-    let mut keys = KeySorter::new(shape.has_text_key());
+    let mut keys = KeyCheck::new(table, shape.key_kind());
     while let Some(cells) = scan.next() {
         let row = shape.row(&cells)?;
-        keys.add(&row.key);
+        keys.add(&cells, &row.key);
         connection.queue(&Request::Base(shape.routing(&cells)?, row));
         connection.keep_up()?;
         rows += 1;
@@ -105,12 +105,11 @@ fn send_base(
             }
         }
     }
-    // A side record names a row by its key, and `CLUSTER` can break a primary key without an error.
-    if let Some(key) = keys.find_repeated() {
+    if let Some(damage) = keys.find_damage() {
         refuse!(
             INDEX_CORRUPTED,
-            "cannot index \"{}\", because it would have several rows with the key {key}; the table \
-             or one of its SQL indexes is damaged, so delete any extra rows and REINDEX it",
+            "cannot index \"{}\", because its primary key {damage}; the table or one of its SQL \
+             indexes is damaged, so delete any repeated rows and REINDEX it",
             table.name()
         );
     }

@@ -16,7 +16,7 @@ mod hooks;
 mod identity;
 mod indexes_table;
 mod invalidation;
-mod keys;
+mod key_check;
 mod planner;
 mod progress;
 mod row_counts;
@@ -42,7 +42,7 @@ pub use self::hooks::{
 pub use self::identity::{DatabaseId, Identity, Storage, try_lock_system_catalogues};
 pub use self::indexes_table::IndexesTable;
 pub use self::invalidation::{Invalidated, has_altered_a_table, listen_for_invalidations};
-pub use self::keys::KeySorter;
+pub use self::key_check::KeyCheck;
 pub use self::planner::install_planner_hook;
 pub use self::progress::Progress;
 pub use self::row_counts::RowCounts;

@@ -1,0 +1,172 @@
+//! Checking that a table's primary key really keeps its keys unique.
+//!
+//! A side record names a row by its key, so two rows with one key give wrong answers. PostgreSQL
+//! allows them if the key's B-tree is damaged, and a table's owner can damage it. So a build checks
+//! that the B-tree has one entry for each row, with that row's key, and that those keys ascend.
+//!
+//! This needs no sort and no random reads of the table. The build's scan adds up a hash of each
+//! row's key and place, and marks the place in a bitmap. A scan of the B-tree alone then adds up the
+//! same hash for the entries whose places are marked. The others are those of dead or later rows.
+
+use std::hash::{BuildHasher, RandomState};
+
+use pgrx::itemptr::item_pointer_get_both;
+use pgrx::pg_sys;
+use snapdex_schema::Key;
+
+use super::cells::bytes;
+use super::{Cells, Kind, Lock, Table, TableId};
+
+/// A page, and a line pointer in it.
+type Place = (u32, u16);
+
+/// No page has more line pointers than this.
+const MAX_ROWS_PER_PAGE: usize = pg_sys::BLCKSZ as usize / size_of::<pg_sys::HeapTupleHeaderData>();
+
+/// The caller's lock keeps `VACUUM` off the table, so no place is given to another row meanwhile.
+pub struct KeyCheck<'a> {
+    table: &'a Table,
+    kind: Kind,
+    /// It has a random seed, so nobody can choose keys that cancel out.
+    hasher: RandomState,
+    sum: u64,
+    places: Places,
+    /// The last page that had a heap-only tuple, and the root of each HOT chain in that page.
+    roots: Option<(u32, [u16; MAX_ROWS_PER_PAGE])>,
+}
+
+/// A bitmap of places, which are added in the order of their pages.
+#[derive(Default)]
+struct Places {
+    /// Where each page's words begin.
+    starts: Vec<usize>,
+    words: Vec<u64>,
+}
+
+impl<'a> KeyCheck<'a> {
+    /// `kind` is that of the table's key.
+    pub fn new(table: &'a Table, kind: Kind) -> KeyCheck<'a> {
+        let hasher = RandomState::new();
+        KeyCheck { table, kind, hasher, sum: 0, places: Places::default(), roots: None }
+    }
+
+    /// Adds the next row of a scan of the table.
+    pub fn add(&mut self, cells: &Cells, key: &Key) {
+        let place = self.indexed_place(cells);
+        self.places.add(place);
+        self.sum = self.sum.wrapping_add(self.hasher.hash_one((key, place)));
+    }
+
+    /// What is wrong with the primary key, if anything is.
+    pub fn find_damage(self) -> Option<String> {
+        // SAFETY: the table is open.
+        let id = unsafe { pg_sys::RelationGetPrimaryKeyIndex(self.table.0) };
+        let index = Table::open(TableId(id.to_u32()), Lock::Read).expect("the table has a key");
+        let mut sum = 0_u64;
+        let mut previous: Option<Key> = None;
+        let mut damage = None;
+        self.for_each_marked_entry(&index, |key, place| {
+            sum = sum.wrapping_add(self.hasher.hash_one((&key, place)));
+            match &previous {
+                Some(previous) if *previous == key => {
+                    damage.get_or_insert_with(|| format!("has several rows for the key {key}"));
+                }
+                Some(previous) if !precedes(&index, previous, &key) => {
+                    damage.get_or_insert_with(|| format!("is out of order at the key {key}"));
+                }
+                _ => {}
+            }
+            previous = Some(key);
+        });
+        damage.or_else(|| (sum != self.sum).then(|| "does not match the rows".into()))
+    }
+
+    /// Where SQL indexes point for this row. After a HOT update, that is the root of its chain.
+    fn indexed_place(&mut self, cells: &Cells) -> Place {
+        let (page, offset) = cells.place();
+        // SAFETY: the row's page is pinned.
+        if u32::from(unsafe { (*cells.header()).t_infomask2 }) & pg_sys::HEAP_ONLY_TUPLE == 0 {
+            return (page, offset);
+        }
+        self.roots.take_if(|(known, _)| *known != page);
+        let (_, roots) = self.roots.get_or_insert_with(|| {
+            let mut roots = [0; MAX_ROWS_PER_PAGE];
+            // SAFETY: the page is locked while it is read, and there is room for all its rows.
+            unsafe {
+                let buffer = pg_sys::ReadBuffer(self.table.0, page);
+                pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as _);
+                pg_sys::heap_get_root_tuples(pg_sys::BufferGetPage(buffer), roots.as_mut_ptr());
+                pg_sys::UnlockReleaseBuffer(buffer);
+            }
+            (page, roots)
+        });
+        (page, roots[usize::from(offset) - 1])
+    }
+
+    fn for_each_marked_entry(&self, index: &Table, mut visit: impl FnMut(Key, Place)) {
+        // SAFETY: a primary key's index is a B-tree, which lends each entry until the next. Its first
+        // column is the key, whose kind we know, and there is room for all its columns.
+        unsafe {
+            let scan = pg_sys::index_beginscan(
+                self.table.0,
+                index.0,
+                &raw mut pg_sys::SnapshotAnyData,
+                0,
+                0,
+            );
+            (*scan).xs_want_itup = true;
+            pg_sys::index_rescan(scan, std::ptr::null_mut(), 0, std::ptr::null_mut(), 0);
+            let mut datums = [pg_sys::Datum::null(); pg_sys::INDEX_MAX_KEYS as usize];
+            let mut nulls = [false; pg_sys::INDEX_MAX_KEYS as usize];
+            let forward = pg_sys::ScanDirection::ForwardScanDirection;
+            while let Some(tid) = pg_sys::index_getnext_tid(scan, forward).as_ref() {
+                pgrx::check_for_interrupts!();
+                let place = item_pointer_get_both(*tid);
+                if !self.places.contains(place) {
+                    continue;
+                }
+                let (entry, columns) = ((*scan).xs_itup, (*scan).xs_itupdesc);
+                pg_sys::index_deform_tuple(entry, columns, datums.as_mut_ptr(), nulls.as_mut_ptr());
+                let key = match self.kind {
+                    _ if nulls[0] => continue,
+                    Kind::BigInt => Key::Int(datums[0].value() as i64),
+                    Kind::Integer => Key::Int((datums[0].value() as i32).into()),
+                    Kind::SmallInt => Key::Int((datums[0].value() as i16).into()),
+                    Kind::Text => Key::Text(String::from_utf8_lossy(&bytes(datums[0])).into()),
+                    _ => unreachable!("a key is an integer or a text"),
+                };
+                visit(key, place);
+            }
+            pg_sys::index_endscan(scan);
+        }
+    }
+}
+
+/// Whether one key comes strictly before another in the index's order.
+fn precedes(index: &Table, first: &Key, second: &Key) -> bool {
+    let (Key::Text(first), Key::Text(second)) = (first, second) else { return first < second };
+    // SAFETY: the index has a collation for its first column, and each text has its length.
+    unsafe {
+        let collation = *index.relation().rd_indcollation;
+        let (first_length, second_length) = (first.len() as _, second.len() as _);
+        let (first, second) = (first.as_ptr().cast(), second.as_ptr().cast());
+        pg_sys::varstr_cmp(first, first_length, second, second_length, collation) < 0
+    }
+}
+
+impl Places {
+    fn add(&mut self, (page, offset): Place) {
+        assert!(self.starts.len() <= page as usize + 1, "pages are scanned in order");
+        self.starts.resize(page as usize + 1, self.words.len());
+        let word = self.starts[page as usize] + usize::from(offset / 64);
+        self.words.resize(self.words.len().max(word + 1), 0);
+        self.words[word] |= 1 << (offset % 64);
+    }
+
+    fn contains(&self, (page, offset): Place) -> bool {
+        let Some(&start) = self.starts.get(page as usize) else { return false };
+        let end = self.starts.get(page as usize + 1).copied().unwrap_or(self.words.len());
+        let word = self.words[start..end].get(usize::from(offset / 64));
+        word.is_some_and(|word| word & (1 << (offset % 64)) != 0)
+    }
+}
