@@ -107,6 +107,30 @@ impl Label {
         std::iter::from_fn(move || read(&mut rest))
     }
 
+    /// The first value, if it is text. `buffer` saves an allocation.
+    pub fn first_text<'b>(&self, buffer: &'b mut Vec<u8>) -> Option<&'b str> {
+        let (mask, text) = match self.bytes() {
+            [TEXT, text @ ..] => (0, text),
+            [TEXT_DESCENDING, text @ ..] => (0xff, text),
+            _ => return None,
+        };
+        buffer.clear();
+        buffer.extend(text.iter().take_while(|&&byte| byte != mask).map(|byte| (byte ^ mask) - 1));
+        str::from_utf8(buffer).ok()
+    }
+
+    /// A number that orders as the label does, except for ties.
+    #[inline]
+    pub fn head(&self) -> u64 {
+        let bytes = self.bytes();
+        u64::from_be_bytes(
+            bytes
+                .first_chunk()
+                .copied()
+                .unwrap_or_else(|| std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0))),
+        )
+    }
+
     /// The first value, if it is a number.
     pub fn first_number(&self) -> Option<i128> {
         if let Datum::Number(number) = self.values().next()? { Some(number) } else { None }
@@ -115,6 +139,12 @@ impl Label {
     /// Whether the label is exactly `count` values, as one from a peer may not be.
     pub fn has_values(&self, count: usize) -> bool {
         let mut rest = self.bytes();
+        if let ([TEXT, text @ .., 0], 1) = (rest, count)
+            && text.iter().all(|byte| (1..=0x80).contains(byte))
+        {
+            // The usual label is one text of ASCII, which need not be decoded.
+            return true;
+        }
         (0..count).all(|_| read(&mut rest).is_some()) && rest.is_empty()
     }
 }

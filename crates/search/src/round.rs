@@ -279,9 +279,15 @@ impl GroupList {
         let group = |(place, (label, count))| Group {
             label: Label::from_bytes(label),
             count,
-            metrics: self.metrics_of(place).to_vec(),
+            metrics: if self.metrics.is_empty() {
+                Vec::new()
+            } else {
+                self.metrics_of(place).to_vec()
+            },
         };
-        self.iter().enumerate().map(group).collect()
+        let mut groups = Vec::with_capacity(self.len());
+        groups.extend(self.iter().enumerate().map(group));
+        groups
     }
 
     /// Adds a group that has no rows, and so many metrics.

@@ -97,6 +97,11 @@ impl Selection {
         self.len
     }
 
+    pub fn select_none(&mut self) {
+        self.words.clear();
+        self.len = 0;
+    }
+
     /// Visits the position of each selected row.
     #[inline(always)]
     pub fn for_each(&self, mut visit: impl FnMut(usize)) {
@@ -166,6 +171,21 @@ pub(super) fn update<T: Copy, U: Copy>(to: &mut [U], values: &[T], change: impl 
     vectorised(
         #[inline(always)]
         move || to.iter_mut().zip(values).for_each(|(to, &value)| *to = change(*to, value)),
+    );
+}
+
+/// Repeats each value for the length of its run.
+pub(super) fn expand_runs<T: Copy + Default>(values: &mut Vec<T>, lengths: &[u32]) {
+    let runs = values.clone();
+    values.resize(lengths.iter().map(|&len| len as usize).sum(), T::default());
+    let mut rest = &mut values[..];
+    vectorised(
+        #[inline(always)]
+        move || {
+            for (&value, &len) in runs.iter().zip(lengths) {
+                rest.split_off_mut(..len as usize).expect("there is room for all").fill(value);
+            }
+        },
     );
 }
 

@@ -73,20 +73,20 @@ pub(super) struct NumberReader {
 }
 
 impl NumberReader {
-    /// The rows that are not NULL, and room for their numbers, which are left for the caller to read.
+    /// The rows that are not NULL.
     pub fn present<'a>(
         &'a mut self,
         field: FieldId,
         mut block: Block<'a>,
         scan: &Scan,
-    ) -> (Block<'a>, &'a mut NumberValues) {
+    ) -> Block<'a> {
         let column = scan.reader.numbers(field);
         if !column.is_full() {
             column.gather_present(block.docs, &mut self.present);
             self.selection.select(&self.present, |flag| flag != 0);
             block = self.selection.rows(block);
         }
-        (block, &mut self.values)
+        block
     }
 
     /// The rows and their numbers, with `missing` in place of NULL and 0 in place of −0.

@@ -8,6 +8,8 @@
 //! Rows are often nearly in the order of their dates. Then a zone's bounds usually show that it is
 //! all in one step, and its dates are not read at all.
 
+use std::ops::Range;
+
 use snapdex_query::{CalendarUnit, DateInterval, DateSteps};
 use snapdex_schema::FieldId;
 use snapdex_segment::{Doc, Numbers, bounds_of};
@@ -21,7 +23,7 @@ const ROWS_BEFORE_RESOLVING: u32 = 12;
 const INITIAL_CELLS: usize = 64;
 const MAX_CELLS: usize = 1 << 16;
 /// This many neighbours are rounded together if they are in one step.
-const RUN_ROWS: usize = 64;
+const RUN_ROWS: usize = 32;
 /// Stands for a key that the calendar must be asked for. No step has it as its key.
 const UNKNOWN: i64 = i64::MAX;
 const HOUR_MICROS: i64 = 3_600_000_000;
@@ -71,7 +73,8 @@ impl<'a> DateRounding<'a> {
         self.cells = vec![Cell::EMPTY; INITIAL_CELLS];
     }
 
-    /// Replaces `keys` with those of some docs, none of which is NULL in the field.
+    /// Replaces `keys` with those of some docs, none of which is NULL in the field. If it returns
+    /// lengths, there is only one key for each run of so many docs.
     pub fn read(
         &mut self,
         field: FieldId,
@@ -79,72 +82,127 @@ impl<'a> DateRounding<'a> {
         keys: &mut Vec<i64>,
         mut key_of: impl FnMut(i64) -> i64,
         scan: &Scan,
-    ) {
-        let column = scan.reader.numbers(field);
-        if !self.zones.read(field, docs, scan) {
-            column.gather(docs, keys);
-            return self.round(keys, key_of);
+    ) -> Option<Vec<u32>> {
+        let mut dates = std::mem::take(&mut self.dates);
+        let stretches = self.stretches(field, docs, &mut key_of, scan);
+        let unread =
+            stretches.iter().filter(|(key, _)| key.is_none()).map(|(_, rows)| &docs[rows.clone()]);
+        if stretches.is_empty() || 2 * unread.clone().map(<[_]>::len).sum::<usize>() > docs.len() {
+            scan.reader.numbers(field).gather(docs, &mut dates);
+            self.round(&dates, keys, key_of);
+            self.dates = dates;
+            return None;
         }
+        // The zones that have several steps are read together, so that their cache misses overlap.
+        let mut rounded = Vec::new();
+        scan.reader.numbers(field).gather(&Vec::from_iter(unread).concat(), &mut dates);
+        self.round(&dates, &mut rounded, key_of);
+        self.dates = dates;
+
         keys.clear();
-        let ends = bounds_of(&self.zones.least).zip(bounds_of(&self.zones.greatest));
-        if let Some(key) = ends.and_then(|((least, _), (_, most))| self.only_key(least, most)) {
-            return keys.resize(docs.len(), key);
-        }
-        let mut place = 0;
-        while keys.len() < docs.len() {
-            // Neighbouring zones go together if they are in the same step, or if all must be read.
-            let ZoneBounds { zones, least, greatest } = &self.zones;
-            let key_at = |place: usize| self.only_key(least[place], greatest[place]);
-            let key = key_at(place);
-            place =
-                (place + 1..zones.len()).find(|&next| key_at(next) != key).unwrap_or(zones.len());
-            let is_before =
-                |doc: &Doc| zones.get(place).is_none_or(|&end| doc.0 / Numbers::ZONE_DOCS < end);
-            let end = docs.partition_point(is_before);
+        let mut lengths = Vec::new();
+        let mut push_run = |key: i64, len: usize| match lengths.last_mut() {
+            Some(last) if keys.last() == Some(&key) => *last += len as u32,
+            _ => {
+                keys.push(key);
+                lengths.push(len as u32);
+            }
+        };
+        let mut rounded = &rounded[..];
+        for (key, rows) in stretches {
             if let Some(key) = key {
-                keys.resize(end, key);
+                push_run(key, rows.len());
             } else {
-                let mut dates = std::mem::take(&mut self.dates);
-                column.gather(&docs[keys.len()..end], &mut dates);
-                self.round(&mut dates, &mut key_of);
-                keys.extend_from_slice(&dates);
-                self.dates = dates;
+                let own = rounded.split_off(..rows.len()).expect("these rows have been read");
+                own.chunk_by(|a, b| a == b).for_each(|run| push_run(run[0], run.len()));
+            }
+        }
+        Some(lengths)
+    }
+
+    /// Cuts the rows into stretches, each with its only key if the zones show that it has but one.
+    /// There are none if the zones are not worth reading.
+    fn stretches(
+        &mut self,
+        field: FieldId,
+        docs: &[Doc],
+        key_of: &mut impl FnMut(i64) -> i64,
+        scan: &Scan,
+    ) -> Vec<(Option<i64>, Range<usize>)> {
+        let mut stretches = Vec::new();
+        if !self.zones.read(field, docs, scan) {
+            return stretches;
+        }
+        let mut start = 0;
+        let mut push = |key, end: usize| {
+            if start < end {
+                stretches.push((key, std::mem::replace(&mut start, end)..end));
+            }
+        };
+        let mut last_key = None;
+        for place in 0..self.zones.zones.len() {
+            let key = self.only_key(self.zones.least[place], self.zones.greatest[place], key_of);
+            if key != last_key {
+                let zone = self.zones.zones[place];
+                push(last_key, docs.partition_point(|doc| doc.0 / Numbers::ZONE_DOCS < zone));
+                last_key = key;
+            }
+        }
+        push(last_key, docs.len());
+        stretches
+    }
+
+    /// Replaces `keys` with the key that `key_of` gives to the start of each date's step.
+    pub fn round(
+        &mut self,
+        dates: &[i64],
+        keys: &mut Vec<i64>,
+        mut key_of: impl FnMut(i64) -> i64,
+    ) {
+        keys.resize(dates.len(), UNKNOWN);
+        for (dates, keys) in dates.chunks(RUN_ROWS).zip(keys.chunks_mut(RUN_ROWS)) {
+            let ends = [dates[0], dates[dates.len() - 1]];
+            if ends[0].abs_diff(ends[1]) >> self.calendar.shift == 0
+                && let Some((least, most)) = bounds_of(dates)
+                && let Some(key) = self.only_key(least, most, &mut key_of)
+            {
+                keys.fill(key);
+            } else if !round_in_cells(&self.cells, self.calendar.shift, dates, keys) {
+                for (&date, key) in dates.iter().zip(keys).filter(|(_, key)| **key == UNKNOWN) {
+                    *key = self.key_of(date, &mut key_of);
+                }
             }
         }
     }
 
-    /// Replaces each date with the key that `key_of` gives to the start of its step.
-    pub fn round(&mut self, dates: &mut [i64], mut key_of: impl FnMut(i64) -> i64) {
-        for run in dates.chunks_mut(RUN_ROWS) {
-            if self.only_key(run[0], run[0].max(run[run.len() - 1])).is_some()
-                && let Some(key) =
-                    bounds_of(run).and_then(|(least, most)| self.only_key(least, most))
-            {
-                run.fill(key);
-                continue;
-            }
-            let mut rest = run;
-            while let Some(row) = round_until_unknown(&self.cells, self.calendar.shift, rest) {
-                rest[row] = self.ask_calendar(rest[row], &mut key_of);
-                rest = &mut rest[row + 1..];
-            }
+    #[inline]
+    fn key_of(&mut self, date: i64, key_of: &mut impl FnMut(i64) -> i64) -> i64 {
+        match key_in_cells(&self.cells, date >> self.calendar.shift, date) {
+            UNKNOWN => self.ask_calendar(date, key_of),
+            key => key,
         }
     }
 
     /// The key of all dates from `least` to `most`, if the cells show that they have but one.
     #[inline]
-    fn only_key(&self, least: i64, most: i64) -> Option<i64> {
+    fn only_key(
+        &mut self,
+        least: i64,
+        most: i64,
+        key_of: &mut impl FnMut(i64) -> i64,
+    ) -> Option<i64> {
         let [first, last] = [least, most].map(|date| date >> self.calendar.shift);
-        let keys_in = |number: i64| {
-            let cell = &self.cells[number as usize & (self.cells.len() - 1)];
-            // A date in the other cell is before or after this one's boundary, as it should be.
-            (cell.number == number).then(|| [least, most].map(|date| cell.key_of(date)))
-        };
         if least > most || last.abs_diff(first) > 1 {
             return None;
         }
-        let keys = keys_in(first)?;
-        (keys[0] == keys[1] && keys[0] != UNKNOWN && keys_in(last)? == keys).then_some(keys[0])
+        let key = self.key_of(least, key_of);
+        // Each cell must have that key at both ends. A date in the other cell is before or after
+        // this one's boundary, as the cell's own end is.
+        let has_key = |cells: &[Cell], number, date| key_in_cells(cells, number, date) == key;
+        let is_only = has_key(&self.cells, first, most)
+            && (first == last
+                || self.key_of(most, key_of) == key && has_key(&self.cells, last, least));
+        is_only.then_some(key)
     }
 
     /// The key of a date whose cell is not resolved. It resolves the cell, once that is worth it.
@@ -167,20 +225,22 @@ impl<'a> DateRounding<'a> {
     }
 }
 
-/// Replaces dates with their keys, and stops at the first whose cell is not resolved.
+/// Gives each date its key or else [`UNKNOWN`], and says whether all are known.
 #[inline(never)]
-fn round_until_unknown(cells: &[Cell], shift: u32, dates: &mut [i64]) -> Option<usize> {
-    let last_place = cells.len().checked_sub(1)?;
-    for (row, date) in dates.iter_mut().enumerate() {
-        let number = *date >> shift;
-        let cell = &cells[number as usize & last_place];
-        let key = cell.key_of(*date);
-        if cell.number != number || key == UNKNOWN {
-            return Some(row);
-        }
-        *date = key;
+fn round_in_cells(cells: &[Cell], shift: u32, dates: &[i64], keys: &mut [i64]) -> bool {
+    let mut are_known = true;
+    for (key, &date) in keys.iter_mut().zip(dates) {
+        *key = key_in_cells(cells, date >> shift, date);
+        are_known &= *key != UNKNOWN;
     }
-    None
+    are_known
+}
+
+/// What the cell with a number has for a date. It is [`UNKNOWN`] unless that cell is resolved.
+#[inline(always)]
+fn key_in_cells(cells: &[Cell], number: i64, date: i64) -> i64 {
+    let cell = &cells[number as usize & (cells.len() - 1)];
+    if cell.number == number { cell.key_of(date) } else { UNKNOWN }
 }
 
 impl Cell {

@@ -68,22 +68,39 @@ impl DenseCounts {
         if self.is_off || keys.is_empty() {
             return block;
         }
-        let outside = self.cover(keys, keys.len() / 16, parents, scan);
-        if 2 * outside > keys.len() {
-            self.is_off = true;
-            return block;
+        let mut outside = 0;
+        if !self.find_places(keys) {
+            outside = self.cover(keys, keys.len() / 16, parents, scan);
+            if 2 * outside > keys.len() {
+                self.is_off = true;
+                return block;
+            }
+            self.find_places(keys);
         }
-        let DenseCounts { first, span, .. } = *self;
-        map_into(keys, &mut self.places, move |key| key.wrapping_sub(first) as u32);
-        let buckets = block.buckets.unwrap_or_default();
-        update(&mut self.places, buckets, move |place, parent| place.wrapping_add(parent * span));
+        let span = self.span;
         if outside > 0 {
-            self.inside.select(keys, move |key| (key.wrapping_sub(first) as u64) < span.into());
+            self.inside.select(&self.places, move |place| place < span);
+        }
+        update(&mut self.places, block.buckets.unwrap_or_default(), move |it, parent| {
+            it + parent * span
+        });
+        if outside > 0 {
             self.inside.compact(&mut self.places);
+        } else {
+            self.outside.select_none();
         }
         count_buckets(&mut self.counts, &self.places, 1);
         self.outside.compact(keys);
         self.outside.rows(block)
+    }
+
+    /// Finds each key's place in its parent bucket, or else gives it `span`. It says whether all have one.
+    fn find_places(&mut self, keys: &[i64]) -> bool {
+        let DenseCounts { first, span, .. } = *self;
+        map_into(keys, &mut self.places, move |key| {
+            (key.wrapping_sub(first) as u64).min(span.into()) as u32
+        });
+        count_where(&self.places, move |place| place == span) == 0
     }
 
     /// Tries to cover all but a few `outliers` of some keys. It selects and counts those left outside.

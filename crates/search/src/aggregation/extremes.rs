@@ -9,9 +9,9 @@
 
 use serde::{Deserialize, Serialize};
 use snapdex_schema::Result;
-use snapdex_segment::{Numbers, bounds_of, count_where, look_up};
+use snapdex_segment::{Numbers, bounds_of, count_where, look_up, prefetch_each};
 
-use super::block::{Block, BucketOrdinal, Selection, map_into};
+use super::block::{Block, BucketOrdinal, Selection, map_into, update};
 use super::columns::{NumberValues, ZoneBounds};
 use super::scan::{Purpose, Scan};
 use super::state::{StateReader, StateWriter};
@@ -25,6 +25,8 @@ pub(super) struct Extremes {
     narrow: Vec<Extreme<i64>>,
     /// Of the numbers that do not fit 64 bits. It is nearly always empty.
     wide: Vec<Extreme<i128>>,
+    /// Each of the `narrow` [abbreviated](abbreviate), which is quicker to look up.
+    floors: Vec<u32>,
     flags: Vec<u32>,
     selection: Selection,
 }
@@ -42,6 +44,7 @@ impl Extremes {
             flip: 0,
             narrow: Vec::new(),
             wide: Vec::new(),
+            floors: Vec::new(),
             flags: Vec::new(),
             selection: Selection::default(),
         }
@@ -54,6 +57,8 @@ impl Extremes {
     /// Makes room for so many buckets.
     pub fn resize(&mut self, len: usize) {
         self.narrow.resize(len, Extreme { number: i64::MIN, rows: 0 });
+        let new = self.narrow.iter().skip(self.floors.len());
+        self.floors.extend(new.map(|extreme| abbreviate(extreme.number)));
     }
 
     /// What a flipped number must reach to matter to any bucket from `first` to `last`, unless they
@@ -116,20 +121,17 @@ impl Extremes {
             }
             return;
         };
-        let threshold = self.threshold((first, last), scan);
-        let reaching =
-            threshold.map(|it| self.selection.select(numbers, move |number| number ^ flip >= it));
+        // A floor may lag behind its extreme, which only lets more rows through.
+        prefetch_each(&self.floors, buckets.iter().map(|&bucket| bucket as usize));
+        look_up(&self.floors, buckets, &mut self.flags);
+        update(&mut self.flags, numbers, move |floor, it| (abbreviate(it ^ flip) >= floor).into());
+        self.selection.select(&self.flags, |flag| flag != 0);
         let extremes = &mut self.narrow[..];
-        if reaching.is_none_or(|rows| rows > numbers.len() / 4) {
-            // Each row is compared with its own bucket's extreme. Unlike offers, these loads overlap.
-            self.flags.resize(numbers.len(), 0);
-            for ((flag, &number), &bucket) in self.flags.iter_mut().zip(numbers).zip(buckets) {
-                *flag = u32::from(number ^ flip >= extremes[bucket as usize].number);
-            }
-            self.selection.select(&self.flags, |flag| flag != 0);
-        }
-        self.selection
-            .for_each(|row| extremes[buckets[row] as usize].offer(numbers[row] ^ flip, scan.sign));
+        self.selection.for_each(|row| {
+            let bucket = buckets[row] as usize;
+            extremes[bucket].offer(numbers[row] ^ flip, scan.sign);
+            self.floors[bucket] = abbreviate(extremes[bucket].number);
+        });
     }
 
     /// It is `None` if the extreme is not known, and `Some(None)` if the bucket has no numbers.
@@ -146,7 +148,7 @@ impl Extremes {
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of_val(&self.narrow[..]) + size_of_val(&self.wide[..])
+        size_of_val(&self.narrow[..]) + size_of_val(&self.wide[..]) + size_of_val(&self.floors[..])
     }
 
     /// Saves some buckets, in ascending order, which will be numbered from 0 when they are loaded.
@@ -159,6 +161,13 @@ impl Extremes {
         state.take_into(&mut self.narrow)?;
         state.take_into(&mut self.wide)
     }
+}
+
+/// Thirty-two bits that order as the numbers do, except for ties.
+#[inline(always)]
+fn abbreviate(number: i64) -> u32 {
+    let bits = (number as f32).to_bits();
+    if number < 0 { !bits } else { bits | 1 << 31 }
 }
 
 impl<T: Copy + Ord> Extreme<T> {

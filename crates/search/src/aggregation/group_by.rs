@@ -13,12 +13,12 @@ use snapdex_query::Aggregation;
 use snapdex_schema::{FieldType, Result};
 use snapdex_segment::{Doc, Ordinal, look_up};
 
-use super::block::{Block, BucketOrdinal, Selection, count_buckets, count_rows};
-use super::columns::{KeywordReader, NumberReader};
+use super::block::{Block, BucketOrdinal, Selection, count_buckets, count_rows, expand_runs};
+use super::columns::KeywordReader;
 use super::dense::DenseCounts;
 use super::metric::Metrics;
 use super::scan::{Context, Scan};
-use super::source::{FIRST_PLAIN_KEY, Keys, NO_KEY, Source};
+use super::source::{FIRST_PLAIN_KEY, Keys, NumberKeyReader, Source};
 use super::state::{StateReader, StateWriter};
 use super::table::GroupTable;
 use super::terms::TermSlots;
@@ -56,11 +56,18 @@ struct Level<'a> {
 #[derive(Default)]
 struct KeyReader {
     keywords: KeywordReader,
-    numbers: NumberReader,
-    with_keys: Selection,
+    numbers: NumberKeyReader,
     filter: WindowFilter,
     keys: Vec<i64>,
     slots: TermSlots,
+}
+
+/// Rows, and a key for each of them or else for each run of them.
+struct KeyedRows<'a> {
+    rows: Block<'a>,
+    keys: &'a mut Vec<i64>,
+    /// There are runs only if the rows have no `buckets`.
+    run_lengths: Option<Vec<u32>>,
 }
 
 impl<'a> GroupBy<'a> {
@@ -143,8 +150,10 @@ impl<'a> GroupBy<'a> {
             let docs = if uses_slots {
                 reader.group_by_slots(source, table, block, windows, groups, scan)?
             } else {
-                let (rows, keys) = reader.read(source, outer, block, windows, scan)?;
+                let KeyedRows { rows, keys, run_lengths } =
+                    reader.read(source, outer, block, windows, scan)?;
                 table.look_up(keys, rows.buckets, groups, scan);
+                run_lengths.inspect(|lengths| expand_runs(groups, lengths));
                 rows.docs
             };
             block = Block { docs, buckets: Some(groups) };
@@ -315,8 +324,8 @@ impl KeyReader {
         block: Block<'b>,
         windows: &mut Windows,
         scan: &Scan,
-    ) -> Result<(Block<'b>, &'b mut Vec<i64>)> {
-        let KeyReader { keywords, numbers, with_keys, filter, keys, .. } = self;
+    ) -> Result<KeyedRows<'b>> {
+        let KeyReader { keywords, numbers, filter, keys, .. } = self;
         let values = source.values;
         let keeps_nulls = source.keeps_nulls();
         let missing = source.missing_number();
@@ -327,14 +336,16 @@ impl KeyReader {
                 let (block, ordinals) = keywords.read(values.field, keeps_nulls, block, scan);
                 let block = filter.apply(block, ordinals, rank_of_term, totals, scan);
                 source.encode_terms(ordinals, keys, scan)?;
-                Ok((block, keys))
+                Ok(KeyedRows { rows: block, keys, run_lengths: None })
             }
             Keys::Numbers(encoder) => {
-                let (block, keys) = encoder.read(values, missing, numbers, block, scan);
-                with_keys.select(keys, |key| key != NO_KEY);
-                with_keys.compact(keys);
-                let rank = |key| (key, key >= FIRST_PLAIN_KEY);
-                Ok((filter.apply(with_keys.rows(block), keys, rank, totals, scan), keys))
+                let (mut rows, run_lengths) =
+                    encoder.read(values, missing, numbers, block, keys, scan);
+                if run_lengths.is_none() {
+                    rows =
+                        filter.apply(rows, keys, |key| (key, key >= FIRST_PLAIN_KEY), totals, scan);
+                }
+                Ok(KeyedRows { rows, keys, run_lengths })
             }
         }
     }
@@ -381,9 +392,14 @@ impl<'a> Groups<'a> {
             self.term_counts.count(ordinals, block.buckets);
             return scan.context.deadline.spend(block.docs.len());
         }
-        let (block, keys) = reader.read(source, None, block, windows, scan)?;
-        scan.context.deadline.spend(keys.len())?;
-        let rest = dense.count(keys, block, self.by.parents, scan);
+        let KeyedRows { rows, keys, run_lengths } =
+            reader.read(source, None, block, windows, scan)?;
+        scan.context.deadline.spend(rows.docs.len())?;
+        if let Some(lengths) = run_lengths {
+            add_counts(table, &mut self.counts, None, keys, &lengths, scan);
+            return Ok(());
+        }
+        let rest = dense.count(keys, rows, self.by.parents, scan);
         table.look_up(keys, rest.buckets, groups, scan);
         self.counts.resize(table.len(), 0);
         count_buckets(&mut self.counts, groups, scan.sign);

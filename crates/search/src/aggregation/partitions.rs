@@ -8,9 +8,8 @@ use foldhash::HashMap;
 use snapdex_schema::Result;
 
 use super::block::{Block, BucketOrdinal};
-use super::columns::NumberReader;
 use super::scan::Scan;
-use super::source::{Keys, Source};
+use super::source::{Keys, NumberKeyReader, Source};
 use crate::deadline::Deadline;
 
 /// A partition is meant to get about this many rows, but more partitions than this would make
@@ -27,7 +26,8 @@ pub(super) struct PartitionedCounts {
     waiting_rows: usize,
     groups: usize,
     max_waiting_rows: usize,
-    numbers: NumberReader,
+    numbers: NumberKeyReader,
+    keys: Vec<i64>,
 }
 
 #[derive(Clone, Default)]
@@ -49,7 +49,8 @@ impl PartitionedCounts {
             waiting_rows: 0,
             groups: 0,
             max_waiting_rows: spare_bytes / size_of::<i64>(),
-            numbers: NumberReader::default(),
+            numbers: NumberKeyReader::default(),
+            keys: Vec::new(),
         }
     }
 
@@ -62,7 +63,8 @@ impl PartitionedCounts {
     pub fn collect(&mut self, source: &mut Source, block: Block, scan: &Scan) -> Result<()> {
         let missing = source.missing_number();
         let Keys::Numbers(encoder) = &mut source.keys else { unreachable!("a source of numbers") };
-        let (block, keys) = encoder.read(source.values, missing, &mut self.numbers, block, scan);
+        let keys = &mut self.keys;
+        let (block, _) = encoder.read(source.values, missing, &mut self.numbers, block, keys, scan);
         for (row, &key) in keys.iter().enumerate() {
             let partition = &mut self.partitions[place(self.bits, block.bucket(row), key)];
             if scan.sign > 0 {

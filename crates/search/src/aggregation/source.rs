@@ -17,9 +17,9 @@ use std::hint::black_box;
 use foldhash::HashMap;
 use snapdex_query::{AggregationKind, CompositeSource, Nulls, Order, Scalar, Steps, Values};
 use snapdex_schema::{FieldType, Result};
-use snapdex_segment::{Doc, Ordinal, count_where, double_to_number, number_to_double, vectorised};
+use snapdex_segment::{Doc, Ordinal, count_where, double_to_number, number_to_double};
 
-use super::block::{Block, BucketOrdinal, map_into};
+use super::block::{Block, BucketOrdinal, Selection, expand_runs, map_into};
 use super::columns::{NumberReader, NumberValues};
 use super::dates::DateRounding;
 use super::scan::{Context, Scan};
@@ -68,7 +68,13 @@ pub(super) struct NumberKeys<'a> {
     labels_by_key: bool,
     dates: Option<DateRounding<'a>>,
     dictionary: Dictionary,
-    unrounded: Vec<i64>,
+}
+
+/// The buffers of [`NumberKeys::read`].
+#[derive(Default)]
+pub(super) struct NumberKeyReader {
+    numbers: NumberReader,
+    with_keys: Selection,
 }
 
 /// Gives small keys to numbers that cannot be their own, or that would be needlessly sparse.
@@ -76,7 +82,7 @@ pub(super) struct NumberKeys<'a> {
 struct Dictionary {
     numbers: Vec<i128>,
     keys: HashMap<i128, i64>,
-    /// Whether a number that is not in it gets [`NO_KEY`].
+    /// Whether a number that is not in it gets [`NO_KEY`], which a closed table has no group for.
     is_closed: bool,
 }
 
@@ -312,14 +318,7 @@ impl<'a> Keys<'a> {
             None
         };
         let dictionary = Dictionary::default();
-        Keys::Numbers(Box::new(NumberKeys {
-            field,
-            steps,
-            labels_by_key,
-            dates,
-            dictionary,
-            unrounded: Vec::new(),
-        }))
+        Keys::Numbers(Box::new(NumberKeys { field, steps, labels_by_key, dates, dictionary }))
     }
 }
 
@@ -334,55 +333,72 @@ impl TermKeys {
 }
 
 impl NumberKeys<'_> {
-    /// The rows that have numbers or a stand-in, and their keys, which may be [`NO_KEY`].
+    /// The rows that are in groups. It replaces `keys` with theirs. If it returns lengths, which it
+    /// does only for rows with no `buckets`, there is one key for each run of so many rows.
     pub fn read<'b>(
         &mut self,
         values: &Values,
         missing: Option<i128>,
-        reader: &'b mut NumberReader,
+        reader: &'b mut NumberKeyReader,
         block: Block<'b>,
+        keys: &mut Vec<i64>,
         scan: &Scan,
-    ) -> (Block<'b>, &'b mut Vec<i64>) {
+    ) -> (Block<'b>, Option<Vec<u32>>) {
+        let NumberKeyReader { numbers, with_keys } = reader;
         if let (Some(dates), None) = (&mut self.dates, missing) {
-            let (block, numbers) = reader.present(values.field, block, scan);
+            let block = numbers.present(values.field, block, scan);
             let key_of = |start: i64| self.dictionary.key_of(start.into());
-            dates.read(values.field, block.docs, &mut numbers.narrow, key_of, scan);
-            return (block, &mut numbers.narrow);
+            let mut lengths = dates.read(values.field, block.docs, keys, key_of, scan);
+            if let Some(lengths) = lengths.take_if(|_| block.buckets.is_some()) {
+                expand_runs(keys, &lengths);
+            }
+            return (block, lengths);
         }
-        let (block, numbers) = reader.read(values.field, missing, block, scan);
-        self.encode(numbers, values.missing.is_none());
-        (block, &mut numbers.narrow)
+        let (block, numbers) = numbers.read(values.field, missing, block, scan);
+        if self.encode(numbers, values.missing.is_none(), keys) {
+            return (block, None);
+        }
+        with_keys.select(keys, |key| key != NO_KEY);
+        with_keys.compact(keys);
+        (with_keys.rows(block), None)
     }
 
-    /// Replaces each of the `narrow` numbers with its key.
-    fn encode(&mut self, values: &mut NumberValues, has_null_group: bool) {
+    /// Replaces `keys` with those of some numbers, and says whether it is sure that none is [`NO_KEY`].
+    fn encode(
+        &mut self,
+        values: &mut NumberValues,
+        has_null_group: bool,
+        keys: &mut Vec<i64>,
+    ) -> bool {
         let NumberValues { narrow, wide } = values;
+        let mut are_usual = wide.is_empty();
         match (self.steps, &mut self.dates) {
-            (_, Some(dates)) => dates.round(narrow, |it| self.dictionary.key_of(it.into())),
+            (_, Some(dates)) => dates.round(narrow, keys, |it| self.dictionary.key_of(it.into())),
             (Some(&Steps::Numbers { interval, offset }), _) => {
                 // Steps that are too large or not finite are rare, and are left for the slow way.
-                self.unrounded.clone_from(narrow);
-                self.round_numbers(narrow, interval, offset);
-                if count_where(narrow, |key| key == NO_KEY) > 0 {
-                    for row in
-                        (0..narrow.len()).filter(|&row| narrow[row] == NO_KEY).collect::<Vec<_>>()
+                self.round_numbers(narrow, keys, interval, offset);
+                if count_where(keys, |key| key == NO_KEY) > 0 {
+                    are_usual = false;
+                    for (key, &number) in keys.iter_mut().zip(&*narrow).filter(|it| *it.0 == NO_KEY)
                     {
-                        narrow[row] = self.round(self.unrounded[row].into());
+                        *key = self.round(number.into());
                     }
                 }
             }
             _ => {
-                if count_where(narrow, |number| number < FIRST_PLAIN_KEY) > 0 {
-                    narrow.iter_mut().for_each(|number| *number = self.key_of((*number).into()));
+                std::mem::swap(keys, narrow);
+                if count_where(keys, |number| number < FIRST_PLAIN_KEY) > 0 {
+                    keys.iter_mut().for_each(|number| *number = self.key_of((*number).into()));
                 }
             }
         }
         for &(row, number) in &*wide {
-            narrow[row] = match has_null_group && number == NULL_NUMBER {
+            keys[row] = match has_null_group && number == NULL_NUMBER {
                 true => self.key_of(number),
                 false => self.round(number),
             };
         }
+        are_usual
     }
 
     /// The key of any of the column's numbers.
@@ -393,27 +409,23 @@ impl NumberKeys<'_> {
     }
 
     /// The same for a block, except that it gives [`NO_KEY`] where the step is very large.
-    fn round_numbers(&self, numbers: &mut [i64], interval: f64, offset: f64) {
-        let is_double = self.field == FieldType::Double;
-        let units_in_one = units_in_one(self.field);
+    fn round_numbers(&self, numbers: &[i64], keys: &mut Vec<i64>, interval: f64, offset: f64) {
         let labels_by_key = self.labels_by_key;
-        vectorised(
-            #[inline(always)]
-            move || {
-                for number in numbers {
-                    let value = match is_double {
-                        true => number_to_double(*number),
-                        false => *number as f64 / units_in_one,
-                    };
-                    let step = ((value - offset) / interval).floor();
-                    let start = step * interval + offset + 0.0;
-                    let key =
-                        if labels_by_key { double_to_number(start) } else { integer_of(step) };
-                    let is_usual = start.is_finite() & (step.abs() < ROUNDER / 3.0);
-                    *number = if is_usual { key } else { NO_KEY };
-                }
-            },
-        );
+        let key_of = move |value: f64| {
+            let step = ((value - offset) / interval).floor();
+            let start = step * interval + offset + 0.0;
+            let key = if labels_by_key { double_to_number(start) } else { integer_of(step) };
+            if start.is_finite() & (step.abs() < ROUNDER / 3.0) { key } else { NO_KEY }
+        };
+        match (self.field, units_in_one(self.field)) {
+            (FieldType::Double, _) => {
+                map_into(numbers, keys, move |it| key_of(number_to_double(it)))
+            }
+            (_, 1.0) => map_into(numbers, keys, move |it| key_of(it as f64)),
+            (_, units_in_one) => {
+                map_into(numbers, keys, move |it| key_of(it as f64 / units_in_one))
+            }
+        }
     }
 
     /// Whether a plain key is the very number that its label has.

@@ -135,11 +135,42 @@ impl GroupTable {
         if keys.is_empty() {
             return ordinals.clear();
         }
+        if self.is_hashed() && self.look_up_runs(keys, parents, ordinals, scan) {
+            return;
+        }
         // A table that gets only a few rows of each block will get only a few of the pass.
         let rows = scan.pass_rows.min(scan.pass_rows * keys.len() as u64 / (BLOCK_ROWS / 8) as u64);
         let rows = rows.min(self.max_rows.unwrap_or(u64::MAX));
         let coding = self.make_room(keys, parents, rows, scan.max_direct_slots);
         self.look_up_in_slots(coding, keys, parents, ordinals);
+    }
+
+    /// Rows that are sorted by their keys come in runs, of which only the first need be hashed. It
+    /// says whether these do.
+    fn look_up_runs(
+        &mut self,
+        keys: &[i64],
+        parents: Option<&[BucketOrdinal]>,
+        ordinals: &mut Vec<BucketOrdinal>,
+        scan: &Scan,
+    ) -> bool {
+        const SAMPLE: usize = 32;
+        let repeats = keys.windows(2).take(SAMPLE).filter(|pair| pair[0] == pair[1]).count();
+        if parents.is_some() || repeats < SAMPLE / 2 {
+            return false;
+        }
+        let mut heads = vec![keys[0]; keys.len()];
+        let mut last_head = 0;
+        let mut runs = vec![0; keys.len()];
+        for (pair, run) in keys.windows(2).zip(&mut runs[1..]) {
+            last_head += usize::from(pair[0] != pair[1]);
+            heads[last_head] = pair[1];
+            *run = last_head as u32;
+        }
+        let mut groups = Vec::new();
+        self.look_up(&heads[..=last_head], None, &mut groups, scan);
+        look_up(&groups, &runs, ordinals);
+        true
     }
 
     fn look_up_in_slots(

@@ -113,11 +113,15 @@ impl Writer<'_> {
         let others = if let Tally::Chosen { others, .. } = self.tally { *others } else { 0 };
         json.name("doc_count_error_upper_bound").text("0");
         json.name("sum_other_doc_count").integer(others);
+        let mut buffer = Vec::new();
         self.buckets(json, UNNAMED, |json, _, bucket| {
-            let key = bucket.label.values().next().unwrap_or(Datum::Null);
-            write_datum(json.name("key"), &key, field, None);
+            let key = || bucket.label.values().next().unwrap_or(Datum::Null);
+            match bucket.label.first_text(&mut buffer) {
+                Some(text) => json.name("key").string(text),
+                None => write_datum(json.name("key"), &key(), field, None),
+            }
             if let Some(format) = &terms.format {
-                write_datum(json.name("key_as_string"), &key, field, Some(format));
+                write_datum(json.name("key_as_string"), &key(), field, Some(format));
             }
             if terms.shows_errors {
                 json.name("doc_count_error_upper_bound").text("0");
@@ -180,7 +184,7 @@ impl Writer<'_> {
         self,
         json: &mut Json,
         names: Option<impl Fn(usize, &Bucket) -> String>,
-        head: impl Fn(&mut Json, usize, &Bucket),
+        mut head: impl FnMut(&mut Json, usize, &Bucket),
     ) {
         let write_each = |json: &mut Json| {
             for (at, bucket) in self.tally.buckets().iter().enumerate() {
@@ -201,7 +205,9 @@ impl Writer<'_> {
 
     fn contents(self, json: &mut Json, bucket: &Bucket) {
         json.name("doc_count").integer(bucket.count);
-        write_level(json, &bucket.subs, &self.aggregation.subs, self.mapping, self.keys);
+        if !bucket.subs.is_empty() {
+            write_level(json, &bucket.subs, &self.aggregation.subs, self.mapping, self.keys);
+        }
     }
 }
 

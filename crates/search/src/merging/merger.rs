@@ -334,7 +334,11 @@ impl Context<'_> {
         of: &Aggregation,
     ) -> Result<()> {
         let (wanted, before) = (Wanted::of(of), best.len());
-        best.extend(found);
+        if best.is_empty() {
+            *best = found
+        } else {
+            best.extend(found)
+        }
         if wanted.is_ranked {
             order::sort(best, of, self.mapping);
         }

@@ -37,7 +37,7 @@ pub(super) fn sort(buckets: &mut Vec<Bucket>, aggregation: &Aggregation, mapping
     match keys {
         [] => return buckets.sort_by(|a, b| a.label.cmp(&b.label)),
         [Order { by: OrderBy::Count, descending: true }] => {
-            return buckets.sort_unstable_by(|a, b| (b.count, &a.label).cmp(&(a.count, &b.label)));
+            return sort_by_count(buckets);
         }
         _ => {}
     }
@@ -50,6 +50,18 @@ pub(super) fn sort(buckets: &mut Vec<Bucket>, aggregation: &Aggregation, mapping
         by_keys.find(|order| order.is_ne()).unwrap_or_else(|| a.label.cmp(&b.label))
     });
     buckets.extend(ranked.into_iter().map(|(_, bucket)| bucket));
+}
+
+/// Puts the largest first. A facet may have thousands of buckets, so it sorts small keys, which
+/// seldom tie, and moves each bucket only once.
+fn sort_by_count(buckets: &mut Vec<Bucket>) {
+    let key = |bucket: &Bucket| u128::from(!bucket.count) << 64 | u128::from(bucket.label.head());
+    let mut keys = Vec::from_iter(buckets.iter().map(key).zip(0..));
+    keys.sort_unstable_by_key(|&(key, _)| key);
+    for ties in keys.chunk_by_mut(|a, b| a.0 == b.0).filter(|ties| ties.len() > 1) {
+        ties.sort_unstable_by_key(|&(_, place): &(_, usize)| &buckets[place].label);
+    }
+    *buckets = keys.into_iter().map(|(_, place)| std::mem::take(&mut buckets[place])).collect();
 }
 
 /// Sorts the chosen buckets at every level of some settled tallies.

@@ -28,7 +28,7 @@ pub(crate) enum Tally {
     Chosen { buckets: Vec<Bucket>, others: u64 },
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Bucket {
     pub label: Label,
     pub count: u64,
@@ -107,7 +107,11 @@ impl Tally {
 
 impl Bucket {
     /// A group's bucket, in which only the metrics that came with it are open.
+    #[inline]
     pub(super) fn new(Group { label, count, metrics }: Group, of: &Aggregation) -> Self {
+        if of.subs.is_empty() {
+            return Bucket { label, count, subs: Vec::new() };
+        }
         let mut subs: Vec<_> = of.subs.iter().map(|_| Tally::Skipped).collect();
         for ((place, _), figures) in inline_metrics(of).zip(metrics) {
             subs[place] = Tally::Figures(Some(figures));
