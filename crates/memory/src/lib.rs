@@ -82,9 +82,12 @@ pub fn release() {
 /// thread makes a few such objects, of several sizes. Sharing their pages keeps the number of pages
 /// that cannot be given back independent of the number of threads.
 fn abandon_pages() {
-    // SAFETY: this is what happens when a thread ends. Its objects stay valid, and its next
-    // allocation sets it up again, as when the destructor of a thread-local variable allocates.
-    unsafe { mimalloc::sys::mi_thread_done() };
+    // SAFETY: this is what happens when a thread ends, and then when one begins. Its objects stay valid.
+    unsafe {
+        mimalloc::sys::mi_thread_done();
+        // Without this, the thread would allocate from one locked heap that all such threads share.
+        mimalloc::sys::mi_thread_init();
+    }
 }
 
 /// Builds a runtime that is to last as long as the process. Its workers release when it is idle, and
