@@ -93,11 +93,19 @@ enum Form {
 
 impl Name {
     /// Its text, in pieces.
-    pub(crate) fn pieces(&self) -> [&str; 3] {
+    fn pieces(&self) -> [&str; 3] {
         match &self.0 {
             Form::Real(name) => [name, "", ""],
             Form::Nested(outer, inner) => [outer, "/", inner],
             Form::Invented(letters) => [str::from_utf8(letters).unwrap_or_default(), "", ""],
+        }
+    }
+
+    /// Appends its text, without the cost of checking that an invented name is UTF-8.
+    pub(crate) fn append_to(&self, text: &mut Vec<u8>) {
+        match &self.0 {
+            Form::Invented(letters) => text.extend_from_slice(letters),
+            _ => self.pieces().iter().for_each(|piece| text.extend_from_slice(piece.as_bytes())),
         }
     }
 }

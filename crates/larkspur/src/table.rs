@@ -75,13 +75,13 @@ impl Catalogue {
 impl Listing {
     /// The title, spelt out.
     pub fn title(&self) -> String {
-        let mut title = String::with_capacity(self.words.len() * 10);
+        let mut title = Vec::with_capacity(self.words.len() * 10);
         for &word in &self.words {
-            title.push_str(names::word(word).pieces()[0]);
-            title.push(' ');
+            names::word(word).append_to(&mut title);
+            title.push(b' ');
         }
         title.pop();
-        title
+        String::from_utf8(title).expect("names are ASCII")
     }
 
     /// The listing as a parenthesised list for `INSERT INTO listings VALUES`.

@@ -41,7 +41,8 @@ impl BaseSender {
         let run = &mut self.runs[shard];
         run.push(&Change::Base(row));
         if run.size_bytes() >= RUN_BYTES {
-            self.full.push((shard, std::mem::take(run)));
+            let next = Run::with_capacity(RUN_BYTES + RUN_BYTES / 8);
+            self.full.push((shard, std::mem::replace(run, next)));
         }
         Ok(())
     }

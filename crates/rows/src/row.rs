@@ -125,6 +125,7 @@ impl Row {
     }
 }
 
+#[inline]
 fn pack(value: &Datum, out: &mut Vec<u8>) {
     let mut buffer = Vec::new();
     let packed = match value {
@@ -148,6 +149,7 @@ fn pack(value: &Datum, out: &mut Vec<u8>) {
 }
 
 /// Adds the encoding of `value` to `out`.
+#[inline]
 pub(crate) fn append(value: &impl Serialize, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("writing to memory cannot fail");
 }
@@ -158,6 +160,7 @@ pub(crate) fn whole<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok,
 }
 
 impl Packed<'_> {
+    #[inline]
     fn unpack(self) -> Datum {
         match self {
             Packed::Null => Datum::Null,

@@ -24,7 +24,9 @@ pub struct Descriptor {
 pub struct Projection {
     key: usize,
     routing: usize,
-    fields: Vec<usize>,
+    /// The mapped columns in the table's order, and the place of each among the fields.
+    columns: Vec<usize>,
+    places: Vec<usize>,
 }
 
 impl Descriptor {
@@ -80,8 +82,15 @@ impl Projection {
             schema.find(name).ok_or_else(|| SqlState::INTERNAL_ERROR.because(missing()))
         };
         let fields = definition.mapping.fields.iter().map(|field| find(&field.name));
-        let fields = fields.collect::<Result<_>>()?;
-        Ok(Projection { key: schema.key, routing: find(&definition.routing_column)?, fields })
+        let mut fields: Vec<_> = fields.collect::<Result<Vec<_>>>()?.into_iter().zip(0..).collect();
+        fields.sort_unstable();
+        let (columns, places) = fields.into_iter().unzip();
+        Ok(Projection {
+            key: schema.key,
+            routing: find(&definition.routing_column)?,
+            columns,
+            places,
+        })
     }
 
     pub fn key(&self, row: &rows::Row) -> Key {
@@ -93,15 +102,16 @@ impl Projection {
     }
 
     pub fn row(&self, row: &rows::Row) -> Row {
-        let mut data = row.values();
-        let mut take = |column: usize| {
-            data.get_mut(column).map_or(Datum::Null, |datum| std::mem::replace(datum, Datum::Null))
-        };
-        let values = self.fields.iter().map(|&column| value(take(column))).collect();
+        let mut values = Vec::from_iter(self.places.iter().map(|_| Value::Null));
+        let mut places = self.places.iter();
+        row.project(&self.columns, |_, datum| {
+            values[*places.next().expect("each column has a place")] = value(datum);
+        });
         Row { key: self.key(row), values }
     }
 }
 
+#[inline]
 fn value(datum: Datum) -> Value {
     match datum {
         Datum::Null => Value::Null,

@@ -18,6 +18,11 @@ pub struct Run {
 }
 
 impl Run {
+    /// An empty run with room for so many bytes.
+    pub fn with_capacity(bytes: usize) -> Run {
+        Run { encoded: Vec::with_capacity(bytes), changes: 0 }
+    }
+
     /// Adds a change at the end.
     pub fn push(&mut self, change: &Change) {
         self.encoded.reserve(USUAL_CHANGE_BYTES);
