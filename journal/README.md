@@ -33,6 +33,7 @@ in the history, at the commit that its page names.
 - [Many commits a second](many-commits.md)
 - [Commits that wait less](commits-without-waiting.md)
 - [Why commits stalled](commit-stalls.md)
+- [Headroom for the leading store](leading-store.md)
 - [Hedging, and failing over in a second](hedging-and-failover.md)
 - [Overload and hostile clients](overload.md)
 - [Large statements beside small ones](large-statements.md)
