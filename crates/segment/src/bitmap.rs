@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use smallvec::SmallVec;
 
 use crate::ids::Doc;
-use crate::pages::Pages;
+use crate::pages::{PAGE_DOCS, Pages};
 
 /// Appends the docs that some words of a bitmap stand for. The first bit is `first`.
 pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
@@ -82,6 +82,26 @@ pub(crate) fn sift(pages: &Pages, docs: &mut [Doc]) -> usize {
         kept += more;
     }
     kept
+}
+
+/// How many of some ascending docs have their bits set.
+#[inline]
+pub(crate) fn count_set(pages: &Pages, docs: &[Doc]) -> usize {
+    // Nothing here waits for a load, so the cache misses overlap.
+    let mut count = 0;
+    let mut rest = docs;
+    while let Some(first) = rest.first() {
+        let page = first.index() / PAGE_DOCS;
+        let is_within = |doc: &Doc| doc.index() / PAGE_DOCS == page;
+        let len = if rest.last().is_some_and(is_within) { rest.len() } else { rest.partition_point(is_within) };
+        let within;
+        (within, rest) = rest.split_at(len.max(1));
+        if let Some(words) = pages.get(page) {
+            let bit = |doc: &Doc| (words[doc.index() % PAGE_DOCS / 64] >> (doc.0 % 64) & 1) as usize;
+            count += within.iter().map(bit).sum::<usize>();
+        }
+    }
+    count
 }
 
 fn sift_batch(pages: &Pages, docs: &mut [Doc]) -> usize {
@@ -292,6 +312,7 @@ mod tests {
             let pages: Pages = words.iter().copied().collect();
             let is_set = |doc: &Doc| words.get(doc.index() / 64).is_some_and(|word| word >> (doc.0 % 64) & 1 == 1);
             let expected: Vec<_> = docs.iter().copied().filter(is_set).collect();
+            prop_assert_eq!(count_set(&pages, &Vec::from_iter(docs.iter().copied())), expected.len());
             let [mut chosen, mut plainly] = [(); 2].map(|()| Vec::from_iter(docs.iter().copied()));
             let kept = [sift(&pages, &mut chosen), plain::sift(&pages, &mut plainly, 0..docs.len(), 0)];
             prop_assert_eq!(&chosen[..kept[0]], &expected);

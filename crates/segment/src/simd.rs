@@ -22,7 +22,7 @@ pub(crate) fn has_avx512() -> bool {
 pub fn vectorised<T>(work: impl FnOnce() -> T) -> T {
     #[cfg(target_arch = "x86_64")]
     {
-        #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,popcnt")]
+        #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,popcnt,bmi2")]
         fn with_avx512<T>(work: impl FnOnce() -> T) -> T {
             work()
         }

@@ -18,6 +18,7 @@ use crate::ids::Doc;
 use crate::lineage::{Lineage, Moment};
 use crate::pages::{PAGE_DOCS, PAGE_WORDS, Pages};
 use crate::part::Part;
+use crate::simd::vectorised;
 use crate::terms::{Piece, Postings};
 
 /// A part, and which of its docs are visible. If the part is a tail, this is one fixed state of it.
@@ -196,11 +197,13 @@ impl View {
         if self.count() == u64::from(self.part.len()) {
             return postings.len().into();
         }
-        let (mut count, mut buffer) = (0, [Doc(0); Postings::BLOCK_DOCS]);
+        let mut count = 0;
         postings.each_piece(|piece| match piece {
             Piece::Docs(docs) => {
-                buffer[..docs.len()].copy_from_slice(docs);
-                count += bitmap::sift(&self.visible.pages, &mut buffer[..docs.len()]) as u64;
+                count += vectorised(
+                    #[inline(always)]
+                    || bitmap::count_set(&self.visible.pages, docs) as u64,
+                );
             }
             Piece::Bits { first, words } => {
                 count += self.visible.pages.count_common(first.index() / 64, words);
