@@ -132,7 +132,7 @@ fn offer_by_zone(
         // until the square root of k times the matches have been offered.
         if may_filter
             && offered * offered >= top.k() as u64 * count
-            && zones.len() >= MIN_ZONES_TO_FILTER.max(range.len() / 16)
+            && zones.len() >= MIN_ZONES_TO_FILTER.max(range.len() / 16).max(2 * batch_size)
             && let Some(floor) = zones.iter().chain(&coarse).map(|zone| zone.key).min()
             && let filter = top.filter(floor, part)?
             && !matches!(filter, Filter::All)
