@@ -40,29 +40,28 @@ impl Bitmap {
         Bitmap { first, words }
     }
 
-    /// The docs of some bins of a sketch. Outside `reach`, any of them may be missing.
-    pub fn of_bins(sketch: &Sketch, bins: Range<usize>, part_docs: u32, reach: Range<Doc>) -> Self {
-        let mut bits = Bitmap::with_room(part_docs);
-        let places = reach.start.index() / 64..reach.end.index().div_ceil(64);
-        sketch.fill(bins, Doc(64 * places.start as u32), &mut bits.words[places]);
-        if let Some(word) = bits.words.last_mut() {
-            *word &= u64::MAX >> (part_docs.wrapping_neg() % 64);
-        }
+    /// The docs of a range that are in some bins of a sketch.
+    pub fn of_bins(sketch: &Sketch, bins: Range<usize>, range: Range<Doc>) -> Self {
+        let mut bits = Bitmap::all(range);
+        sketch.mask(bins, Doc(64 * bits.first as u32), &mut bits.words);
         bits
     }
 
-    /// Adds the docs that it lacks, and takes out those that it has. It must have room for them.
+    /// Adds the docs that it lacks, and takes out those that it has. It ignores those beyond its words.
     #[inline]
     pub fn toggle(&mut self, piece: Piece) {
+        let Bitmap { first: own_first, words: own } = self;
+        let own = &mut own[..];
+        let mut toggle = |at: usize, bits: u64| {
+            own.get_mut(at.wrapping_sub(*own_first)).into_iter().for_each(|word| *word ^= bits);
+        };
         match piece {
             Piece::Docs(docs) => {
-                let words = &mut self.words[..];
-                docs.iter()
-                    .for_each(|doc| words[doc.index() / 64 - self.first] ^= 1 << (doc.0 % 64));
+                docs.iter().for_each(|doc| toggle(doc.index() / 64, 1 << (doc.0 % 64)))
             }
             Piece::Bits { first, words } => {
-                let own = self.words[first.index() / 64 - self.first..].iter_mut();
-                own.zip(words).for_each(|(own, &word)| *own ^= u64::from_le_bytes(word));
+                let words = (first.index() / 64..).zip(words);
+                words.for_each(|(at, &word)| toggle(at, u64::from_le_bytes(word)));
             }
         }
     }

@@ -13,7 +13,7 @@ use crate::pages::{PAGE_DOCS, Pages};
 /// Appends the docs that some words of a bitmap stand for. The first bit is `first`.
 pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
     #[cfg(target_arch = "x86_64")]
-    if crate::simd::has_avx512() {
+    if crate::simd::has_avx512() && is_x86_feature_detected!("avx512vbmi2") {
         // SAFETY: the processor has what the function needs.
         return unsafe { wide::push_bits(docs, first, words) };
     }
@@ -93,11 +93,16 @@ pub(crate) fn count_set(pages: &Pages, docs: &[Doc]) -> usize {
     while let Some(first) = rest.first() {
         let page = first.index() / PAGE_DOCS;
         let is_within = |doc: &Doc| doc.index() / PAGE_DOCS == page;
-        let len = if rest.last().is_some_and(is_within) { rest.len() } else { rest.partition_point(is_within) };
+        let len = if rest.last().is_some_and(is_within) {
+            rest.len()
+        } else {
+            rest.partition_point(is_within)
+        };
         let within;
         (within, rest) = rest.split_at(len.max(1));
         if let Some(words) = pages.get(page) {
-            let bit = |doc: &Doc| (words[doc.index() % PAGE_DOCS / 64] >> (doc.0 % 64) & 1) as usize;
+            let bit =
+                |doc: &Doc| (words[doc.index() % PAGE_DOCS / 64] >> (doc.0 % 64) & 1) as usize;
             count += within.iter().map(bit).sum::<usize>();
         }
     }
@@ -170,8 +175,8 @@ mod wide {
     use crate::pages::PAGE_DOCS;
 
     const LANES: usize = 16;
-    /// A word with no more bits than this is quicker taken a bit at a time.
-    const FEW_BITS: u32 = 4;
+    /// If 64 words have more bits than this, it cannot be predicted which of them have over sixteen.
+    const DENSE_BITS: u32 = 64 * 12;
 
     /// Writes a word's docs at the start of `room`, and anything after them.
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
@@ -187,15 +192,16 @@ mod wide {
         }
     }
 
-    #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
+    #[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt,bmi1,bmi2")]
     pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
+        let places: __m512i = cast(std::array::from_fn::<u8, 64, _>(|at| at as u8));
         if words.iter().all(|&word| word == u64::MAX) {
             return docs
                 .extend((0..64 * words.len() as u32).map(|at| Doc(first.0.wrapping_add(at))));
         }
         for (words, chunk) in words.chunks(64).zip(0..) {
             // Which words are empty, and how many bits the others have, cannot be predicted. So the
-            // empty ones are found all at once, and a few docs are written for each of the others.
+            // empty ones are found all at once, and sixteen docs are written for each of the others.
             let mut occupied = 0u64;
             let (groups, rest) = words.as_chunks::<8>();
             for (&group, at) in groups.iter().zip((0..).step_by(8)) {
@@ -204,27 +210,31 @@ mod wide {
             for (&word, at) in rest.iter().zip(8 * groups.len()..) {
                 occupied |= u64::from(word != 0) << at;
             }
-            let mut len = docs.len();
+            let bits: u32 = words.iter().map(|word| word.count_ones()).sum();
+            docs.reserve(bits as usize + 64);
+            let spare = docs.spare_capacity_mut();
+            let mut len = 0;
             while occupied != 0 {
                 let at = occupied.trailing_zeros();
                 occupied &= occupied - 1;
                 let first = first.0.wrapping_add(64 * (64 * chunk + at));
-                let mut word = words[at as usize];
-                let count = word.count_ones();
-                docs.reserve(64);
-                let room = docs.spare_capacity_mut().first_chunk_mut().expect("room was reserved");
-                if count > FEW_BITS {
-                    write_word(room, first, word);
-                } else {
-                    for slot in &mut room[..FEW_BITS as usize] {
-                        slot.write(Doc(first.wrapping_add(word.trailing_zeros())));
-                        word &= word.wrapping_sub(1);
-                    }
+                let word = words[at as usize];
+                let room = spare[len..].first_chunk_mut::<64>().expect("room was reserved");
+                let chosen: [__m128i; 4] = cast(_mm512_maskz_compress_epi8(word, places));
+                let mut write = |quarter: usize| {
+                    let places = _mm512_cvtepu8_epi32(chosen[quarter]);
+                    let docs: [Doc; LANES] =
+                        cast(_mm512_add_epi32(places, _mm512_set1_epi32(first as i32)));
+                    room[quarter * LANES..][..LANES].write_copy_of_slice(&docs);
+                };
+                write(0);
+                if bits > DENSE_BITS || word.count_ones() as usize > LANES {
+                    (1..4).for_each(write);
                 }
-                len += count as usize;
-                // SAFETY: so many docs have just been written.
-                unsafe { docs.set_len(len) };
+                len += word.count_ones() as usize;
             }
+            // SAFETY: so many docs have just been written.
+            unsafe { docs.set_len(docs.len() + len) };
         }
     }
 

@@ -84,7 +84,7 @@ impl<'a> BandLookup<'a> {
     /// What it costs to find the [`matches`](Self::matches) within some docs.
     pub fn cost(&self, part_docs: u32, reach: &Range<Doc>) -> u64 {
         let inside = match (self.nearest_bins(reach), &self.inside[..]) {
-            (Some((_, cost)), _) => cost + u64::from(part_docs) / 256,
+            (Some((_, cost)), _) => cost,
             (None, [run]) if run.len() == 1 => self.inside_docs(),
             (None, _) => DocSet::union_cost(part_docs, self.inside_docs()),
         };
@@ -122,13 +122,13 @@ impl<'a> BandLookup<'a> {
         &self,
         part_docs: u32,
         reach: &Range<Doc>,
-        retain: impl FnMut(&mut Vec<Doc>),
+        mut retain: impl FnMut(&mut Vec<Doc>),
         deadline: &Deadline,
     ) -> Result<DocSet> {
         let mut matches = match self.nearest_bins(reach) {
             Some((NearestBins { sketch, bins, differences }, cost)) => {
                 deadline.spend(cost as usize)?;
-                let mut bits = Bitmap::of_bins(&sketch, bins, part_docs, reach.clone());
+                let mut bits = Bitmap::of_bins(&sketch, bins, reach.clone());
                 self.bands.each_piece(differences.into_iter().flatten(), |piece| {
                     bits.toggle(piece);
                     deadline.spend(Postings::BLOCK_DOCS)
@@ -139,6 +139,12 @@ impl<'a> BandLookup<'a> {
                 let inside = (&self.bands, self.inside.iter().cloned().flatten());
                 DocSet::of_bands(part_docs, self.inside_docs(), inside, deadline)?
             }
+        };
+        let retain = |docs: &mut Vec<Doc>| {
+            if *reach != (Doc(0)..Doc(part_docs)) {
+                Doc::retain(docs, |doc| reach.contains(&doc));
+            }
+            retain(docs);
         };
         self.each_crossing_match(part_docs, retain, |docs| matches.extend(docs), deadline)?;
         matches.sort();

@@ -53,9 +53,9 @@ impl Sketch<'_> {
         self.first_bands.get(bin) as usize
     }
 
-    /// Overwrites some words of a bitmap with the docs of some bins. The first bit is `first`, a
-    /// multiple of 64. Bits beyond the segment's last doc may be set too.
-    pub fn fill(&self, bins: Range<usize>, first: Doc, words: &mut [u64]) {
+    /// Clears the bits of the docs that are not in some bins, in words of a bitmap whose first bit is
+    /// `first`, a multiple of 64.
+    pub fn mask(&self, bins: Range<usize>, first: Doc, words: &mut [u64]) {
         let first_word = first.index() / 64;
         vectorised(
             #[inline(always)]
@@ -63,9 +63,9 @@ impl Sketch<'_> {
                 let (groups, rest) = words.as_chunks_mut::<GROUP_WORDS>();
                 let rest_start = first_word + GROUP_WORDS * groups.len();
                 for (group, word) in groups.iter_mut().zip((first_word..).step_by(GROUP_WORDS)) {
-                    *group = self.group(&bins, word);
+                    and(group, self.group(&bins, word));
                 }
-                rest.copy_from_slice(&self.group(&bins, rest_start)[..rest.len()]);
+                and(rest, self.group(&bins, rest_start));
             },
         );
         self.present.mask(first_word, words, 1..=1);
@@ -98,4 +98,9 @@ impl Sketch<'_> {
         let [has_start, has_end] = limits.map(|limit| u64::from(limit < self.bins).wrapping_neg());
         std::array::from_fn(|at| at_least[0][at] & has_start & !(at_least[1][at] & has_end))
     }
+}
+
+#[inline(always)]
+fn and(words: &mut [u64], others: [u64; GROUP_WORDS]) {
+    words.iter_mut().zip(others).for_each(|(word, other)| *word &= other);
 }

@@ -67,9 +67,9 @@ proptest! {
                 let least = *bands.bounds(sketch.first_band(bins.start)).start();
                 let greatest = *bands.bounds(sketch.first_band(bins.end) - 1).end();
                 let expected = (0..rows).filter(|&row| !is_null(row) && (least..=greatest).contains(&number(row)));
-                let mut words = vec![0; rows.div_ceil(64) as usize];
+                let mut words = vec![u64::MAX; rows.div_ceil(64) as usize];
                 for (window, first) in words.chunks_mut(*window_words).zip((0..).step_by(64 * window_words)) {
-                    sketch.fill(bins.clone(), Doc(first), window);
+                    sketch.mask(bins.clone(), Doc(first), window);
                 }
                 let mut found = Vec::new();
                 push_bits(&mut found, Doc(0), &words);
