@@ -128,3 +128,4 @@
 | On PostgreSQL, `CLUSTER` on a damaged SQL index repeated a deleted row for older snapshots and pins, and their searches had it once. | review | `CLUSTER` sorts, or else counts as a rewrite. | `postgres/searching/before_cluster_on_a_damaged_index` |
 | On PostgreSQL, a table with two rows for one primary key was indexed, and a delete of one removed the other from the index. | review | A build checks the primary key's B-tree against the rows. | `postgres/refusals/a_repeated_key` |
 | On PostgreSQL, an owner could make a primary key's B-tree lack a row, index the table, and then insert that key again. A delete then removed the wrong row from the index. | review | The same. | `postgres/refusals/a_damaged_primary_key` |
+| On PostgreSQL, an owner could turn off the primary key of an indexed table and repeat a key. `ANALYZE` cleared `relhasindex` after a `DISCARD TEMP` of the key's type that then aborted. | review | A write is refused while that flag is off. | `postgres/refusals/a_write_that_skips_the_key` |

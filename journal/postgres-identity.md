@@ -48,9 +48,11 @@ The damage can also come before a build, and to the primary key itself, so a bui
 
 | option | outcome |
 |---|---|
-| Sort the keys, and refuse a repeated one (the commit "Fix what a seventh review...") | It passed a B-tree that lacked a row, and so admitted a second row for that key later. An owner can make one by clearing `relhasindex` (see below). |
+| Sort the keys, and refuse a repeated one (commit 299d36f) | It passed a B-tree that lacked a row, and so admitted a second row for that key later. An owner can make one by clearing `relhasindex` (see below). |
 | Look each row up in the B-tree | Not built. It is random I/O. |
 | **Compare a keyed hash of (key, place) between the table and one pass over the B-tree, and check the order** (`pg/key_check.rs`) | Chosen. It needs no sort and no temporary files. |
+
+For a million rows with shuffled keys and two short fields, the building backend used 0.27 s of CPU with no check, 0.40 s with the sort and 0.33 s with the hash (medians of three rebuilds, from `schedstat`, on a busy machine).
 
 Damage that comes after the build, such as a change of collation, is still not noticed. A shard that refused a second live version of a key would cover that.
 
@@ -62,6 +64,7 @@ We assumed that the catalogues are transactional. But `ANALYZE` and `VACUUM` cle
 the triggers were back in `pg_trigger`, with the same `xmin`, and never fired again. Refusing `drop_index` while the table is in use would not do: with the extended protocol, a function that is
 folded while an earlier statement is bound runs in the same transaction, and `ANALYZE` still believes that it is alone. So removing the triggers gives the row in `pg_class` a new version, which the abort discards.
 The flag is also part of the identity now.
+`DISCARD TEMP` can drop a key whose type is a temporary domain without `drop_index`, so a write is also refused while `relhasindex` is off.
 
 ### What it leaves room for
 

@@ -35,9 +35,10 @@ pub fn before_writing(id: TableId) {
             table.name()
         );
     }
+    // One ALTER TABLE can drop the key, call a user's function, and add the key again.
+    let lacks_key = !table.maintains_indexes() || (is_exclusive && table.key_place().is_none());
     with_session(|session| {
-        // One ALTER TABLE can drop the key, call a user's function, and add the key again.
-        if is_exclusive && table.key_place().is_none() && is_followed(session, id).or_raise() {
+        if lacks_key && is_followed(session, id).or_raise() {
             refuse!(NOT_SUPPORTED, "cannot write \"{}\" while it has no primary key", table.name());
         }
         session.transaction.captured.watch(&table);
