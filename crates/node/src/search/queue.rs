@@ -6,9 +6,9 @@
 //! percent, but no few searches can hold every core for long.
 //!
 //! Searches that are past [`SHORT`] are charged more when there are many, so that between them they
-//! leave half of the node to the rest. One that has worked for [`LONG`] is charged four times over,
-//! and needs one of as many *places* as there are cores. So long searches get a quarter of a busy
-//! node and all of an idle one, and their memory is bounded.
+//! leave half of the node to the rest. One that has worked for [`LONG`] needs one of as many *places*
+//! as there are cores, and is charged by how many of those are taken. So long searches share a quarter
+//! of a busy node and all of an idle one, and their memory is bounded.
 //!
 //! A writer who searches holds row locks meanwhile, and has already waited for its changes to arrive.
 //! So it is *favoured*: it goes to the front, for as long as it is short. Favours are paid for in
@@ -26,7 +26,8 @@ use super::loads::{LOAD_HALF_LIFE, left_after};
 
 const SHORT: Duration = Duration::from_millis(10);
 pub const LONG: Duration = Duration::from_millis(100);
-const LONG_CHARGE: u32 = 4;
+/// On a busy node, long searches together get one core in so many.
+const CORES_PER_LONG_CORE: usize = 4;
 /// Long searches that may wait for each place.
 pub const BENCH_PER_CORE: usize = 16;
 
@@ -226,8 +227,9 @@ impl<T> Queue<T> {
 
     fn rate(&self, account: &Account) -> u32 {
         let crowding = (2 * (self.heavy - self.bench.len()) / self.cores) as u32;
+        let sharing = (CORES_PER_LONG_CORE * self.places_taken).div_ceil(self.cores) as u32;
         match account.worked {
-            _ if account.has_place => crowding.max(LONG_CHARGE),
+            _ if account.has_place => crowding.max(sharing),
             worked if worked >= SHORT => crowding.max(1),
             _ => 1,
         }
@@ -391,9 +393,13 @@ mod tests {
     }
 
     #[test]
-    fn shoppers_do_not_starve_a_report() {
-        let outcome = simulate(6000, |step| if step == 0 { vec![1000] } else { vec![1; 4] });
-        assert!(matches!(outcome.latencies(1000).next(), Some(..=4500)));
+    fn reports_share_a_quarter_of_a_busy_node() {
+        let slowest = |reports| {
+            let arrivals = |step| if step == 0 { vec![1000; reports] } else { vec![1; 4] };
+            simulate(6000, arrivals).latencies(1000).max()
+        };
+        assert!(matches!(slowest(1), Some(1000..=1400)), "{:?}", slowest(1));
+        assert!(matches!(slowest(4), Some(3500..=5000)), "{:?}", slowest(4));
     }
 
     #[test]
