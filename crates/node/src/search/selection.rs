@@ -35,6 +35,8 @@ use super::loads::LoadReport;
 const TOLERANCE: Duration = Duration::from_millis(10);
 /// Or this much longer, whatever the ratio.
 const MAX_TOLERANCE: Duration = Duration::from_millis(200);
+/// In that comparison a queue counts for this many times less than it is, since to leave costs cache misses.
+const QUEUE_DIVISOR: u32 = 10;
 
 // The rest are in the units of `LoadReport::load`, in which 1 means that all of a node's cores are busy.
 
@@ -84,10 +86,8 @@ pub fn choose(
     // A node that has every shard asks nobody else, unless it is slow. Clients bring it any query, so
     // there is little in its cache to stay for, and a queue is reason enough to leave.
     let has_all = shards.iter().all(|&shard| holders[usize::from(shard)].contains(&me));
-    let wait = |node, shard| match has_all {
-        true => costs.delay(node, shard) + costs.report(node).wait,
-        false => costs.delay(node, shard),
-    };
+    let queue_divisor = if has_all { 1 } else { QUEUE_DIVISOR };
+    let wait = |node, shard| costs.delay(node, shard) + costs.report(node).wait / queue_divisor;
     let prompt_holders = |shard: u16| {
         let nodes = holders[usize::from(shard)].iter().copied();
         let least = nodes.clone().map(|node| wait(node, shard)).min().unwrap_or_default();
@@ -285,6 +285,25 @@ pub mod tests {
                     assert!(before.shards.iter().all(|shard| after.shards.contains(shard)));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_distant_replica_is_used_only_when_the_near_one_has_a_long_queue() {
+        struct TwoSites(Duration);
+        impl CostModel for TwoSites {
+            fn delay(&self, node: MemberId, _: u16) -> Duration {
+                Duration::from_millis(30 * node.0)
+            }
+
+            fn report(&self, node: MemberId) -> LoadReport {
+                LoadReport { wait: self.0 * u32::from(node.0 == 0), load: 0.0 }
+            }
+        }
+        let holders = [vec![MemberId(0), MemberId(1)]];
+        for query in 0..20 {
+            let chosen = |millis| cover(&holders, query, &TwoSites(Duration::from_millis(millis)));
+            assert_eq!([0, 50, 200].map(|millis| chosen(millis)[0].node.0), [0, 0, 1]);
         }
     }
 
