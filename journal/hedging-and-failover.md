@@ -72,3 +72,15 @@ the faults came at 13,079 searches a second.
 | leading store killed | 1,047; 1,019 | 1,091; 1,090 | 3.1; 5.9 |
 | leading store paused | 919; 827 | 1,004; 992 | 0.2; 0.1 |
 | leading store cut off | 1,040; 1,075 | 1,141; 1,256 | 0.1; 0.1 |
+
+## Two budgets
+
+At full size, hedges rose sevenfold while queues were long, and made them longer. One budget, of a tenth of all requests, had covered two different cases.
+A request that is *blocked*, by a silent node or a replica that is behind, costs nothing to hedge. A request that is only *slow* is usually a cache miss, and its hedge is another.
+Those now have a hundredth, and they no longer count against their node, which [had steered other searches away from their caches](even-covers.md#avoiding-queues-made-the-cluster-unstable).
+
+## A node that cannot reach the database
+
+Its searches used to time out. We first meant to make them fail at once. But the node cannot tell its own broken link from an election without asking another node, and
+a wrong guess would fail searches that were about to succeed. If it must ask, it may as well ask for the snapshot. So after 300 ms it has another node relay the request, and races
+that against its own (`node/database.rs`). Its own replicas are behind, since they get no feed, so other nodes are given their shards.
