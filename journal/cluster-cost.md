@@ -111,3 +111,23 @@ we have not repeated the test with two whole sites.
 
 A search that requires values of the routing column visits only their shards, unless it scores words or lists every value of a field (`node/search/pruning.rs`). Larkspur is routed by its
 key, so this is tested but not measured.
+
+## Waking searches on free cores
+
+Longer slices had hidden only part of the kernel's packing. A search with 7 ms of work could take 80, and a saturated node was still 18% idle. So the scheduler now has threads of its own, and says where each may wake.
+We compared the ways on another cluster like the one above, whose machines were nearly twice as fast. The setting was switched while the nodes ran, and each figure is from 24 s.
+
+| where a search thread wakes | flat out, searches per second | the machines' busy cores | p99 at 5,000 per second, ms | p99 at 9,000, ms |
+|---|---|---|---|---|
+| where the kernel likes | 9,187 | 5.9 | 23 | 60 |
+| each permit to run is a core, and the thread is pinned to it | 10,344 | 6.7 | 28 | 32 |
+| the same, but pinned only until it runs | 10,196 | 6.5 | 20 | 32 |
+
+The caches were still warming during the first flat-out step, which favours the later ones a little. Pinning for good was worse at a light load, probably because the search cannot leave a core that the network's threads want.
+Both ways also assume that the node has its cores to itself. So we kept a third (`priority/spread.rs`): **the thread may wake on any core where no other search is running**, and gets its whole mask back at once.
+That leaves the choice to the kernel, and does nothing on an idle node. At 10,500 per second it could not be told from the last row, with a p99 of 127 ms against 126. None of the losers has a commit of its own.
+
+A fixed pool with one thread to a core was not built. A search gives way by putting its thread to sleep, so a fixed pool would need coroutines, and both the memory accounts and the engine's scratch space belong to threads.
+
+**A seller's search** waited mostly for a core. A writer goes to the front of the queue only while it is short, and short meant 10 ms by the clock. Its first view of a large edit takes 1 to 6 ms of CPU, so on a packed core it often lost its place:
+one leaf with 6 ms of work took 117. It now keeps its place for 30 ms. The rest is the wait for its own changes to reach the replicas, which was 2 to 12 ms.

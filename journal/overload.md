@@ -48,3 +48,11 @@ but the slowest machines then had queues of about 1.6 s, and 970 searches were r
 
 That a node's own queue could now refuse simply by how long its first search had waited. A unit test showed the cores running dry:
 that figure lags, so the node refused everything until the queue was empty. It still goes by the work that is queued.
+
+## A shorter queue while refusing
+
+With refusals rising between 200 and 400 ms of queue, twice the peak meant a standing queue of 300 ms, and a p99 of 750 to 1,100. That queue does nothing once it is standing.
+It also fills the clients' pools of connections. On ten nodes, one driver with 256 connections to each ran out of them before the nodes refused enough, and its searches waited 6.7 s at the median.
+
+Simply lowering the limits would refuse bursts that the cluster can absorb. So, as in CoDel, a node that has refused a search in the last half second goes by 50 to 150 ms. The nodes' mean queues were then 50 to 110 ms.
+A root also used to remember the longest recent queue of each node, and now goes by the latest. The cost is that a burst which does pass 200 ms loses more searches than before.
