@@ -184,6 +184,12 @@ impl<T> Queue<T> {
         ticket
     }
 
+    /// Whether the searches that are running will probably get through all that wait within `time`.
+    pub fn will_empty_within(&self, time: Duration, now: Instant) -> bool {
+        let left = time.saturating_sub(self.wait_of_first(now));
+        self.mean_cost * (self.waiting.len() as u32) < left * self.running as u32
+    }
+
     /// The next search to run, if there is a core for it.
     pub fn next(&mut self) -> Option<T> {
         let (_, (_, search)) = (self.running < self.cores).then(|| self.waiting.pop_first())??;

@@ -4,6 +4,9 @@
 //! points where it checks its [`Pace`], and another thread takes the core. A thread that finishes a
 //! search takes the next itself, so a busy node wakes none. The [`Queue`] makes the decisions.
 //!
+//! Waking a thread costs more than a trivial search does. So a new search that a running thread should
+//! get to very soon waits for that thread, even though a core is free.
+//!
 //! The threads are our own, and not a runtime's, because each must be steered to a free core before it is
 //! woken (see [`SpreadThread`]).
 
@@ -20,6 +23,7 @@ use snapdex_priority::{Priority, SpreadThread};
 use snapdex_schema::{ErrorKind, Result};
 use snapdex_search::Pace;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::loads::LoadReport;
 use super::out_of_memory;
@@ -32,6 +36,10 @@ const MIN_SLICE: Duration = Duration::from_millis(2);
 const MAX_SLICE: Duration = Duration::from_millis(8);
 /// With this many searches asleep, no more give way.
 const ASLEEP_PER_CORE: usize = BENCH_PER_CORE + 8;
+/// A new search is expected to wait this long at most, to save a wake-up.
+const MAX_EXPECTED_WAIT: Duration = Duration::from_micros(200);
+/// If the search ahead turns out to be long, it is given a free core after this time.
+const MAX_NEEDLESS_WAIT: Duration = Duration::from_micros(500);
 /// How soon a search that is asleep notices that nobody wants it any more.
 const NAP: Duration = Duration::from_millis(100);
 
@@ -141,7 +149,8 @@ impl Scheduler {
         Standing { age, is_writer }: Standing,
         work: impl FnOnce(CorePermit) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (cancel, (reply, result)) = (CancelOnDrop(Arc::default()), oneshot::channel());
+        let cancel = CancelOnDrop(Arc::default());
+        let (reply, mut result) = oneshot::channel();
         let now = Instant::now();
         let work = Box::new(move |permit| {
             let allocations = AllocationMeter::start();
@@ -149,16 +158,30 @@ impl Scheduler {
             drop(reply.send((output, allocations.net_bytes())));
         });
         let mut job = Job { account: Account::aged(age, now), is_unwanted: cancel.0.clone(), work };
-        {
+        let is_deferred = {
             let mut state = self.0.state.lock();
             if is_writer {
                 state.queue.favour(&mut job.account, now);
             }
             state.queue.join(job.account.due(), Waiter::New(job), now);
-            self.dispatch(&mut state);
-        }
+            let is_deferred = state.queue.will_empty_within(MAX_EXPECTED_WAIT, now);
+            if !is_deferred {
+                self.dispatch(&mut state);
+            }
+            is_deferred
+        };
+        let prompt = if is_deferred {
+            let waited = timeout(MAX_NEEDLESS_WAIT, &mut result).await;
+            waited.inspect_err(|_| self.dispatch(&mut self.0.state.lock())).ok()
+        } else {
+            None
+        };
+        let outcome = match prompt {
+            Some(outcome) => outcome,
+            None => result.await,
+        };
         let failed = |_| ErrorKind::Unavailable.because("the search failed; see the node's log");
-        let (output, output_bytes) = result.await.map_err(failed)?;
+        let (output, output_bytes) = outcome.map_err(failed)?;
         snapdex_memory::take_over(output_bytes.try_into().unwrap_or(0));
         output
     }
@@ -365,6 +388,15 @@ mod tests {
         let report = tokio::spawn(endless(scheduler, alive));
         signs.recv().await.unwrap();
         report.abort();
+    }
+
+    #[tokio::test]
+    async fn a_search_that_waited_for_a_running_thread_gets_a_free_core_if_that_one_is_stuck() {
+        let scheduler = Scheduler::new(2, usize::MAX).unwrap();
+        let (release, released) = std::sync::mpsc::channel();
+        let stuck = scheduler.run(Standing::default(), move |_| Ok(released.recv().unwrap()));
+        let releasing = scheduler.run(Standing::default(), move |_| Ok(release.send(7).is_ok()));
+        assert_eq!(tokio::join!(biased; stuck, releasing), (Ok(7), Ok(true)));
     }
 
     #[tokio::test]
