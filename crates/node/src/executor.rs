@@ -8,12 +8,19 @@
 //! tasks of this executor, and wait in its one queue. Normally a single *runner*, which is a Tokio
 //! task, takes them all in turn. Only when a task has waited for too long does a *helper* start, on a
 //! thread of its own, and it stops when the queue is empty.
+//!
+//! While the runner polls a task, its worker reads no socket. So work that may take milliseconds must
+//! say so with [`offload_if`], and is left to the helpers.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use async_task::{Runnable, Task};
+use async_task::{Runnable, ScheduleInfo, Task, WithInfo};
 use parking_lot::{Mutex, MutexGuard};
 use snapdex_priority::Priority;
 use tokio::runtime::{Builder, Handle};
@@ -23,6 +30,38 @@ use tokio::runtime::{Builder, Handle};
 const CORES_PER_WORKER: usize = 8;
 /// How long a task may wait before a helper is started, and the least time between two such starts.
 const MAX_WAIT: Duration = Duration::from_micros(500);
+
+/// A body of this size takes a few hundred microseconds to parse.
+pub const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
+
+thread_local! {
+    static POLLER: Cell<Poller> = const { Cell::new(Poller::Other) };
+}
+
+/// Who is polling a task on this thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Poller {
+    Runner,
+    /// The runner, and the task has asked for a helper.
+    RefusedRunner,
+    Other,
+}
+
+/// Awaits `work`, but has a helper poll it whenever it `is_large`.
+pub fn offload_if<F: Future>(
+    is_large: impl Fn() -> bool,
+    mut work: Pin<&mut F>,
+) -> impl Future<Output = F::Output> {
+    poll_fn(move |context| {
+        if POLLER.get() == Poller::Other || !is_large() {
+            return work.as_mut().poll(context);
+        }
+        // A task that wakes itself is scheduled again on this thread, as soon as it has returned.
+        POLLER.set(Poller::RefusedRunner);
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+}
 
 /// The threads that read requests, send searches to other nodes and write responses. Clients decide
 /// how much work that is, so it is kept off the threads that carry Raft's messages and commits.
@@ -40,6 +79,8 @@ struct State {
     queue: VecDeque<(Runnable, Instant)>,
     /// It is always true while the queue has tasks, so no task depends on a helper.
     has_runner: bool,
+    /// The tasks that only helpers take. There is always a helper while it has any.
+    large: VecDeque<Runnable>,
     helpers: usize,
     last_helper_start: Instant,
 }
@@ -54,6 +95,7 @@ impl Executor {
         let state = Mutex::new(State {
             queue: VecDeque::new(),
             has_runner: false,
+            large: VecDeque::new(),
             helpers: 0,
             last_helper_start: Instant::now(),
         });
@@ -71,49 +113,68 @@ impl Executor {
         work: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
         let executor = self.clone();
-        let schedule = move |runnable| executor.schedule(runnable);
+        let schedule = WithInfo(move |runnable, info| executor.schedule(runnable, info));
         let builder = async_task::Builder::new().propagate_panic(true);
         let (runnable, task) = builder.spawn(|()| work, schedule);
         runnable.schedule();
         task
     }
 
-    fn schedule(&self, runnable: Runnable) {
+    fn schedule(&self, runnable: Runnable, info: ScheduleInfo) {
         let mut state = self.0.state.lock();
+        if info.woken_while_running && POLLER.get() == Poller::RefusedRunner {
+            state.large.push_back(runnable);
+            return self.start_helper(state);
+        }
         state.queue.push_back((runnable, Instant::now()));
         if std::mem::replace(&mut state.has_runner, true) {
             return self.start_helper_if_late(state);
         }
         drop(state);
-        self.0.runtime.spawn(self.clone().drain(|state| state.has_runner = false));
+        self.0.runtime.spawn(self.clone().drain(Poller::Runner));
     }
 
-    /// Polls tasks until the queue is empty, and then calls `stop` under the same lock.
-    async fn drain(self, stop: fn(&mut State)) {
-        loop {
-            {
-                let mut state = self.0.state.lock();
-                let Some((runnable, _)) = state.queue.pop_front() else { return stop(&mut state) };
-                self.start_helper_if_late(state);
-                runnable.run();
-            }
+    /// Polls tasks as the runner or as a helper, until there are none for it.
+    async fn drain(self, poller: Poller) {
+        while let Some(runnable) = self.take(poller == Poller::Runner) {
+            POLLER.set(poller);
+            runnable.run();
+            POLLER.set(Poller::Other);
             // Now and then this lets the worker poll its sockets.
             tokio::task::coop::consume_budget().await;
         }
     }
 
-    fn start_helper_if_late(&self, mut state: MutexGuard<State>) {
-        let Some(&(_, queued)) = state.queue.front() else { return };
-        let now = Instant::now();
-        let is_late = now >= queued.max(state.last_helper_start) + MAX_WAIT;
-        if !is_late || state.helpers == self.0.max_helpers {
-            return;
+    /// The next task to poll. If there is none, the caller is counted as stopped under the same lock.
+    fn take(&self, is_runner: bool) -> Option<Runnable> {
+        let mut state = self.0.state.lock();
+        let large = if is_runner { None } else { state.large.pop_front() };
+        let next = large.or_else(|| state.queue.pop_front().map(|(runnable, _)| runnable));
+        match next {
+            Some(_) => self.start_helper_if_late(state),
+            None if is_runner => state.has_runner = false,
+            None => state.helpers -= 1,
         }
-        state.helpers += 1;
-        state.last_helper_start = now;
-        drop(state);
-        let helping = self.clone().drain(|state| state.helpers -= 1);
-        self.0.runtime.spawn_blocking(|| Handle::current().block_on(helping));
+        next
+    }
+
+    fn start_helper_if_late(&self, state: MutexGuard<State>) {
+        if let Some(&(_, queued)) = state.queue.front()
+            && queued.max(state.last_helper_start).elapsed() >= MAX_WAIT
+        {
+            self.start_helper(state);
+        }
+    }
+
+    /// There are never more helpers than cores, or clients could take the cores from commits.
+    fn start_helper(&self, mut state: MutexGuard<State>) {
+        if state.helpers < self.0.max_helpers {
+            state.helpers += 1;
+            state.last_helper_start = Instant::now();
+            drop(state);
+            let helping = self.clone().drain(Poller::Other);
+            self.0.runtime.spawn_blocking(|| Handle::current().block_on(helping));
+        }
     }
 }
 
@@ -142,6 +203,25 @@ mod tests {
         };
         assert_eq!(number, 7);
         releasing.await;
+    }
+
+    #[tokio::test]
+    async fn large_work_stops_neither_other_tasks_nor_the_worker() {
+        let executor = Executor::start(1).unwrap();
+        let (begin, begun) = oneshot::channel();
+        let (release, released) = mpsc::channel();
+        let large = executor.spawn(async move {
+            let work = async move {
+                begin.send(()).unwrap();
+                released.recv().unwrap()
+            };
+            offload_if(|| true, std::pin::pin!(work)).await
+        });
+        begun.await.unwrap();
+        // Only the worker can fire this timer.
+        executor.spawn(async { tokio::time::sleep(MAX_WAIT).await }).await;
+        release.send(7).unwrap();
+        assert_eq!(large.await, 7);
     }
 
     #[tokio::test]

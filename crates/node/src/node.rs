@@ -1,5 +1,6 @@
 //! A running node, and its answers to links and to other nodes.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::executor::Executor;
+use crate::executor::{Executor, MAX_SMALL_BODY_BYTES, offload_if};
 use crate::http::CleanupRound;
 use crate::map::{ChangeRoster, Keeper};
 use crate::metrics::Metrics;
@@ -120,7 +121,9 @@ impl Node {
 
     async fn search(self: Arc<Self>, search: Search) -> Result<String> {
         let Coordinator { admission, request_memory, .. } = &*self.coordinator;
-        let answering = request_memory.track(admission.track(self.answer_for_sql(search)));
+        let is_large = search.body.len() > MAX_SMALL_BODY_BYTES;
+        let answering = pin!(self.answer_for_sql(search));
+        let answering = request_memory.track(admission.track(offload_if(|| is_large, answering)));
         self.metrics.count_search(async { answering.await.map_err(out_of_memory)? }).await
     }
 

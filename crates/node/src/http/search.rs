@@ -1,5 +1,6 @@
 //! `_search`, `_count` and `_msearch`.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -74,9 +75,9 @@ async fn respond(
     timeout: Option<Duration>,
 ) -> Result<String> {
     let deadline = Deadline::after(timeout.or(body.timeout()?));
-    let answered =
-        node.metrics.count_search(node.coordinator.search(index, body, deadline)).await?;
-    Ok(answered.json)
+    // The future has some kilobytes, and each function that took it by value would copy them.
+    let searching = pin!(node.coordinator.search(index, body, deadline));
+    Ok(node.metrics.count_search(searching).await?.json)
 }
 
 fn parse(node: &Node, text: &str, parameters: &[(String, String)]) -> Result<Body> {

@@ -1,6 +1,7 @@
 //! Serving the requests of one connection, within the node's memory budget.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
@@ -9,7 +10,7 @@ use axum::extract::State;
 use axum::http::{Method, Request, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -21,6 +22,7 @@ use tokio::net::TcpStream;
 use super::call::{Call, Failure};
 use super::connections::{ConnectionState, Phase};
 use super::search::search;
+use crate::executor::{MAX_SMALL_BODY_BYTES, offload_if};
 use crate::node::Node;
 use crate::search::out_of_memory;
 
@@ -60,7 +62,9 @@ async fn respond(
     connection: &ConnectionState,
 ) -> Result<Response> {
     let budget = &node.coordinator.request_memory;
-    let response = budget.track(route(node, router, request)).await.map_err(out_of_memory)?;
+    let is_large = !is_small_search(&request, request.body().size_hint().upper());
+    let routing = pin!(route(node, router, request));
+    let response = budget.track(offload_if(|| is_large, routing)).await.map_err(out_of_memory)?;
     let (head, body) = response.into_parts();
     // Every handler makes its body in one piece, so this neither waits nor copies.
     let bytes = to_bytes(body, usize::MAX)
@@ -111,9 +115,31 @@ fn plainly_searched<B>(request: &Request<B>) -> Option<&str> {
     is_plain.then_some(index)
 }
 
+/// Whether a request is sure to be quick to parse, and its response to be passed on as it is.
+fn is_small_search<B>(request: &Request<B>, body_bytes: Option<u64>) -> bool {
+    let parameters = request.uri().query().unwrap_or_default();
+    let size_bytes = body_bytes.unwrap_or(u64::MAX).saturating_add(parameters.len() as u64);
+    plainly_searched(request).is_some()
+        && size_bytes <= MAX_SMALL_BODY_BYTES as u64
+        && !parameters.contains("pretty")
+        && !parameters.contains('%')
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_search_that_is_known_to_be_small_counts_as_small() {
+        let is_small = |uri: &str, body_bytes| {
+            is_small_search(&Request::post(uri).body(()).unwrap(), body_bytes)
+        };
+        assert!(is_small("/shop/_search?size=1", Some(1000)));
+        assert!(!is_small("/shop/_search", Some(1 << 20)) && !is_small("/shop/_search", None));
+        for uri in ["/shop/_msearch", "/shop/_search?pretty", "/shop/_search?%70retty"] {
+            assert!(!is_small(uri, Some(1000)));
+        }
+    }
 
     #[test]
     fn all_that_is_unusual_is_left_to_the_router() {

@@ -131,7 +131,8 @@ impl Coordinator {
         body: &Body,
         deadline: Deadline,
     ) -> Result<Response> {
-        self.admission.track(outliving_rebuilds(|| self.search_once(index, body, deadline))).await
+        let searching = pin!(outliving_rebuilds(|| self.search_once(index, body, deadline)));
+        self.admission.track(searching).await
     }
 
     async fn search_once(

@@ -3,7 +3,6 @@
 //! Shards that other nodes took over stay with those nodes for the later rounds. If no node can take
 //! them over, the search starts again with a new selection.
 
-use std::future::poll_fn;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,8 +10,7 @@ use std::time::Duration;
 
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{Gather, Round, Step};
-use tokio::task::block_in_place;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::attempts::{self, Assignment};
 use super::costs::ReplicaCosts;
@@ -20,10 +18,13 @@ use super::leaf::{LeafError, LeafResponse, Work};
 use super::plan::SearchPlan;
 use super::request::Response;
 use super::selection::Selected;
+use crate::executor::offload_if;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A round that has so many asks, over all its leaves, takes milliseconds to send and to add up.
 const LARGE_ROUND_ASKS: usize = 10_000;
+/// Leaves that have taken this long may have much to send back, such as many hits or groups.
+const LARGE_ROUND_TIME: Duration = Duration::from_millis(25);
 
 /// Goes on, from a first `selection`, until there is a response or an error. After a leaf has failed,
 /// it stops with neither if its layout `is_outdated`. It does not watch the time.
@@ -60,9 +61,11 @@ async fn run_on(
         Gather::new(&plan.request.parsed, plan.request.mapping(), leaves.len());
     let mut is_first = true;
     loop {
-        let is_large = round.asks() * leaves.len() > LARGE_ROUND_ASKS;
-        let running = run_round(plan, &mut gather, &mut leaves, round, is_first);
-        match blocking_if(is_large, running).await? {
+        let has_many_asks = round.asks() * leaves.len() > LARGE_ROUND_ASKS;
+        let began = Instant::now();
+        let is_large = || has_many_asks || began.elapsed() > LARGE_ROUND_TIME;
+        let running = pin!(run_round(plan, &mut gather, &mut leaves, round, is_first));
+        match offload_if(is_large, running).await? {
             Continue(next) => round = next,
             Break(response) => return Ok(response),
         }
@@ -114,13 +117,4 @@ async fn run_round(
 fn unexpected_response() -> Error {
     ErrorKind::Unavailable
         .because("a node sent the wrong kind of response; check that all run the same version")
-}
-
-/// Has the runtime give its other tasks, such as reading from peers, to another thread meanwhile.
-async fn blocking_if<T>(is_slow: bool, work: impl Future<Output = T>) -> T {
-    let mut work = pin!(work);
-    match is_slow {
-        true => poll_fn(|context| block_in_place(|| work.as_mut().poll(context))).await,
-        false => work.await,
-    }
 }
