@@ -1,9 +1,9 @@
-//! The allocator, with a count for each thread of the bytes that it has allocated and not freed.
+//! mimalloc, with a count for each thread of the bytes that it has allocated and not freed.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
-use crate::thread_cache::Cached;
+use mimalloc::MiMalloc;
 
 thread_local! {
     /// It has no destructor, so the allocator can use it at any point in a thread's life.
@@ -51,34 +51,34 @@ fn add(bytes: isize) {
     BALANCE.set(BALANCE.get().wrapping_add(bytes));
 }
 
-// SAFETY: every method passes its arguments on unchanged, and counting does not allocate.
+// SAFETY: every method passes its arguments to mimalloc unchanged, and counting does not allocate.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         add(layout.size() as isize);
         // SAFETY: the caller makes the same promises to us.
-        unsafe { Cached.alloc(layout) }
+        unsafe { MiMalloc.alloc(layout) }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         add(layout.size() as isize);
         // SAFETY: the caller makes the same promises to us.
-        unsafe { Cached.alloc_zeroed(layout) }
+        unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         add(-(layout.size() as isize));
         // SAFETY: the caller makes the same promises to us.
-        unsafe { Cached.dealloc(pointer, layout) }
+        unsafe { MiMalloc.dealloc(pointer, layout) }
     }
 
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         add(new_size as isize - layout.size() as isize);
         // SAFETY: the caller makes the same promises to us.
-        unsafe { Cached.realloc(pointer, layout, new_size) }
+        unsafe { MiMalloc.realloc(pointer, layout, new_size) }
     }
 }
 

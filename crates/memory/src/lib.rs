@@ -13,7 +13,6 @@
 
 mod allocator;
 mod budget;
-mod thread_cache;
 
 use std::io;
 use std::path::Path;
@@ -66,10 +65,8 @@ fn limit_files(groups: &str) -> impl Iterator<Item = String> {
     })
 }
 
-/// Gives up this thread's cached blocks and empty pages.
-/// If the process is quiet, they go back to the system within a period.
+/// Gives up this thread's empty pages. If the process is quiet, they go back to the system within a period.
 pub fn release() {
-    thread_cache::flush();
     mimalloc::collect(false);
     if IS_QUIET.load(Relaxed) {
         abandon_pages();
