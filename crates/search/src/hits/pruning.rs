@@ -112,6 +112,11 @@ fn offer_by_zone(
     // The best k zones usually hold the best k docs. But if neighbouring docs have close values, far
     // fewer do, so a large k starts small. The batches grow fast, since each reads all the bounds.
     let mut batch_size = top.k().min(24 + top.k() / 32);
+    if top.columns()[0].is_primary_key() {
+        // Keys usually rise with the docs, so the first zones that have enough matches hold the page.
+        let zones_per_hit = range.len() as f64 / count as f64;
+        batch_size = batch_size.min((1.5 * top.k() as f64 * zones_per_hit) as usize + 1);
+    }
     let mut offered = 0;
     let mut search_cost = 0;
     let mut narrowed = None;

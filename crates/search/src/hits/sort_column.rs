@@ -168,6 +168,10 @@ impl<'a> SortColumn<'a> {
         matches!(self.source, Source::Scores(_))
     }
 
+    pub fn is_primary_key(&self) -> bool {
+        matches!(self.source, Source::PrimaryKeys(_))
+    }
+
     pub fn has_zone_map(&self) -> bool {
         self.zone_map.is_some()
     }

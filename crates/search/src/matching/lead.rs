@@ -32,7 +32,7 @@ const MIN_DOCS_TO_TRY_BANDS: u64 = 256;
 // Rough costs, in units of the time that it takes to add one posting to a set.
 const COST_TO_OPEN_POSTINGS: u64 = 32;
 pub(super) const COST_TO_READ_VALUE: u64 = 6;
-const COST_TO_READ_ARRAY: u64 = 16;
+const COST_TO_READ_ARRAY: u64 = 12;
 
 /// The visible matches of one part.
 pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<DocSet> {

@@ -8,7 +8,9 @@ use std::ops::{Range, RangeInclusive};
 
 use foldhash::HashSet;
 use snapdex_schema::Result;
-use snapdex_segment::{Bands, Doc, Keywords, Numbers, Ordinal, RangeFilter, Terms, vectorised};
+use snapdex_segment::{
+    Bands, Doc, Keywords, Numbers, Ordinal, RangeFilter, Terms, bits_where, compact, vectorised,
+};
 
 use super::bands::BandLookup;
 use super::filter::overlaps;
@@ -16,6 +18,10 @@ use crate::deadline::Deadline;
 
 /// The Bloom filter of a set of numbers has at least this many bits for each.
 const BLOOM_BITS_PER_NUMBER: usize = 64;
+
+/// Testing many ordinals against each of so many runs beats a binary search for each ordinal.
+const MAX_RUNS_TESTED_IN_TURN: usize = 64;
+const ELEMENTS_PER_BATCH: usize = 4096;
 
 /// Any of several keywords.
 pub(crate) struct KeywordSet<'a> {
@@ -54,21 +60,55 @@ struct NumberTable {
 
 impl KeywordSet<'_> {
     pub fn retain(&self, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {
-        let contains = |Ordinal(at)| overlaps(&self.ordinals, &(at..=at));
-        if let Some(lengths) = self.column.array_lengths(docs) {
-            deadline.spend(lengths.iter().map(|&length| length as usize).sum())?;
-            Doc::retain(docs, |doc| {
-                let mut found = false;
-                self.column.each(doc, |ordinal| found |= contains(ordinal));
-                found
-            });
-            return Ok(());
-        }
         let mut ordinals = Vec::new();
-        self.column.gather(docs, &mut ordinals);
-        let mut ordinals = ordinals.into_iter();
-        Doc::retain(docs, |_| ordinals.next().is_some_and(contains));
+        let Some(lengths) = self.column.array_lengths(docs) else {
+            self.column.gather(docs, &mut ordinals);
+            compact(docs, &self.bits_of_members(&ordinals));
+            return Ok(());
+        };
+        let mut matches = vec![0; docs.len().div_ceil(64)];
+        let mut owners = Vec::new();
+        let mut first = 0;
+        while first < docs.len() {
+            // An array may be very long, so a batch is bounded by its elements.
+            let mut end = first;
+            let mut elements = 0;
+            while end < docs.len() && elements < ELEMENTS_PER_BATCH {
+                elements += lengths[end] as usize;
+                end += 1;
+            }
+            deadline.spend(elements)?;
+            self.column.gather_all(&docs[first..end], &mut ordinals, Some(&mut owners));
+            for (mut members, owners) in
+                self.bits_of_members(&ordinals).into_iter().zip(owners.chunks(64))
+            {
+                while members != 0 {
+                    let owner = first + owners[members.trailing_zeros() as usize] as usize;
+                    matches[owner / 64] |= 1 << (owner % 64);
+                    members &= members - 1;
+                }
+            }
+            first = end;
+        }
+        compact(docs, &matches);
         Ok(())
+    }
+
+    /// A bitmap of the ordinals that are in the set.
+    fn bits_of_members(&self, ordinals: &[Ordinal]) -> Vec<u64> {
+        let mut members = vec![0; ordinals.len().div_ceil(64)];
+        if self.ordinals.len() > MAX_RUNS_TESTED_IN_TURN {
+            bits_where(ordinals, |Ordinal(at)| overlaps(&self.ordinals, &(at..=at)), &mut members);
+            return members;
+        }
+        let mut in_run = Vec::new();
+        for run in &self.ordinals {
+            let first = *run.start();
+            let span = run.end() - first;
+            bits_where(ordinals, move |Ordinal(at)| at.wrapping_sub(first) <= span, &mut in_run);
+            members.iter_mut().zip(&in_run).for_each(|(word, more)| *word |= more);
+        }
+        members
     }
 
     pub fn each_ordinal(&self) -> impl Iterator<Item = Ordinal> {

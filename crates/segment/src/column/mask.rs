@@ -21,6 +21,14 @@ impl Lane<'_> {
             }
             return;
         }
+        // A tail's lane ends with its last doc, so the loops below could not load its last word.
+        let loadable = self.bytes.len().saturating_sub(16) / (8 * self.stride_bits).max(1);
+        let loadable = loadable.saturating_sub(first);
+        if (1..words.len()).contains(&loadable) {
+            let (front, back) = words.split_at_mut(loadable);
+            self.mask_plainly(first + loadable, back, &range);
+            return self.mask(first, front, range);
+        }
         if self.is_bitmap()
             && let Some(bytes) = self.bytes.get(8 * first..8 * (first + words.len()))
         {
