@@ -46,7 +46,7 @@ const NON_ESSENTIAL_SHARE: f32 = 0.6;
 const COMMON_NON_ESSENTIAL_SHARE: f32 = 0.98;
 const COMMON_RATIO: u64 = 3;
 /// Probing a word for one match costs about as much as reading so many postings.
-const POSTINGS_PER_PROBE: u64 = 4;
+const POSTINGS_PER_PROBE: u64 = 2;
 
 /// One in so many postings is sampled for a first threshold, up to a limit.
 const POSTINGS_PER_SAMPLE: usize = 32;
