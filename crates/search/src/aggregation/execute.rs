@@ -232,7 +232,8 @@ fn collect_through<'a>(
     if tasks.iter().any(is_behind) {
         let corrections = cache.full_to_recent();
         pass.correct(&corrections.added, &corrections.removed, &mut nodes(tasks, is_behind))?;
-        // A state that has just been collected waits until a second search shows that it is wanted.
+        // A state that has just been collected may have its rows in partitions, which a save would miss.
+        // The next search loads it, and saves it here.
         for task in tasks.iter().filter(|task| is_behind(task) && task.method == Method::Load) {
             task.save().into_iter().for_each(|state| cache.keep(last, &task.key, state));
         }

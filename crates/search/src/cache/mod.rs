@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | [`CountCache`] | the states of a query's aggregations | collects the matches that have come or gone |
 //! | [`Recall`] | what a query matches in a segment | strikes out the hidden |
+//! | `hits::first_docs` | its first matches in an order by fields | sorts those |
 //! | `matching::census` | the hidden docs of a common word | looks up the docs that have changed |
 //! | `scoring::champions` | the docs that score best for a word | scores those |
 //!

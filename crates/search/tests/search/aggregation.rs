@@ -80,6 +80,47 @@ fn a_cached_extreme_serves_until_the_last_row_that_has_it_is_gone() {
 }
 
 #[test]
+fn a_top_that_was_corrected_and_saved_again_still_knows_that_it_left_groups_out() {
+    // The value `n` has `60 - n` rows.
+    let values: Vec<i64> = (0..40).flat_map(|value| vec![value; 60 - value as usize]).collect();
+    let row = |(id, &value)| row_with(id as i64, "count", Value::Int(value));
+    let mut layout = sealed(&Vec::from_iter(values.iter().enumerate().map(row)));
+    let body = r#"{"size":0,"aggs":{"a":{"terms":{"field":"count","size":2}}}}"#;
+    let request = layout.request(body).unwrap();
+    // The second search makes the recent entry, and the third has lost all the groups that it kept.
+    // The third changes less than the second, or it would make another.
+    for hidden in [0..0, 1200..1620, 0..345] {
+        hidden.for_each(|id| hide(&mut layout, id));
+        assert_eq!(layout.answer(&request), layout.scan(&request));
+    }
+}
+
+/// Such a state is collected over the full entry's docs, of which some are no longer matches.
+#[test]
+fn a_state_that_is_partitioned_or_flushed_can_join_a_query_s_two_entries() {
+    let row = |id: i64| row_with(id, "count", Value::Int((id % 300) << 40));
+    let mut layout = sealed(&Vec::from_iter((0..6000).map(row)));
+    let original = layout.shares.clone();
+    let by_key = json!({"terms": {"field": "count", "size": 3, "order": {"_key": "asc"}}});
+    let latecomers = [by_key, json!({"terms": {"field": "count", "size": 3}})];
+    for group_bytes in [0, 3000, 1 << 20] {
+        for latecomer in &latecomers {
+            layout.shares = original.clone();
+            layout.caches = Caches::new(CacheLimits { group_bytes, ..EAGER });
+            let sum = &json!({"sum": {"field": "count"}});
+            for (hidden, aggregation) in
+                [(0..0, sum), (0..20, sum), (0..0, latecomer), (0..0, latecomer)]
+            {
+                hidden.for_each(|id| hide(&mut layout, 300 * id));
+                let body = json!({"size": 0, "aggs": {"a": aggregation}});
+                let request = layout.request(&body.to_string()).unwrap();
+                assert_eq!(layout.answer(&request), layout.scan(&request), "{group_bytes}: {body}");
+            }
+        }
+    }
+}
+
+#[test]
 fn sparse_numbers_and_distinct_values_are_cached_like_any_others() {
     let row = |id: i64| row_with(id, "count", Value::Int((id % 40).min(id % 7) << 50));
     let mut layout = sealed(&Vec::from_iter((0..1000).map(row)));
