@@ -7,6 +7,8 @@ but that rule applied only between two rows. Binding a statement, or computing o
 On a quiet machine, 24 sessions that each computed on a value of 60 MB raised commit p99 from 6 ms to 1,627. A hundred sessions that never read
 a result of 30 MB took the store to 8.4 GB, since only single statements had a limit on memory.
 
+Afterwards the first attack gave 15 to 17 ms, and the second at most 2.9 GB, with a budget of 512 MiB.
+
 ## Threads: the options
 
 | design | verdict |
@@ -33,6 +35,14 @@ for parsed statements and plans, which are made in one step on one thread. The b
 All who ask for a cleanup share one round, as they already shared a survey for the status. The other endpoints have a token bucket each. A lock that lets one
 operation run at a time would be simpler, but a `drain` that waits for the map's leader would then keep out the `vouch` that brings the leader back.
 
+## What is left
+
+A row of 3.5 MB is one entry in a shard's log and one in the database's, and commits wait behind both. Limiting the rate of such rows would not help p99 unless it
+allowed only about one a second. They would have to be cut into pieces.
+
+Beside PostgreSQL, the answers to searches now have threads of their own in the relay. That was done on reading the code, and has no measurement from a quiet machine before it.
+The attack still raises p99 up to 7 times. A profile shows most of the time in the backends, and little in the relay.
+
 ## Wrong guesses
 
 That a heavy session is one that uses more than a tenth of a core. With 48 scans on one thread each got a fiftieth, so none moved, and the median commit took 41 ms.
@@ -45,3 +55,5 @@ That the nodes' request threads delay Raft's, because both ask for the shortest 
 over eleven attacks, p99 was 6.4 to 13.1 ms, and 6.7 to 14.7 without (one run each).
 
 [docs/failures.md](../docs/failures.md#hostile-clients) has the figures for every attack.
+They were taken at f7cbfc2, without its call to `mi_thread_done`, which had just been found to slow every allocation (ca2d928 fixed that).
+The figures from before the change are from one run of 37df13c, with attacks of 3 s.
