@@ -131,3 +131,29 @@ A fixed pool with one thread to a core was not built. A search gives way by putt
 
 **A seller's search** waited mostly for a core. A writer goes to the front of the queue only while it is short, and short meant 10 ms by the clock. Its first view of a large edit takes 1 to 6 ms of CPU, so on a packed core it often lost its place:
 one leaf with 6 ms of work took 117. It now keeps its place for 30 ms. The rest is the wait for its own changes to reach the replicas, which was 2 to 12 ms.
+
+## The wait for a snapshot
+
+At full size a search waited 16 to 23 ms for its snapshot. It waits for the node's previous request to end, then for a round trip to the leading store, and within that for one between the stores.
+On ten nodes the store is not busy and the wait is 4 ms, so we delayed the leader's packets by 3 ms. Then we tried two changes, for 16 s each, at 6,000 searches per second.
+
+| | wait for the snapshot, ms | then for replicas, ms | search p50; p99, ms |
+|---|---|---|---|
+| no delay | 4.3 | 0.2 | 10; 27 |
+| delayed | 13.3 | 0.1 | 19; 52 |
+| a request to the store need not wait for the one before it | 10.8 | 0.1 | 18; 46 |
+| the leader does not confirm that it leads (**unsafe**: this only bounds the gain) | 6.6 | 1.1 | 15; 30 |
+
+**We kept neither.** Overlapping requests would nearly double a node's packets to the leading store, and packets are what limits that store. The gain from the confirmation is real, and there are three ways to get it safely:
+
+- *Search at once, and confirm meanwhile.* That needs a second request or reply in each round, so it costs the same packets.
+- *A leader's lease.* It would be the first place where an answer depends on a clock.
+- *A quorum read.* The node asks the leader for its position and term, and a follower for its term, at the same moment. This takes packets off the leader, and is the one to build.
+  The leader must name the voters, since a node may know only some stores, and a follower must keep silent until it has rejoined.
+
+The last is a new argument for freshness, and should not go in without the model check and a review. That seemed too much for 5 ms at the median, so it is not built.
+
+Searching at the feed's latest position, and checking afterwards that nothing was missed, cannot work under writes. Some commit always comes between.
+
+**The node's own threads** are part of the wait. With one thread for sockets on 8 cores, which was 60% busy at 9,000 searches per second, the snapshot took 6 to 7 ms and the search 21 at the median.
+With four it took 5 and 17, for the same CPU. We settled on one to four cores, which we did not compare with those.

@@ -26,8 +26,8 @@ use snapdex_priority::Priority;
 use tokio::runtime::{Builder, Handle};
 
 /// A worker reads the other nodes' requests and writes the replies, at about a tenth of the cost of
-/// searching for them.
-const CORES_PER_WORKER: usize = 8;
+/// searching for them. It must stay well short of saturation, since a search waits for it several times.
+const CORES_PER_WORKER: usize = 4;
 /// How long a task may wait before a helper is started, and the least time between two such starts.
 const MAX_WAIT: Duration = Duration::from_micros(500);
 
