@@ -22,24 +22,26 @@ impl Lane<'_> {
     /// Fills `values` with those at `places`, of which there are as many.
     #[inline]
     pub fn gather(&self, places: &[u32], values: &mut [i64]) {
+        let lane = self.best_for(places);
         #[cfg(target_arch = "x86_64")]
         // SAFETY: the processor has what the function needs.
-        if wide::pays(places.len()) && unsafe { wide::gather(self, places, values) } {
+        if wide::pays(places.len()) && unsafe { wide::gather(&lane, places, values) } {
             return;
         }
-        values.iter_mut().zip(places).for_each(|(value, &at)| *value = self.get(at as usize));
+        values.iter_mut().zip(places).for_each(|(value, &at)| *value = lane.get(at as usize));
     }
 
     /// The same for the lowest 32 bits of each value.
     #[inline]
     pub fn gather_low(&self, places: &[u32], values: &mut [u32]) {
+        let lane = self.best_for(places);
         #[cfg(target_arch = "x86_64")]
         // SAFETY: the processor has what the function needs.
-        if wide::pays(places.len()) && unsafe { wide::gather(self, places, values) } {
+        if wide::pays(places.len()) && unsafe { wide::gather(&lane, places, values) } {
             return;
         }
         for (value, &at) in values.iter_mut().zip(places) {
-            *value = self.get(at as usize) as u32;
+            *value = lane.get(at as usize) as u32;
         }
     }
 

@@ -9,6 +9,9 @@
 //! ```
 //!
 //! so that counting five fields of a match misses the cache once or twice, and not five times.
+//!
+//! But a scan of one narrow field would then read all the others too. So a lane that is a small part
+//! of its records also has a packed copy, which is read when many neighbouring docs are wanted.
 
 use std::ops::Range;
 
@@ -24,6 +27,8 @@ pub(crate) struct Lane<'a> {
     pub(super) mask: u64,
     pub(super) base: i64,
     pub(super) step: i64,
+    /// Where in `bytes` its packed copy begins, or 0 if it has none.
+    pub(super) copy_start: usize,
 }
 
 impl<'a> Lane<'a> {
@@ -32,7 +37,41 @@ impl<'a> Lane<'a> {
         let Coding { width_bits, stride_bits, offset_bits, base, step } = coding;
         let mask = u64::MAX.unbounded_shr(64u32.saturating_sub(width_bits.into()));
         let (stride_bits, offset_bits) = (stride_bits.into(), offset_bits.into());
-        Lane { bytes, stride_bits, offset_bits, mask, base, step }
+        Lane { bytes, stride_bits, offset_bits, mask, base, step, copy_start: 0 }
+    }
+
+    /// The same lane, with a packed copy at this offset in its bytes unless that is 0.
+    #[inline]
+    pub fn with_copy(self, copy_start: usize) -> Self {
+        Lane { copy_start, ..self }
+    }
+
+    /// The packed copy, or the lane itself if it has none.
+    #[inline]
+    pub(super) fn packed_copy(&self) -> Self {
+        let Some(bytes) = self.bytes.get(self.copy_start..).filter(|_| self.copy_start > 0) else {
+            return *self;
+        };
+        Lane {
+            bytes,
+            stride_bits: self.mask.count_ones() as usize,
+            offset_bits: 0,
+            copy_start: 0,
+            ..*self
+        }
+    }
+
+    /// The better of the lane and its copy for reading some places, which are usually in order.
+    ///
+    /// Several fields of a record are often read, and all but the first are then in the cache. So the
+    /// copy is chosen only if it has several of the places in each cache line.
+    #[inline]
+    pub(super) fn best_for(&self, places: &[u32]) -> Self {
+        const MAX_BITS_PER_PLACE: usize = 128;
+        let &[first, .., last] = places else { return *self };
+        let copy = self.packed_copy();
+        let span_bits = first.abs_diff(last) as usize * copy.stride_bits;
+        if span_bits <= MAX_BITS_PER_PLACE * places.len() { copy } else { *self }
     }
 
     /// Plain codes, end to end.
@@ -74,7 +113,8 @@ impl<'a> Lane<'a> {
     #[inline]
     pub fn skip(&self, index: usize) -> Self {
         debug_assert!(index.is_multiple_of(8));
-        Lane { bytes: self.bytes.get(index / 8 * self.stride_bits..).unwrap_or_default(), ..*self }
+        let bytes = self.bytes.get(index / 8 * self.stride_bits..).unwrap_or_default();
+        Lane { bytes, copy_start: 0, ..*self }
     }
 }
 

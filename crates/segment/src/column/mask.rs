@@ -21,6 +21,9 @@ impl Lane<'_> {
             }
             return;
         }
+        if self.copy_start > 0 && self.copy_start <= self.bytes.len() {
+            return self.packed_copy().mask(first, words, range);
+        }
         // A tail's lane ends with its last doc, so the loops below could not load its last word.
         let loadable = self.bytes.len().saturating_sub(16) / (8 * self.stride_bits).max(1);
         let loadable = loadable.saturating_sub(first);

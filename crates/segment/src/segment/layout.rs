@@ -8,7 +8,7 @@ use snapdex_schema::Mapping;
 use crate::column::{Coding, Symbol};
 
 pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
-pub(crate) const FORMAT: u32 = 9;
+pub(crate) const FORMAT: u32 = 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -36,6 +36,8 @@ pub(crate) struct LaneId(pub u32);
 pub(crate) struct LaneLayout {
     pub start: usize,
     pub coding: Coding,
+    /// How far after `start` its packed copy begins, or 0 if it has none.
+    pub copy_offset: usize,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -243,7 +243,7 @@ impl Segment {
     #[inline]
     fn lane(&self, id: LaneId) -> Lane<'_> {
         let layout = self.layout.lanes.get(id.0 as usize).copied().unwrap_or_default();
-        Lane::new(self.bytes_from(layout.start), layout.coding)
+        Lane::new(self.bytes_from(layout.start), layout.coding).with_copy(layout.copy_offset)
     }
 
     fn spans(&self, layout: SpansLayout) -> Spans<'_> {

@@ -24,6 +24,9 @@ const RECORD_BITS: u16 = 96;
 /// Lanes wider than this lie alone. They are ids and measurements, and seldom what is counted.
 const SHARED_LANE_BITS: u8 = 32;
 
+/// A lane also gets a packed copy if its records are at least this many times as wide as it is.
+const MIN_COPY_RATIO: u16 = 6;
+
 /// A lane's value for each doc of a window.
 type Values<'a> = Box<dyn Fn(&Window) -> Vec<i64> + 'a>;
 
@@ -152,17 +155,23 @@ impl<'a> Sink<'a> {
         let (start, mut offset_bits) = (self.position(), 0);
         for ((id, _), &coding) in lanes.iter().zip(&codings) {
             let coding = Coding { stride_bits, offset_bits, ..coding };
-            self.lanes[id.0 as usize] = LaneLayout { start, coding };
+            self.lanes[id.0 as usize] = LaneLayout { start, coding, copy_offset: 0 };
             offset_bits += u16::from(coding.width_bits);
         }
         let mut bits = BitWriter::default();
+        let copy = |coding: &Coding| {
+            (MIN_COPY_RATIO * u16::from(coding.width_bits) <= stride_bits).then(BitWriter::default)
+        };
+        let mut copies = Vec::from_iter(codings.iter().map(copy));
         for window in self.order.windows() {
             let mut records = Vec::new();
-            for (id, values) in lanes {
+            for ((id, values), copy) in lanes.iter().zip(&mut copies) {
                 let (values, coding) = (values(&window), self.coding(*id));
                 records.resize(values.len(), 0_u128);
                 for (record, value) in records.iter_mut().zip(values) {
-                    *record |= u128::from(coding.code(value)) << coding.offset_bits;
+                    let code = coding.code(value);
+                    *record |= u128::from(code) << coding.offset_bits;
+                    copy.iter_mut().for_each(|copy| copy.push(code, coding.width_bits));
                 }
             }
             let low_bits = u16::min(stride_bits, 64);
@@ -174,11 +183,17 @@ impl<'a> Sink<'a> {
             self.write(bits.finish())?;
             bits.clear();
         }
+        for ((id, _), copy) in lanes.iter().zip(copies) {
+            if let Some(mut copy) = copy {
+                self.lanes[id.0 as usize].copy_offset = self.position() - start;
+                copy.finish().chunks(HUGE_PAGE_BYTES).try_for_each(|bytes| self.write(bytes))?;
+            }
+        }
         Ok(())
     }
 
     fn name_lane(&mut self, coding: Coding) -> LaneId {
-        self.lanes.push(LaneLayout { start: 0, coding });
+        self.lanes.push(LaneLayout { coding, ..LaneLayout::default() });
         LaneId(self.lanes.len() as u32 - 1)
     }
 
