@@ -19,6 +19,11 @@ pub(super) const NO_BUCKET: BucketOrdinal = u32::MAX;
 /// stay in the processor's nearest caches.
 pub(super) const BLOCK_ROWS: usize = 4096;
 
+/// A collector that groups by an array gets a row for each element, or for each combination if there
+/// are several arrays, and a nested one gets the same doc once for each parent bucket. So it is given
+/// no more than this many at once, or else one doc. Time and memory are checked in between.
+pub(super) const MAX_BLOCK_ELEMENTS: usize = 1 << 15;
+
 /// Up to this many neighbouring buckets, a vector pass over bytes for each is quicker than an
 /// increment for each row.
 const MAX_BUCKETS_COUNTED_BY_PASSES: u32 = 48;
@@ -222,11 +227,11 @@ where
             }
             return;
         }
-        // The bucket of any one row is likely to be the most common, if there is such a bucket.
-        let common = buckets[buckets.len() / 2];
-        if (count_where(&buckets[..MIN_ROWS], move |it| it == common) as usize) < MIN_ROWS / 4 {
-            break;
-        }
+        // If some bucket has many of the rows, one of a few rows is likely to be in it.
+        let sample = &buckets[..MIN_ROWS];
+        let is_common =
+            |&bucket: &u32| count_where(sample, move |it| it == bucket) as usize >= MIN_ROWS / 4;
+        let Some(common) = sample.iter().copied().step_by(8).find(is_common) else { break };
         let mut others = Selection::default();
         let rows = buckets.len() - others.select(&buckets, move |bucket| bucket != common);
         counts[common as usize] += sign * (rows as u32).into();

@@ -12,16 +12,13 @@ use snapdex_query::{Aggregation, AggregationKind, MetricKind, Query};
 use snapdex_schema::{FieldId, FieldType, Mapping, Result};
 use snapdex_segment::{Doc, look_up};
 
-use super::block::{BLOCK_ROWS, Block, BucketOrdinal, NO_BUCKET, Selection, count_rows, update};
+use super::block::{
+    BLOCK_ROWS, Block, BucketOrdinal, MAX_BLOCK_ELEMENTS, NO_BUCKET, Selection, count_rows, update,
+};
 use super::scan::{Context, FilterId, Scan};
 use super::state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
 use crate::round::{Ask, Reply, inline_metrics, malformed};
-
-/// A collector that groups by an array gets a row for each element, or for each combination if there
-/// are several arrays, and a nested one gets the same doc once for each parent bucket. So it is given
-/// no more than this many at once, or else one doc. Time and memory are checked in between.
-const MAX_BLOCK_ELEMENTS: usize = 1 << 15;
 
 /// Answers one kind of ask about one aggregation, in any number of parent buckets.
 pub(super) trait Collector<'a> {
@@ -291,6 +288,7 @@ impl<'a> Buckets<'a> {
         if !self.counts.is_empty() {
             count_rows(&mut self.counts, block, scan.sign);
         }
+        scan.is_top = false;
         self.subs.iter_mut().try_for_each(|sub| sub.collect(block, scan))
     }
 
@@ -302,6 +300,7 @@ impl<'a> Buckets<'a> {
         scan: &mut Scan,
     ) -> Result<()> {
         self.counts[bucket as usize] += scan.sign * docs.len() as i64;
+        scan.is_top = false;
         for sub in &mut self.subs {
             self.row_buckets.clear();
             self.row_buckets.resize(docs.len(), bucket);

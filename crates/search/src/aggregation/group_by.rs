@@ -383,13 +383,12 @@ impl<'a> Groups<'a> {
         let Level { source, reader, table, groups, .. } = &mut self.by.levels[0];
         let field = source.values.field;
         if source.is_of_terms() && self.term_counts.prepare_counts(field, self.by.parents, scan) {
-            // NULLs are counted too, and dropped at the end if they are not wanted. But an array's
-            // NULL elements must not be taken for rows with no value.
-            let (block, ordinals) = match block.buckets.is_none() && !source.keeps_nulls() {
-                true => (block, reader.keywords.read_any(field, block, scan)),
-                false => reader.keywords.read(field, source.keeps_nulls(), block, scan),
-            };
-            self.term_counts.count(ordinals, block.buckets);
+            self.term_counts.count(
+                (field, source.keeps_nulls()),
+                &mut reader.keywords,
+                block,
+                scan,
+            )?;
             return scan.context.deadline.spend(block.docs.len());
         }
         let KeyedRows { rows, keys, run_lengths } =

@@ -92,6 +92,7 @@ impl<'a> Pass<'a> {
                     group_bytes: &mut self.group_bytes,
                     docs: &docs,
                     root: [].as_ptr_range(),
+                    is_top: true,
                     queries: self.filters,
                     filters: vec![None; self.filters.len()],
                     buffers: Default::default(),
@@ -99,7 +100,10 @@ impl<'a> Pass<'a> {
                 docs.each_block_of(BLOCK_ROWS, self.context.deadline, |docs| {
                     scan.root = docs.as_ptr_range();
                     let block = Block { docs, buckets: None };
-                    collectors.iter_mut().try_for_each(|it| it.collect(block, &mut scan))
+                    collectors.iter_mut().try_for_each(|it| {
+                        scan.is_top = true;
+                        it.collect(block, &mut scan)
+                    })
                 })?;
                 collectors.iter_mut().try_for_each(|it| it.end_part(&mut scan))?;
             }

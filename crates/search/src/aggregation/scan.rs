@@ -57,6 +57,8 @@ pub(super) struct Scan<'a> {
     pub docs: &'a DocSet,
     /// Where the block that is flowing down the tree lies in memory, as it was at the top.
     pub root: Range<*const Doc>,
+    /// Whether the collector is at the top of the tree, and so is given all of `docs`.
+    pub is_top: bool,
     pub queries: &'a [&'a Query],
     /// Those of `docs` that each query matches, once some collector has asked.
     pub filters: Vec<Option<DocSet>>,
@@ -82,10 +84,8 @@ impl Scan<'_> {
     ) -> Result<Block<'b>> {
         let Context { mapping, deadline, .. } = self.context;
         deadline.spend(block.docs.len())?;
-        let (Some(&first), Some(&last)) = (block.docs.first(), block.docs.last()) else {
-            return Ok(block);
-        };
         let matches = match &mut self.filters[id] {
+            _ if block.docs.is_empty() => return Ok(block),
             Some(matches) => matches,
             none => {
                 let filter =
@@ -93,9 +93,34 @@ impl Scan<'_> {
                 none.insert(find_among(filter, self.docs, self.reader.len(), deadline)?)
             }
         };
+        Ok(self.buffers.rows_among(matches, &self.root, block, selection))
+    }
+
+    /// The rows of a block that are in a subset of `docs`.
+    pub fn rows_among<'b>(
+        &mut self,
+        subset: &DocSet,
+        block: Block<'b>,
+        selection: &'b mut Selection,
+    ) -> Block<'b> {
+        self.buffers.rows_among(subset, &self.root, block, selection)
+    }
+}
+
+impl FilterBuffers {
+    fn rows_among<'b>(
+        &mut self,
+        matches: &DocSet,
+        root: &Range<*const Doc>,
+        block: Block<'b>,
+        selection: &'b mut Selection,
+    ) -> Block<'b> {
+        let (Some(&first), Some(&last)) = (block.docs.first(), block.docs.last()) else {
+            return block;
+        };
         // If no collector has left rows out, all the matches from `first` to `last` are in the block.
-        let is_whole = block.buckets.is_none() && self.root.contains(&block.docs.as_ptr());
-        let FilterBuffers { members, words, places, flags } = &mut self.buffers;
+        let is_whole = block.buckets.is_none() && root.contains(&block.docs.as_ptr());
+        let FilterBuffers { members, words, places, flags } = self;
         let first_bit = first.0 / 64 * 64;
         let span_words = (last.0 - first_bit) as usize / 64 + 1;
         if !is_whole && span_words <= block.docs.len() {
@@ -108,28 +133,28 @@ impl Scan<'_> {
             look_up(&Vec::from_iter(halves), places, flags);
             update(flags, block.docs, |half, doc| half >> (doc.0 % 32) & 1);
             selection.select(flags, |flag| flag != 0);
-            return Ok(selection.rows(block));
+            return selection.rows(block);
         }
         let members = match matches {
-            DocSet::Listed { docs, .. } => docs,
+            DocSet::Listed { docs, .. } => &docs[..],
             DocSet::Bits(bits) if is_whole => {
                 members.clear();
                 bits.push_docs(members, first.index() / 64..last.index() / 64 + 1);
-                members
+                &members[..]
             }
             DocSet::Bits(bits) => {
                 selection.select(block.docs, |doc| bits.contains(doc));
-                return Ok(selection.rows(block));
+                return selection.rows(block);
             }
         };
         let members = &members[members.partition_point(|&doc| doc < first)..];
         let members = &members[..members.partition_point(|&doc| doc <= last)];
         if is_whole {
-            return Ok(selection.copy_of(members));
+            return selection.copy_of(members);
         }
         mark_members(block.docs, members, flags);
         selection.select(flags, |flag| flag != 0);
-        Ok(selection.rows(block))
+        selection.rows(block)
     }
 }
 

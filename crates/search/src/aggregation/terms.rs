@@ -5,12 +5,16 @@
 //! global ordinal and finds its group.
 
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Ordinal, look_up};
+use snapdex_segment::{Doc, Ordinal, look_up};
 
 use super::block::{
-    Block, BucketOrdinal, NO_BUCKET, Selection, count_buckets, each_nonzero, map_into, update,
+    BLOCK_ROWS, Block, BucketOrdinal, MAX_BLOCK_ELEMENTS, NO_BUCKET, Selection, count_buckets,
+    each_nonzero, map_into, update,
 };
+use super::columns::KeywordReader;
 use super::scan::Scan;
+use crate::bitmap::Bitmap;
+use crate::docs::DocSet;
 
 /// Marks a term whose group has not been looked up yet.
 const UNSEEN: BucketOrdinal = NO_BUCKET - 1;
@@ -28,6 +32,8 @@ pub(super) struct TermSlots {
     stride: u32,
     /// Either counts or groups.
     slots: Vec<u32>,
+    /// Whether the counts are already those of all the scan's rows.
+    are_complete: bool,
     places: Vec<u32>,
     selection: Selection,
 }
@@ -50,6 +56,7 @@ impl TermSlots {
                 (scan.part_rows >= MIN_PART_ROWS).then(|| scan.reader.terms(field).len() + 1);
             self.stride =
                 stride.filter(|&it| u64::from(it) * parents as u64 <= max_len).unwrap_or(0);
+            self.are_complete = false;
             self.slots.clear();
             self.slots.resize(self.stride as usize * parents, filler);
         }
@@ -70,9 +77,63 @@ impl TermSlots {
         });
     }
 
-    pub fn count(&mut self, ordinals: &[Ordinal], parents: Option<&[BucketOrdinal]>) {
-        self.find_places(ordinals, parents);
+    /// Counts a block's rows. The slots of NULLs mean nothing unless it `keeps_nulls`.
+    pub fn count(
+        &mut self,
+        (field, keeps_nulls): (FieldId, bool),
+        reader: &mut KeywordReader,
+        block: Block,
+        scan: &Scan,
+    ) -> Result<()> {
+        if self.are_complete {
+            return Ok(());
+        }
+        // Reading a term's number of docs costs about as much as counting sixteen rows.
+        let other_docs = u64::from(scan.reader.len()) - scan.part_rows;
+        if scan.is_top && !keeps_nulls && other_docs + 16 * u64::from(self.stride) < scan.part_rows {
+            self.are_complete = true;
+            return self.count_by_subtraction(field, reader, scan);
+        }
+        // An array's NULL elements must not be taken for rows with no value.
+        let (block, ordinals) = match block.buckets.is_none() && !keeps_nulls {
+            true => (block, reader.read_any(field, block, scan)),
+            false => reader.read(field, keeps_nulls, block, scan),
+        };
+        self.find_places(ordinals, block.buckets);
         count_buckets(&mut self.slots, &self.places, 1);
+        Ok(())
+    }
+
+    /// When most of a part's docs are wanted, it counts the others, and subtracts those from the
+    /// number of docs that the dictionary has for each term.
+    fn count_by_subtraction(
+        &mut self,
+        field: FieldId,
+        reader: &mut KeywordReader,
+        scan: &Scan,
+    ) -> Result<()> {
+        let deadline = scan.context.deadline;
+        let column = scan.reader.keywords(field);
+        let others = DocSet::Bits(Bitmap::all(Doc(0)..Doc(scan.reader.len()))).without(scan.docs);
+        others.each_block_of(BLOCK_ROWS, deadline, |docs| {
+            let block = Block { docs, buckets: None };
+            let lengths = column.array_lengths(docs).unwrap_or_else(|| vec![1; docs.len()]);
+            block.chunks_by_weight(&lengths, MAX_BLOCK_ELEMENTS).try_for_each(
+                |(block, elements)| {
+                    self.find_places(reader.read_any(field, block, scan), None);
+                    count_buckets(&mut self.slots, &self.places, 1);
+                    deadline.spend(elements)
+                },
+            )
+        })?;
+        let terms = scan.reader.terms(field);
+        for (count, ordinal) in self.slots[1..].iter_mut().zip(0..) {
+            *count = terms
+                .doc_count(Ordinal(ordinal))
+                .checked_sub(*count)
+                .expect("a term has all its docs");
+        }
+        deadline.spend(self.slots.len())
     }
 
     /// Hands over the terms that have been counted, with their parent bucket and their counts.
