@@ -140,7 +140,7 @@ pub(crate) struct GroupList {
     pub labels: Label,
     pub label_lengths: Vec<u32>,
     pub counts: Vec<u64>,
-    /// The same number for each group.
+    /// The same number for each group: the first of the [`inline_metrics`], and usually all.
     pub metrics: Vec<Figures>,
 }
 
@@ -271,8 +271,18 @@ impl GroupList {
     }
 
     pub fn metrics_of(&self, place: usize) -> &[Figures] {
-        let per_group = self.metrics.len() / self.len().max(1);
+        let per_group = self.metrics_per_group();
         &self.metrics[place * per_group..][..per_group]
+    }
+
+    pub fn metrics_per_group(&self) -> usize {
+        self.metrics.len() / self.len().max(1)
+    }
+
+    /// Keeps only the first `len` metrics of each group.
+    pub fn truncate_metrics(&mut self, len: usize) {
+        let mut places = (0..self.metrics_per_group()).cycle();
+        self.metrics.retain(|_| places.next().is_some_and(|place| place < len));
     }
 
     pub fn to_groups(&self) -> Vec<Group> {

@@ -405,6 +405,13 @@ impl<'a> Groups<'a> {
         if dense.is_off() { self.settle(scan) } else { Ok(()) }
     }
 
+    /// Gives up all but the first `len` metrics, in the middle of a scan. There must be one source.
+    pub fn truncate_metrics(&mut self, len: usize, scan: &Scan) {
+        self.metrics.truncate(len);
+        self.dense = (len == 0).then(DenseCounts::default);
+        self.term_counts.begin_late(scan);
+    }
+
     pub fn end_part(&mut self, scan: &Scan) -> Result<()> {
         if scan.is_last_part { self.settle(scan) } else { self.translate_counts(scan) }
     }

@@ -34,6 +34,8 @@ pub(super) struct TermSlots {
     slots: Vec<u32>,
     /// Whether the counts are already those of all the scan's rows.
     are_complete: bool,
+    /// The scan, if any, whose first rows were counted in another way.
+    late_scan: Option<usize>,
     places: Vec<u32>,
     selection: Selection,
 }
@@ -63,6 +65,11 @@ impl TermSlots {
         self.stride > 0
     }
 
+    /// Notes that some of this scan's rows will never be given to it.
+    pub fn begin_late(&mut self, scan: &Scan) {
+        self.late_scan = Some(scan.id);
+    }
+
     /// Forgets the counts or the groups.
     pub fn clear(&mut self) {
         self.scan = None;
@@ -90,7 +97,11 @@ impl TermSlots {
         }
         // Reading a term's number of docs costs about as much as counting sixteen rows.
         let other_docs = u64::from(scan.reader.len()) - scan.part_rows;
-        if scan.is_top && !keeps_nulls && other_docs + 16 * u64::from(self.stride) < scan.part_rows {
+        let gets_all_rows = scan.is_top && self.late_scan != Some(scan.id);
+        if gets_all_rows
+            && !keeps_nulls
+            && other_docs + 16 * u64::from(self.stride) < scan.part_rows
+        {
             self.are_complete = true;
             return self.count_by_subtraction(field, reader, scan);
         }

@@ -26,6 +26,9 @@ use crate::round::{Ask, RankingKey, Reply, Top, malformed, ranking_key};
 /// share's budget. That is some ten thousand, which still fit the processor's cache.
 const BUDGET_BYTES_PER_CACHED_GROUP: usize = 32 << 10;
 
+/// The same for the metrics that do not rank the groups, which are then left to a later round.
+const BUDGET_BYTES_PER_GROUP_WITH_METRICS: usize = 256 << 10;
+
 /// Answers [`Ask::Top`], [`Ask::Best`] and [`Ask::Distinct`].
 pub(super) struct TopCollector<'a> {
     groups: Groups<'a>,
@@ -89,6 +92,24 @@ impl<'a> TopCollector<'a> {
                 self.groups.clear();
                 self.partitioned = None;
             }
+        }
+    }
+
+    /// With very many groups, a second pass for the few that are chosen costs less than keeping
+    /// every group's metrics. A state that is cached keeps them, since it will save both passes.
+    fn defer_metrics_if_large(&mut self, scan: &Scan) {
+        let groups = self.groups.counts.len();
+        let max_groups =
+            scan.context.cache.limits().group_bytes / BUDGET_BYTES_PER_GROUP_WITH_METRICS;
+        let needed = self.ranking_key.and_then(|key| key.metric).map_or(0, |(place, _)| place + 1);
+        let wants_few = |&(ask, _): &(&Ask, _)| matches!(*ask, Ask::Top { size, .. } | Ask::Best { size, .. } if size <= groups / 8 / self.asks.len());
+        if self.groups.metrics.len() > needed
+            && scan.purpose == Purpose::Reply
+            && groups > max_groups
+            && scan.pass_rows > 8 * groups as u64
+            && self.asks.iter().all(wants_few)
+        {
+            self.groups.truncate_metrics(needed, scan);
         }
     }
 
@@ -291,6 +312,7 @@ impl<'a> Collector<'a> for TopCollector<'a> {
             partitioned.collect(self.groups.by.first_source_mut(), block, scan)?;
         } else if self.charged_bytes.is_some() {
             self.groups.collect(block, &mut Windows::default(), scan)?;
+            self.defer_metrics_if_large(scan);
             self.partition_if_large(scan);
         }
         self.charge(scan);

@@ -17,7 +17,9 @@ use super::replies::Replies;
 use super::tally::{Bucket, Budget, Choice, Stage, Tally};
 use super::top::{Verdict, judge};
 use crate::label::Label;
-use crate::round::{Ask, Asks, Reply, add_up_groups, are_plain_numbers, inline_metrics, malformed};
+use crate::round::{
+    Ask, Asks, GroupList, Reply, Top, add_up_groups, are_plain_numbers, inline_metrics, malformed,
+};
 
 /// About how many groups all shares together may send in one round.
 const ROUND_GROUPS: usize = 1 << 20;
@@ -246,7 +248,7 @@ impl Context<'_> {
         let wanted = Wanted::of(of);
         let (pager, found) = match mem::replace(&mut choice.stage, READ_ALL) {
             Stage::Top { is_long } => {
-                let Some(tops) = replies.tops()? else {
+                let Some(tops) = replies.tops()?.map(with_common_metrics) else {
                     return Ok(Some(READ_ALL));
                 };
                 choice.total = tops.iter().map(|top| top.total).fold(0, u64::saturating_add);
@@ -268,7 +270,9 @@ impl Context<'_> {
                 (Pager::Finished, wanted.buckets(sure, of))
             }
             Stage::Best => {
-                let Some(tops) = replies.tops()? else { return Ok(Some(READ_ALL)) };
+                let Some(tops) = replies.tops()?.map(with_common_metrics) else {
+                    return Ok(Some(READ_ALL));
+                };
                 choice.total = tops.iter().map(|top| top.total).fold(0, u64::saturating_add);
                 let (groups, rests): (Vec<_>, Vec<_>) =
                     tops.into_iter().map(|top| (top.groups.to_groups(), top.best_of_rest)).unzip();
@@ -417,6 +421,16 @@ impl Asking {
         self.portions += portions;
         self.list.push(Ask::Page { after, limit });
     }
+}
+
+/// A share with very many groups leaves some metrics out. The others' figures for those are then of
+/// no use, and the chosen buckets are asked for them in a later round.
+fn with_common_metrics(mut tops: Vec<Top>) -> Vec<Top> {
+    let lists = tops.iter().map(|top| &top.groups).filter(|groups| groups.len() > 0);
+    if let Some(common) = lists.map(GroupList::metrics_per_group).min() {
+        tops.iter_mut().for_each(|top| top.groups.truncate_metrics(common));
+    }
+    tops
 }
 
 fn count_all(aggregations: &[Aggregation]) -> usize {

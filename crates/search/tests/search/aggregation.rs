@@ -163,6 +163,34 @@ fn log_rows(table: &Table, size: i64, random: &mut Random) -> Vec<Row> {
     (0..size).map(row).collect()
 }
 
+/// Requests that the grammar seldom draws, and that large parts answer in ways of their own.
+fn bodies_for_large_parts(random: &mut Random) -> Vec<String> {
+    let mut number = || json!({"field": pick(random, &["count", "ratio", "price", "at"])});
+    let extremes = json!({"least": {"min": number()}, "most": {"max": number()}});
+    let metrics = json!({"sum": {"sum": {"field": "price"}}, "most": {"max": number()}});
+    let field = pick(random, &["code", "code", "count", "tags"]);
+    let top = json!({"field": field, "size": 2});
+    let order = json!({"sum": pick(random, &["asc", "desc"])});
+    let steps = json!({
+        "field": "at", "fixed_interval": pick(random, &["10m", "7h", "40d"]), "min_doc_count": 1,
+        "time_zone": pick(random, &["UTC", "Europe/Paris"]),
+    });
+    let sources = json!([
+        {"x": {"terms": {"field": pick(random, &["name", "tags", "small"]), "missing_bucket": true}}},
+        {"y": {"terms": {"field": field, "order": pick(random, &["asc", "desc"])}}},
+    ]);
+    let aggregations = [
+        json!({"filter": {"match_all": {}}, "aggs": extremes}),
+        json!({"terms": top, "aggs": metrics}),
+        json!({"terms": {"field": field, "size": 2, "order": order}, "aggs": metrics}),
+        json!({"terms": top, "aggs": {"steps": {"date_histogram": steps}}}),
+        json!({"date_histogram": steps, "aggs": {"names": {"terms": {"field": "name"}}}}),
+        json!({"composite": {"sources": sources, "size": 20}, "aggs": extremes}),
+    ];
+    let query = json!({"range": {"small": {"lte": random.within(1..=4)}}});
+    aggregations.map(|it| json!({"size": 0, "query": query, "aggs": {"a": it}}).to_string()).into()
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 16, max_shrink_iters: 0, ..Default::default() })]
 
@@ -181,12 +209,15 @@ proptest! {
         let (old, recent) = rows.split_at(pick(random, &[9000, 15_500]));
         let mut layout = Layout::plain(&mapping, &[recent]);
         layout.shares.insert(0, Layout::sealed(&mapping, old).shares.concat());
+        // With less memory, a top leaves its metrics to a later round, and counts in partitions.
+        layout.caches = Caches::new(CacheLimits { group_bytes: pick(random, &[1 << 30, 4 << 20]), ..EAGER });
         let mut requests = Requests(random.fork(0));
         let body = |number| {
             let query = if number % 3 > 0 { json!({"match_all": {}}) } else { requests.body()["query"].take() };
             json!({"size": 0, "query": query, "aggs": requests.aggregations(2, true)}).to_string()
         };
-        let bodies: Vec<_> = (0..12).map(body).collect();
+        let mut bodies: Vec<_> = (0..10).map(body).collect();
+        bodies.extend(bodies_for_large_parts(random));
         for _ in 0..2 {
             for body in &bodies {
                 let Ok(mut request) = layout.request(body) else { continue };
