@@ -4,11 +4,10 @@
 //! a run for each shard, and queues a run at a time, so that scanners seldom meet, and a row is made
 //! and freed on one thread.
 
-use snapdex_mvcc::Change;
 use snapdex_schema::{Result, Row, Value};
 
 use crate::Index;
-use crate::stream::Run;
+use crate::stream::{Run, encode};
 
 const RUN_BYTES: usize = 32 << 10;
 const FLUSH_BYTES: usize = 512 << 10;
@@ -37,14 +36,20 @@ impl BaseSender {
     /// The part of [`send`](Self::send) that takes CPU time and never waits.
     pub fn add(&mut self, routing: &Value, row: Row) -> Result<()> {
         self.index.admit(&row)?;
+        self.add_encoded(routing, |out| encode(&row, out));
+        Ok(())
+    }
+
+    /// As [`add`](Self::add), for a caller that appends the postcard encoding of a [`Row`] itself. The row
+    /// must fit the mapping and [`MAX_ROW_BYTES`](crate::MAX_ROW_BYTES), or else its shard will fail.
+    pub fn add_encoded(&mut self, routing: &Value, append_row: impl FnOnce(&mut Vec<u8>)) {
         let shard = usize::from(self.index.route(routing).shard().number);
         let run = &mut self.runs[shard];
-        run.push(&Change::Base(row));
+        run.push_base(append_row);
         if run.size_bytes() >= RUN_BYTES {
             let next = Run::with_capacity(RUN_BYTES + RUN_BYTES / 8);
             self.full.push((shard, std::mem::replace(run, next)));
         }
-        Ok(())
     }
 
     /// Whether so much has been added that it is time to [`flush`](Self::flush).

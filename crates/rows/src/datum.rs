@@ -2,9 +2,10 @@
 
 use std::fmt;
 
+use bigdecimal::ToPrimitive;
 use bigdecimal::{BigDecimal, RoundingMode, Zero};
 use serde::{Deserialize, Serialize};
-use snapdex_schema::Key;
+use snapdex_schema::{Key, Value};
 
 use crate::{Result, SqlState};
 
@@ -132,5 +133,24 @@ impl fmt::Display for ColumnType {
             Self::Timestamptz => "timestamp with time zone",
             Self::TextArray => "text[]",
         })
+    }
+}
+
+impl From<Datum> for Value {
+    #[inline]
+    fn from(datum: Datum) -> Value {
+        match datum {
+            Datum::Null => Value::Null,
+            Datum::Bool(value) => Value::Bool(value),
+            Datum::Int(value) => Value::Int(value),
+            Datum::Double(value) => Value::Double(value),
+            // It has its column's scale. Only a routing value can be too long, and any shard will do.
+            Datum::Numeric(value) => {
+                value.into_bigint_and_scale().0.to_i128().map_or(Value::Null, Value::Decimal)
+            }
+            Datum::Text(text) => Value::Text(text),
+            Datum::Timestamp(micros) => Value::Date(micros),
+            Datum::TextArray(texts) => Value::Texts(texts),
+        }
     }
 }

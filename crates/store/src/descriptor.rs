@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use snapdex_link::{BaseSender, MAX_ROW_BYTES};
 use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_query as query;
-use snapdex_rows::bigdecimal::ToPrimitive;
 use snapdex_rows::{self as rows, ColumnType, Datum, Result, Schema, SqlState, Table};
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
+
+/// One packed byte can stand for a whole [`Value`], and for no more than that.
+const MAX_UNCHECKED_ROW_BYTES: usize = MAX_ROW_BYTES / (2 * size_of::<Value>());
 
 /// What is attached to an indexed table.
 #[derive(Serialize, Deserialize)]
@@ -24,9 +27,7 @@ pub struct Descriptor {
 pub struct Projection {
     key: usize,
     routing: usize,
-    /// The mapped columns in the table's order, and the place of each among the fields.
-    columns: Vec<usize>,
-    places: Vec<usize>,
+    fields: Vec<usize>,
 }
 
 impl Descriptor {
@@ -82,15 +83,8 @@ impl Projection {
             schema.find(name).ok_or_else(|| SqlState::INTERNAL_ERROR.because(missing()))
         };
         let fields = definition.mapping.fields.iter().map(|field| find(&field.name));
-        let mut fields: Vec<_> = fields.collect::<Result<Vec<_>>>()?.into_iter().zip(0..).collect();
-        fields.sort_unstable();
-        let (columns, places) = fields.into_iter().unzip();
-        Ok(Projection {
-            key: schema.key,
-            routing: find(&definition.routing_column)?,
-            columns,
-            places,
-        })
+        let fields = fields.collect::<Result<_>>()?;
+        Ok(Projection { key: schema.key, routing: find(&definition.routing_column)?, fields })
     }
 
     pub fn key(&self, row: &rows::Row) -> Key {
@@ -98,32 +92,27 @@ impl Projection {
     }
 
     pub fn routing(&self, row: &rows::Row) -> Value {
-        value(row.get(self.routing))
+        row.get(self.routing).into()
+    }
+
+    /// Adds a row to a build. A small one cannot be too large for an index, and has its column's
+    /// types, so it needs no checks and is copied without being unpacked.
+    pub fn add_to_base(&self, row: &rows::Row, sender: &mut BaseSender) -> Result<()> {
+        if row.size_bytes() > MAX_UNCHECKED_ROW_BYTES {
+            return Ok(sender.add(&self.routing(row), self.row(row))?);
+        }
+        sender.add_encoded(&self.routing(row), |out| {
+            row.encode_projection(self.key, &self.fields, out)
+        });
+        Ok(())
     }
 
     pub fn row(&self, row: &rows::Row) -> Row {
-        let mut values = Vec::from_iter(self.places.iter().map(|_| Value::Null));
-        let mut places = self.places.iter();
-        row.project(&self.columns, |_, datum| {
-            values[*places.next().expect("each column has a place")] = value(datum);
-        });
+        let mut data = row.values();
+        let mut take = |column: usize| {
+            data.get_mut(column).map_or(Datum::Null, |datum| std::mem::replace(datum, Datum::Null))
+        };
+        let values = self.fields.iter().map(|&column| take(column).into()).collect();
         Row { key: self.key(row), values }
-    }
-}
-
-#[inline]
-fn value(datum: Datum) -> Value {
-    match datum {
-        Datum::Null => Value::Null,
-        Datum::Bool(value) => Value::Bool(value),
-        Datum::Int(value) => Value::Int(value),
-        Datum::Double(value) => Value::Double(value),
-        // It has its column's scale. Only a routing value can be too long, and any shard will do.
-        Datum::Numeric(value) => {
-            value.into_bigint_and_scale().0.to_i128().map_or(Value::Null, Value::Decimal)
-        }
-        Datum::Text(text) => Value::Text(text),
-        Datum::Timestamp(micros) => Value::Date(micros),
-        Datum::TextArray(texts) => Value::Texts(texts),
     }
 }

@@ -28,7 +28,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub use self::queue::{Due, Queue};
-pub use self::run::Run;
+pub use self::run::{Run, encode};
 pub use self::window::{Receipt, Verdict, Window};
 use crate::latch::Latch;
 use crate::nodes::{Leader, Nodes, PATIENCE};

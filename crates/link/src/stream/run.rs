@@ -4,11 +4,14 @@
 //! encode it, on its own thread, and all that the stream's one task does is to join bytes.
 
 use bytes::Bytes;
+use serde::Serialize;
 use snapdex_mvcc::{Change, Incarnation, Serial};
 
 /// The most that a batch's head takes.
 const HEAD_BYTES: usize = 32;
 const USUAL_CHANGE_BYTES: usize = 256;
+/// The tag that postcard gives [`Change::Base`].
+const BASE_TAG: u8 = 3;
 
 /// Consecutive changes of one stream.
 #[derive(Default)]
@@ -26,7 +29,14 @@ impl Run {
     /// Adds a change at the end.
     pub fn push(&mut self, change: &Change) {
         self.encoded.reserve(USUAL_CHANGE_BYTES);
-        postcard::to_io(change, &mut self.encoded).expect("plain data always encodes");
+        encode(change, &mut self.encoded);
+        self.changes += 1;
+    }
+
+    /// Adds a [`Change::Base`], whose row `append_row` encodes.
+    pub fn push_base(&mut self, append_row: impl FnOnce(&mut Vec<u8>)) {
+        self.encoded.push(BASE_TAG);
+        append_row(&mut self.encoded);
         self.changes += 1;
     }
 
@@ -56,6 +66,11 @@ impl Run {
     }
 }
 
+/// Appends the encoding of `value` to `out`.
+pub fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("plain data always encodes");
+}
+
 impl<const N: usize> From<[Change; N]> for Run {
     fn from(changes: [Change; N]) -> Run {
         let mut run = Run::default();
@@ -83,8 +98,9 @@ mod tests {
             for rows in runs {
                 let mut run = Run::default();
                 for (key, text) in rows {
-                    changes.push(Change::Base(Row { key: Key::Int(key), values: vec![Value::Text(text)] }));
-                    run.push(&changes[changes.len() - 1]);
+                    let row = Row { key: Key::Int(key), values: vec![Value::Text(text)] };
+                    if key % 2 == 0 { run.push_base(|out| encode(&row, out)) } else { run.push(&Change::Base(row.clone())) }
+                    changes.push(Change::Base(row));
                 }
                 joined.append(&mut run);
             }

@@ -141,7 +141,7 @@ async fn send_piece(
             let Capture { projection, .. } = &*capture;
             let mut count = 0;
             while let Some(Version { row, .. }) = rows.next() {
-                sender.add(&projection.routing(&row), projection.row(&row))?;
+                projection.add_to_base(&row, &mut sender)?;
                 count += 1;
                 if sender.is_full() {
                     return Ok((sender, count, Some(rows)));
