@@ -78,13 +78,14 @@ async fn show_progress(hosts: &Hosts, began: Instant) {
     }
 }
 
-/// When the index last changed its size before it stayed the same for `quiet`, and that size.
+/// When the index was last being merged before it stayed the same for `quiet`, and its size.
 async fn wait_for_merges(hosts: &Hosts, quiet: Duration) -> Result<(Instant, f64)> {
     let (mut changed, mut index_bytes) = (Instant::now(), 0.0);
     while changed.elapsed() < quiet {
-        let now = hosts.read_counters().await?.index_bytes;
-        // Manifests change by a few bytes all the time.
-        if (now - index_bytes).abs() > now / 1e5 {
+        let counters = hosts.read_counters().await?;
+        let now = counters.index_bytes;
+        // A large merge changes nothing until it ends. Manifests change by a few bytes all the time.
+        if counters.busy_merge_slots > 0.0 || (now - index_bytes).abs() > now / 1e5 {
             (changed, index_bytes) = (Instant::now(), now);
         }
         sleep(quiet / 8).await;

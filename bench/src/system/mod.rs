@@ -68,6 +68,7 @@ pub struct Counters {
     pub cache_hits: f64,
     pub cache_misses: f64,
     pub index_bytes: f64,
+    pub busy_merge_slots: f64,
     pub live_versions: f64,
     pub dead_versions: f64,
 }

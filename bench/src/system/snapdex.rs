@@ -282,6 +282,8 @@ pub async fn read_counters(http: &Http) -> Result<Counters> {
         cache_hits: sum("snapdex_cache_hits_total")?,
         cache_misses: sum("snapdex_cache_misses_total")?,
         index_bytes: sum("snapdex_disk_bytes")?,
+        // The baseline does not report this.
+        busy_merge_slots: sum("snapdex_busy_merge_slots").unwrap_or_default(),
         live_versions: sum("snapdex_live_versions")?,
         dead_versions: sum("snapdex_dead_versions")?,
     })

@@ -37,6 +37,7 @@ pub struct Metrics {
     feed_batches: Counter,
     feed_records: Counter,
     feed_bytes: Counter,
+    pub busy_merge_slots: Gauge,
     feed_deliveries: Counter,
     feed_time: Stopwatch,
 }
@@ -109,6 +110,7 @@ impl Metrics {
             feed_batches: Counter::default(),
             feed_records: Counter::default(),
             feed_bytes: Counter::default(),
+            busy_merge_slots: Gauge::default(),
             feed_deliveries: Counter::default(),
             feed_time,
         }
@@ -198,6 +200,8 @@ impl Metrics {
         each_replica("orphaned_side_records", "Any is a bug", |r| r.orphaned_side_records);
         each_replica("segments", "Sealed segments", |r| r.segments);
         each_replica("disk_bytes", "Size of the replica's files", |r| r.disk_bytes);
+        let merging = "Merges that are running, or whose slots are resting after them";
+        registry.register("busy_merge_slots", merging, self.busy_merge_slots.clone());
         register_cleanup(&mut registry, cleanup);
         register_caches(&mut registry, caches);
         register_disk(&mut registry, disk);

@@ -26,6 +26,7 @@ pub struct JobSlots {
 /// Runs a few jobs at once, each on a thread of its own.
 #[derive(Clone)]
 pub struct Slots {
+    count: usize,
     free: Arc<Semaphore>,
     /// How long a slot rests after a job, as a multiple of the time that the job took.
     rest: f64,
@@ -33,7 +34,7 @@ pub struct Slots {
 
 impl JobSlots {
     pub fn new(cores: usize) -> JobSlots {
-        let slots = |count, rest| Slots { free: Arc::new(Semaphore::new(count)), rest };
+        let slots = |count, rest| Slots { count, free: Arc::new(Semaphore::new(count)), rest };
         let merges = cores.div_ceil(CORES_PER_MERGE);
         let rest = (merges * CORES_PER_MERGE - cores) as f64 / cores as f64;
         JobSlots { checkpoints: slots(cores.max(2), 0.0), merges: slots(merges, rest) }
@@ -41,6 +42,11 @@ impl JobSlots {
 }
 
 impl Slots {
+    /// How many are running a job, or resting after one.
+    pub fn busy(&self) -> usize {
+        self.count - self.free.available_permits()
+    }
+
     pub async fn run(self, job: Job) -> Result<Done> {
         let slot = self.free.acquire_owned().await?;
         let began = Instant::now();

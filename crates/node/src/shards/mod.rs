@@ -51,7 +51,7 @@ pub struct Shards {
     pub disk: Disk,
     consensus: Consensus,
     database: Database,
-    slots: JobSlots,
+    pub slots: JobSlots,
     tails: TailShare,
     pub feed: Feed,
     demand: Arc<Demand>,
