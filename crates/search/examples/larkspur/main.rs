@@ -67,7 +67,7 @@ struct Options {
     warm_up: usize,
     #[arg(long, default_value_t = 2)]
     seed: u64,
-    /// How many searches in a hundred come after a write.
+    /// How many writes there are for a hundred searches.
     #[arg(long, default_value_t = 25)]
     writes: u64,
     /// Only searches of this kind, as the table names it.
@@ -152,7 +152,7 @@ fn main() {
         if options.report_every.is_some_and(|every| searches % every == 0) {
             finance_reports.push(runner.run(FINANCE_REPORT, &pinned));
         }
-        if writes.percent(options.writes) {
+        for _ in 0..options.writes / 100 + u64::from(writes.percent(options.writes % 100)) {
             index.write(&mut writes);
         }
         runner.run(body, &index.shares(options.shares))
