@@ -196,7 +196,7 @@ impl<'a> Collector<'a> {
             return Ok(false);
         };
         let is_enough = |collector: &Self| collector.min_score() > Some(tier.runner_up);
-        let mut estimate = matches.count as f64;
+        let mut estimate = f64::from(part.reader.len());
         for clause in &tier.clauses {
             estimate *= part.filter(clause)?.selectivity(part.reader.len());
         }
@@ -204,7 +204,7 @@ impl<'a> Collector<'a> {
             return Ok(false);
         }
         let docs = &matches.docs.and(&tier.clauses);
-        let count = (estimate as u64).max(1);
+        let count = (estimate as u64).clamp(1, matches.count);
         self.collect_set(PartMatches { docs, count, ..matches }, Some(tier.score))?;
         if is_enough(self) {
             return Ok(true);

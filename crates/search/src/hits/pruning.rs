@@ -112,10 +112,13 @@ fn offer_by_zone(
     // The best k zones usually hold the best k docs. But if neighbouring docs have close values, far
     // fewer do, so a large k starts small. The batches grow fast, since each reads all the bounds.
     let mut batch_size = top.k().min(24 + top.k() / 32);
+    // How many of a batch's zones each of the best coarse zones is expected to supply.
+    let mut zones_per_coarse_zone = 2;
     if top.columns()[0].is_primary_key() {
         // Keys usually rise with the docs, so the first zones that have enough matches hold the page.
         let zones_per_hit = range.len() as f64 / count as f64;
         batch_size = batch_size.min((1.5 * top.k() as f64 * zones_per_hit) as usize + 1);
+        zones_per_coarse_zone = FAN_OUT as usize / 2;
     }
     let mut offered = 0;
     let mut search_cost = 0;
@@ -123,7 +126,8 @@ fn offer_by_zone(
     loop {
         deadline.spend(zones.len() + coarse.len())?;
         top.prune_zones(&mut coarse, Unit::CoarseZones)?;
-        let best = top.take_best_zones(&mut coarse, batch_size.div_ceil(2), Unit::CoarseZones)?;
+        let opened = batch_size.div_ceil(zones_per_coarse_zone);
+        let best = top.take_best_zones(&mut coarse, opened, Unit::CoarseZones)?;
         zones.extend(top.zones(best.into_iter().flat_map(zones_of).collect(), Unit::Zones));
         top.prune_zones(&mut zones, Unit::Zones)?;
         let zones_left = zones.len() + FAN_OUT as usize * coarse.len();

@@ -97,6 +97,8 @@ pub fn body(random: &mut Random) -> Json {
     let word = json!({"match": {"title": one}});
     let bonus = json!({"constant_score": {"filter": name, "boost": pick(random, &[0.1, 5.0])}});
     let rare = json!({"match": {"title": rare_word(random)}});
+    let very_rare = format!("{} {}", words(2, random), rare_word(random));
+    let rare_and_common = format!("{} {} {one}", rare_word(random), rare_word(random));
     let queries = [
         word.clone(),
         word.clone(),
@@ -119,6 +121,9 @@ pub fn body(random: &mut Random) -> Json {
         json!({"bool": {"filter": filter(2, random), "must": word}}),
         json!({"bool": {"should": [filter(1, random), rare, {"match_phrase": {"title": some}}]}}),
         json!({"bool": {"must": filter(1, random), "should": {"bool": {"should": [rare, name]}}}}),
+        json!({"bool": {"should": [name, {"match_phrase": {"title": very_rare}}]}}),
+        json!({"bool": {"must": range, "should": {"match_phrase": {"title": very_rare}}}}),
+        json!({"match": {"title": {"query": rare_and_common, "minimum_should_match": 2}}}),
         filter(1, random),
         filter(2, random),
         filter(3, random),
