@@ -116,7 +116,7 @@ pub fn body(random: &mut Random) -> Json {
         json!({"bool": {"must_not": [word, name]}}),
         json!({"bool": {"filter": {"bool": {"should": [word, {"range": {"small": {"lt": 1}}}]}}}}),
         json!({"match_all": {}}),
-        range,
+        range.clone(),
         json!({"bool": {"filter": filter(3, random)}}),
         json!({"bool": {"filter": filter(2, random), "must": word}}),
         json!({"bool": {"should": [filter(1, random), rare, {"match_phrase": {"title": some}}]}}),

@@ -13,7 +13,7 @@ use snapdex_schema::{KeyType, Row, Value};
 
 use crate::bounds::Rows;
 use crate::layout::Layout;
-use crate::rows::{NAMES, SPRING_MILLIS, Table, mapping, pick, skewed};
+use crate::rows::{NAMES, SPRING_MILLIS, Table, mapping, pick, row_with, skewed};
 
 const ROWS: u64 = 30_000;
 const NUMERIC_FIELDS: [&str; 5] = ["count", "small", "ratio", "price", "at"];
@@ -26,7 +26,10 @@ fn number(random: &mut Random) -> i64 {
 
 fn row(table: &Table, id: u64, random: &mut Random) -> Row {
     let mut row = table.row(id as i64, random);
-    row.values[..2].fill(Value::Null);
+    let words = [("rare", 1), ("some", 100), ("many", 300), ("more", 300)];
+    let words = words.into_iter().filter(|&(_, per_thousand)| random.below(1000) < per_thousand);
+    row.values[0] = Value::Text(Vec::from_iter(words.map(|(word, _)| word)).join(" "));
+    row.values[1] = Value::Null;
     for value in &mut row.values[5..] {
         // The others keep what the table gave them, which may be extreme.
         if random.percent(90) {
@@ -67,6 +70,7 @@ fn body(random: &mut Random) -> Json {
     let name = json!({"term": {"name": pick(random, &NAMES)}});
     let code = json!({"term": {"code": format!("c{}", random.below(60))}});
     let free = json!({"constant_score": {"filter": name, "boost": 0}});
+    let word = |word, boost| json!({"match": {"title": {"query": word, "boost": boost}}});
     let queries = [
         own.clone(),
         own.clone(),
@@ -78,6 +82,10 @@ fn body(random: &mut Random) -> Json {
         json!({"bool": {"should": [name, own, other]}}),
         json!({"bool": {"should": [own, free]}}),
         json!({"bool": {"must": own, "should": {"bool": {"should": [code, other]}}}}),
+        json!({"bool": {"should": [own, word("rare", 1)]}}),
+        json!({"bool": {
+            "should": [word("some", 50), word("many", 1), word("more", 1)], "minimum_should_match": 2,
+        }}),
         json!({"bool": {"filter": [own, pick(random, &[&name, &code, &other])]}}),
     ];
     let mut body = json!({
@@ -127,5 +135,27 @@ proptest! {
             }
             prop_assert_eq!(layouts[1].gather(&request).unwrap().json, scanned, "{}", body);
         }
+    }
+}
+
+/// No list is in this order and no zone is ruled out, so the threshold becomes a filter while most
+/// coarse zones have not been opened.
+#[test]
+fn a_page_from_the_middle_of_a_large_segment_is_that_of_the_scan() {
+    let random = &mut Random::new(1);
+    let row = |id| {
+        let mut row = row_with(id, "sold", Value::Bool(random.percent(50)));
+        row.values[5] = Value::Int(random.below(1_000_000) as i64);
+        row
+    };
+    let rows = Rows((0..200_000).map(row).collect());
+    let mapping = Arc::new(mapping(KeyType::Int, None));
+    let layout = Layout::sealed(&mapping, &rows.0);
+    for size in [1, 2, 5].repeat(4) {
+        let after = json!([random.percent(50), random.below(1_000_000)]);
+        let body = json!({"sort": ["sold", "count"], "search_after": after, "size": size});
+        let request = layout.request(&body.to_string()).unwrap();
+        let scanned = snapdex_scan::scan(&request, &mapping, "things", &rows);
+        assert_eq!(layout.answer(&request), scanned, "{body}");
     }
 }
