@@ -53,6 +53,7 @@ in the history, at the commit that its page names.
 - [Counting in slots](counting-in-slots.md), which that replaced
 - [Cached counts](cached-counts.md)
 - [Notes from one search to the next](notes.md)
+- [What a leaf request costs at full size](leaf-cost.md)
 - [Exact top terms](exact-top-terms.md)
 - [Scores that are exact at a snapshot](exact-scores.md)
 - [Score bounds that rest on an argument](score-bounds.md)

@@ -23,6 +23,8 @@ has more, less what it has fewer, are the counts of the other: for an older snap
 
 ## What is kept
 
+*A query now has [two entries](leaf-cost.md#counts-that-outlive-merges), so that merges do not end its counts.*
+
 *Facets and cubes are gone. [Every aggregation now has a state](one-aggregation-engine.md#the-design) that is kept in this way.*
 
 - The matches in large segments, as packed gaps or as a bitmap. Small segments and the tail are soon merged away, so theirs are counted every time: 2% of the matches here.
