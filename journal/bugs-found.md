@@ -2,7 +2,7 @@
 
 | what | found by | the fix | its test |
 |---|---|---|---|
-| With huge pages off, a node's memory came back only to 1.3 times its fresh size, because each thread pinned allocator pages of its own. | continuous integration; see [giving-space-back.md](giving-space-back.md#pages-that-are-never-empty) | Threads share those pages, and a quiet process turns huge pages off. | `cleanup::space::a_held_snapshot_costs_one_version_a_row_and_its_release_gives_everything_back` |
+| With huge pages off, a node's memory came back only to 1.3 times its fresh size, because each thread pinned allocator pages of its own. | continuous integration; see [giving-space-back.md](giving-space-back.md#pages-that-are-never-empty) | The allocator is jemalloc, and a quiet process turns huge pages off. | `cleanup::space::a_held_snapshot_costs_one_version_a_row_and_its_release_gives_everything_back` |
 | A store that was short of room never wrote another checkpoint, so dropping a table freed nothing. | filling a real tmpfs; see [disks.md](disks.md) | It keeps room for one, tries, and gives up in time. | `full_disks::a_store_keeps_room_for_the_checkpoint_that_frees_its_space` |
 | A log that had failed a read within two seconds of its first write was cut short at the next start, as if by a crash, and not set aside. | the test beside it | A failed read notes the log's reach at once. | `damage::a_leader_that_cannot_read_its_log_starts_again_without_it` |
 | An fsync that failed while the Raft log was being opened or closed aborted the process, from the engine's destructors. Had only one failed, the sound log would have been called damaged and set aside. | the [simulation](simulation.md), 9 seeds of 700 | The engine's file system notes the failure, which is then the disk's and not the log's, and dropping the engine cannot panic. | `seeds::no_process_dies_of_a_failing_disk` |

@@ -88,7 +88,18 @@ barely touched, and load makes all of them resident. These are single runs of a 
 | the allocator's options for retaining, reclaiming or committing pages | 57 to 59 | 68 to 70 |
 | idle threads abandon their pages, and fewer threads carry messages | 49 to 54 | 61 to 64 |
 | the same, with pages of 32 KiB | 51 | 58 |
-| **threads also abandon their pages as they start**, so that they share them | 51 to 60 | 55 to 57 |
+| threads also abandon their pages as they start, so that they share them (9d06e8b) | 51 to 60 | 55 to 57 |
+| the same, but set up again afterwards (ca2d928) | 54 to 56 | 68 to 85 |
+| jemalloc, in a release build: with its defaults; with 4 arenas; with those and huge pages | 49; 45; 52 | 56; 50; 56 |
+
+**A wrong guess.** We took 9d06e8b for the fix, and assumed that a thread which has called `mi_thread_done` gets a new heap at its next allocation.
+It does not. It uses one locked heap that all such threads share, which is why the pages were so few. We had measured memory but not speed, and
+an index build on other machines fell to a third of its rate. With that mended, the memory was worse than at first.
+
+**So we changed to jemalloc.** Its slabs for small objects are a few KiB and belong to arenas, not to threads, and it returns free pages by itself. It is no slower.
+In three runs of `slice` side by side on a busy machine (2 M rows), a search cost 0.72 ms with mimalloc, 0.69 with jemalloc, and 0.68 with jemalloc and huge pages, which we chose.
+A node's peak memory fell from 837 to 594 MiB. The build took 15.6 s against 14.2.
+With these options a debug build comes back from 56 to 61 MiB, or from 46 to 51 with huge pages off.
 
 The kernel can also fill in the holes again: `khugepaged` makes a huge page of any 2 MiB in which one page is resident, at about
 1.6 MiB per second over the whole machine. We did not catch it doing so, but it would fall on a node that is alone on its machine.

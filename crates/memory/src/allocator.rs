@@ -1,14 +1,25 @@
-//! mimalloc, with a count for each thread of the bytes that it has allocated and not freed.
+//! The allocator, with a count for each thread of the bytes that it has allocated and not freed.
 
+#[cfg(not(feature = "jemalloc"))]
+use std::alloc::System as Inner;
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
-use mimalloc::MiMalloc;
+#[cfg(feature = "jemalloc")]
+use tikv_jemallocator::Jemalloc as Inner;
 
 thread_local! {
     /// It has no destructor, so the allocator can use it at any point in a thread's life.
     static BALANCE: Cell<isize> = const { Cell::new(0) };
 }
+
+/// jemalloc's options, which `_RJEM_MALLOC_CONF` overrides. Its own threads return free pages to the
+/// system within five seconds. Few arenas leave few pages that are nearly empty.
+#[cfg(feature = "jemalloc")]
+#[used]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS: &u8 =
+    &c"background_thread:true,dirty_decay_ms:5000,narenas:8,thp:always".to_bytes_with_nul()[0];
 
 /// The global allocator of Snapdex's programs.
 pub struct Allocator;
@@ -46,39 +57,49 @@ pub fn uncharged<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Gives the free blocks in this thread's cache back to the allocator.
+pub fn release() {
+    // SAFETY: this control reads and writes nothing.
+    #[cfg(feature = "jemalloc")]
+    unsafe {
+        let none = std::ptr::null_mut();
+        tikv_jemalloc_sys::mallctl(c"thread.tcache.flush".as_ptr(), none, none.cast(), none, 0);
+    }
+}
+
 #[inline]
 fn add(bytes: isize) {
     BALANCE.set(BALANCE.get().wrapping_add(bytes));
 }
 
-// SAFETY: every method passes its arguments to mimalloc unchanged, and counting does not allocate.
+// SAFETY: every method passes its arguments on unchanged, and counting does not allocate.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         add(layout.size() as isize);
         // SAFETY: the caller makes the same promises to us.
-        unsafe { MiMalloc.alloc(layout) }
+        unsafe { Inner.alloc(layout) }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         add(layout.size() as isize);
         // SAFETY: the caller makes the same promises to us.
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { Inner.alloc_zeroed(layout) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         add(-(layout.size() as isize));
         // SAFETY: the caller makes the same promises to us.
-        unsafe { MiMalloc.dealloc(pointer, layout) }
+        unsafe { Inner.dealloc(pointer, layout) }
     }
 
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         add(new_size as isize - layout.size() as isize);
         // SAFETY: the caller makes the same promises to us.
-        unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+        unsafe { Inner.realloc(pointer, layout, new_size) }
     }
 }
 

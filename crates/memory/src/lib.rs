@@ -1,22 +1,15 @@
 //! The allocator, budgets for the memory of requests, and giving free memory back to the system.
 //!
-//! The allocator is fast because each thread has pages of its own, which only that thread can give
-//! up, and does only in the course of allocating. A thread that falls idle keeps its pages for ever,
-//! though all that was in them has been freed by others. With dozens of threads, that is a hundred
-//! megabytes in a process that needs two.
-//!
-//! So every lasting thread must [`release`] now and then. Those with a loop of their own call it
-//! there, and the workers of a [`runtime`] are woken for it.
-//!
-//! A quiet process returns released pages to the system at once. A busy one would need them again
-//! within milliseconds, and the kernel would have to clear each one, so it keeps them for longer.
+//! jemalloc returns free pages to the system by itself. But each thread also has a cache of free
+//! blocks, which shrinks only while that thread allocates. So every lasting thread must [`release`]
+//! now and then. Those with a loop of their own call it there, and the workers of a [`runtime`] are
+//! woken for it.
 
 mod allocator;
 mod budget;
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -26,7 +19,7 @@ use parking_lot::{Condvar, Mutex};
 use snapdex_priority::Priority;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-pub use self::allocator::{AllocationMeter, Allocator, take_over, uncharged};
+pub use self::allocator::{AllocationMeter, Allocator, release, take_over, uncharged};
 pub use self::budget::{BudgetExceeded, MemoryBudget, Reservation};
 
 /// How often a thread should release.
@@ -35,13 +28,8 @@ pub const PERIOD: Duration = Duration::from_secs(2);
 const IDLE_WORK: Duration = Duration::from_millis(100);
 /// A process is quiet if it used less CPU time than this in half a period.
 const QUIET_CPU_TIME: Duration = Duration::from_millis(500);
-/// How long a process that is not quiet keeps its free pages.
-const BUSY_PURGE_DELAY_MILLIS: std::ffi::c_long = 30_000;
 /// The longest that a worker is kept from its work while the others are woken.
 const ROLL_CALL: Duration = Duration::from_millis(10);
-
-/// Whether the process was quiet when it was last looked at.
-static IS_QUIET: AtomicBool = AtomicBool::new(false);
 
 /// The machine's memory, or less if a container or a service manager has set a limit.
 pub fn machine_bytes() -> u64 {
@@ -65,48 +53,19 @@ fn limit_files(groups: &str) -> impl Iterator<Item = String> {
     })
 }
 
-/// Gives up this thread's empty pages. If the process is quiet, they go back to the system within a period.
-pub fn release() {
-    mimalloc::collect(false);
-    if IS_QUIET.load(Relaxed) {
-        abandon_pages();
-    }
-}
-
-/// Hands this thread's pages to whichever threads next need some.
-///
-/// A page with one long-lived object in it is never empty, and load makes all of it resident. Every
-/// thread makes a few such objects, of several sizes. Sharing their pages keeps the number of pages
-/// that cannot be given back independent of the number of threads.
-fn abandon_pages() {
-    // SAFETY: this is what happens when a thread ends, and then when one begins. Its objects stay valid.
-    unsafe {
-        mimalloc::sys::mi_thread_done();
-        // Without this, the thread would allocate from one locked heap that all such threads share.
-        mimalloc::sys::mi_thread_init();
-    }
-}
-
 /// Builds a runtime that is to last as long as the process. Its workers release when it is idle, and
 /// its threads for blocking work soon end, which does as well.
 ///
 /// It is for servers. A process started from a quiet one would inherit its ban on huge pages.
 pub fn runtime(builder: &mut Builder, priority: Priority) -> io::Result<Runtime> {
-    builder.on_thread_start(move || {
-        priority.adopt();
-        abandon_pages();
-    });
+    builder.on_thread_start(move || priority.adopt());
     let runtime = builder.thread_keep_alive(PERIOD).build()?;
     keep_releasing(runtime.handle().clone())?;
     Ok(runtime)
 }
 
-/// Starts the thread that wakes the workers, and returns to the system what has been released.
+/// Starts the thread that wakes idle workers, so that they release.
 fn keep_releasing(runtime: Handle) -> io::Result<()> {
-    const HUGE_PAGES_MAY_BE_SPLIT: std::ffi::c_long = 1;
-    mimalloc::option_set(mimalloc::sys::mi_option_allow_thp, HUGE_PAGES_MAY_BE_SPLIT);
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, BUSY_PURGE_DELAY_MILLIS);
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
     let releasing = move || {
         loop {
             // The last roll call is work too, and must not be counted.
@@ -115,12 +74,10 @@ fn keep_releasing(runtime: Handle) -> io::Result<()> {
             let earlier_cpu = process_cpu_time();
             std::thread::sleep(PERIOD / 2);
             let is_quiet = process_cpu_time().saturating_sub(earlier_cpu) < QUIET_CPU_TIME;
-            IS_QUIET.store(is_quiet, Relaxed);
             allow_huge_pages(!is_quiet);
             if time_worked(&runtime).saturating_sub(earlier) < IDLE_WORK {
                 on_each_worker(&runtime, release, ROLL_CALL);
             }
-            mimalloc::collect(is_quiet);
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(releasing).map(drop)
