@@ -129,3 +129,7 @@
 | On PostgreSQL, a table with two rows for one primary key was indexed, and a delete of one removed the other from the index. | review | A build checks the primary key's B-tree against the rows. | `postgres/refusals/a_repeated_key` |
 | On PostgreSQL, an owner could make a primary key's B-tree lack a row, index the table, and then insert that key again. A delete then removed the wrong row from the index. | review | The same. | `postgres/refusals/a_damaged_primary_key` |
 | On PostgreSQL, an owner could turn off the primary key of an indexed table and repeat a key. `ANALYZE` cleared `relhasindex` after a `DISCARD TEMP` of the key's type that then aborted. | review | A write is refused while that flag is off. | `postgres/refusals/a_write_that_skips_the_key` |
+| A pipeline that ended with Terminate inside a transaction block got none of its replies, not even that of an earlier `COMMIT; BEGIN`. | review | Terminate sends what is owed. | `sql/sessions/hostile/a_pipeline_that_ends_the_session_inside_a_block_is_answered_in_full` |
+| The acknowledgement of a pipelined `COMMIT; BEGIN` waited for the next commit, however long that took. | review | An exchange that has committed is always answered at once. | `sql/sessions/hostile/a_commit_is_acknowledged_without_waiting_for_the_next_one_in_its_pipeline` |
+| A client that did not read its deferred replies or its notices suspended its running statement, with whatever that held, beyond the reach of `statement_timeout` and of a request to cancel. | review | The statement runs while they are sent. | `sql/wire/client/a_statement_goes_on_while_its_client_does_not_read` |
+| On a busy machine, a large expression could keep its worker: the handover to a new thread was given one millisecond. The test hid this by trying 100 times. | review | The handover waits until another thread has run a task. | `sql/scheduling/large_expressions_take_turns_and_leave_the_only_worker_free` |

@@ -171,6 +171,8 @@ fn detach() {
         let permits = &*DETACHED_THREADS;
         block_in_place(|| {
             std::thread::sleep(HANDOVER_TIME);
+            // A busy machine may need longer. Once a task has run, some other thread is a worker.
+            let _ = futures::executor::block_on(tokio::spawn(async {}));
             DETACHED.set(futures::executor::block_on(permits.acquire()).ok());
         });
     }
@@ -262,27 +264,45 @@ fn thread_cpu_time() -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
     use futures::FutureExt;
+    use futures::future::join_all;
+    use tokio::runtime::{Builder, Runtime};
     use tokio::sync::oneshot;
 
     use super::*;
 
+    const PATIENCE: Duration = Duration::from_secs(120);
+
+    static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
+        Builder::new_multi_thread().worker_threads(1).enable_time().build().unwrap()
+    });
+
+    /// Goes by the runtime that really has the session, and not only by what the session believes.
+    fn pool() -> Pool {
+        let is_background = Handle::current().id() == BACKGROUND.handle().id();
+        let pool = if is_background { Pool::Background } else { Pool::Foreground };
+        assert_eq!(POOL.get(), Some(pool));
+        pool
+    }
+
     async fn as_session(future: impl Future<Output = ()> + Send + 'static) {
         let (done, is_done) = oneshot::channel();
         let future = future.map(|()| done.send(()).unwrap());
-        tokio::spawn(run(future.boxed(), Handle::current()));
+        tokio::spawn(run(future.boxed(), BACKGROUND.handle().clone()));
         is_done.await.expect("the session panicked");
     }
 
     #[tokio::test]
     async fn large_work_moves_a_session_until_it_has_been_idle() {
         as_session(async {
-            assert_eq!(POOL.get(), Some(Pool::Foreground));
+            assert_eq!(pool(), Pool::Foreground);
             prepare_for(MAX_FOREGROUND_BYTES + 1).await;
             // A wait within a statement does not bring it back, however long that is.
             tokio::time::sleep(LONG_WAIT).await;
-            assert_eq!(POOL.get(), Some(Pool::Background));
-            while POOL.get() == Some(Pool::Background) {
+            assert_eq!(pool(), Pool::Background);
+            while pool() == Pool::Background {
                 idle(tokio::time::sleep(LONG_WAIT)).await;
             }
         })
@@ -299,30 +319,25 @@ mod tests {
                 tokio::spawn(async { std::thread::sleep(2 * LEAK_RATIO * MAX_ROUGH_USAGE) });
                 yield_now().await;
             }
-            assert_eq!(POOL.get(), Some(Pool::Background));
+            assert_eq!(pool(), Pool::Background);
         })
         .await;
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-    async fn other_tasks_run_during_a_large_expression() {
-        // The session blocks its thread until another task has run. Handing the only worker over is
-        // a race that a busy machine may lose, so a new session tries again.
-        let has_run = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
-        for _ in 0..100 {
-            let (has_run, report) = (has_run.clone(), has_run.clone());
-            as_session(async move {
-                count_work(4 * MAX_FOREGROUND_BYTES).unwrap();
-                let (sender, receiver) = std::sync::mpsc::channel();
-                tokio::spawn(async move { sender.send(()) });
-                let is_received = receiver.recv_timeout(Duration::from_secs(1)).is_ok();
-                report.store(is_received, std::sync::atomic::Ordering::Relaxed);
-            })
-            .await;
-            if has_run.load(std::sync::atomic::Ordering::Relaxed) {
-                return;
-            }
+    async fn large_expressions_take_turns_and_leave_the_only_worker_free() {
+        static IS_RUNNING: AtomicBool = AtomicBool::new(false);
+        let session = || async {
+            count_work(4 * MAX_FOREGROUND_BYTES).unwrap();
+            assert!(!IS_RUNNING.swap(true, SeqCst), "two large expressions ran at once");
+            // The session blocks its thread until another task has run.
+            let (sender, receiver) = std::sync::mpsc::channel();
+            tokio::spawn(tokio::time::sleep(10 * HANDOVER_TIME).map(move |()| sender.send(())));
+            receiver.recv_timeout(PATIENCE).expect("the session kept the only worker");
+            IS_RUNNING.store(false, SeqCst);
+        };
+        for _ in 0..5 {
+            join_all((0..4).map(|_| as_session(session()))).await;
         }
-        panic!("the session kept the only worker");
     }
 }

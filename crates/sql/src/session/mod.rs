@@ -98,7 +98,8 @@ impl<'a> Session<'a> {
                 self.client.connection.has_committed = false;
             }
             match kind {
-                b'X' => return Ok(()),
+                // A client that pipelines may still be waiting for its replies.
+                b'X' => return self.client.flush().await,
                 b'S' => self.is_skipping = false,
                 // What is left of a COPY that failed.
                 b'c' | b'd' | b'f' => continue,
@@ -190,8 +191,9 @@ impl<'a> Session<'a> {
     async fn ready(&mut self) -> Result<()> {
         self.report_settings();
         self.client.connection.send(ReadyForQuery::new(self.block.status()));
-        // Outside a block, the reply may acknowledge a commit, which must not wait for the next one.
-        if self.block.is_explicit() {
+        // A reply that acknowledges a commit must not wait for the next one. After `COMMIT; BEGIN`,
+        // it does so even inside a block.
+        if self.block.is_explicit() && !self.client.connection.has_committed {
             self.client.flush_unless_pipelined().await
         } else {
             self.client.flush().await

@@ -35,7 +35,7 @@ pub(crate) struct Client<'a> {
     /// When the client was first found to have stopped sending.
     closed_at: Option<Instant>,
     fatal: Option<Error>,
-    /// Whether the client is owed replies that [`Client::flush_unless_pipelined`] did not send.
+    /// Whether the client is owed replies or notices, which are to be sent as soon as the session waits.
     has_deferred_replies: bool,
 }
 
@@ -143,14 +143,24 @@ impl<'a> Client<'a> {
                     return result;
                 }
                 error = &mut self.tenure_ended => return Err(self.end(error)),
-                () = std::future::ready(()), if self.has_deferred_replies => self.flush().await?,
                 Ok(()) = self.cancellations.changed() => self.cancellations.mark_changed(),
                 () = until(self.deadline) => {}
-                notice = self.notices.recv() => {
+                // Notices wait in their bounded channel while the client does not read.
+                notice = self.notices.recv(), if !self.has_deferred_replies => {
                     self.pass_on_notices(notice);
-                    self.flush().await?;
+                    self.has_deferred_replies = true;
                 }
-                error = death(self.connection, &mut self.closed_at) => return Err(self.end(error)),
+                // The work must go on even if the client does not read, since others may wait for it.
+                sent = async {
+                    if self.has_deferred_replies {
+                        self.connection.flush().await
+                    } else {
+                        Err(death(self.connection, &mut self.closed_at).await)
+                    }
+                } => {
+                    sent.map_err(|error| self.end(error))?;
+                    self.has_deferred_replies = false;
+                }
             }
         }
     }
@@ -173,4 +183,41 @@ async fn death(connection: &mut Connection, closed_at: &mut Option<Instant>) -> 
     let error = connection.closed().await;
     tokio::time::sleep_until(*closed_at.get_or_insert_with(Instant::now) + CLOSE_GRACE).await;
     error
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_statement_goes_on_while_its_client_does_not_read() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut connection = Connection::new(listener.accept().await.unwrap().0);
+        // This is more than the sockets' buffers take.
+        connection.output.resize(64 << 20, 0);
+        let (_cancel, cancellations) = watch::channel(());
+        let (sender, notices) = mpsc::channel(1);
+        let mut client = Client {
+            connection: &mut connection,
+            tenure_ended: Box::pin(std::future::pending()),
+            cancellations,
+            notices,
+            deadline: None,
+            closed_at: None,
+            fatal: None,
+            has_deferred_replies: true,
+        };
+        let statement = async {
+            Notices(sender.clone()).send("working");
+            for _ in 0..10 {
+                tokio::task::yield_now().await;
+            }
+            Ok(())
+        };
+        let attending = tokio::time::timeout(Duration::from_secs(120), client.attend(statement));
+        attending.await.expect("the statement was suspended").unwrap();
+    }
 }

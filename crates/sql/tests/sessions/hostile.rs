@@ -7,8 +7,9 @@ use snapdex_memory::MemoryBudget;
 use snapdex_sql::Resources;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
-use crate::server::{Server, until};
+use crate::server::{PATIENCE, Server, until};
 
 const STARTUP: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0a\0\0";
 
@@ -23,6 +24,36 @@ async fn exchange(server: &Server, bytes: &[u8]) -> String {
 
 fn message(kind: u8, body: &[u8]) -> Vec<u8> {
     [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
+}
+
+/// The start of a session, and then each of `texts` as a simple query.
+fn pipeline(texts: &[&str]) -> Vec<u8> {
+    let queries = texts.iter().flat_map(|text| message(b'Q', format!("{text}\0").as_bytes()));
+    STARTUP.iter().copied().chain(queries).collect()
+}
+
+#[tokio::test]
+async fn a_pipeline_that_ends_the_session_inside_a_block_is_answered_in_full() {
+    let server = Server::start().await;
+    let queries = pipeline(&["BEGIN", "SHOW transaction_isolation"]);
+    let replies = exchange(&server, &[queries, message(b'X', b"")].concat()).await;
+    assert!(replies.contains("read committed"), "{replies:?}");
+}
+
+#[tokio::test]
+async fn a_commit_is_acknowledged_without_waiting_for_the_next_one_in_its_pipeline() {
+    let server = Server::start().await;
+    let mut stream = TcpStream::connect(server.address).await.unwrap();
+    let texts = ["BEGIN; DELETE FROM t WHERE id = 1; COMMIT; BEGIN; DELETE FROM t", "COMMIT"];
+    server.commits_allowed.send_replace(1);
+    stream.write_all(&pipeline(&texts)).await.unwrap();
+    let mut replies = Vec::new();
+    let reading = async {
+        while !String::from_utf8_lossy(&replies).contains("COMMIT") {
+            assert_ne!(stream.read_buf(&mut replies).await.unwrap(), 0);
+        }
+    };
+    timeout(PATIENCE, reading).await.expect("the first commit was never acknowledged");
 }
 
 #[tokio::test]

@@ -13,6 +13,9 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
+/// How long a test waits for something that must happen.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
 #[derive(Clone)]
 pub struct Server {
     pub address: SocketAddr,
@@ -22,6 +25,8 @@ pub struct Server {
     pub commit_failure: Arc<Mutex<Option<SqlState>>>,
     /// While this is false, commits and calls wait.
     pub is_flowing: watch::Sender<bool>,
+    /// How many more commits may go ahead. Any others wait.
+    pub commits_allowed: watch::Sender<usize>,
     events: Arc<Mutex<Vec<String>>>,
 }
 
@@ -44,6 +49,7 @@ impl Server {
             is_leader: watch::Sender::new(true),
             commit_failure: Arc::default(),
             is_flowing: watch::Sender::new(true),
+            commits_allowed: watch::Sender::new(usize::MAX),
             events: Arc::default(),
         };
         tokio::spawn(serve(listener, Arc::new(server.clone()), resources));
@@ -102,7 +108,7 @@ pub async fn until(condition: impl Fn() -> bool) {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(120), polling).await.expect("it never happened");
+    tokio::time::timeout(PATIENCE, polling).await.expect("it never happened");
 }
 
 #[async_trait]
@@ -165,6 +171,8 @@ impl Escort for Recorder {
     async fn commit(self: Box<Self>, transaction: Transaction) -> Result<()> {
         self.0.note("commit");
         self.0.flow().await;
+        let _ = self.0.commits_allowed.subscribe().wait_for(|allowed| *allowed > 0).await;
+        self.0.commits_allowed.send_modify(|allowed| *allowed -= 1);
         match *self.0.commit_failure.lock() {
             Some(state) => Err(state.because("the commit failed")),
             None if transaction.has_changes() => transaction.commit().map(drop),
