@@ -3,7 +3,7 @@
 //! Responses are written straight into a string. A tree of JSON values would cost more than many a
 //! search, and could not hold a sum of sixty digits or a score's shortest form.
 
-use std::fmt::{Display, Write};
+use std::fmt::{Debug, Display, Write};
 
 use snapdex_schema::FieldType;
 use snapdex_segment::number_to_double;
@@ -144,37 +144,49 @@ pub(crate) fn figure_text(figure: &Figure, field: FieldType) -> String {
         Figure::Count(count) => count.to_string(),
         Figure::Exact(units) => match i64::try_from(units) {
             Ok(units) => exact_text(itoa::Buffer::new().format(units), field),
-            Err(_) => exact_text(units, field),
+            Err(_) => exact_text(&units.to_string(), field),
         },
         Figure::Double(number) => number_text(*number, FieldType::Double),
     }
 }
 
 pub(crate) fn score_text(score: f32) -> String {
-    if score.is_finite() { format!("{score:?}") } else { double_text(score.into()) }
+    if score.is_finite() { float_text(score) } else { double_text(score.into()) }
 }
 
 pub(crate) fn double_text(double: f64) -> String {
     match double {
         f64::INFINITY => "Infinity".into(),
         f64::NEG_INFINITY => "-Infinity".into(),
-        _ => format!("{double:?}"),
+        _ => float_text(double),
     }
 }
 
 /// A decimal keeps all its digits, and a date only those that it needs.
-fn exact_text(units: impl Display, field: FieldType) -> String {
-    let (units, scale) = (units.to_string(), usize::from(scale(field)));
-    if scale == 0 {
-        return units;
-    }
+fn exact_text(units: &str, field: FieldType) -> String {
+    let scale = usize::from(scale(field));
     let (sign, digits) = units.split_at(usize::from(units.starts_with('-')));
-    let digits = format!("{digits:0>width$}", width = scale + 1);
-    let (whole, mut fraction) = digits.split_at(digits.len() - scale);
+    let mut text = String::with_capacity(units.len() + scale + 2);
+    text.push_str(sign);
+    // There is always a digit before the point.
+    text.extend(std::iter::repeat_n('0', (scale + 1).saturating_sub(digits.len())));
+    text.push_str(digits);
+    let point = text.len() - scale;
     if field == FieldType::Date {
-        fraction = fraction.trim_end_matches('0');
+        text.truncate(text.trim_end_matches('0').len().max(point));
     }
-    [sign, whole, if fraction.is_empty() { "" } else { "." }, fraction].concat()
+    if point < text.len() {
+        text.insert(point, '.');
+    }
+    text
+}
+
+/// The shortest text that reads back as the same finite number.
+fn float_text(number: impl Debug) -> String {
+    // `format!` would grow its string two or three times.
+    let mut text = String::with_capacity(32);
+    write!(text, "{number:?}").expect("a string takes any text");
+    text
 }
 
 #[cfg(test)]
