@@ -58,6 +58,7 @@ in the history, at the commit that its page names.
 - [Scores that are exact at a snapshot](exact-scores.md)
 - [Score bounds that rest on an argument](score-bounds.md)
 - [Sharing the cores, and what a search costs outside the engine](serving-a-search.md)
+- [Waking fewer threads for a search](fewer-wake-ups.md)
 - [What a search pays for writes, and what a seller waits for](searching-under-writes.md)
 - [A search over many nodes](many-shares.md)
 - [A scored search in one round](one-round.md)
