@@ -65,6 +65,11 @@ pub(super) fn offer_by_field(top: &mut TopK, matches: PartMatches, query: &Query
     let Some(docs) = docs_of_first_lists(top, matches, query)? else {
         return offer_by_zone(top, matches, query, true);
     };
+    if *top.first_keys().start() > i64::MIN {
+        // Every zone has docs on both sides of a later page.
+        return docs.each_block(matches.part.deadline, |docs| top.offer(docs));
+    }
+    // Many docs may tie on the first column, and then the zones of the next tell them apart.
     let docs = LazyDocSet::from(docs);
     let count = docs.len();
     let docs = &MatchSet::new(matches.part, matches.view, &docs, query);
