@@ -127,9 +127,10 @@ impl<'a> Share<'a> {
     fn find(&mut self, words: &Words, counts_words: bool) -> Result<Vec<WordStatistics>> {
         let (request, mut statistics) = (self.request, words.nothing());
         let (mut rows, mut candidates) = (Rows::default(), Vec::new());
-        // Anything but a page of unscored hits has to visit all the matches.
+        // A page that is ranked by several words or clauses needs all the matches, as aggregations do.
+        let is_plain = words.is_empty() || matches!(request.query, Query::Word { .. });
         let may_count =
-            words.is_empty() && request.aggregations.is_empty() && request.post_filter.is_none();
+            is_plain && request.aggregations.is_empty() && request.post_filter.is_none();
         let recall =
             Recall::new(&request.query, self.mapping, self.views, self.cache).counting(may_count);
         for (view, lexicon) in self.parts().zip(words.lexicons(self.parts())) {

@@ -218,7 +218,9 @@ impl<'a> MaxScore<'a> {
     /// How many of the first words are to be read, or `None` if the matches are better candidates.
     fn essential_words(&self, needed: f32) -> Option<usize> {
         if needed.is_nan() || needed <= 0.0 {
-            return None;
+            // Any match may be a hit. A lone word's postings are the matches, without listing them.
+            let is_lone_word = self.view.is_some() && self.words.len() == 1;
+            return (is_lone_word && needed.is_finite()).then_some(1);
         }
         if self.max_score_from(0) < needed {
             return Some(0);
