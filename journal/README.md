@@ -49,6 +49,7 @@ in the history, at the commit that its page names.
 - [One top-k for every sort](sorting.md)
 - [An index that is larger than memory](larger-than-memory.md)
 - [Matching on bitmaps, and block-max MaxScore](bitmaps-and-max-score.md)
+- [Counting matches without finding them](counting-matches.md)
 - [One aggregation engine](one-aggregation-engine.md)
 - [Counting in slots](counting-in-slots.md), which that replaced
 - [Cached counts](cached-counts.md)

@@ -4,6 +4,8 @@
 numeric column, and one bitmap for each dense term. Hits by score are found by block-max MaxScore, and queries with only constant
 scores by splitting their matches into tiers. It costs 3.3 bytes per Larkspur row.
 
+Ranges, tiers and phrases have since changed: see [counting matches](counting-matches.md).
+
 ## The problem
 
 [`bench/run varied`](varied.md) showed that matching was fast only when one rare term led. A range of doubles with NULLs took
