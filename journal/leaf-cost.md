@@ -31,7 +31,7 @@ This is `9fc3e5f` alone, after 500,000 searches, with its segments on a disk. Te
 | a category, sorted | 12% | 10% | a third went on sorting the same page again |
 | one seller | 5% | 6% | the same |
 
-Otherwise the profile was flat. The seller facet costs about 65 ns per row, where the other five together cost 20 to 50. With it, a union of two common words takes over 100 ms when it misses.
+Otherwise the profile was flat. Counting a row costs 20 to 50 ns for five facets, and about 70 with the tags and the sellers. With those, a union of two common words takes over 100 ms when it misses.
 
 ## Counts that outlive merges
 
@@ -56,7 +56,7 @@ The same mechanism does two more things.
 A word's entry now keeps its hidden docs in place of its matches. After the same 200,000 searches the cache held 495 MB, where it had held 811.
 
 We did not build **an entry for each segment**, which would survive any merge. A top keeps only its largest groups, and a group must be in every segment's list for its count to be exact. For sellers that means nearly whole lists. For
-the same reason a union is not put together from the tops of all its words: one word's top brand is seldom in another's list. About one union in ten still has to count a facet again because of that.
+the same reason a union is not put together from the tops of all its words: one word's top brand is seldom in another's list. About one union in fifteen still has to count a facet again because of that.
 
 **Rewriting a large segment still ends all of a node's entries.** That is a cold start for counts, and comes when a fifth of the segment is dead: every five hours or so at the target's writes.
 
