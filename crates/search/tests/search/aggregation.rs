@@ -431,3 +431,16 @@ fn a_log_s_rows_on_the_boundaries_of_steps_are_in_the_later_step() {
         assert_eq!(layout.answer(&request), layout.scan(&request));
     }
 }
+
+/// Rows that lie together are ruled out by their zones, but not those that tie with the extreme.
+#[test]
+fn a_cached_extreme_is_corrected_when_a_run_of_rows_is_taken_out() {
+    let rows = Vec::from_iter((0..9000).map(|id| row_with(id, "count", Value::Int(id / 4))));
+    let mut layout = sealed(&rows);
+    let aggregations = json!({"a": {"max": {"field": "count"}}, "b": {"min": {"field": "count"}}});
+    let request = layout.request(&json!({"size": 0, "aggs": aggregations}).to_string()).unwrap();
+    for hidden in [0..0, 8998..9000, 0..6, 8990..8998] {
+        hidden.for_each(|id| hide(&mut layout, id));
+        assert_eq!(layout.answer(&request).unwrap(), layout.scan(&request).unwrap());
+    }
+}
