@@ -51,7 +51,8 @@ in the history, at the commit that its page names.
 - [Matching on bitmaps, and block-max MaxScore](bitmaps-and-max-score.md)
 - [Counting matches without finding them](counting-matches.md)
 - [One aggregation engine](one-aggregation-engine.md)
-- [Counting in slots](counting-in-slots.md), which that replaced
+- [Making it cheaper for each row](aggregation-kernels.md)
+- [Counting in slots](counting-in-slots.md), which the one engine replaced
 - [Cached counts](cached-counts.md)
 - [Notes from one search to the next](notes.md)
 - [What a leaf request costs at full size](leaf-cost.md)

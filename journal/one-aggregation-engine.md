@@ -4,6 +4,7 @@
 no fast path and no general path. Every collector's state can be cached, and corrected by the rows that came and went.
 
 It replaces [counting in slots](counting-in-slots.md) and the general walk beside it. Both are last in `af2d952`.
+Its steps were [made cheaper later](aggregation-kernels.md), so the figures here are out of date.
 
 ## The problem
 
@@ -89,7 +90,7 @@ over unsorted dates is slower: slots looked a step up in one table made from the
 
 The five facets of the Larkspur mix were already on the fast path, and gained nothing with the cache off: 460 µs a search before
 and 465 after, without hits, with both binaries on one core at once. The first version was 11% slower there, until keywords were
-counted by a part's own ordinals (`term_counts.rs`).
+counted by a part's own ordinals (now `terms.rs`).
 
 ## Choices, and what lost
 

@@ -20,10 +20,11 @@
 //!
 //! Buckets are nested breadth-first: a sub-aggregation is collected only for the groups that were
 //! chosen in an earlier round, so memory never follows the product of the numbers of groups. Metrics
-//! directly below a group are the exception. They are cheap, and are sent with the group.
+//! directly below a group are the exception. They are sent with the group, unless the groups are very many.
 //!
-//! Every choice of layout or algorithm depends only on the values of the rows that are collected,
-//! never on a column's bounds, which include rows that nobody can see.
+//! No table is laid out by a column's bounds, which include rows that nobody can see. Zone maps and
+//! the dictionary's counts include them too, but they only ever save work: at worst, such a row
+//! causes rows to be read that could have been skipped.
 //!
 //! All state can be saved, and rows can be taken out of it again. That is what lets one
 //! [cache](crate::cache::CountCache) serve every aggregation: see [`execute`].
@@ -40,6 +41,7 @@ mod execute;
 mod extremes;
 mod filter;
 mod group_by;
+mod groups;
 mod metric;
 mod page;
 mod partitions;

@@ -11,7 +11,7 @@ use snapdex_schema::{FieldType, Result};
 
 use super::block::{Block, BucketOrdinal};
 use super::collector::{Collector, Planner, Replies, ReplySlot};
-use super::group_by::Groups;
+use super::groups::Groups;
 use super::pass::Pass;
 use super::scan::{Context, Purpose, Scan};
 use super::source::Keys;

@@ -12,7 +12,7 @@ use snapdex_schema::Result;
 
 use super::block::{Block, BucketOrdinal};
 use super::collector::{Collector, Planner, Replies, ReplySlot};
-use super::group_by::Groups;
+use super::groups::Groups;
 use super::page::VisibleValues;
 use super::partitions::PartitionedCounts;
 use super::scan::{Context, Purpose, Scan};
