@@ -6,7 +6,7 @@ for sixteen rows, and use what a segment already knows (zone maps, the dictionar
 
 ## The problem
 
-The aggregating kinds cost about 10 ns for each matching row, and were only 2 to 7 times cheaper than in OpenSearch. Profiles showed no
+The aggregating kinds cost about 10 ns for each matching row, and were only 2 to 8 times cheaper than in OpenSearch. Profiles showed no
 single cause. Every column was read with gather instructions, even for neighbouring docs. Every selection made a list of positions and then
 gathered by it. Sorted dates were read and rounded one by one. A `composite` grouped nearly all rows before it dropped any, and with two
 arrays it took one row at a time, at 500 ns each.
@@ -88,7 +88,7 @@ None of these was committed, since each was a few lines.
 |---|---|
 | No records at all: every lane alone | 8% cheaper over the 29 kinds, and up to 37%. But records [halve a Larkspur search](segment-format.md#which-columns-lie-together) on a large shard, and the copies gain about as much. |
 | Blocks of 1,024, 2,048 and 4,096 rows | 2,308, 2,228 and 2,128 µs. The last was kept. |
-| Counting keywords only by global ordinals, which would have been less code | A quarter of the time of a large facet went into translating each row. |
+| Counting keywords only by global ordinals, which would have been less code | A quarter of the time of a large facet went into translating and looking up each row. |
 | Four partial sums of 64 bits for each bucket | Twice as fast in a microbenchmark, but between 2% slower and 13% faster in searches. |
 | Prefetching the sums, counts and keys of large tables | No gain. |
 | Scalar loads for scattered docs, with no prefetching or with it 24 or 64 docs ahead | 4% to 9% slower than prefetching all and then gathering. |
