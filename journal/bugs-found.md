@@ -133,3 +133,6 @@
 | The acknowledgement of a pipelined `COMMIT; BEGIN` waited for the next commit, however long that took. | review | An exchange that has committed is always answered at once. | `sql/sessions/hostile/a_commit_is_acknowledged_without_waiting_for_the_next_one_in_its_pipeline` |
 | A client that did not read its deferred replies or its notices suspended its running statement, with whatever that held, beyond the reach of `statement_timeout` and of a request to cancel. | review | The statement runs while they are sent. | `sql/wire/client/a_statement_goes_on_while_its_client_does_not_read` |
 | On a busy machine, a large expression could keep its worker: the handover to a new thread was given one millisecond. The test hid this by trying 100 times. | review | The handover waits until another thread has run a task. | `sql/scheduling/large_expressions_take_turns_and_leave_the_only_worker_free` |
+| On PostgreSQL, a table's owner could still write without the capture, by making the triggers depend on another extension and dropping that before an `ANALYZE` and an abort. Searches then lacked those rows for good. | review | Every drop of one of the triggers makes a new version of the row in `pg_class`. | `postgres/tables/triggers_dropped_with_another_extension` |
+| On PostgreSQL, an owner could drop the primary key in the middle of a statement, repeat a key, and add the primary key again. The index kept the wrong row. | review | The capture of each row checks the key. | `postgres/refusals/a_key_dropped_within_a_statement` |
+| On PostgreSQL, the same could be done in separate transactions, while a lock on `snapdex.indexes` kept the relay from noticing that the key was gone. | review | The same. | `postgres/refusals/a_key_dropped_behind_a_lock` |

@@ -66,6 +66,13 @@ folded while an earlier statement is bound runs in the same transaction, and `AN
 The flag is also part of the identity now.
 `DISCARD TEMP` can drop a key whose type is a temporary domain without `drop_index`, so a write is also refused while `relhasindex` is off.
 
+Both fixes were at first too narrow, for one reason: the relay only samples an identity, so it misses a change that is undone before it looks again.
+
+- `drop_index` is not the only way to drop the triggers. Their table's owner can run `ALTER TRIGGER ... DEPENDS ON EXTENSION`, and drop that extension. After the abort, a write and a `CREATE TRIGGER` left
+  the identity as it had been. The new version is now made in the hook that PostgreSQL calls for every dropped object.
+- The key was checked when a statement began, and only if the transaction had the table locked exclusively. But `DISCARD TEMP` can drop it in the middle of a statement, through an `INCLUDE` column, and it can be
+  added again afterwards. Now the capture of each row checks that the index's own key is the primary key.
+
 ### What it leaves room for
 
 - *Partitions:* a descriptor would have one identity for each partition, and a mismatch would spoil only that one.

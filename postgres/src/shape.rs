@@ -45,6 +45,11 @@ impl Shape {
         self.key.kind
     }
 
+    /// Whether PostgreSQL keeps the index's key unique in the table just now.
+    pub fn is_key_enforced(&self, table: &Table) -> bool {
+        table.maintains_indexes() && table.key_place() == Some(self.key.place)
+    }
+
     /// The places of the columns that it reads.
     pub fn places(&self) -> Vec<u16> {
         self.columns().map(|column| column.place).collect()

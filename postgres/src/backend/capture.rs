@@ -25,21 +25,19 @@ pub fn before_writing(id: TableId) {
     if triggers::fitting(&table) == Fitting::Absent {
         return;
     }
-    // Only with this lock can the statement be running within a command that changes the table.
-    let is_exclusive = id.is_locked(Lock::Exclusive);
     // The change could go to the old storage after that has been copied.
-    if is_exclusive && pg::is_moving_rows() {
+    if pg::is_moving_rows() && id.is_locked(Lock::Exclusive) {
         refuse!(
             NOT_SUPPORTED,
             "cannot write \"{}\" while CLUSTER or VACUUM FULL moves its rows",
             table.name()
         );
     }
-    // One ALTER TABLE can drop the key, call a user's function, and add the key again.
-    let lacks_key = !table.maintains_indexes() || (is_exclusive && table.key_place().is_none());
     with_session(|session| {
-        if lacks_key && is_followed(session, id).or_raise() {
-            refuse!(NOT_SUPPORTED, "cannot write \"{}\" while it has no primary key", table.name());
+        // Each row's capture checks the key too. But another session can turn this flag on again
+        // after the statement has decided to skip the SQL indexes.
+        if !table.maintains_indexes() && is_followed(session, id).or_raise() {
+            refuse_without_key(&table);
         }
         session.transaction.captured.watch(&table);
         if !session.transaction.captured.has_all(id) && is_followed(session, id).or_raise() {
@@ -53,7 +51,7 @@ pub fn in_hand(Written { table, cid, old, new }: Written) {
     with_session(|session| {
         let captures = session.captures(table.id())?;
         session.transaction.captured.count(table, old.is_some(), new.is_some());
-        send(session, table.id(), &captures, cid, old, new)
+        send(session, table, &captures, cid, old, new)
     })
     .or_raise();
 }
@@ -78,7 +76,7 @@ pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
             );
         }
         let cid = made_by.or(ended_by).unwrap_or_default();
-        with_session(|session| send(session, table.id(), &captures, cid, old, new)).or_raise();
+        with_session(|session| send(session, &table, &captures, cid, old, new)).or_raise();
     }
 }
 
@@ -90,22 +88,35 @@ fn is_followed(session: &mut Session, table: TableId) -> Result<bool> {
         && captures.iter().any(|capture| edits.retired().all(|it| it != capture.generation)))
 }
 
+fn refuse_without_key(table: &Table) -> ! {
+    refuse!(NOT_SUPPORTED, "cannot write \"{}\" while it has no primary key", table.name());
+}
+
 /// An insert has no `old`, a delete has no `new`, and an update has both.
 fn send(
     session: &mut Session,
-    table: TableId,
+    table: &Table,
     captures: &[Capture],
     cid: Cid,
     old: Option<Cells>,
     new: Option<Cells>,
 ) -> Result<()> {
     if let Some(maker) = old.as_ref().and_then(Cells::concurrent_maker) {
-        session.transaction.overwrites.note(table, maker, cid);
+        session.transaction.overwrites.note(table.id(), maker, cid);
     }
     for Capture { generation, shape } in captures {
+        let edits = &session.transaction.edits;
+        if edits.retired().any(|it| it == *generation) {
+            continue;
+        }
+        // A side record names a row by its key, which must therefore be unique at every instant.
+        // The key can be dropped even in the middle of a statement, and be back before the relay
+        // next checks the table's identity. A table that is being replaced will be scanned anyway.
+        if !shape.is_key_enforced(table) && edits.replaced().all(|it| it != table.id()) {
+            refuse_without_key(table);
+        }
         let update = old.as_ref().zip(new.as_ref());
-        let is_unchanged = update.is_some_and(|(old, new)| shape.is_unchanged(old, new));
-        if is_unchanged || session.transaction.edits.retired().any(|it| it == *generation) {
+        if update.is_some_and(|(old, new)| shape.is_unchanged(old, new)) {
             continue;
         }
         if let Some(old) = &old {

@@ -248,6 +248,8 @@ unsafe extern "C-unwind" fn on_access(
         && is_ours()
     {
         (installed().hooks.dropping_extension)();
+    } else if access == pg_sys::ObjectAccessType::OAT_DROP && class == pg_sys::TriggerRelationId {
+        triggers::before_drop(object);
     } else if access == pg_sys::ObjectAccessType::OAT_TRUNCATE {
         (installed().hooks.replacing)(TableId(object.to_u32()));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER

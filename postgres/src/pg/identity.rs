@@ -89,7 +89,8 @@ impl Identity {
     pub fn read(table: TableId, places: &[u16], snapshot: &Snapshot) -> Option<Identity> {
         let class = class(table, snapshot.0)?;
         let is_related = |index, column| {
-            !scan(PG_INHERITS.into(), index, column, table, snapshot.0, |_| Some(())).is_empty()
+            !scan(PG_INHERITS.into(), index, column, table.oid(), snapshot.0, |_| Some(()))
+                .is_empty()
         };
         Some(Identity {
             database: DatabaseId::current(),
@@ -136,7 +137,8 @@ fn class(table: TableId, snapshot: pg_sys::Snapshot) -> Option<pg_sys::FormData_
     // SAFETY: the tuple is a row of `pg_class`, whose form has only columns of fixed size.
     let read = |tuple| Some(unsafe { form::<pg_sys::FormData_pg_class>(tuple).read() });
     let column = pg_sys::Anum_pg_class_oid;
-    scan(pg_sys::RelationRelationId, pg_sys::ClassOidIndexId, column, table, snapshot, read).pop()
+    scan(pg_sys::RelationRelationId, pg_sys::ClassOidIndexId, column, table.oid(), snapshot, read)
+        .pop()
 }
 
 fn columns(table: TableId, places: &[u16], snapshot: &Snapshot) -> Vec<ColumnIdentity> {
@@ -153,7 +155,8 @@ fn columns(table: TableId, places: &[u16], snapshot: &Snapshot) -> Vec<ColumnIde
     };
     let index = pg_sys::AttributeRelidNumIndexId;
     let column = pg_sys::Anum_pg_attribute_attrelid;
-    let mut columns = scan(pg_sys::AttributeRelationId, index, column, table, snapshot.0, read);
+    let mut columns =
+        scan(pg_sys::AttributeRelationId, index, column, table.oid(), snapshot.0, read);
     columns.sort_by_key(|column| column.number);
     columns
 }
@@ -167,8 +170,15 @@ fn primary_key(table: TableId, snapshot: &Snapshot) -> Vec<i16> {
             .then(|| std::slice::from_raw_parts(numbers, (*index).indnkeyatts as usize).to_vec())
     };
     let column = pg_sys::Anum_pg_index_indrelid;
-    scan(pg_sys::IndexRelationId, pg_sys::IndexIndrelidIndexId, column, table, snapshot.0, read)
-        .concat()
+    scan(
+        pg_sys::IndexRelationId,
+        pg_sys::IndexIndrelidIndexId,
+        column,
+        table.oid(),
+        snapshot.0,
+        read,
+    )
+    .concat()
 }
 
 fn triggers(table: TableId, snapshot: &Snapshot) -> Vec<(u32, u32)> {
@@ -176,23 +186,40 @@ fn triggers(table: TableId, snapshot: &Snapshot) -> Vec<(u32, u32)> {
     let read = |tuple: HeapTuple| unsafe {
         let trigger = form::<pg_sys::FormData_pg_trigger>(tuple);
         let xmin = pg_sys::HeapTupleHeaderGetRawXmin((*tuple).t_data);
-        // All of PostgreSQL's own internal triggers belong to constraints.
-        ((*trigger).tgisinternal && (*trigger).tgconstraint == Oid::INVALID)
-            .then(|| ((*trigger).oid.to_u32(), xmin.into()))
+        is_capturing(&*trigger).then(|| ((*trigger).oid.to_u32(), xmin.into()))
     };
     let index = pg_sys::TriggerRelidNameIndexId;
     let column = pg_sys::Anum_pg_trigger_tgrelid;
-    let mut triggers = scan(pg_sys::TriggerRelationId, index, column, table, snapshot.0, read);
+    let mut triggers =
+        scan(pg_sys::TriggerRelationId, index, column, table.oid(), snapshot.0, read);
     triggers.sort_unstable();
     triggers
 }
 
-/// Reads the rows of a system catalogue that have `table` in `column`, the first column of `index`.
+/// The table that a trigger is on, if it is one of ours.
+pub(super) fn captured_table(trigger: Oid) -> Option<TableId> {
+    let read = |tuple| {
+        // SAFETY: the tuple is a row of `pg_trigger`.
+        let trigger = unsafe { &*form::<pg_sys::FormData_pg_trigger>(tuple) };
+        is_capturing(trigger).then(|| TableId(trigger.tgrelid.to_u32()))
+    };
+    let index = pg_sys::TriggerOidIndexId;
+    let column = pg_sys::Anum_pg_trigger_oid;
+    // Without a snapshot, the scan takes the one that PostgreSQL uses for its catalogues.
+    scan(pg_sys::TriggerRelationId, index, column, trigger, std::ptr::null_mut(), read).pop()
+}
+
+/// All of PostgreSQL's own internal triggers belong to constraints.
+fn is_capturing(trigger: &pg_sys::FormData_pg_trigger) -> bool {
+    trigger.tgisinternal && trigger.tgconstraint == Oid::INVALID
+}
+
+/// Reads the rows of a system catalogue that have `object` in `column`, the first column of `index`.
 fn scan<T>(
     catalogue: Oid,
     index: u32,
     column: u32,
-    table: TableId,
+    object: Oid,
     snapshot: pg_sys::Snapshot,
     read: impl Fn(HeapTuple) -> Option<T>,
 ) -> Vec<T> {
@@ -202,7 +229,7 @@ fn scan<T>(
     unsafe {
         let equals = pg_sys::BTEqualStrategyNumber as _;
         let operator = pg_sys::F_OIDEQ.into();
-        pg_sys::ScanKeyInit(&mut key, column as _, equals, operator, table.oid().into());
+        pg_sys::ScanKeyInit(&mut key, column as _, equals, operator, object.into());
         let relation = pg_sys::table_open(catalogue, Lock::Read as _);
         let scan = pg_sys::systable_beginscan(relation, index.into(), true, snapshot, 1, &mut key);
         loop {

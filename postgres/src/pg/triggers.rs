@@ -16,7 +16,7 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
 
-use super::{Lock, Table, TableId, c_string, elements, is_in_extension, transaction};
+use super::{Lock, Table, TableId, c_string, elements, identity, is_in_extension, transaction};
 use crate::error::refuse;
 
 /// Begins each one's name.
@@ -104,11 +104,7 @@ fn replace(table: &Table) {
 
 /// Removes them. That keeps everybody out until the transaction ends.
 pub fn remove(table: &Table) {
-    let triggers = ours(table);
-    if triggers.is_empty() {
-        return;
-    }
-    for (trigger, _) in triggers {
+    for (trigger, _) in ours(table) {
         let address = pg_sys::ObjectAddress {
             classId: pg_sys::TriggerRelationId,
             objectId: trigger,
@@ -118,16 +114,21 @@ pub fn remove(table: &Table) {
         // SAFETY: it takes its own locks.
         unsafe { pg_sys::performDeletion(&address, pg_sys::DropBehavior::DROP_RESTRICT, flags) };
     }
-    rewrite_class_row(table);
-    transaction::next_command();
 }
 
-/// Gives the table's row in `pg_class` a new version, with the same contents.
+/// If the trigger that PostgreSQL is about to drop is ours, gives its table's row in `pg_class` a
+/// new version, with the same contents.
 ///
 /// `ANALYZE` clears `relhastriggers` in place if it finds no triggers, and an abort does not undo
 /// that. The triggers would come back and never fire. This way it clears the flag in a version that
 /// the abort discards.
-fn rewrite_class_row(table: &Table) {
+///
+/// [`remove`] is not the only way to drop them. A table's owner can make them depend on another
+/// extension, and then drop that.
+pub(super) fn before_drop(trigger: Oid) {
+    let Some(id) = identity::captured_table(trigger) else { return };
+    transaction::expect_no_lazy_vacuum();
+    let Some(table) = Table::open(id, Lock::Exclusive) else { return };
     let class = Table::open(TableId(pg_sys::RelationRelationId.to_u32()), Lock::Write);
     let class = class.expect("pg_class exists");
     // SAFETY: the table is locked exclusively, so nobody else changes its row, which we have copied.
