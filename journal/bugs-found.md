@@ -136,3 +136,4 @@
 | On PostgreSQL, a table's owner could still write without the capture, by making the triggers depend on another extension and dropping that before an `ANALYZE` and an abort. Searches then lacked those rows for good. | review | Every drop of one of the triggers makes a new version of the row in `pg_class`. | `postgres/tables/triggers_dropped_with_another_extension` |
 | On PostgreSQL, an owner could drop the primary key in the middle of a statement, repeat a key, and add the primary key again. The index kept the wrong row. | review | The capture of each row checks the key. | `postgres/refusals/a_key_dropped_within_a_statement` |
 | On PostgreSQL, the same could be done in separate transactions, while a lock on `snapdex.indexes` kept the relay from noticing that the key was gone. | review | The same. | `postgres/refusals/a_key_dropped_behind_a_lock` |
+| On PostgreSQL, an owner could replace the primary key of an indexed table by a damaged unique index, with `ADD PRIMARY KEY USING INDEX`, and then repeat a key. | review | The constraint is part of the identity, and a new one causes a rebuild, which checks its B-tree. | `postgres/refusals/a_damaged_index_as_the_key` |

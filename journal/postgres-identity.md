@@ -73,6 +73,10 @@ Both fixes were at first too narrow, for one reason: the relay only samples an i
 - The key was checked when a statement began, and only if the transaction had the table locked exclusively. But `DISCARD TEMP` can drop it in the middle of a statement, through an `INCLUDE` column, and it can be
   added again afterwards. Now the capture of each row checks that the index's own key is the primary key.
 
+A build checks one B-tree, but the identity named only the key's column, so `ADD PRIMARY KEY USING INDEX` could swap in a damaged B-tree. The identity now has the constraint's OID, which `REINDEX CONCURRENTLY` keeps,
+and a new constraint causes a rebuild. Checking only the new B-tree would be cheaper, but a function that the same `ALTER TABLE` calls could repeat a key and hide the evidence before the check.
+The price is that widening a `varchar` key rebuilds the index too, because PostgreSQL makes the constraint again.
+
 ### What it leaves room for
 
 - *Partitions:* a descriptor would have one identity for each partition, and a mismatch would spoil only that one.

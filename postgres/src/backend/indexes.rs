@@ -2,8 +2,8 @@
 //!
 //! No list of harmful commands is kept. After any command, each indexed table that the transaction
 //! has locked strongly enough to have changed is described afresh. If its index would no longer be
-//! the same, the command is refused; unless it rewrote the table, and then the index is rebuilt
-//! too.
+//! the same, the command is refused; unless it rewrote the table or replaced its primary key, and
+//! then the index is rebuilt too.
 //!
 //! None of this is needed for an answer to be right. If a command goes unnoticed here, the table no
 //! longer has the [`Identity`] that its index recorded, and the index is stale.
@@ -144,12 +144,19 @@ fn review(table: &Table, entry: &Entry) {
         // This command was run by the one that is rewriting the table, which has yet to finish.
         return;
     }
+    // A build checks the new key's B-tree. An unfinished ALTER TABLE may have changed the columns
+    // and not yet the rows, so the build must wait for its end.
+    let has_new_key =
+        found.key_constraint != expected.key_constraint && !pg::is_nested_in_alteration();
     let problem = match (table.obstacle(), Shape::parse(table, &catalogue::body(entry.table))) {
         (Some(obstacle), _) => format!("the table then {obstacle}"),
         _ if fitting == Fitting::Partial => "it needs all its triggers, always enabled".into(),
         (_, Err(error)) => error.reason,
         (_, Ok(_)) if is_rewritten => return renew(table, entry),
         (_, Ok((definition, shape))) if definition == *old.definition && shape == old.shape => {
+            if has_new_key {
+                return renew(table, entry);
+            }
             // A column may have another type that is stored in the same way, as `varchar` and
             // `text` are. Any other difference remains, and makes the index stale.
             expected.columns = found.columns;

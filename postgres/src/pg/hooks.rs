@@ -119,6 +119,12 @@ pub fn is_altering_or_truncating() -> bool {
     COMMANDS.with_borrow(|all| all.iter().any(|it| kinds.contains(&it.kind)))
 }
 
+/// Whether the innermost command was run by an `ALTER TABLE` that has yet to finish.
+pub fn is_nested_in_alteration() -> bool {
+    COMMANDS
+        .with_borrow(|all| all.iter().rev().skip(1).any(|it| it.kind == NodeTag::T_AlterTableStmt))
+}
+
 /// How many utility commands are running, one within another.
 pub fn command_depth() -> usize {
     COMMANDS.with_borrow(Vec::len)

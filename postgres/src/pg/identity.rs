@@ -16,13 +16,18 @@ use super::{Lock, Snapshot, TableId, string};
 const PG_INHERITS: u32 = 2611;
 const PG_INHERITS_CHILD_INDEX: u32 = 2680;
 const PG_INHERITS_PARENT_INDEX: u32 = 2187;
+const PG_CONSTRAINT: u32 = 2606;
+const PG_CONSTRAINT_TABLE_INDEX: u32 = 2665;
+/// The number of `pg_constraint.conrelid`.
+const CONRELID_COLUMN: u32 = 8;
 
 /// The system catalogues and indexes that the relay reads, directly or to refill a cache.
-const RELAY_READS: [&[u32]; 11] = [
+const RELAY_READS: [&[u32]; 12] = [
     &[1259, 2662, 2663], // pg_class
     &[1249, 2659],       // pg_attribute
     &[2610, 2678, 2679], // pg_index
-    &[2620, 2701],       // pg_trigger
+    &[PG_CONSTRAINT, PG_CONSTRAINT_TABLE_INDEX],
+    &[2620, 2701], // pg_trigger
     &[PG_INHERITS, PG_INHERITS_CHILD_INDEX, PG_INHERITS_PARENT_INDEX],
     &[2615, 2684], // pg_namespace
     &[3079, 3081], // pg_extension
@@ -54,6 +59,9 @@ pub struct Identity {
     has_parent_or_child: bool,
     /// The column numbers of the primary key, unless that is missing or deferrable.
     key: Vec<i16>,
+    /// The OID of the primary key's constraint, which `REINDEX` keeps. A build checks only that
+    /// one's B-tree, and `ADD PRIMARY KEY USING INDEX` can put a damaged one in its place.
+    pub key_constraint: Option<u32>,
     /// Each capturing trigger's OID, and the `xmin` of its row. The `xmin` gives away a trigger
     /// that was disabled and then enabled again.
     triggers: Vec<(u32, u32)>,
@@ -105,6 +113,7 @@ impl Identity {
             has_parent_or_child: is_related(PG_INHERITS_CHILD_INDEX, 1)
                 || is_related(PG_INHERITS_PARENT_INDEX, 2),
             key: primary_key(table, snapshot),
+            key_constraint: key_constraint(table, snapshot),
             triggers: triggers(table, snapshot),
         })
     }
@@ -181,6 +190,24 @@ fn primary_key(table: TableId, snapshot: &Snapshot) -> Vec<i16> {
     .concat()
 }
 
+fn key_constraint(table: TableId, snapshot: &Snapshot) -> Option<u32> {
+    /// The first columns of `pg_constraint`.
+    #[repr(C)]
+    struct Constraint {
+        oid: Oid,
+        name: pg_sys::NameData,
+        namespace: Oid,
+        kind: u8,
+    }
+    let read = |tuple| {
+        // SAFETY: the tuple is a row of `pg_constraint`.
+        let constraint = unsafe { &*form::<Constraint>(tuple) };
+        (constraint.kind == b'p').then(|| constraint.oid.to_u32())
+    };
+    let index = PG_CONSTRAINT_TABLE_INDEX;
+    scan(PG_CONSTRAINT.into(), index, CONRELID_COLUMN, table.oid(), snapshot.0, read).pop()
+}
+
 fn triggers(table: TableId, snapshot: &Snapshot) -> Vec<(u32, u32)> {
     // SAFETY: the tuple is a row of `pg_trigger`. Freezing it leaves its raw `xmin` as it was.
     let read = |tuple: HeapTuple| unsafe {
@@ -214,7 +241,7 @@ fn is_capturing(trigger: &pg_sys::FormData_pg_trigger) -> bool {
     trigger.tgisinternal && trigger.tgconstraint == Oid::INVALID
 }
 
-/// Reads the rows of a system catalogue that have `object` in `column`, the first column of `index`.
+/// Reads a system catalogue's rows that have `object` in `column`, the first column of `index`.
 fn scan<T>(
     catalogue: Oid,
     index: u32,

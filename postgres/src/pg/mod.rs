@@ -37,7 +37,7 @@ use pgrx::pg_sys;
 pub use self::cells::{Cells, Column, Kind, Tid};
 pub use self::hooks::{
     Ending, Hooks, Invocation, command_depth, install_hooks, is_altering_or_truncating,
-    is_moving_rows, is_preloading, reserve_settings, rewritten_table,
+    is_moving_rows, is_nested_in_alteration, is_preloading, reserve_settings, rewritten_table,
 };
 pub use self::identity::{DatabaseId, Identity, Storage, try_lock_system_catalogues};
 pub use self::indexes_table::IndexesTable;
