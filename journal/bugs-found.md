@@ -137,3 +137,5 @@
 | On PostgreSQL, an owner could drop the primary key in the middle of a statement, repeat a key, and add the primary key again. The index kept the wrong row. | review | The capture of each row checks the key. | `postgres/refusals/a_key_dropped_within_a_statement` |
 | On PostgreSQL, the same could be done in separate transactions, while a lock on `snapdex.indexes` kept the relay from noticing that the key was gone. | review | The same. | `postgres/refusals/a_key_dropped_behind_a_lock` |
 | On PostgreSQL, an owner could replace the primary key of an indexed table by a damaged unique index, with `ADD PRIMARY KEY USING INDEX`, and then repeat a key. | review | The constraint is part of the identity, and a new one causes a rebuild, which checks its B-tree. | `postgres/refusals/a_damaged_index_as_the_key` |
+| A node that had lost only its links with the database let every search time out. | a fault test | It gets its snapshots through another node. | the simulation's lasting partial cut, which now searches at every node |
+| One slow search on an idle node counted as a stall, so a flood that followed was allowed a queue of 3 s. | review | A stall needs several searches in progress. | `one_slow_search_is_not_a_stall` |
