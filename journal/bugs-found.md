@@ -139,3 +139,4 @@
 | On PostgreSQL, an owner could replace the primary key of an indexed table by a damaged unique index, with `ADD PRIMARY KEY USING INDEX`, and then repeat a key. | review | The constraint is part of the identity, and a new one causes a rebuild, which checks its B-tree. | `postgres/refusals/a_damaged_index_as_the_key` |
 | A node that had lost only its links with the database let every search time out. | a fault test | It gets its snapshots through another node. | the simulation's lasting partial cut, which now searches at every node |
 | One slow search on an idle node counted as a stall, so a flood that followed was allowed a queue of 3 s. | review | A stall needs several searches in progress. | `one_slow_search_is_not_a_stall` |
+| A flood of silent HTTP connections made a node close the kept-alive connections of working clients, and a request that was on its way failed. | `bench/run hostile` | While most connections have never sent a request, only those are closed. | `node/http/connections/new_connections_are_evicted_first_only_while_they_are_the_majority` |

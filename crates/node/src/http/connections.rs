@@ -4,6 +4,9 @@
 //! an unread response takes memory. So the number of connections is limited, and so is the time that
 //! a client may keep one waiting. At the limit, the connections that have been idle for longest make
 //! way for new ones, as in nginx, so that idle clients cannot lock others out.
+//!
+//! A client may be sending a request just as its connection is closed, and that request then fails. So
+//! while most connections have never sent a request, only those are closed, as in a segmented LRU cache.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +29,9 @@ const EVICTION_RATIO: usize = 32;
 /// What a connection is doing. At the limit, connections are closed in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
-    /// It waits for a request.
+    /// It waits for its first request.
+    New,
+    /// It waits for another request.
     Idle,
     /// It has a response that the client has not read yet.
     Sending,
@@ -57,7 +62,7 @@ impl ConnectionState {
 
     fn has_timed_out(&self, now: Instant) -> bool {
         match self.get() {
-            (Phase::Idle, since) => now >= since + IDLE_TIMEOUT,
+            (Phase::New | Phase::Idle, since) => now >= since + IDLE_TIMEOUT,
             (Phase::Sending, since) => now >= since + TRANSFER_TIMEOUT,
             (Phase::Serving, _) => false,
         }
@@ -77,7 +82,7 @@ impl Connections {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let state = ConnectionState(Arc::new(Mutex::new((Phase::Idle, Instant::now()))));
+        let state = ConnectionState(Arc::new(Mutex::new((Phase::New, Instant::now()))));
         let task = self.tasks.spawn(serve(state.clone()));
         self.open.insert(task.id(), (task, state));
     }
@@ -90,7 +95,10 @@ impl Connections {
 
     fn evict(&mut self) {
         let mut ranked: Vec<_> = self.open.iter().map(|(&id, it)| (it.1.get(), id)).collect();
-        ranked.sort_unstable_by_key(|&(state, _)| state);
+        // If new connections are few, even the oldest of them may only just have been accepted.
+        let new = ranked.iter().filter(|((phase, _), _)| *phase == Phase::New).count();
+        let first_phase = if 2 * new > ranked.len() { Phase::New } else { Phase::Idle };
+        ranked.sort_unstable_by_key(|&((phase, since), _)| (phase.max(first_phase), since));
         for (_, id) in &ranked[..ranked.len().div_ceil(EVICTION_RATIO)] {
             self.open.remove(id).inspect(|(task, _)| task.abort());
         }
@@ -160,6 +168,22 @@ mod tests {
         advance(IDLE_TIMEOUT - TRANSFER_TIMEOUT).await;
         connections.close_timed_out();
         assert_eq!(phases(&connections), [Phase::Serving]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_connections_are_evicted_first_only_while_they_are_the_majority() {
+        let mut connections = Connections::default();
+        for phase in [Phase::Idle, Phase::New, Phase::New] {
+            advance(SWEEP_INTERVAL).await;
+            open(&mut connections, phase);
+        }
+        connections.evict();
+        assert_eq!(phases(&connections), [Phase::New, Phase::Idle]);
+        connections.evict();
+        assert_eq!(phases(&connections), [Phase::New]);
+        advance(IDLE_TIMEOUT).await;
+        connections.close_timed_out();
+        assert_eq!(phases(&connections), []);
     }
 
     #[tokio::test(start_paused = true)]
