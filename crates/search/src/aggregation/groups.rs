@@ -36,6 +36,8 @@ pub(super) struct Groups<'a> {
     dense: Option<DenseCounts>,
     /// The same for the part that is being scanned, by its own ordinals.
     term_counts: TermSlots,
+    /// The [`Scan::id`] of the last block.
+    last_scan: Option<usize>,
 }
 
 impl<'a> Groups<'a> {
@@ -43,10 +45,13 @@ impl<'a> Groups<'a> {
         let by = GroupBy::new(of, context)?;
         let metrics: Vec<_> = inline_metrics(of).map(|(_, it)| Metrics::new(it, context)).collect();
         let dense = (by.levels.len() == 1 && metrics.is_empty()).then(DenseCounts::default);
-        Ok(Groups { by, counts: Vec::new(), metrics, dense, term_counts: TermSlots::default() })
+        let term_counts = TermSlots::default();
+        Ok(Groups { by, counts: Vec::new(), metrics, dense, term_counts, last_scan: None })
     }
 
     pub fn collect(&mut self, block: Block, windows: &mut Windows, scan: &Scan) -> Result<()> {
+        // The way of counting may change in the middle of a scan, after a flush or when metrics are dropped.
+        let is_first_block = self.last_scan.replace(scan.id) != Some(scan.id);
         // A table that is soon to be cleared has to see its groups as they come.
         let is_expected_to_grow = self.by.levels[0].table.max_rows.is_none();
         let Some(dense) = self.dense.as_mut().filter(|_| is_expected_to_grow) else {
@@ -62,6 +67,7 @@ impl<'a> Groups<'a> {
                 (field, source.keeps_nulls()),
                 &mut reader.keywords,
                 block,
+                scan.is_top && is_first_block,
                 scan,
             )?;
             return scan.context.deadline.spend(block.docs.len());
@@ -81,10 +87,9 @@ impl<'a> Groups<'a> {
     }
 
     /// Gives up all but the first `len` metrics, in the middle of a scan. There must be one source.
-    pub fn truncate_metrics(&mut self, len: usize, scan: &Scan) {
+    pub fn truncate_metrics(&mut self, len: usize) {
         self.metrics.truncate(len);
         self.dense = (len == 0).then(DenseCounts::default);
-        self.term_counts.begin_late(scan);
     }
 
     pub fn end_part(&mut self, scan: &Scan) -> Result<()> {

@@ -32,10 +32,8 @@ pub(super) struct TermSlots {
     stride: u32,
     /// Either counts or groups.
     slots: Vec<u32>,
-    /// Whether the counts are already those of all the scan's rows.
-    are_complete: bool,
-    /// The scan, if any, whose first rows were counted in another way.
-    late_scan: Option<usize>,
+    /// The last scan whose rows were all counted at once, so that its later blocks must be ignored.
+    finished_scan: Option<usize>,
     places: Vec<u32>,
     selection: Selection,
 }
@@ -58,16 +56,10 @@ impl TermSlots {
                 (scan.part_rows >= MIN_PART_ROWS).then(|| scan.reader.terms(field).len() + 1);
             self.stride =
                 stride.filter(|&it| u64::from(it) * parents as u64 <= max_len).unwrap_or(0);
-            self.are_complete = false;
             self.slots.clear();
             self.slots.resize(self.stride as usize * parents, filler);
         }
         self.stride > 0
-    }
-
-    /// Notes that some of this scan's rows will never be given to it.
-    pub fn begin_late(&mut self, scan: &Scan) {
-        self.late_scan = Some(scan.id);
     }
 
     /// Forgets the counts or the groups.
@@ -85,24 +77,26 @@ impl TermSlots {
     }
 
     /// Counts a block's rows. The slots of NULLs mean nothing unless it `keeps_nulls`.
+    ///
+    /// It `gets_all_rows` if this is the scan's first block, and all the others will follow.
     pub fn count(
         &mut self,
         (field, keeps_nulls): (FieldId, bool),
         reader: &mut KeywordReader,
         block: Block,
+        gets_all_rows: bool,
         scan: &Scan,
     ) -> Result<()> {
-        if self.are_complete {
+        if self.finished_scan == Some(scan.id) {
             return Ok(());
         }
         // Reading a term's number of docs costs about as much as counting sixteen rows.
         let other_docs = u64::from(scan.reader.len()) - scan.part_rows;
-        let gets_all_rows = scan.is_top && self.late_scan != Some(scan.id);
         if gets_all_rows
             && !keeps_nulls
             && other_docs + 16 * u64::from(self.stride) < scan.part_rows
         {
-            self.are_complete = true;
+            self.finished_scan = Some(scan.id);
             return self.count_by_subtraction(field, reader, scan);
         }
         // An array's NULL elements must not be taken for rows with no value.

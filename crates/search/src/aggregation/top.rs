@@ -109,7 +109,7 @@ impl<'a> TopCollector<'a> {
             && scan.pass_rows > 8 * groups as u64
             && self.asks.iter().all(wants_few)
         {
-            self.groups.truncate_metrics(needed, scan);
+            self.groups.truncate_metrics(needed);
         }
     }
 

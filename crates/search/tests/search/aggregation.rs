@@ -120,6 +120,19 @@ fn a_state_that_is_partitioned_or_flushed_can_join_a_query_s_two_entries() {
     }
 }
 
+/// Once a page has been flushed it may hold more groups, and then counts the rest of the part by terms.
+#[test]
+fn a_long_page_that_is_flushed_in_the_middle_of_a_part_counts_each_row_once() {
+    let row = |id: i64| row_with(id, "code", Value::Text(format!("c{}", id % 17_000)));
+    let layout = sealed(&Vec::from_iter((0..290_000).map(row)));
+    let composite = json!({"sources": [{"code": {"terms": {"field": "code"}}}], "size": 8200});
+    let body = json!({"size": 0, "aggs": {"a": {"composite": composite}}});
+    let mut request = layout.request(&body.to_string()).unwrap();
+    request.uses_cache = false;
+    let [answer, scanned] = [layout.answer(&request), layout.scan(&request)].map(Result::unwrap);
+    assert!(answer == scanned, "{answer:.400} is not {scanned:.400}");
+}
+
 #[test]
 fn sparse_numbers_and_distinct_values_are_cached_like_any_others() {
     let row = |id: i64| row_with(id, "count", Value::Int((id % 40).min(id % 7) << 50));
