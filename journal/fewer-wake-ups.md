@@ -51,6 +51,9 @@ of a search that is large or slow, is polled by helpers. The worker still encode
 
 A closed loop of few clients is also a little slower, since their searches are no longer served side by side: 16 clients that asked for one key each got 16,000 answers per second, and not 20,000.
 
+On a large cluster, one worker for eight cores was 60% busy with the other nodes' requests, so there is now one for every four. The second worker costs a trivial search about 18 µs, because Tokio wakes it whenever a search thread
+wakes the first. Waking the runner through a socket would avoid that. We did not try it.
+
 ## The allocator
 
 Allocation was 12% of a node, nearly all of it one cache miss in mimalloc's fast path: it hands out all of a page's free blocks before it uses one again. A thread cache in front of it (`05453c3`, removed in `fd95342`)
@@ -63,7 +66,9 @@ Allocation was 12% of a node, nearly all of it one cache miss in mimalloc's fast
 | snmalloc | 6.5 | 441 |
 | jemalloc | 4.7 | 437 |
 
-The last column varies by about 20 µs from run to run. Libraries do as well without 200 lines of `unsafe`, so the cache was removed.
+The last column varies by about 20 µs from run to run. Libraries do as well without 200 lines of `unsafe`, so the cache was removed. The node [now uses jemalloc](giving-space-back.md).
+
+Fat LTO with one codegen unit gave 353 and 331 µs, against 367 and 341, in turns. It took 8 minutes to build on three cores of the busy machine, so it is still not the default.
 
 ## What is left
 
