@@ -4,12 +4,12 @@ At full size, 25,000 transactions per second was all that the leading store's ma
 [We had blamed the number of packets](commit-stalls.md#the-cause). That was only part of it.
 
 **Decision:** in a large cluster only about every third node leads shards, a node reads only its own shards' commits from the feed, and sessions
-spin on the table's locks instead of sleeping. On one machine, the most that the store carried went from 24,000 to 30,000 commits per second to 37,000 to 43,000.
+spin on the table's locks instead of sleeping. The most that a store of 8 cores carried was 24,000 to 33,000 commits per second, and is now 34,000 to 43,000.
 
 Unless it says otherwise, a figure is from `bench/run full` with 20 M rows in 60 shards, on virtual machines: 40 nodes of one core, a leading store of
 8 cores, two other stores and three drivers of 3. That gives the store the target's fan-out. The small nodes could serve only 100 searches per second, so in a trial
 build each node also asked for 150 snapshots per second, as it would at the target. That build had a switch for each design, and was not kept. Steps lasted 8 to 12 s.
-We had two such clusters. The second one's store was faster, and **two equal steps could differ by 20%**, so compare only within a table.
+We had two such clusters, and a third for [the last run](#the-last-run). The second one's store was faster than the first's, and **two equal steps could differ by 20%**, so compare only within a table.
 
 ## Where the packets went
 
@@ -68,6 +68,33 @@ The pause is as long either way, and the benchmark's sessions all soon wait for 
 The benchmark's clients are unchanged: they wait for each statement's reply. A step of `full` that ends in `/pipelined` sends a checkout in one flight, as an application could.
 A checkout of four rows then crosses the network 8 times and not 18.
 
+## The last run
+
+This was the real code at 3b0c8e2, and then 37df13c on the same machines. The nodes had 2 cores, and there were 40 M rows and 500 searches per second, as in
+[the last round](commit-stalls.md#where-the-time-goes-now). Steps lasted 45 s, and 30 s for the old code. Times are p50; p99 in ms, for a whole transaction.
+
+| transactions offered per second | 37df13c | 3b0c8e2 |
+|---|---|---|
+| 25,000, straight after the build | 1,356; 2,581, with 0.8 of a core stolen | 24; 64, with 0.3 stolen |
+| 35,000 | 471; 1,219. It fell behind, at 32,900 commits per second. | 172; 926, from a backlog that grew for 15 s and drained again |
+| 35,000 again | | **23; 73**, at 34,291 commits per second |
+| 25,000, with pipelined checkouts | | **15; 29** |
+| 25,000, while a node that led five shards was killed | | 19; 614. The slowest commit took 1.1 s, and nothing failed. |
+
+None of the new code's 437 checked answers was wrong, nor any of 497 sellers' totals and 5,087 searches for a commit just acknowledged.
+
+So 35,000 is about the edge on this machine, and 25,000 has room. The gain here is smaller than on the second cluster, and the old code's first step had a busier host.
+The first minute after a build was the slowest for both. We did not find out why.
+
+**A p99 of 25 ms is still missed on this network,** though the `commit` stage alone had 22 ms. With pipelined checkouts every transaction needs just three round trips from or to the store, and one between nodes.
+At 25,000 per second, the mean time went like this:
+
+| the client's round trip, and its statements | waiting for the shards' batch | the batch's round trip; the part of it on the nodes | the log entry's round trip | applying it | waiting for that entry, and for the session's thread |
+|---:|---:|---:|---:|---:|---:|
+| about 3 ms | 2.1 | 4.9; 1.8 | 3.1 | 0.5 | 1.6 |
+
+The kernel's own round trip had a median of 2.3 ms and a p99 of 6.7. A checkout of four rows that is not pipelined needs five more of those.
+
 ## What did not help
 
 Each of these is one step, with 33,000 offered or more.
@@ -102,5 +129,8 @@ The full-size build took 554 s at 7927e99, and 976 s later. It scanned on the se
 replicas 8, but there are 40 nodes and one store. It now scans on one thread per core, apart from the sessions (2c33ef2), and copies less for each row.
 On a shared machine, the store's CPU per row fell from 0.33 to 0.31 of a node's.
 
-What is left is flat. In a loop, generating a row takes 0.3 µs, spelling out its names and packing it 0.5, and unpacking and encoding it 0.45. A real table needs only the last.
+In the last run above the small nodes were the limit, and both builds took 24 s. The store's CPU fell from 2.77 µs per row to 2.59.
+
+In a loop, generating a row took 0.3 µs, spelling out its names and packing it 0.5, and unpacking and encoding it 0.45. A real table needs only the last. But a value is stored almost as it is sent, so
+the store now copies its bytes (cd0801d), which takes 0.13 µs. A view that let serde do the same took 0.33. **We have not repeated the build at full size.**
 Letting the generator pack rows without making values first saved 0.08 µs, and two other ways of calling the encoder saved nothing, so we kept none of those.
