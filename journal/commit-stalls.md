@@ -1,5 +1,7 @@
 # Why commits stalled
 
+*[The next round](leading-store.md) found that the tunnel was not full, gave the leading store more room, and met the target on one machine.*
+
 At full size, with 25,000 transactions per second, a backlog of commits built up three times in seven minutes, and p99 was 55 to 90 ms
 even in good seconds. Nothing said where the time went.
 
