@@ -26,6 +26,7 @@ use snapdex_segment::{
 
 use super::top_k::Unit;
 use crate::column::numbers_in;
+use crate::deadline::Deadline;
 use crate::docs::DocSet;
 use crate::label::{Datum, Label, number_of, number_of_double};
 use crate::matching::{Compiler, Filter};
@@ -34,6 +35,9 @@ use crate::scoring::{Scorer, Weights};
 /// The primary key breaks every tie.
 pub(super) const BY_PRIMARY_KEY: &SortKey =
     &SortKey { by: SortBy::Id, descending: false, nulls: Nulls::Last, format: None };
+
+/// The arrays of a block of docs are copied out together only if they have at most so many elements.
+const MAX_ELEMENTS_AT_ONCE: usize = 1 << 16;
 
 /// The value that a doc is sorted by. A number is what a column holds, so it may stand for a double.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,6 +82,7 @@ enum Source<'a> {
         keywords: Keywords<'a>,
         terms: Terms<'a>,
         by_largest: bool,
+        deadline: &'a Deadline,
     },
     PrimaryKeys(Keys<'a>),
 }
@@ -128,6 +133,7 @@ impl<'a> SortColumn<'a> {
                         keywords: reader.keywords(values.field),
                         terms: reader.terms(values.field),
                         by_largest: *largest,
+                        deadline: part.deadline,
                     };
                     (source, reader.ordinal_zone_map(values.field))
                 } else {
@@ -207,8 +213,11 @@ impl<'a> SortColumn<'a> {
                     }
                 }
             }
-            Source::Keywords { keywords, terms, by_largest } => {
-                if keywords.is_array() && terms.is_sorted() {
+            Source::Keywords { keywords, terms, by_largest, deadline } => {
+                let lengths = keywords.array_lengths(docs);
+                let elements: usize = lengths.iter().flatten().map(|&len| len as usize).sum();
+                if keywords.is_array() && terms.is_sorted() && elements <= MAX_ELEMENTS_AT_ONCE {
+                    deadline.spend(elements)?;
                     keywords.gather_all(docs, &mut self.ordinals, Some(&mut self.owners));
                     // NULL is the greatest ordinal, and stays so when the others are reversed.
                     let rank = |it: u32| if *by_largest { !it.wrapping_add(1) } else { it };
@@ -219,10 +228,12 @@ impl<'a> SortColumn<'a> {
                     }
                     chosen.iter_mut().for_each(|it| it.0 = rank(it.0));
                     self.ordinals = chosen;
-                } else if keywords.is_array() {
+                } else if let Some(lengths) = lengths {
                     self.ordinals.clear();
-                    let chosen = |&doc| choose(keywords, terms, *by_largest, doc);
-                    self.ordinals.extend(docs.iter().map(chosen));
+                    for (&doc, len) in docs.iter().zip(lengths) {
+                        deadline.spend(len as usize)?;
+                        self.ordinals.push(choose(keywords, terms, *by_largest, doc));
+                    }
                 } else {
                     keywords.gather(docs, &mut self.ordinals);
                 }
@@ -399,7 +410,7 @@ impl<'a> SortColumn<'a> {
                     number
                 })
             }),
-            Source::Keywords { keywords, terms, by_largest } => {
+            Source::Keywords { keywords, terms, by_largest, .. } => {
                 let ordinal = choose(keywords, terms, *by_largest, doc);
                 (ordinal != Ordinal::NULL).then(|| SortValue::Text(terms.bytes(ordinal).into()))
             }

@@ -336,6 +336,25 @@ fn the_work_of_large_values_is_counted_by_their_size() {
     }
 }
 
+/// A block of docs may have millions of elements between them.
+#[test]
+fn a_sort_by_long_arrays_takes_little_memory_and_checks_its_deadline() {
+    const ROWS: usize = 100;
+    const MAX_BYTES: isize = 2 << 20;
+    let tags = Value::Texts((0..20_000).map(|at| Some(format!("t{}", at % 50))).collect());
+    let rows = Vec::from_iter((0..ROWS as i64).map(|id| row_with(id, "tags", tags.clone())));
+    let body = json!({"size": 1, "_source": false, "sort": ["tags"]});
+    for layout in both_layouts(&rows).iter().rev() {
+        let meter = AllocationMeter::start();
+        let (response, checks) = search(layout, &body, move |_| {
+            assert!(meter.net_bytes() < MAX_BYTES, "it took {} bytes", meter.net_bytes());
+            Ok(())
+        });
+        assert_eq!(response.unwrap()["hits"]["hits"][0]["sort"][0], "t0");
+        assert!(checks >= ROWS / 2, "only {checks} checks");
+    }
+}
+
 /// A common word's matches are listed only when they are needed. Their filters must be limited all the same.
 #[test]
 fn many_filters_over_a_common_word_keep_to_the_memory_for_groups() {
