@@ -46,7 +46,7 @@ shards cannot tell the two apart.
 | bytes a Larkspur row, with an index on `seller_id` | |
 |---|---|
 | the packed values | 138 |
-| committed, by a counting allocator (`crates/rows/tests/memory.rs`, 200,000 rows) | 251 |
+| committed, by a counting allocator (`crates/stand-in/rows/tests/memory.rs`, 200,000 rows) | 251 |
 | still in its transaction, likewise: the list, its key map and a lock | 487 |
 | resident size of the leading store, after one `COPY` of 3 M rows | 269 |
 | the same, loaded in batches of 50,000 | 277 |

@@ -37,7 +37,7 @@ The difference between two snapshots comes from comparing the pages that their b
 | one pin open | 0.59 | 0.65 |
 | 1,000 pins open | 2.68 | 0.64 |
 
-`crates/index/examples/costs 3000000` times only the making of views, by the clock, on the same machine:
+`crates/engine/index/examples/costs 3000000` times only the making of views, by the clock, on the same machine:
 
 | | |
 |---|---|

@@ -3,7 +3,7 @@
 **The problem.** Nodes must be added, drained and replaced, so groups must change their members. Raft
 knows how. But [the rejoin rule](rejoin-rule.md) has a restarted member ask "all the others", and a disk
 that was rolled back has an old idea of who they are. The map's own group has nobody above it to ask.
-The rule and its argument are in `crates/consensus/src/member/rejoin.rs`.
+The rule and its argument are in `crates/cluster/consensus/src/member/rejoin.rs`.
 
 ## Options
 

@@ -145,7 +145,7 @@ A log is still freed after a checkpoint. One went from 147 MB to 43 under load, 
 
 ### Indexing is not what writes cost a node
 
-`crates/index/examples/writes.rs` counts CPU time. With 30 replicas, as in this benchmark, a version costs 12.1 µs: 7.8 to take it in, 2.2 to seal and 2.2 to merge.
+`crates/engine/index/examples/writes.rs` counts CPU time. With 30 replicas, as in this benchmark, a version costs 12.1 µs: 7.8 to take it in, 2.2 to seal and 2.2 to merge.
 That is about 1.2 of the 9 to 10 cores that the nodes use, and 0.03 of a core for each node of `slice`. Its profile is flat, and the allocator has the most, with 6%.
 We tried two small things with 8 replicas, three runs each on a busy machine, and kept neither:
 

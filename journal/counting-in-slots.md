@@ -7,7 +7,7 @@ Facets are counted in arrays by that number, all in one pass. Aggregations insid
 
 ## The problem
 
-`crates/search/examples/larkspur` replays the mix over 10 M rows as a replica has them under writes: segments of 6.4, 1.6, 1.6 and
+`crates/engine/search/examples/larkspur` replays the mix over 10 M rows as a replica has them under writes: segments of 6.4, 1.6, 1.6 and
 0.4 M versions, four small ones and a growing tail. A search took 1,048 µs there, and 408 without its facets. In the profile were a pass over the
 matches for each facet, two cache lines a match, and turning ordinals into text so that parts could be added up. The finance report took three
 rounds, each of which shared ten million rows out among buckets through a hash table.

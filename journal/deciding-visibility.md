@@ -43,7 +43,7 @@ get back to the clean size, against 7 s of rewriting.
 
 ## With pins
 
-`crates/index/examples/dead.rs` keeps the rest of the comparison. Each figure is against the clean shard, at rest,
+`crates/engine/index/examples/dead.rs` keeps the rest of the comparison. Each figure is against the clean shard, at rest,
 and is the quickest of three tries (five for the report). The clean shard took 0.47 ms a search and 490 ms a report,
 and had 5 segments.
 

@@ -9,7 +9,7 @@ has 50,000 brands, and 100,000 sellers at 10 M rows.
 ## The protocol
 
 Each share sends its top and the best term that it left out, which bounds all the rest. The gatherer then has a
-least and a greatest count for every term, named or not (`crates/search/src/merging/top.rs`), and one of three
+least and a greatest count for every term, named or not (`crates/engine/search/src/merging/top.rs`), and one of three
 things follows:
 
 - The top is **proved**.

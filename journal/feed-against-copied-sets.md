@@ -15,7 +15,7 @@ A Larkspur search has about 5,300 matches and, at the target, 1.3 ms of CPU for 
 2. **A feed and bitmaps.** The database sends its commits in order. A replica resolves each once, into a bitmap
    for each part and a history from which older snapshots are worked out. A match tests one bit.
 
-The second is the real `Replica`. The first is only its inner loop, in `crates/index/examples/copied_sets.rs` at
+The second is the real `Replica`. The first is only its inner loop, in `crates/engine/index/examples/copied_sets.rs` at
 commit bcc9937, and was given every advantage: stamps in plain arrays, side records found by doc and not by key, a
 fast hash, no aborted writers in the set, no commands and no `xip`.
 
@@ -81,7 +81,7 @@ until cleanup trims it. (Both have since been done: see [deciding visibility](de
 
 ## How we know that the bitmaps are right
 
-`crates/index/tests/model` compares every view with `Snapshot::sees` on a toy database. We planted 22 bugs by
+`crates/engine/index/tests/model` compares every view with `Snapshot::sees` on a toy database. We planted 22 bugs by
 hand, one at a time: undoing history in the wrong order, taking the left-out commits for a suffix, each wait
 of the proof one short, no fence, a merge that misses a commit, and so on. The model caught all 22, 16 of them
 with its first seed and the slowest (the fence) with its 56th. The scripted scenarios caught 18.

@@ -25,7 +25,7 @@ them, and the feed cost each node 82 messages a second and 19 bytes a commit.
 
 `perf` on a node at 10 M rows put a fifth of its time in turning ordinals into labels and adding those up: thousands
 of brands in each part, to return ten. Now a share takes a floor from its parts' own tops, and reads only the terms
-that could reach it (`crates/search/src/counting/leaders.rs`; 8fef465). A facet on numbers labels only its largest groups.
+that could reach it (`crates/engine/search/src/counting/leaders.rs`; 8fef465). A facet on numbers labels only its largest groups.
 
 CPU seconds for 3,000 searches of the example `larkspur` as it then was, at 10 M rows in 48 parts. Each pair ran at
 the same time on one core; only the two figures of a pair can be compared.

@@ -70,7 +70,7 @@ memory had **1.5 MB** allocated, and had had 1.4 MB when fresh. These are single
 
 Only a page's own thread can give it up, and an idle thread never does. So it must be all of them. A
 signal is no way to do that in earnest: each thread does it in its own loop, and the workers of an
-idle runtime are woken for it (`crates/memory`). Two buffers also stayed at their largest size, a
+idle runtime are woken for it (`crates/common/runtime`). Two buffers also stayed at their largest size, a
 connection's and a stream's, and now shrink.
 
 ### Pages that are never empty

@@ -56,7 +56,7 @@ deletions after which the key came back. A running statement holds those, and no
 Entries of secondary indexes count their versions, so that removing one needs no look at the others.
 
 5,000 listings under 600,000 writes, of which 8% replace a row by one with a new key, beside a pin
-(`crates/rows/tests/memory.rs`). Cleaning took 1.3 µs a write.
+(`crates/stand-in/rows/tests/memory.rs`). Cleaning took 1.3 µs a write.
 
 | | new | 200,000 writes | 400,000 | 600,000 | pin released |
 |---|---|---|---|---|---|

@@ -9,7 +9,7 @@ The scrubber was not at fault, since it already reads around the page cache.
 
 ## How it was measured
 
-`crates/search/examples/larkspur --rows 3000000`, whose segments take 292 MB, in an emulated machine with Linux 6.12, ext4 and a memory cgroup. The limit was 200 MB, of which the heap left
+`crates/engine/search/examples/larkspur --rows 3000000`, whose segments take 292 MB, in an emulated machine with Linux 6.12, ext4 and a memory cgroup. The limit was 200 MB, of which the heap left
 110 to 165 MB for the files. The example counts what its thread reads. An emulated machine's times mean nothing, so the rate was [measured in another way](#half-of-the-memory).
 
 | advice | searches | KiB read: mean | median | waits for the disk per search |

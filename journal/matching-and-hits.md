@@ -18,7 +18,7 @@ expensive part is skipped, and the cheap part is kept.
 
 ## How it was measured
 
-With `crates/search/examples/larkspur --no-facets`: 10 M rows in nine parts, from the body's text to the response's. The
+With `crates/engine/search/examples/larkspur --no-facets`: 10 M rows in nine parts, from the body's text to the response's. The
 machine was shared and busy, and the same binary varied by up to a factor of two, so read each row only against the
 size of the change. Every step gave the same digest of all responses.
 

@@ -72,5 +72,5 @@ the guard in, everything after the same opening is safe:
 
 It found no bug. It checks safety only, and nothing beyond these sizes: five members with two losses,
 and a deletion, are covered only after an opening. The first model has its own plain replica, so it
-checks the design and the rule, and `crates/index` has a model test that holds the bitmaps to that rule.
+checks the design and the rule, and `crates/engine/index` has a model test that holds the bitmaps to that rule.
 Neither has log cuts, vouching, building an index or trimming the feed.

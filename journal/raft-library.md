@@ -8,7 +8,7 @@ be trusted ([rejoin-rule.md](rejoin-rule.md)).
 All figures come from a shared 32-core machine with a load average of 30 to 50, so they are rough.
 Three members of each group run in one process. A *writer* proposes 300 bytes and waits. Runs last
 four seconds, and two figures in a cell are two runs. Ours come from
-`crates/consensus/examples/load.rs`.
+`crates/cluster/consensus/examples/load.rs`.
 
 ## `raft` against `openraft`
 

@@ -3,7 +3,7 @@
 **The problem.** Any process may come back with its folder intact, empty or rolled back, and a
 rolled-back folder looks sound. Raft then loses committed entries: with the rule switched off, 164
 of 300 simulated histories of three members fail. The rule and its argument are in
-`crates/consensus/src/member/rejoin.rs`. This is how it got there.
+`crates/cluster/consensus/src/member/rejoin.rs`. This is how it got there.
 
 ## Options
 

@@ -20,7 +20,7 @@ such edits a second:
 
 It was mostly the shoppers' queue, which the sellers themselves had made. Ten edits a second are five times the rows of
 the whole write mix, and tip a node that is near its peak into overload. The two columns are from different commits, and
-the first row owes its gain to work on intake and on [threads' priorities](../crates/priority/src/lib.rs).
+the first row owes its gain to work on intake and on [threads' priorities](../crates/common/runtime/src/lib.rs).
 
 - **A writer's search goes to the front** (`node/search/queue.rs`). It holds row locks, and has waited once already. A
   plain priority would let writers starve shoppers, and a limit on how many run at once would fail just the slowest

@@ -20,7 +20,7 @@ A second sort key, an array, or `search_after` on a keyword made a search 100 ti
 
 ## Figures
 
-`crates/search/examples/larkspur --rows 3000000 --no-cache --heavy 7 --requests crates/search/examples/larkspur/sorts.tsv`, on a shared and busy machine.
+`crates/engine/search/examples/larkspur --rows 3000000 --no-cache --heavy 7 --requests crates/engine/search/examples/larkspur/sorts.tsv`, on a shared and busy machine.
 The same binary varied by up to 1.5 times, so only large changes mean anything. The digests of all responses were equal.
 
 | median ms, all 3 M rows | before | zone maps alone | with the filter, and a keyword's first terms |

@@ -21,7 +21,7 @@ Only the last option was built. The others were rejected on paper.
    have had to force a membership, and the absent member would have lost its place in the log.
 4. **Pledges.** Chosen. While C is down, B gives A its word that it takes part in Raft with A only, and says where its term and log stand. A
    can then answer for B alone. To Raft, a pledge is only a cut link. The rejoin rule gains one function of five lines, and it works alike for
-   shards, stores and the map. Nothing is written to disk. The argument is in `crates/consensus/src/member/pairing.rs`.
+   shards, stores and the map. Nothing is written to disk. The argument is in `crates/cluster/consensus/src/member/pairing.rs`.
 
 **What it costs.** If B and C may go on without A, then A and a forgetful B may not go on without C. Without a fourth party no
 protocol can allow both, since A sees the same in either case. So once the pledges are given, a failure of A *followed* by the return of C leaves the group
@@ -51,7 +51,7 @@ time, whether or not the third is down, so safety does not rest on the failure d
 
 Those marked * run with the tests. The row with a spare is from before pledges were allowed beside a learner. Without any one of three guards the checker loses a committed entry in 8 or 9 steps: a member keeps its
 pledge; a later boot inherits it; and the pledge's own term and log count. The model gives and releases a pledge in one step. Late and repeated
-messages are left to the seeded simulation in `crates/consensus`, in which the failure detector now often lies. 6,000 seeds pass with three
+messages are left to the seeded simulation in `crates/cluster/consensus`, in which the failure detector now often lies. 6,000 seeds pass with three
 members, and 6,000 with three that move. A fourth guard, that a change of membership ends a pledge, is needed by the argument, but the search for a
 history that needs it ran out of memory.
 

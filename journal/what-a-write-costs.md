@@ -9,7 +9,7 @@ run to the next, so compare only within a row or a table, whose runs were side b
 ## The problem, and my wrong guess
 
 [Many commits a second](many-commits.md) ended with the nodes as the limit, and blamed seals, merges and indexing. So I made
-`crates/index/examples/writes.rs`, which drives real replicas with the write mix on one thread. A version cost 17 µs there: 10 to take in, 4 to seal and 3 to
+`crates/engine/index/examples/writes.rs`, which drives real replicas with the write mix on one thread. A version cost 17 µs there: 10 to take in, 4 to seal and 3 to
 merge. That would be 1.6 cores at 25,000 transactions a second, a quarter of what the nodes were said to spend.
 
 A real cluster (3 M rows, 60 shards, 7,500 a second) showed why. Its replicas' threads took about 60 µs a version, and writing segments was an eighth of that:

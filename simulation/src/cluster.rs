@@ -63,9 +63,11 @@ impl Program {
     fn run(self) -> ! {
         loop {
             let mut builder = tokio::runtime::Builder::new_multi_thread();
-            let runtime =
-                snapdex_memory::runtime(builder.enable_all(), snapdex_priority::Priority::Ordinary)
-                    .expect("it has threads");
+            let runtime = snapdex_runtime::memory::runtime(
+                builder.enable_all(),
+                snapdex_runtime::priority::Priority::Ordinary,
+            )
+            .expect("it has threads");
             let outcome = match self.clone() {
                 Program::Store(config) => runtime.block_on(snapdex_store::run(config)),
                 Program::Node(config) => runtime.block_on(snapdex_node::run(config)),

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use clap::Parser;
 use parking_lot::Mutex;
-use snapdex_planted::Bug;
+use snapdex_planted_bugs::Bug;
 
 use crate::faults::Fault;
 use crate::story::{FAILED, PASSED};

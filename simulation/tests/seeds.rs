@@ -4,7 +4,7 @@
 
 use std::process::Command;
 
-use snapdex_planted::Bug;
+use snapdex_planted_bugs::Bug;
 
 /// A planted bug must show within this many.
 const SEEDS_FOR_A_BUG: u64 = 200;
@@ -67,7 +67,7 @@ fn a_seed_replays_exactly() {
 /// Some seed must fail as the bug would make it, fail so again, and pass without the bug. Naming the
 /// faults that bring it out only makes the test shorter.
 fn assert_caught(bug: Bug, faults: &str, symptoms: &[&str]) {
-    if !snapdex_planted::ARE_BUILT_IN {
+    if !snapdex_planted_bugs::ARE_BUILT_IN {
         return;
     }
     let planted = |seeds: &str| simulate(&[seeds, "--faults", faults, "--plant", &bug.to_string()]);

@@ -112,7 +112,7 @@ impl Index {
         let mapping = &self.mapping;
         let request = Request::parse(&Body::parse(&body.to_string()).unwrap(), mapping, 0)
             .unwrap_or_else(|error| panic!("seed {seed}: {error}: {body}"));
-        let expected = snapdex_scan::scan(&request, mapping, "t", &self.rows);
+        let expected = snapdex_oracle::scan(&request, mapping, "t", &self.rows);
 
         let mut shares = vec![Vec::new(); 1 + random.below(7)];
         for view in &self.views {

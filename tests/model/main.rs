@@ -21,7 +21,7 @@ use std::time::Instant;
 use stateright::{Checker, HasDiscoveries, Model};
 
 #[global_allocator]
-static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;
+static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)

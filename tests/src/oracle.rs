@@ -47,11 +47,11 @@ pub fn scan_rows(
     index: &str,
     mapping: &Mapping,
     body: &str,
-    rows: &impl snapdex_scan::Rows,
+    rows: &impl snapdex_oracle::Rows,
 ) -> Result<String> {
     let now_micros = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64;
     let request = Request::parse(&Body::parse(body)?, mapping, now_micros)?;
-    Ok(snapdex_scan::scan(&request, mapping, index, rows)?)
+    Ok(snapdex_oracle::scan(&request, mapping, index, rows)?)
 }
 
 /// A type, by the name that PostgreSQL gives it.

@@ -79,7 +79,7 @@ async fn answer(chunks: Vec<String>, body: &str) -> Result<Bytes> {
     Ok(spawn_blocking(move || scan_rows(NAME, &lines.mapping, &body, &lines)).await??.into())
 }
 
-impl snapdex_scan::Rows for Lines {
+impl snapdex_oracle::Rows for Lines {
     fn chunks(&self) -> usize {
         self.chunks.len()
     }

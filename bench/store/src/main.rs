@@ -12,7 +12,7 @@ use snapdex_protocol::{Cluster, Member};
 use snapdex_rows::{Base, Datum, Schema};
 
 #[global_allocator]
-static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;
+static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
 
 /// Run one store, whose table of listings begins with rows that are computed
 ///
@@ -90,7 +90,10 @@ fn main() -> Result<()> {
     };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(snapdex_store::workers()).enable_all();
-    let runtime = snapdex_memory::runtime(&mut builder, snapdex_priority::Priority::Prompt)?;
+    let runtime = snapdex_runtime::memory::runtime(
+        &mut builder,
+        snapdex_runtime::priority::Priority::Prompt,
+    )?;
     let outcome = runtime.block_on(snapdex_store::run(config));
     runtime.shutdown_background();
     outcome

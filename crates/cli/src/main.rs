@@ -23,11 +23,11 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use snapdex_priority::Priority;
+use snapdex_runtime::priority::Priority;
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: snapdex_memory::Allocator = snapdex_memory::Allocator;
+static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
 
 /// Two libraries are hushed. One warns of corruption at every restart, on meeting the unwritten end
 /// of its file, and the other repeats the database's notices.
@@ -73,9 +73,9 @@ fn main() -> ExitCode {
 #[cfg(feature = "planted-bugs")]
 fn plant_bug() -> Result<()> {
     const _: () =
-        assert!(snapdex_planted::ARE_BUILT_IN, "build with --profile checked, not --release");
+        assert!(snapdex_planted_bugs::ARE_BUILT_IN, "build with --profile checked, not --release");
     if let Ok(name) = std::env::var("SNAPDEX_PLANTED_BUG") {
-        name.parse::<snapdex_planted::Bug>().map_err(anyhow::Error::msg)?.plant();
+        name.parse::<snapdex_planted_bugs::Bug>().map_err(anyhow::Error::msg)?.plant();
         tracing::error!("the bug {name} is planted, so answers may be wrong and commits lost");
     }
     Ok(())
@@ -93,7 +93,9 @@ fn run(command: Command) -> Result<ExitCode> {
         _ => None,
     };
     let runtime = match workers {
-        Some(workers) => snapdex_memory::runtime(builder.worker_threads(workers), Priority::Prompt),
+        Some(workers) => {
+            snapdex_runtime::memory::runtime(builder.worker_threads(workers), Priority::Prompt)
+        }
         None => builder.build(),
     }?;
     let done = |()| ExitCode::SUCCESS;

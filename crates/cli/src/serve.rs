@@ -138,12 +138,12 @@ impl NodeArguments {
         const BYTES_PER_CORE: u64 = 512 << 20;
         const MEMORY_SHARE: u64 = 8;
         let by_cores = BYTES_PER_CORE.saturating_mul(self.cores() as u64);
-        let usual = by_cores.min(snapdex_memory::machine_bytes() / MEMORY_SHARE);
+        let usual = by_cores.min(snapdex_runtime::memory::machine_bytes() / MEMORY_SHARE);
         self.cache.map_or(usual, |mebibytes| u64::from(mebibytes) << 20) as usize
     }
 
     fn request_bytes(&self) -> usize {
-        let default = (snapdex_memory::machine_bytes() / 4).min(4 << 30);
+        let default = (snapdex_runtime::memory::machine_bytes() / 4).min(4 << 30);
         self.request_memory.map_or(default, |mebibytes| u64::from(mebibytes) << 20) as usize
     }
 }

@@ -7,7 +7,7 @@
 //!
 //! The leader may make any single change, fit or not, and a member may stand at any time. Left out:
 //! log cuts, confirmations, vouching, and whether the group always recovers. The seeded simulation
-//! in `crates/consensus` has those.
+//! in `crates/cluster/consensus` has those.
 
 mod group;
 mod member;

@@ -9,7 +9,7 @@
 //! could ever have been granted, closed ones too, and must refuse or be right.
 //!
 //! Left out: the build of an index, trimming the feed, a database that is restored, and finding a
-//! side record's version by its key. The model test in `crates/index` has most of those.
+//! side record's version by its key. The model test in `crates/engine/index` has most of those.
 
 mod database;
 mod replica;

@@ -1,0 +1,263 @@
+//! A process's share in all its groups: the folder, the threads, and the list of groups.
+//!
+//! ```text
+//! dir/log        the shared log
+//! dir/transfer   checkpoints on their way in or out; emptied at every start
+//! ```
+
+use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdex_protocol::monitor::{Monitored, Observation};
+use snapdex_protocol::{MemberId, Network, Router};
+use snapdex_runtime::priority::Priority;
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
+
+use crate::disk::{Disk, Failure};
+use crate::driver::{self, Hosted, Inbox, Input, Seat, Surroundings};
+use crate::events;
+use crate::group::{Events, Group};
+use crate::member::{Member, Setup, Stored, TICK_MS};
+use crate::transfer::{self, Exporter, Fetcher, Patience};
+use crate::types::{Error, GroupId, Options, Origin};
+
+/// Time for a heartbeat to say what every member has, and for the cuts that follow to be written.
+const CUTTING: Duration = Duration::from_millis(6 * TICK_MS);
+
+/// Runs this process's members of Raft groups. It stops when its clones and all the handles on its
+/// groups have been dropped.
+#[derive(Clone)]
+pub struct Consensus(Arc<Shared>);
+
+struct Shared {
+    me: MemberId,
+    options: Options,
+    dir: PathBuf,
+    disk: Disk,
+    groups: Mutex<BTreeMap<GroupId, Presence>>,
+    inbox: Inbox,
+    fetcher: Arc<Fetcher>,
+    exporter: Arc<Exporter>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+#[derive(Clone, Copy)]
+enum Presence {
+    /// An earlier run left it in the log.
+    Stored,
+    Joined,
+}
+
+impl Consensus {
+    /// Opens or makes the log in `dir`, with the usual options. Call it within a Tokio runtime.
+    /// Checkpoints should be on the same file system, so that they can be linked and moved.
+    pub fn open(dir: &Path, me: MemberId, network: Network) -> Result<Consensus, Error> {
+        Consensus::open_with(dir, me, network, Options::default())
+    }
+
+    /// Like [`Consensus::open`], with other options.
+    pub fn open_with(
+        dir: &Path,
+        me: MemberId,
+        network: Network,
+        options: Options,
+    ) -> Result<Consensus, Error> {
+        let failed = |source| Error::Log { dir: dir.into(), source };
+        let runtime = Handle::current();
+        make_durably(&dir.join("log")).map_err(failed)?;
+        let disk = Disk::open(&dir.join("log"))?;
+        let (fetcher, exporter) =
+            transfer::open(&dir.join("transfer"), network.clone(), Patience::default())
+                .map_err(failed)?;
+        fetcher.throttle.set(options.copy_bytes_a_second);
+        exporter.throttle.set(options.copy_bytes_a_second);
+        let (inbox, inputs) = Inbox::new();
+        let (writer, changes) = mpsc::channel();
+        let (writing, writer_ended) = mpsc::channel::<()>();
+        let around = Surroundings {
+            me,
+            network,
+            runtime,
+            fetcher: fetcher.clone(),
+            inbox: inbox.clone(),
+            failure: disk.failure(),
+            writer,
+        };
+        let (written, purged, synced) = (disk.clone(), disk.clone(), inbox.clone());
+        // Each thread ends when the one before it has.
+        let threads = [
+            spawn("raft", &disk, move || driver::run(&around, &inputs)),
+            spawn("raft-writer", &disk, move || {
+                written.keep_writing(&changes, |seats| synced.send(Input::Synced(seats)));
+                drop(writing);
+            }),
+            spawn("raft-purger", &disk, move || purged.keep_purging(&writer_ended)),
+        ];
+        let groups = Mutex::new(disk.groups().map(|group| (group, Presence::Stored)).collect());
+        let (dir, threads) = (dir.into(), threads.into());
+        Ok(Consensus(Arc::new(Shared {
+            me,
+            options,
+            dir,
+            disk,
+            groups,
+            inbox,
+            fetcher,
+            exporter,
+            threads,
+        })))
+    }
+
+    /// Adds the handlers for what peers send.
+    pub fn routes(&self, router: Router) -> Router {
+        let (bundles, exports) = (self.0.inbox.clone(), self.0.inbox.clone());
+        let router = router.message(move |bundle| bundles.take_bundle(bundle));
+        self.0
+            .exporter
+            .routes(router, move |group, export| exports.send(Input::Export(group, export)))
+    }
+
+    /// Starts this process's member of `group`. Of `members`, the first is the preferred
+    /// leader. Unless the origin names a membership they are also the founders, and all who found a
+    /// group must be given the same. Entries are delivered from after `applied`, the
+    /// index of the caller's own checkpoint, which may be beyond the log.
+    pub fn join(
+        &self,
+        group: GroupId,
+        members: &[MemberId],
+        applied: u64,
+        origin: Origin,
+    ) -> Result<(Group, Events), Error> {
+        let Shared { me, options, dir, disk, inbox, fetcher, .. } = &*self.0;
+        let refused = |reason: String| Error::Join { group, reason };
+        let mut groups = self.0.groups.lock();
+        let stored = match groups.get(&group) {
+            None => Stored::default(),
+            Some(Presence::Stored) => {
+                disk.load(group).map_err(|reason| Error::Damaged { dir: dir.clone(), reason })?
+            }
+            Some(Presence::Joined) => return Err(refused("it has been joined already".into())),
+        };
+        let seat = Seat { group, boot: rand::random() };
+        let setup = Setup {
+            me: *me,
+            members: members.into(),
+            boot: seat.boot,
+            applied,
+            origin,
+            options: *options,
+        };
+        let member = Member::new(setup, stored, disk.archive(group)).map_err(refused)?;
+        let (publisher, status) = watch::channel(member.status());
+        let (outlet, inlet) = events::queue();
+        groups.insert(group, Presence::Joined);
+        inbox.send(Input::Join(Box::new(Hosted::new(seat, member, outlet, publisher))));
+        let group = Group {
+            seat,
+            inbox: inbox.clone(),
+            status,
+            fetcher: fetcher.clone(),
+            _threads: self.0.clone(),
+        };
+        Ok((group.clone(), Events { group, inlet }))
+    }
+
+    /// Stops this process's member of `group`, if it runs, and deletes its log.
+    pub fn remove(&self, group: GroupId) {
+        let mut groups = self.0.groups.lock();
+        if groups.remove(&group).is_some() {
+            self.0.inbox.send(Input::Remove(group));
+        }
+    }
+
+    /// The groups that have a log here, joined or not.
+    pub fn stored_groups(&self) -> Vec<GroupId> {
+        self.0.groups.lock().keys().copied().collect()
+    }
+
+    /// Gives back the space of entries that are checkpointed and that every member has, unless the
+    /// log is being written to. Left alone, the log does this a few seconds after its last write.
+    pub async fn shrink_log(&self) {
+        tokio::time::sleep(CUTTING).await;
+        let (disk, (done, ended)) = (self.0.disk.clone(), oneshot::channel::<()>());
+        spawn("raft-shrinker", &self.0.disk, move || {
+            disk.shrink();
+            drop((disk, done));
+        });
+        let _ = ended.await;
+    }
+
+    /// Changes [`Options::copy_bytes_a_second`], also for the copies that are under way.
+    pub fn limit_copying(&self, bytes_a_second: u64) {
+        self.0.fetcher.throttle.set(bytes_a_second);
+        self.0.exporter.throttle.set(bytes_a_second);
+    }
+
+    /// How much this process has received of its peers' checkpoints.
+    pub fn copied_bytes(&self) -> u64 {
+        self.0.fetcher.copied_bytes()
+    }
+
+    /// The way to hear that the log has failed, or to make it.
+    pub fn failure(&self) -> Failure {
+        self.0.disk.failure()
+    }
+
+    /// Takes an operator's word that the members which still answer have lost nothing, so that this
+    /// process stops waiting for silent ones before it votes. It holds until the process ends. If
+    /// the word is wrong, committed entries may be lost.
+    pub fn vouch(&self) {
+        self.0.inbox.send(Input::Vouch);
+    }
+}
+
+impl Monitored for Consensus {
+    fn take_write_latency(&self) -> Option<Duration> {
+        self.0.disk.take_write_latency()
+    }
+
+    fn observe(&self, observation: Observation) {
+        self.0.inbox.send(Input::Observed(observation));
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.inbox.send(Input::Stop);
+        for thread in self.threads.drain(..) {
+            let _ = thread.join();
+        }
+    }
+}
+
+/// Makes `dir`, and syncs the two folders above it, which may be just as new.
+fn make_durably(dir: &Path) -> std::io::Result<()> {
+    std::fs::create_dir_all(dir)?;
+    let dir = dir.canonicalize()?;
+    dir.ancestors().skip(1).take(2).try_for_each(|above| std::fs::File::open(above)?.sync_all())
+}
+
+/// Starts a thread that the process cannot do without, for as long as its disk works.
+fn spawn(name: &'static str, disk: &Disk, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    let disk = disk.clone();
+    let guarded = move || {
+        Priority::Prompt.adopt();
+        if std::panic::catch_unwind(AssertUnwindSafe(work)).is_err() && !disk.failure().is_set() {
+            halt(&format!("the thread {name} failed as shown above"));
+        }
+    };
+    let thread = std::thread::Builder::new().name(name.into()).spawn(guarded);
+    thread.unwrap_or_else(|error| halt(&format!("cannot start the thread {name}: {error}")))
+}
+
+/// Stops the process. A member that limps on would look alive to its peers, and be of no use.
+fn halt(reason: &str) -> ! {
+    eprintln!("error: stopping: {reason}");
+    std::process::exit(1)
+}

@@ -1,0 +1,421 @@
+//! One member of one group, without I/O, threads or clocks: messages and ticks in, effects out.
+//!
+//! Whoever drives it calls any of its methods, then [`Member::flush`], and carries out the effects.
+//! Messages go at once. Writes are made in order, and each is reported with [`Member::synced`] when
+//! it is durable. A message that speaks for the disk (an acknowledgement, a vote, a request for
+//! votes) stays inside until then. Nothing else waits, so a leader's entries reach its followers
+//! while its own fsync runs, and a slow disk delays neither heartbeats nor confirmations.
+//!
+//! The `raft` crate decides who votes for whom, what to append and what is committed. Its timers
+//! draw on the thread's random numbers, which no simulation can replay, so time is kept here.
+
+mod applied;
+mod election;
+mod leader;
+mod log;
+mod membership;
+mod pairing;
+mod receive;
+mod rejoin;
+mod session;
+#[cfg(test)]
+mod simulation;
+mod steering;
+mod succession;
+mod wire;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{Raft, StateRole};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use snapdex_planted_bugs::Bug;
+use snapdex_protocol::fitness::{Fitness, Handicap};
+use snapdex_protocol::{MemberId, Membership};
+
+use self::applied::Applied;
+pub use self::applied::Need;
+use self::election::Election;
+pub use self::leader::{Confirmation, Proposal};
+use self::leader::{Leadership, Refusals};
+pub use self::log::{Archive, Hard, Log, Outline, Stored, Write};
+pub use self::membership::outlook;
+use self::pairing::Pairing;
+pub use self::rejoin::Rejoin;
+use self::session::{Session, Sessions};
+use self::steering::Aim;
+use self::succession::Probation;
+use self::wire::{Body, RaftMessage};
+pub use self::wire::{Envelope, Outlook, Pledge, Point, Report, Role};
+use crate::types::{Options, Origin, Progress, Status};
+
+/// How often [`Member::tick`] is to be called.
+pub const TICK_MS: u64 = 50;
+const HEARTBEAT_TICKS: u64 = 3;
+/// Messages that may be on their way to one follower.
+const WINDOW_MESSAGES: usize = 64;
+/// The most that one message or one delivery holds, unless it is a single entry.
+const BATCH_BYTES: u64 = 1 << 20;
+
+/// Who a member is, and where its caller stands.
+pub struct Setup {
+    pub me: MemberId,
+    /// The first is the preferred leader. They are the founders, unless the origin says otherwise.
+    pub members: Vec<MemberId>,
+    /// Random, and never the same twice.
+    pub boot: u64,
+    pub applied: u64,
+    pub origin: Origin,
+    pub options: Options,
+}
+
+/// What the driver is to do.
+#[derive(Default)]
+pub struct Effects {
+    pub messages: Vec<(MemberId, Envelope)>,
+    pub write: Option<Write>,
+    pub need: Option<Need>,
+    /// The member that leadership is being transferred to because this one is unfit. It is for the log.
+    pub demotion: Option<(MemberId, Handicap)>,
+}
+
+pub struct Member {
+    raft: Raft<Log>,
+    /// The committed membership that the caller knew of at the start, or else the founders.
+    given: Membership,
+    aim: Aim,
+    options: Options,
+    sessions: Sessions,
+    rejoin: Rejoin,
+    pairing: Pairing,
+    is_abstaining: bool,
+    fitness: Fitness,
+    probation: Probation,
+    election: Election,
+    /// Present while this member leads.
+    leadership: Option<Leadership>,
+    refusals: Refusals,
+    applied: Applied,
+    unsynced: VecDeque<Unsynced>,
+    effects: Effects,
+    ticks: u64,
+    random: SmallRng,
+}
+
+/// A write that is on its way to the disk.
+struct Unsynced {
+    /// The log will be durable up to here, as far as no later write replaces it.
+    last: u64,
+    changes_vote: bool,
+    /// The tick in which it was handed over.
+    since: u64,
+    promises: Vec<(MemberId, Envelope)>,
+}
+
+impl Member {
+    /// Fails, with the reason, if `setup` makes no sense.
+    pub fn new(setup: Setup, stored: Stored, archive: Box<dyn Archive>) -> Result<Self, String> {
+        let Setup { me, members, boot, applied, origin, options } = setup;
+        let founders = Membership::founding(&members);
+        let given = match &origin {
+            Origin::Joining(given) => given.clone(),
+            Origin::New | Origin::Unknown => founders.clone(),
+        };
+        if !founders.is_well_formed() || !given.is_well_formed() {
+            return Err("it must have members, and they must be distinct".into());
+        }
+        let is_new = origin == Origin::New && stored.hard == Hard::default() && applied == 0;
+        let meets_log = (stored.outline.base.index..=stored.last).contains(&applied);
+        let log = Log::new(stored, archive);
+        let outlook = outlook(log.memberships(), log.hard.commit, &given);
+        if !meets_log && outlook.pending.is_none() && outlook.settled.members().eq([me]) {
+            return Err("its log and its checkpoint do not meet, and it has no other copy".into());
+        }
+        let is_trusted = is_new || Bug::OlderDiskVotes.is_planted();
+        let rejoin = if is_trusted { Rejoin::whole() } else { Rejoin::suspect(me, outlook) };
+        let quiet = slog::Logger::root(slog::Discard, slog::o!());
+        let raft = Raft::new(&raft_config(me), log, &quiet);
+        let raft = raft.map_err(|error| error.to_string())?;
+        let mut member = Member {
+            election: Election::new(raft.term),
+            raft,
+            sessions: Sessions::new(boot),
+            given,
+            aim: Aim { members, is_named: false },
+            options,
+            rejoin,
+            pairing: Pairing::default(),
+            is_abstaining: false,
+            fitness: Fitness::default(),
+            probation: Probation::default(),
+            leadership: None,
+            refusals: Refusals::default(),
+            applied: Applied::new(applied),
+            unsynced: VecDeque::new(),
+            effects: Effects::default(),
+            ticks: 0,
+            random: SmallRng::seed_from_u64(boot),
+        };
+        member.enforce_membership();
+        member.greet();
+        member.stand_if_preferred();
+        member.update_rejoin(|_| ());
+        Ok(member)
+    }
+
+    pub fn status(&self) -> Status {
+        let voting = self.rejoin.is_whole() && self.is_voter(self.me()) && !self.is_abstaining;
+        Status { term: self.raft.term, leader: self.leader(), voting }
+    }
+
+    pub fn progress(&self) -> Progress {
+        let log = &self.raft.raft_log;
+        let (base, commit, last) = (log.first_index() - 1, log.committed, log.last_index());
+        let (membership, is_settled) = (self.outlook().settled, self.is_settled());
+        Progress {
+            base,
+            commit,
+            last,
+            membership,
+            is_settled,
+            is_paired: self.pairing.is_bound(),
+            holds_pledge: self.pairing.holds_pledge(),
+            members: self.member_progress(),
+        }
+    }
+
+    /// The silent peers that keep this member a suspect, or bound by a pledge.
+    pub fn awaited(&self) -> Vec<MemberId> {
+        if self.rejoin.floor().is_none() {
+            self.rejoin.awaited()
+        } else {
+            Vec::from_iter(self.awaited_partner())
+        }
+    }
+
+    /// Takes the operator's word that the members which still answer have lost nothing.
+    pub fn vouch(&mut self) {
+        self.rejoin.vouch();
+        self.pairing.vouch();
+    }
+
+    /// A member that abstains is to Raft as one that is cut off, but still tells suspects what it
+    /// holds.
+    pub fn abstain(&mut self, is_abstaining: bool) {
+        if !std::mem::replace(&mut self.is_abstaining, is_abstaining) && is_abstaining {
+            self.step_down();
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.ticks += 1;
+        self.update_rejoin(Rejoin::tick);
+        self.tick_sessions();
+        self.tick_pairing();
+        if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
+            self.greet();
+            self.ask();
+        }
+        match self.leadership {
+            Some(_) => self.tick_leader(),
+            None => self.tick_election(),
+        }
+        self.tick_applied();
+    }
+
+    /// Ends a turn.
+    pub fn flush(&mut self) -> Effects {
+        self.flush_refusals();
+        self.flush_leader();
+        self.flush_log();
+        for message in std::mem::take(&mut self.raft.msgs) {
+            let (to, term) = (MemberId(message.to), message.term);
+            if !self.is_outdated(&message)
+                && let Some(message) =
+                    RaftMessage::from_raft(message, self.raft.store().memberships())
+            {
+                self.send(to, Body::Raft { term, message });
+            }
+        }
+        self.trim_cache();
+        self.raft.store().end_turn();
+        std::mem::take(&mut self.effects)
+    }
+
+    /// Notes that the oldest write not yet reported is durable.
+    pub fn synced(&mut self) {
+        let Some(write) = self.unsynced.pop_front() else { return };
+        self.effects.messages.extend(write.promises);
+        let last = self.point(write.last);
+        self.raft.on_persist_entries(last.index, last.term);
+        self.follow_role();
+        self.update_rejoin(|_| ());
+    }
+
+    /// Whether `message` was read from a part of the log that may since have been overwritten or
+    /// cut. The memberships that belong with it can no longer be told, so it is as good as lost.
+    fn is_outdated(&self, message: &Message) -> bool {
+        let after = match message.msg_type {
+            MessageType::MsgAppend => message.index,
+            MessageType::MsgSnapshot => message.get_snapshot().get_metadata().index,
+            _ => return false,
+        };
+        message.term != self.raft.term || after < self.raft.store().base().index
+    }
+
+    /// Turns what Raft has changed since the last turn into a write.
+    fn flush_log(&mut self) {
+        let hard = Hard {
+            term: self.raft.term,
+            vote: self.raft.vote,
+            commit: self.raft.raft_log.committed,
+        };
+        let log = &mut self.raft.raft_log;
+        let restored = log.unstable_snapshot().as_ref().map(|snapshot| snapshot.get_metadata());
+        let restored =
+            restored.map(|metadata| Point { term: metadata.term, index: metadata.index });
+        if let Some(base) = restored {
+            log.store.reset(base);
+            log.stable_snap(base.index);
+            self.unsynced.iter_mut().for_each(|write| write.last = 0);
+        }
+        let entries = log.unstable_entries().to_vec();
+        if let (Some(first), Some(last)) = (entries.first(), entries.last()) {
+            log.store.append(&entries);
+            log.stable_entries(last.index, last.term);
+            self.unsynced.iter_mut().for_each(|write| write.last = write.last.min(first.index - 1));
+        }
+        let changes_vote = (hard.term, hard.vote) != (log.store.hard.term, log.store.hard.vote);
+        let outline = log.store.take_outline();
+        // Otherwise, after a restart, the group would wait for a member that it has removed.
+        let newly_committed = log.store.hard.commit + 1..=hard.commit;
+        let settles = log.store.memberships().iter().any(|m| newly_committed.contains(&m.index));
+        if changes_vote || settles || outline.is_some() || !entries.is_empty() {
+            log.store.hard = hard;
+            self.unsynced.push_back(Unsynced {
+                last: log.last_index(),
+                changes_vote,
+                since: self.ticks,
+                promises: Vec::new(),
+            });
+            self.effects.write =
+                Some(self.raft.store().write(restored.is_some(), entries, outline));
+        }
+    }
+
+    fn send(&mut self, to: MemberId, body: Body) {
+        if !self.may_send(to, &body) {
+            return;
+        }
+        let is_promise = matches!(&body, Body::Raft { message, .. } if message.is_promise());
+        let Some(session) = self.sessions.get(to) else { return };
+        let envelope = session.wrap(self.rejoin.is_whole(), body);
+        match self.unsynced.back_mut() {
+            Some(write) if is_promise => write.promises.push((to, envelope)),
+            _ => self.effects.messages.push((to, envelope)),
+        }
+    }
+
+    /// Sends `body` to the peers whose sessions `choose` accepts.
+    fn send_to(&mut self, choose: impl Fn(&Session) -> bool, body: Body) {
+        let chosen = self.sessions.iter().filter(|s| choose(s)).map(|session| session.peer);
+        Vec::from_iter(chosen).into_iter().for_each(|peer| self.send(peer, body.clone()));
+    }
+
+    fn send_to_peers(&mut self, body: Body) {
+        Vec::from_iter(self.peers()).into_iter().for_each(|peer| self.send(peer, body.clone()));
+    }
+
+    /// Greets those whom this member needs, and has no session with or no other cause to talk to.
+    fn greet(&mut self) {
+        let is_unmet = |&id: &MemberId| !self.sessions.get(id).is_some_and(Session::is_open);
+        let needed = self.peers().chain(self.rejoin.asked()).filter(is_unmet);
+        for peer in BTreeSet::from_iter(needed.chain(self.newcomers())) {
+            self.sessions.begin(peer);
+            self.send(peer, Body::Hello { wants_reply: true });
+        }
+    }
+
+    fn tick_sessions(&mut self) {
+        for peer in self.sessions.tick() {
+            if !self.membership().includes(peer) && !self.rejoin.asked().contains(&peer) {
+                self.sessions.end(peer);
+                self.rejoin.dismiss(peer);
+            }
+        }
+    }
+
+    fn ask(&mut self) {
+        if let Some(round) = self.rejoin.round() {
+            self.send_to(Session::is_open, Body::Ask { round });
+        }
+    }
+
+    /// Tells the rejoin rule something, and does what follows from it.
+    fn update_rejoin(&mut self, update: impl FnOnce(&mut Rejoin)) {
+        if self.rejoin.is_whole() {
+            return;
+        }
+        let fence = self.rejoin.fence();
+        update(&mut self.rejoin);
+        if self.rejoin.fence().is_some_and(|now| Some(now) != fence) {
+            self.ask();
+        }
+        let Some(floor) = self.rejoin.floor() else { return };
+        if self.raft.term < floor {
+            self.raft.become_follower(floor, raft::INVALID_ID);
+            self.election = Election::new(floor);
+        }
+        if self.raft.store().hard.term >= floor && !self.is_syncing_vote() {
+            self.rejoin.synced(self.point(self.raft.raft_log.persisted));
+            self.stand_if_preferred();
+        }
+    }
+
+    /// Brings the rest of the member into line with the role that Raft has just given it.
+    fn follow_role(&mut self) {
+        // A lone member wins its election at once, and must not use a term that it could forget.
+        let is_synced = self.raft.store().hard.term == self.raft.term && !self.is_syncing_vote();
+        let leads = (self.raft.state == StateRole::Leader && is_synced).then_some(self.raft.term);
+        if self.leadership.as_ref().map(Leadership::term) != leads {
+            self.end_leadership();
+            self.leadership =
+                leads.map(|_| Leadership::new(&self.raft, &Vec::from_iter(self.peers())));
+        }
+        self.election.follow(&self.raft);
+    }
+
+    fn is_syncing_vote(&self) -> bool {
+        self.unsynced.iter().any(|write| write.changes_vote)
+    }
+
+    fn me(&self) -> MemberId {
+        MemberId(self.raft.id)
+    }
+
+    fn leader(&self) -> Option<MemberId> {
+        let leader =
+            (self.raft.leader_id != raft::INVALID_ID).then_some(MemberId(self.raft.leader_id));
+        leader.filter(|&id| id != self.me() || self.leadership.is_some())
+    }
+
+    /// The entry at `index`, with term 0 if the log does not have it.
+    fn point(&self, index: u64) -> Point {
+        Point { term: self.raft.raft_log.term(index).unwrap_or(0), index }
+    }
+}
+
+fn raft_config(me: MemberId) -> raft::Config {
+    raft::Config {
+        id: me.0,
+        election_tick: election::LOYALTY_TICKS,
+        heartbeat_tick: HEARTBEAT_TICKS as usize,
+        max_size_per_msg: BATCH_BYTES,
+        max_inflight_msgs: WINDOW_MESSAGES,
+        check_quorum: true,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        ..Default::default()
+    }
+}

@@ -1,0 +1,168 @@
+//! One writer's dealings with the cluster.
+//!
+//! It remembers only its mark in each shard and its rolled-back commands, so its size does not
+//! depend on how many rows it changes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use snapdex_mvcc::{
+    Change, Command, Commit, Marks, Own, RolledBack, Serial, ShardId, Stamp, Writer,
+};
+use snapdex_planted_bugs::Bug;
+use snapdex_protocol::latency::Stage;
+use snapdex_schema::{Key, Result, Row, Value};
+
+use crate::Index;
+use crate::convoy::Convoy;
+use crate::latch::Latch;
+use crate::stream::Stream;
+
+/// An open writer. Dropping it tells the shards that it aborted, so close its tokens first, and
+/// call [`Transaction::hand_over`] if its commit may have been logged.
+///
+/// Its methods are cancel-safe: a change is queued whole, or not at all.
+pub struct Transaction {
+    writer: Writer,
+    rolled_back: RolledBack,
+    touched: BTreeMap<ShardId, (Arc<Stream>, Serial)>,
+    convoy: Arc<Convoy>,
+}
+
+/// A writer's changes up to some moment, to be made durable.
+pub struct Preparation {
+    commit: Option<Commit>,
+    marks: Vec<(Arc<Stream>, Serial)>,
+    convoy: Arc<Convoy>,
+}
+
+impl Preparation {
+    /// Calls `then` with what to log, once the changes are durable. That may be at once, or on the
+    /// link's thread, so it must not block. If a shard fails or its index is dropped meanwhile, it is
+    /// never called. [`Transaction::durable`] then says whether it is worth trying again.
+    pub fn start(self, then: impl FnOnce(Option<Commit>) + Send + 'static) {
+        let Preparation { commit, marks, convoy } = self;
+        if marks.is_empty() {
+            return then(commit);
+        }
+        let began = Instant::now();
+        let present = convoy.join(marks.clone());
+        if Bug::AcknowledgedEarly.is_planted() {
+            return then(commit);
+        }
+        let latch = Latch::new(marks.len(), move || {
+            drop(present);
+            Stage::Shards.record(began.elapsed());
+            then(commit);
+        });
+        for (stream, serial) in &marks {
+            stream.count_down_when_durable(*serial, &latch);
+        }
+    }
+}
+
+impl Transaction {
+    pub(crate) fn new(writer: Writer, convoy: Arc<Convoy>) -> Self {
+        Transaction { writer, rolled_back: RolledBack::default(), touched: BTreeMap::new(), convoy }
+    }
+
+    /// Adds a version, whose routing column holds `routing`. It waits while the shard's queue is
+    /// full.
+    pub async fn version(
+        &mut self,
+        index: &Index,
+        command: Command,
+        routing: &Value,
+        row: Row,
+    ) -> Result<()> {
+        index.admit(&row)?;
+        let stamp = Stamp { writer: self.writer, command };
+        self.send(index.route(routing), Change::Version(stamp, row)).await
+    }
+
+    /// Ends the version that `key` has, whose routing column holds `routing`. In an update this
+    /// comes before the new version.
+    pub async fn side_record(
+        &mut self,
+        index: &Index,
+        command: Command,
+        routing: &Value,
+        key: Key,
+    ) -> Result<()> {
+        let stamp = Stamp { writer: self.writer, command };
+        self.send(index.route(routing), Change::SideRecord(stamp, key)).await
+    }
+
+    async fn send(&mut self, stream: &Arc<Stream>, change: Change) -> Result<()> {
+        let serial = stream.send(change).await?;
+        self.touched.entry(stream.shard()).or_insert_with(|| (stream.clone(), serial)).1 = serial;
+        Ok(())
+    }
+
+    /// Notes a rollback to a savepoint.
+    pub fn roll_back(&mut self, commands: Range<Command>) {
+        self.rolled_back.add(commands);
+    }
+
+    /// What `command` sees of this writer, if it has changed anything. The changes are sent at
+    /// once, and a replica answers only when it has them.
+    pub fn own(&self, command: Command) -> Option<Own> {
+        let Commit { writer, rolled_back, marks } = self.commit()?;
+        self.touched.values().for_each(|(stream, serial)| stream.seek(*serial));
+        Some(Own { writer, command, rolled_back, marks })
+    }
+
+    /// Waits until a majority of each affected shard has this writer's changes on disk, and returns
+    /// what to log with the commit, if it changed anything. On an error the database must abort.
+    pub async fn prepare(&self) -> Result<Option<Commit>> {
+        let Some(commit) = self.commit() else { return Ok(None) };
+        let began = Instant::now();
+        let _present = self.convoy.join(self.touched.values().cloned().collect());
+        if Bug::AcknowledgedEarly.is_planted() {
+            return Ok(Some(commit));
+        }
+        self.durable().await?;
+        Stage::Shards.record(began.elapsed());
+        Ok(Some(commit))
+    }
+
+    /// The same as [`prepare`](Self::prepare), for a database that would rather not wake a task of
+    /// its own between the shards and its log.
+    pub fn preparation(&self) -> Preparation {
+        let marks = self.touched.values().cloned().collect();
+        Preparation { commit: self.commit(), marks, convoy: self.convoy.clone() }
+    }
+
+    /// Waits until the changes are durable, or says why they cannot be. It does not hurry them.
+    pub async fn durable(&self) -> Result<()> {
+        for (stream, serial) in self.touched.values() {
+            stream.durable(*serial).await?;
+        }
+        Ok(())
+    }
+
+    /// Leaves the outcome to the feed, since the commit is on its way to the database's log. If it
+    /// never gets there, the incarnation must end: that is what tells the shards.
+    pub fn hand_over(mut self) {
+        self.touched.clear();
+    }
+
+    fn commit(&self) -> Option<Commit> {
+        let mut marks = Marks::default();
+        for (shard, (_, serial)) in &self.touched {
+            marks.advance(*shard, *serial);
+        }
+        let rolled_back = self.rolled_back.clone();
+        (!marks.is_empty()).then_some(Commit { writer: self.writer, rolled_back, marks })
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        for (stream, _) in self.touched.values() {
+            stream.push(Change::Abort(self.writer));
+        }
+    }
+}

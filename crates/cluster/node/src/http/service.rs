@@ -1,0 +1,157 @@
+//! Serving the requests of one connection, within the node's memory budget.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::extract::State;
+use axum::http::{Method, Request, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use hyper::body::{Body as _, Incoming};
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use snapdex_runtime::memory::Reservation;
+use snapdex_schema::{ErrorKind, Result};
+use tokio::net::TcpStream;
+
+use super::call::{Call, Failure};
+use super::connections::{ConnectionState, Phase};
+use super::search::search;
+use crate::executor::{MAX_SMALL_BODY_BYTES, offload_if};
+use crate::node::Node;
+use crate::search::out_of_memory;
+
+/// The size of a connection's read buffer, which is also the limit on a request's line and headers.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+
+/// The body of a response. hyper drops it once it has been written, or the connection has closed.
+struct UnsentBody {
+    bytes: Bytes,
+    _memory: Reservation,
+    connection: ConnectionState,
+}
+
+/// Serves a connection until it closes.
+pub async fn serve(node: Arc<Node>, router: Router, stream: TcpStream, state: ConnectionState) {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(async |request| {
+        state.enter(Phase::Serving);
+        let response = respond(&node, &router, request, &state).await;
+        Ok::<_, Infallible>(response.unwrap_or_else(|error| {
+            node.metrics.count_outcome(error.kind.name());
+            state.enter(Phase::Idle);
+            Failure::from(error).into_response()
+        }))
+    });
+    let mut builder = http1::Builder::new();
+    // Vectored writes send a body from where it is. Otherwise hyper would copy it, uncounted.
+    builder.max_buf_size(MAX_BUFFER_BYTES).writev(true);
+    let _ = builder.serve_connection(TokioIo::new(stream), service).await;
+}
+
+/// Fails if the request, or its response, would take more memory than the budget allows.
+async fn respond(
+    node: &Arc<Node>,
+    router: &TowerToHyperService<Router>,
+    request: Request<Incoming>,
+    connection: &ConnectionState,
+) -> Result<Response> {
+    let budget = &node.coordinator.request_memory;
+    let is_large = !is_small_search(&request, request.body().size_hint().upper());
+    let routing = pin!(route(node, router, request));
+    let response = budget.track(offload_if(|| is_large, routing)).await.map_err(out_of_memory)?;
+    let (head, body) = response.into_parts();
+    // Every handler makes its body in one piece, so this neither waits nor copies.
+    let bytes = to_bytes(body, usize::MAX)
+        .await
+        .map_err(|error| ErrorKind::Unavailable.because(error.to_string()))?;
+    let memory = budget.reserve(bytes.len()).map_err(out_of_memory)?;
+    connection.enter(Phase::Sending);
+    let body = UnsentBody { bytes, _memory: memory, connection: connection.clone() };
+    Ok(Response::from_parts(head, Body::from(Bytes::from_owner(body))))
+}
+
+/// The router costs a request a dozen allocations and a few boxed futures, which is a noticeable part
+/// of a light search. So a plain `/{index}/_search` goes straight to its handler.
+async fn route(
+    node: &Arc<Node>,
+    router: &TowerToHyperService<Router>,
+    request: Request<Incoming>,
+) -> Response {
+    let Some(index) = plainly_searched(&request).map(String::from) else {
+        return router.call(request).await.into_response();
+    };
+    let reply = match Call::read(Some(index), request.map(Body::new)).await {
+        Ok(call) => search(State(node.clone()), call).await,
+        Err(failure) => Err(failure),
+    };
+    reply.into_response()
+}
+
+impl AsRef<[u8]> for UnsentBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for UnsentBody {
+    fn drop(&mut self) {
+        self.connection.finish_sending();
+    }
+}
+
+/// The index that a request searches, unless it needs something decoded, or is anything else.
+fn plainly_searched<B>(request: &Request<B>) -> Option<&str> {
+    let index = request.uri().path().strip_prefix('/')?.strip_suffix("/_search")?;
+    let is_plain = index.starts_with(char::is_alphanumeric)
+        && !index.contains(['/', '%'])
+        && matches!(*request.method(), Method::GET | Method::POST)
+        && !request.headers().contains_key(header::CONTENT_ENCODING);
+    is_plain.then_some(index)
+}
+
+/// Whether a request is sure to be quick to parse, and its response to be passed on as it is.
+fn is_small_search<B>(request: &Request<B>, body_bytes: Option<u64>) -> bool {
+    let parameters = request.uri().query().unwrap_or_default();
+    let size_bytes = body_bytes.unwrap_or(u64::MAX).saturating_add(parameters.len() as u64);
+    plainly_searched(request).is_some()
+        && size_bytes <= MAX_SMALL_BODY_BYTES as u64
+        && !parameters.contains("pretty")
+        && !parameters.contains('%')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_search_that_is_known_to_be_small_counts_as_small() {
+        let is_small = |uri: &str, body_bytes| {
+            is_small_search(&Request::post(uri).body(()).unwrap(), body_bytes)
+        };
+        assert!(is_small("/shop/_search?size=1", Some(1000)));
+        assert!(!is_small("/shop/_search", Some(1 << 20)) && !is_small("/shop/_search", None));
+        for uri in ["/shop/_msearch", "/shop/_search?pretty", "/shop/_search?%70retty"] {
+            assert!(!is_small(uri, Some(1000)));
+        }
+    }
+
+    #[test]
+    fn all_that_is_unusual_is_left_to_the_router() {
+        let index = |method: &str, uri: &str, header: &str| {
+            let request = Request::builder().method(method).uri(uri).header(header, "gzip");
+            plainly_searched(&request.body(()).unwrap()).map(String::from)
+        };
+        assert_eq!(index("POST", "/shop/_search?size=1", "accept-encoding").unwrap(), "shop");
+        assert_eq!(index("POST", "/shop/_search", "content-encoding"), None);
+        assert_eq!(index("DELETE", "/shop/_search", "accept"), None);
+        for uri in ["/_search", "//_search", "/_pins/_search", "/a/b/_search", "/a%20b/_search"] {
+            assert_eq!(index("GET", uri, "accept"), None);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! A search node.
+//!
+//! ```text
+//!   http ──► search ──► shards ──► one driver a replica ◄── its Raft log ◄── the link
+//!              │           ▲                            ◄── the feed     ◄─┐
+//!              │          map: which replicas to hold                      │
+//!              └──────────────────► database: snapshots, tokens, pins ─────┘
+//! ```
+//!
+//! A node decides nothing about transactions. It keeps what the database's link sends, asks the
+//! database what a snapshot is, and answers only from replicas that prove they have reached it.
+
+mod database;
+mod executor;
+mod group;
+mod http;
+mod lease;
+mod map;
+mod metrics;
+mod node;
+mod placement;
+mod problems;
+mod search;
+mod shards;
+mod shared_survey;
+mod status;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use futures::FutureExt;
+use snapdex_consensus::Options;
+use snapdex_disk::Disk;
+use snapdex_protocol::directory::Directory;
+use snapdex_protocol::map::Site;
+use snapdex_protocol::monitor::Monitor;
+use snapdex_protocol::upkeep::Vouch;
+use snapdex_protocol::{Cluster, Folder, Network, Router, bind};
+use snapdex_runtime::priority::Priority;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+
+use crate::database::Database;
+use crate::executor::Executor;
+use crate::map::Keeper;
+use crate::node::Node;
+use crate::search::{Coordinator, SearchResources};
+use crate::shards::Shards;
+use crate::shared_survey::SharedSurvey;
+
+/// What a node needs to start.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The cluster's members. One that joins need name only itself.
+    pub cluster: Cluster,
+    /// The addresses of members that can name the rest, if `cluster` does not.
+    pub join: Vec<String>,
+    /// Which of its nodes this is.
+    pub name: String,
+    /// What it may fail together with.
+    pub zone: Option<String>,
+    /// Where it keeps its files.
+    pub dir: PathBuf,
+    /// The address to serve HTTP on.
+    pub http: String,
+    /// The address to serve peers on, if not the one at which they reach it.
+    pub listen: Option<String>,
+    /// How many cores to make threads for.
+    pub cores: usize,
+    /// The memory for what searches leave for later ones.
+    pub cache_bytes: usize,
+    /// The memory that searches in progress may take, with their requests and unread responses.
+    pub request_bytes: usize,
+    /// How many HTTP connections may be open. Each takes a file descriptor.
+    pub max_connections: usize,
+}
+
+/// It has not joined a runtime yet.
+struct HttpListener {
+    socket: std::net::TcpListener,
+    max_connections: usize,
+}
+
+/// Runs a node, on a multi-threaded runtime, until something fails that it cannot work around. It
+/// returns `Ok` when the process should start again, because its disk failed and has recovered.
+pub async fn run(config: Config) -> Result<()> {
+    let Config {
+        mut cluster,
+        join,
+        name,
+        zone,
+        dir,
+        http,
+        listen,
+        cores,
+        cache_bytes,
+        request_bytes,
+        max_connections,
+    } = config;
+    let member = cluster.nodes.iter().find(|node| node.name == name);
+    let member = member.with_context(|| format!("{name} is not one of the cluster's nodes"))?;
+    let site = Site { member: member.clone(), zone };
+    let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
+    let http_listener = bind(&http).await?.into_std()?;
+    let folder = Folder::claim(&dir, &cluster, &name)?;
+    if !join.is_empty() {
+        cluster = map::introduced(folder.path(), &cluster.name, &site.member, &join).await;
+    }
+    cluster.check().map_err(|problem| anyhow!(problem))?;
+    let disk = Disk::new(&folder, &cluster, site.member.id(), &peer_listener)?;
+    // The rest of the memory is for the heap, and for the other sections of the segments.
+    snapdex_segment::limit_resident_bytes((snapdex_runtime::memory::machine_bytes() / 3) as usize);
+    let resources = SearchResources { cores, cache_bytes, request_bytes };
+    let http = HttpListener { socket: http_listener, max_connections };
+    disk.supervise(serve(cluster, site, resources, &folder, &disk, peer_listener, http)).await
+}
+
+async fn serve(
+    cluster: Cluster,
+    site: Site,
+    resources: SearchResources,
+    folder: &Folder,
+    disk: &Disk,
+    peer_listener: TcpListener,
+    http: HttpListener,
+) -> Result<()> {
+    let (me, name) = (site.member.id(), site.member.name.clone());
+    let executor = Executor::start(resources.cores)?;
+    let requests = &executor.runtime().clone();
+    let network = Network::with_search_runtime(&cluster, requests.clone());
+    let database = Database::new(me, network.clone(), requests);
+    let directory = Directory::open(folder.path(), network.clone());
+    let consensus = disk.open_log(&network, Options::default()).await?;
+    let keeper = Keeper::new(folder.path(), me, disk.clone(), consensus.clone(), directory.clone());
+
+    let shards_dir = folder.path().join("shards");
+    let shards = Arc::new(Shards::new(
+        shards_dir,
+        me,
+        disk.clone(),
+        consensus.clone(),
+        database.clone(),
+        resources.cores,
+    ));
+    let metrics = metrics::Metrics::new(shards.feed.time.clone());
+    let coordinator = Arc::new(Coordinator::new(
+        me,
+        network.clone(),
+        database.clone(),
+        directory.map.subscribe(),
+        shards.clone(),
+        resources,
+        &metrics,
+    )?);
+    let surveyed = directory.clone();
+    let status = SharedSurvey::start(move || {
+        let directory = surveyed.clone();
+        async move { status::gather(&directory, me).await }
+    });
+    let surveyed = network.clone();
+    let store_metrics = SharedSurvey::start(move || metrics::fetch_from_stores(surveyed.clone()));
+    let node = Arc::new(Node {
+        name,
+        directory: directory.clone(),
+        keeper,
+        shards: shards.clone(),
+        coordinator,
+        executor: executor.clone(),
+        metrics,
+        status,
+        store_metrics,
+        cleanup: http::start_cleanup_rounds(directory.clone(), network.clone()),
+    });
+    tracing::info!("{} serves HTTP on {}", node.name, http.socket.local_addr()?);
+
+    let mut parts = tokio::task::JoinSet::<Result<()>>::new();
+    let router =
+        node.routes(consensus.routes(directory.routes(Router::of(me), Some(site.clone()))));
+    let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
+    let router = disk.routes(router).with_search_runtime(requests.clone());
+    let monitor = Monitor::new(me, directory.clone());
+    let router = monitor.routes(router, || false);
+    let replicas = replica_runtime(resources.cores)?;
+    let (following_map, following_feed) = (directory.saved.subscribe(), node.clone());
+    let keeping = node.clone();
+    parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
+    let serving_http = async move {
+        http::serve(node, TcpListener::from_std(http.socket)?, http.max_connections).await;
+        Ok(())
+    };
+    parts.spawn(executor.spawn(serving_http));
+    parts.spawn(async move { shards.follow(following_map, replicas.handle()).await });
+    parts.spawn(async move {
+        let Node { shards, coordinator, metrics, .. } = &*following_feed;
+        tokio::join!(
+            shards.feed.follow(&database, metrics),
+            coordinator.in_flight.renew(me, &database, &shards.cleanup),
+            coordinator.keep_house(),
+        );
+        Ok(())
+    });
+    parts.spawn(disk.clone().outlive(async move { keeping.keeper.follow().await }));
+    parts.spawn(directory.clone().run().map(Ok));
+    parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
+    parts.spawn(monitor.run(consensus).map(Ok));
+    parts.spawn(async move {
+        tokio::join!(
+            directory.announce(&site.member),
+            map::found_if_new(&directory, me),
+            map::stay_enrolled(&directory, &site)
+        );
+        Ok(())
+    });
+    parts.join_next().await.context("the node has nothing to do")??
+}
+
+/// The threads that replicas run on. They last as long as the process.
+fn replica_runtime(cores: usize) -> Result<&'static Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(cores.clamp(2, 8)).thread_name("replica").enable_time();
+    Ok(Box::leak(Box::new(snapdex_runtime::memory::runtime(&mut builder, Priority::Ordinary)?)))
+}

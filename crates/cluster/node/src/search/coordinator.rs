@@ -1,0 +1,284 @@
+//! The node that a search arrives at: it finds the snapshot, and runs the search as its root.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use prometheus_client::metrics::counter::Counter;
+use snapdex_mvcc::{Generation, Snapshot};
+use snapdex_protocol::map::{ClusterMap, Layout};
+use snapdex_protocol::to_database::Grant;
+use snapdex_protocol::{Channel, MemberId, Network, Router};
+use snapdex_query::Body;
+use snapdex_runtime::memory::MemoryBudget;
+use snapdex_schema::{Error, ErrorKind, Result};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+
+use super::admission::AdmissionControl;
+use super::costs::ReplicaCosts;
+use super::leaf::{
+    Cancel, IsRunning, Leaf, LeafError, LeafResponse, RemoteLeafRequest, SearchResources,
+};
+use super::leaves::{Busy, Leaves};
+use super::plan::SearchPlan;
+use super::request::{BoundRequest, Response};
+use super::{Deadline, out_of_memory, root};
+use crate::database::Database;
+use crate::lease::InFlight;
+use crate::metrics::Metrics;
+use crate::shards::Shards;
+
+/// A limit, since an index that the nodes have lost looks dropped every time.
+const REBUILDS_OUTLIVED: usize = 8;
+
+/// How long this node's map may lag another coordinator's before a leaf request is handed back.
+const MAP_PATIENCE: Duration = Duration::from_millis(200);
+/// How often a search that waits for the database looks whether there is any hope.
+const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Coordinates the searches that arrive at this node.
+pub struct Coordinator {
+    pub network: Network,
+    pub database: Database,
+    pub map: watch::Receiver<Arc<ClusterMap>>,
+    pub in_flight: InFlight,
+    pub admission: AdmissionControl,
+    /// For the bodies of requests, the replies that are gathered for them, and their responses.
+    pub request_memory: MemoryBudget,
+    leaves: Leaves,
+    restarts: Counter,
+}
+
+impl Coordinator {
+    pub fn new(
+        me: MemberId,
+        network: Network,
+        database: Database,
+        map: watch::Receiver<Arc<ClusterMap>>,
+        shards: Arc<Shards>,
+        resources: SearchResources,
+        metrics: &Metrics,
+    ) -> std::io::Result<Coordinator> {
+        let leaves = Leaves {
+            me,
+            network: network.on(Channel::Search),
+            local: Leaf::new(shards, resources, metrics.search_stages.clone())?,
+            loads: Default::default(),
+            distances: Default::default(),
+            hedges: metrics.hedges.clone(),
+            retries: metrics.retries.clone(),
+            rounds: metrics.rounds.clone(),
+            requests: metrics.shares.clone(),
+        };
+        Ok(Coordinator {
+            network,
+            database,
+            map,
+            in_flight: InFlight::default(),
+            admission: AdmissionControl::new(resources.cores),
+            request_memory: MemoryBudget::new(resources.request_bytes / 2),
+            leaves,
+            restarts: metrics.restarts.clone(),
+        })
+    }
+
+    /// Adds the answers to other nodes' coordinators.
+    pub fn routes(self: &Arc<Self>, router: Router) -> Router {
+        let cancelling = self.clone();
+        let listening = self.clone();
+        self.database
+            .routes(router)
+            .request_with(self, async |this, request| {
+                (this.serve(request).await, this.leaves.local.scheduler.load_report())
+            })
+            .request_with(self, async |this, IsRunning(id)| this.leaves.local.is_running(id))
+            .message(move |Cancel(id)| cancelling.leaves.local.cancel(id))
+            .message(move |Busy { node, report }| listening.leaves.loads.record(node, report))
+    }
+
+    async fn serve(&self, remote: RemoteLeafRequest) -> Result<LeafResponse, LeafError> {
+        let layout = self.layout(remote.request.generation, Deadline::after(Some(MAP_PATIENCE)));
+        let _memory = self.request_memory.reserve(remote.body.len()).map_err(out_of_memory)?;
+        self.leaves.local.serve(remote, async { layout.await.ok() }).await
+    }
+
+    /// How this node's caches are doing.
+    pub fn cache_report(&self) -> snapdex_search::CacheReport {
+        self.leaves.local.shared.caches.report()
+    }
+
+    /// The budget for executing searches on this node's replicas.
+    pub fn execution_memory(&self) -> &MemoryBudget {
+        self.leaves.local.scheduler.memory()
+    }
+
+    /// Does what searches need doing between them. It never ends.
+    pub async fn keep_house(&self) {
+        tokio::join!(self.leaves.keep_in_touch(), self.leaves.local.shared.contexts.sweep());
+    }
+
+    /// Reads a search's body.
+    pub fn parse(&self, text: &str) -> Result<Body> {
+        self.leaves.local.shared.memo.parse(text)
+    }
+
+    /// Searches `index` at the body's token, or else at a fresh snapshot.
+    /// If a rebuild takes over meanwhile, the search starts again on the new generation.
+    pub async fn search(
+        &self,
+        index: Option<&str>,
+        body: &Body,
+        deadline: Deadline,
+    ) -> Result<Response> {
+        let searching = pin!(outliving_rebuilds(|| self.search_once(index, body, deadline)));
+        self.admission.track(searching).await
+    }
+
+    async fn search_once(
+        &self,
+        index: Option<&str>,
+        body: &Body,
+        deadline: Deadline,
+    ) -> Result<Response> {
+        let Some(pit) = body.pit()? else { return self.search_fresh(index, body, deadline).await };
+        let grant = self.grant(self.database.resolve(&pit.id, pit.keep_alive), deadline).await?;
+        let has_own_writes = grant.snapshot.own.is_some();
+        let response = self.search_granted(index, body, grant, deadline).await?;
+        if has_own_writes {
+            // The writer may have ended during the search, and shards may have forgotten it.
+            self.grant(self.database.resolve(&pit.id, None), deadline).await?;
+        }
+        Ok(response)
+    }
+
+    /// If the lease runs out and cleanup overtakes the snapshot, a later one is just as fresh.
+    async fn search_fresh(
+        &self,
+        index: Option<&str>,
+        body: &Body,
+        deadline: Deadline,
+    ) -> Result<Response> {
+        loop {
+            let _hold = self.in_flight.hold();
+            let grant = self.grant(self.database.fresh(), deadline).await?;
+            match self.search_granted(index, body, grant, deadline).await {
+                Err(error) if error.kind == ErrorKind::SnapshotClosed => _ = self.restarts.inc(),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// A node that is cut off says so, since the client would do better at any other.
+    async fn grant(
+        &self,
+        call: impl Future<Output = Result<Grant>>,
+        deadline: Deadline,
+    ) -> Result<Grant> {
+        let asked = Instant::now();
+        let mut call = pin!(call);
+        loop {
+            let until = deadline.instant().min(Instant::now() + CUT_OFF_INTERVAL);
+            if let Ok(grant) = timeout_at(until, &mut call).await {
+                self.leaves.local.shared.stages.snapshot.observe(asked.elapsed().as_secs_f64());
+                return grant;
+            } else if deadline.has_passed() {
+                return deadline.database(call).await;
+            } else if self.leaves.is_cut_off() {
+                return Err(ErrorKind::Unavailable.because(
+                    "this node reaches neither the database nor any other node; try another",
+                ));
+            }
+        }
+    }
+
+    async fn search_granted(
+        &self,
+        index: Option<&str>,
+        body: &Body,
+        grant: Grant,
+        deadline: Deadline,
+    ) -> Result<Response> {
+        let index = index.or(grant.pinned_index.as_deref()).ok_or_else(|| {
+            ErrorKind::Invalid.because("name one index in the path, as in /listings/_search")
+        })?;
+        let generation = grant.generation(index)?;
+        self.search_at(generation, body, grant.into_snapshot(generation), deadline).await
+    }
+
+    /// Searches a generation at a snapshot that is known to be open.
+    pub async fn search_at(
+        &self,
+        generation: Generation,
+        body: &Body,
+        snapshot: Snapshot,
+        deadline: Deadline,
+    ) -> Result<Response> {
+        let mut layout = self.layout(generation, deadline).await?;
+        let now_micros = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as i64);
+        let caches = self.leaves.local.shared.caches.clone();
+        let request =
+            Arc::new(BoundRequest::new(body, layout.clone(), now_micros, deadline, caches)?);
+        let snapshot = Arc::new(snapshot);
+        loop {
+            let plan = SearchPlan::new(&self.leaves, &layout, body, &request, snapshot.clone());
+            let costs = ReplicaCosts::new(&plan, &[]);
+            let selection = costs.select(&plan.shards);
+            // A writer holds row locks while it searches, and would have to roll back if refused.
+            if snapshot.own.is_none() {
+                self.admission.admit(|| costs.queueing_delay(&selection))?;
+            }
+            let running = root::run(&plan, selection, || {
+                let map = self.map.borrow();
+                map.layouts.get(&generation).is_none_or(|now| now.shards != layout.shards)
+            });
+            match timeout_at(deadline.instant(), running)
+                .await
+                .map_err(|_| plan.timeout_error())??
+            {
+                Some(response) => return Ok(response),
+                None => layout = self.layout(generation, deadline).await?,
+            }
+        }
+    }
+
+    /// The generation that serves `index` now.
+    pub async fn present_layout(&self, index: &str, deadline: Deadline) -> Result<Arc<Layout>> {
+        let attempt = || async move {
+            let grant = deadline.database(self.database.fresh()).await?;
+            self.layout(grant.generation(index)?, deadline).await
+        };
+        outliving_rebuilds(attempt).await
+    }
+
+    /// Where a generation lives. This node's copy of the map may need a moment to learn of it.
+    pub async fn layout(&self, generation: Generation, deadline: Deadline) -> Result<Arc<Layout>> {
+        if let Some(layout) = self.map.borrow().layouts.get(&generation) {
+            return Ok(layout.clone());
+        }
+        let mut map = self.map.clone();
+        let known = timeout_at(deadline.instant(), map.wait_for(|map| map.latest >= generation));
+        match known.await {
+            Ok(Ok(map)) => map.layouts.get(&generation).cloned().ok_or_else(dropped),
+            _ => Err(deadline.missed("this node could not learn where the index lives")),
+        }
+    }
+}
+
+/// Repeats `attempt`, which asks the database for a generation, while the map has dropped that one.
+/// One that the database goes on naming was not dropped, but lost.
+async fn outliving_rebuilds<T, F: Future<Output = Result<T>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T> {
+    for _ in 0..REBUILDS_OUTLIVED {
+        match attempt().await {
+            Err(error) if error == dropped() => {}
+            outcome => return outcome,
+        }
+    }
+    Err(ErrorKind::Unavailable.because("the nodes have lost this index; run `snapdex rebuild`"))
+}
+
+fn dropped() -> Error {
+    ErrorKind::NoIndex.because("the index has been dropped")
+}

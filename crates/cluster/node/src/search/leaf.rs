@@ -1,0 +1,389 @@
+//! A leaf: one node's part of a search, over some of its replicas.
+//!
+//! It waits until each replica proves that it is caught up to the snapshot. Then the request goes to the
+//! [`Scheduler`] as a [`Job`], which makes the views and runs the engine on a search thread.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use snapdex_index::{State, Unproven};
+use snapdex_mvcc::{Generation, ShardId, Snapshot};
+use snapdex_planted_bugs::Bug;
+use snapdex_protocol::map::Layout;
+use snapdex_protocol::{Message, requests};
+use snapdex_query::Memo;
+use snapdex_schema::{Error, ErrorKind, Result};
+use snapdex_search::{CacheLimits, Caches, Partial, Round};
+use snapdex_segment::{View, are_sound};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use super::Deadline;
+use super::contexts::{ContextId, SearchContext, SearchContexts};
+use super::loads::LoadReport;
+use super::request::{BoundRequest, Response};
+use super::scheduler::{CorePermit, Scheduler, Standing};
+use crate::metrics::SearchStages;
+use crate::shards::Shards;
+
+/// How long a replica may take to catch up before the root is told to look elsewhere.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Names one sending of a request to a leaf.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AttemptId(u64);
+
+/// Asks a leaf to search some of its shards.
+#[derive(Serialize, Deserialize)]
+pub struct LeafRequest {
+    pub attempt: AttemptId,
+    pub context: ContextId,
+    pub generation: Generation,
+    pub shards: Vec<u16>,
+    pub snapshot: Arc<Snapshot>,
+    /// How long ago the search began.
+    pub age: Duration,
+    pub work: Work,
+}
+
+/// What a leaf is to do.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Work {
+    /// The whole search, since this is its only leaf.
+    Whole,
+    /// One round. Only the first may be refused for overload, or the earlier ones would be wasted.
+    Round { round: Arc<Round>, is_first: bool },
+}
+
+/// The result of each kind of [`Work`].
+#[derive(Serialize, Deserialize)]
+pub enum LeafResponse {
+    Whole(Response),
+    Partial(Partial),
+}
+
+/// Why a leaf has no response.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LeafError {
+    /// These shards have not proved that they are caught up. Other replicas may.
+    Behind(Vec<u16>),
+    /// This shard's replica has stopped answering. The search fails if they all have.
+    Broken(u16, Error),
+    /// The search has failed.
+    Failed(Error),
+}
+
+/// A [`LeafRequest`] as it goes to another node.
+#[derive(Serialize, Deserialize)]
+pub struct RemoteLeafRequest {
+    pub request: LeafRequest,
+    /// The search's JSON, which the leaf parses within the same limits as the root did.
+    pub body: Arc<str>,
+    pub now_micros: i64,
+    pub timeout: Duration,
+}
+
+/// Asks whether an attempt is past its proofs, and so needs only a core.
+#[derive(Serialize, Deserialize)]
+pub struct IsRunning(pub AttemptId);
+
+/// Says that an attempt's response is no longer wanted.
+#[derive(Serialize, Deserialize)]
+pub struct Cancel(pub AttemptId);
+
+requests! {
+    RemoteLeafRequest = 40 => (Result<LeafResponse, LeafError>, LoadReport);
+    IsRunning = 58 => bool;
+}
+
+impl Message for Cancel {
+    const METHOD: u16 = 57;
+}
+
+/// Where a leaf gets the search from.
+pub enum RequestSource {
+    /// The root is on this node, and has parsed it already.
+    Local(Arc<BoundRequest>),
+    Remote {
+        body: Arc<str>,
+        layout: Arc<Layout>,
+        now_micros: i64,
+        deadline: Deadline,
+    },
+}
+
+/// What a node has to search with.
+#[derive(Clone, Copy)]
+pub struct SearchResources {
+    pub cores: usize,
+    pub cache_bytes: usize,
+    /// Half is for requests and responses, and half for executing searches. They are kept apart so
+    /// that clients who send or read slowly cannot stop the searches of other nodes.
+    pub request_bytes: usize,
+}
+
+/// Runs searches over this node's replicas.
+pub struct Leaf {
+    shards: Arc<Shards>,
+    pub scheduler: Scheduler,
+    pub shared: Arc<Shared>,
+    /// The attempts that are past their proofs.
+    running: Mutex<HashSet<AttemptId>>,
+    /// The attempts of other nodes. Dropping one's sender cancels it.
+    remote: Mutex<HashMap<AttemptId, oneshot::Sender<()>>>,
+}
+
+/// What the search threads have in common.
+pub struct Shared {
+    pub caches: Arc<Caches>,
+    pub memo: Memo,
+    pub contexts: SearchContexts,
+    pub stages: SearchStages,
+}
+
+/// The part of a request that runs on a search thread.
+struct Job {
+    shared: Arc<Shared>,
+    request: LeafRequest,
+    source: RequestSource,
+    /// One for each shard. They have all been proved.
+    states: Arc<[State]>,
+    /// What the last round left, if there was one and that is still here.
+    context: Option<SearchContext>,
+    queued: Instant,
+}
+
+/// Counts an attempt as running until it is dropped.
+struct Running<'a>(&'a Leaf, AttemptId);
+
+impl AttemptId {
+    pub fn random() -> AttemptId {
+        AttemptId(rand::random())
+    }
+}
+
+impl LeafError {
+    /// Whether it also ends a race between attempts. One node's overload is no reason to give up on
+    /// the other.
+    pub fn is_final(&self) -> bool {
+        matches!(self, LeafError::Failed(error) if error.kind != ErrorKind::Overloaded)
+    }
+}
+
+impl From<Error> for LeafError {
+    fn from(error: Error) -> Self {
+        LeafError::Failed(error)
+    }
+}
+
+impl Leaf {
+    pub fn new(
+        shards: Arc<Shards>,
+        resources: SearchResources,
+        stages: SearchStages,
+    ) -> std::io::Result<Self> {
+        let SearchResources { cores, cache_bytes, request_bytes } = resources;
+        // One search's groups may take a quarter of what all running searches may.
+        let group_bytes = request_bytes / 8;
+        let limits = CacheLimits { note_bytes: cache_bytes, group_bytes, ..Default::default() };
+        let shared = Shared {
+            caches: Arc::new(Caches::new(limits)),
+            memo: Memo::default(),
+            contexts: SearchContexts::new(cores),
+            stages,
+        };
+        Ok(Leaf {
+            shards,
+            scheduler: Scheduler::new(cores, request_bytes / 2)?,
+            shared: Arc::new(shared),
+            running: Mutex::default(),
+            remote: Mutex::default(),
+        })
+    }
+
+    /// Whether this node's replica of `shard` is likely to answer promptly.
+    pub fn seems_current(&self, shard: ShardId) -> bool {
+        self.shards.get(shard).is_some_and(|hosted| hosted.seems_current())
+    }
+
+    /// Whether an attempt is past its proofs, and so needs only a core.
+    pub fn is_running(&self, attempt: AttemptId) -> bool {
+        self.running.lock().contains(&attempt)
+    }
+
+    /// Stops working on another node's attempt.
+    pub fn cancel(&self, attempt: AttemptId) {
+        self.remote.lock().remove(&attempt);
+    }
+
+    /// Serves a root on another node, until that cancels the request or its time is up.
+    pub async fn serve(
+        &self,
+        remote: RemoteLeafRequest,
+        layout: impl Future<Output = Option<Arc<Layout>>>,
+    ) -> Result<LeafResponse, LeafError> {
+        let RemoteLeafRequest { request, body, now_micros, timeout } = remote;
+        let attempt = request.attempt;
+        let shards = request.shards.clone();
+        let deadline = Deadline::resume(request.age, timeout);
+        let (cancel, cancelled) = oneshot::channel();
+        self.remote.lock().insert(attempt, cancel);
+        let searching = async {
+            let source =
+                RequestSource::Remote { body, layout: layout.await?, now_micros, deadline };
+            Some(self.search(request, source).await)
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = timeout_at(deadline.instant(), searching) => outcome.ok().flatten(),
+            _ = cancelled => None,
+        };
+        self.remote.lock().remove(&attempt);
+        outcome.unwrap_or(Err(LeafError::Behind(shards)))
+    }
+
+    /// Searches what the snapshot sees in all of the request's shards, or fails. Dropping the future
+    /// stops the work.
+    pub async fn search(
+        &self,
+        request: LeafRequest,
+        source: RequestSource,
+    ) -> Result<LeafResponse, LeafError> {
+        let arrived = Instant::now();
+        let context = match request.work {
+            Work::Round { is_first: false, .. } => self.shared.contexts.take(request.context),
+            _ => None,
+        };
+        let states = match &context {
+            Some(context) => context.states.clone(),
+            None => self.prove(&request).await?.into(),
+        };
+        let queued = Instant::now();
+        self.shared.stages.catch_up.observe((queued - arrived).as_secs_f64());
+        let shards = request.shards.clone();
+        expect_sound(&shards, &states)?;
+        if matches!(request.work, Work::Whole | Work::Round { is_first: true, .. }) {
+            self.scheduler.admit()?;
+        }
+
+        self.running.lock().insert(request.attempt);
+        let _running = Running(self, request.attempt);
+        let standing = Standing { age: request.age, is_writer: request.snapshot.own.is_some() };
+        let shared = self.shared.clone();
+        let job = Job { shared, request, source, states: states.clone(), context, queued };
+        let response = self.scheduler.run(standing, |permit| job.run(permit)).await;
+        expect_sound(&shards, &states)?;
+        Ok(response?)
+    }
+
+    /// Waits until each replica has a state that is caught up to the request's snapshot.
+    async fn prove(&self, request: &LeafRequest) -> Result<Vec<State>, LeafError> {
+        let until = Instant::now() + CATCH_UP_TIMEOUT;
+        let mut states = Vec::with_capacity(request.shards.len());
+        let mut behind = Vec::new();
+        for &number in &request.shards {
+            let shard = ShardId { generation: request.generation, number };
+            let hosted = match self.shards.get(shard) {
+                Some(hosted) => Ok(hosted),
+                None => timeout_at(until, self.shards.wait_for(shard)).await,
+            };
+            let proven = match hosted {
+                Ok(hosted) => hosted.proven(&request.snapshot, until).await,
+                Err(_) => Err(Unproven::Behind),
+            };
+            match proven {
+                Ok(state) => states.push(state),
+                Err(Unproven::Behind) if Bug::FailedShardLeftOut.is_planted() => {}
+                Err(Unproven::Behind) => behind.push(number),
+                Err(Unproven::Closed) => return Err(refusal(Unproven::Closed).into()),
+                Err(failed) => return Err(LeafError::Broken(number, refusal(failed))),
+            }
+        }
+        if behind.is_empty() { Ok(states) } else { Err(LeafError::Behind(behind)) }
+    }
+}
+
+impl Job {
+    fn run(self, permit: CorePermit) -> Result<LeafResponse> {
+        let began = Instant::now();
+        let shared = self.shared.clone();
+        shared.stages.queue.observe((began - self.queued).as_secs_f64());
+        let response = self.execute(permit);
+        shared.stages.execute.observe(began.elapsed().as_secs_f64());
+        response
+    }
+
+    fn execute(self, permit: CorePermit) -> Result<LeafResponse> {
+        let Job { shared, request, source, states, context, .. } = self;
+        let (bound, views, findings) = match context {
+            Some(context) => (context.request, context.views, Some(context.findings)),
+            None => (source.bind(&shared)?, views_at(&states, &request.snapshot)?, None),
+        };
+        let Work::Round { round, .. } = request.work else {
+            return bound.answer(&views, permit).map(LeafResponse::Whole);
+        };
+        let mut share = bound.share(&views, permit);
+        if let Some(findings) = findings {
+            share.resume(findings);
+        }
+        let partial = share.reply(&round)?;
+        if partial.awaits_statistics()
+            && let Some(findings) = share.into_findings()
+        {
+            let context =
+                SearchContext { request: bound.clone(), states, views: views.clone(), findings };
+            shared.contexts.keep(request.context, context);
+        }
+        Ok(LeafResponse::Partial(partial))
+    }
+}
+
+impl RequestSource {
+    fn bind(self, shared: &Shared) -> Result<Arc<BoundRequest>> {
+        match self {
+            RequestSource::Local(request) => Ok(request),
+            RequestSource::Remote { body, layout, now_micros, deadline } => {
+                let body = shared.memo.parse(&body)?;
+                let caches = shared.caches.clone();
+                BoundRequest::new(&body, layout, now_micros, deadline, caches).map(Arc::new)
+            }
+        }
+    }
+}
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.0.running.lock().remove(&self.1);
+    }
+}
+
+fn views_at(states: &[State], snapshot: &Snapshot) -> Result<Vec<View>> {
+    let mut views = Vec::new();
+    for state in states {
+        // The replica keeps what it works out for pins and for writers. To charge that to the search
+        // would refuse the first search of a writer that has made a very large edit.
+        views
+            .extend(snapdex_runtime::memory::uncharged(|| state.views(snapshot)).map_err(refusal)?);
+    }
+    Ok(views)
+}
+
+/// Whatever came of reading a damaged segment is thrown away, and other replicas are tried.
+fn expect_sound(shards: &[u16], states: &[State]) -> Result<(), LeafError> {
+    if are_sound(states.iter().flat_map(State::segments)) {
+        return Ok(());
+    }
+    let damaged = shards.iter().zip(states).filter(|(_, state)| !state.is_sound());
+    Err(LeafError::Behind(damaged.map(|(&number, _)| number).collect()))
+}
+
+fn refusal(unproven: Unproven) -> Error {
+    let kind = match unproven {
+        Unproven::Closed => ErrorKind::SnapshotClosed,
+        Unproven::Behind | Unproven::Failed(_) => ErrorKind::Unavailable,
+    };
+    kind.because(unproven.to_string())
+}

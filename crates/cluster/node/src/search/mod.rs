@@ -1,0 +1,45 @@
+//! A search, from a snapshot to a response.
+//!
+//! The node that receives a search is its *root*. Each node that searches some shards for it is a *leaf*.
+//!
+//! ```text
+//!   coordinator ──► root ──► attempts ──► leaves ┄┄ network ┄┄► leaf ──► scheduler
+//!   snapshot,       rounds,  retries,                           proofs,  a core
+//!   admission       merging  hedges                             views
+//!                     │
+//!                     └── plan, pruning: which shards;  selection: which replicas, by their costs
+//! ```
+//!
+//! Every replica gives the same answer at a snapshot, and needs nothing from an earlier round. So a
+//! leaf's shards may be given to another node at any moment, or to two at once.
+
+mod admission;
+mod attempts;
+mod contexts;
+mod coordinator;
+mod costs;
+mod deadline;
+mod distances;
+mod leaf;
+mod leaves;
+mod loads;
+mod plan;
+mod pruning;
+mod queue;
+mod request;
+mod root;
+mod scheduler;
+mod selection;
+
+pub use coordinator::Coordinator;
+pub use deadline::Deadline;
+pub use leaf::SearchResources;
+#[cfg(test)]
+pub use selection::tests::{Spread, spread};
+
+/// The error for a request that a memory budget has refused.
+pub fn out_of_memory(refusal: snapdex_runtime::memory::BudgetExceeded) -> snapdex_schema::Error {
+    snapdex_schema::ErrorKind::Overloaded.because(format!(
+        "{refusal}; try again shortly, ask for less, or raise the node's --request-memory"
+    ))
+}

@@ -1,0 +1,408 @@
+//! The threads that searches run on, no more of them at once than there are cores.
+//!
+//! A search is ordinary blocking code, so it gives way by putting its thread to sleep, at one of the
+//! points where it checks its [`Pace`], and another thread takes the core. A thread that finishes a
+//! search takes the next itself, so a busy node wakes none. The [`Queue`] makes the decisions.
+//!
+//! Waking a thread costs more than a trivial search does. So a new search that a running thread should
+//! get to very soon waits for that thread, even though a core is free.
+//!
+//! The threads are our own, and not a runtime's, because each must be steered to a free core before it is
+//! woken (see [`SpreadThread`]).
+
+use std::cell::{Cell, RefCell};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use snapdex_runtime::memory::{AllocationMeter, MemoryBudget, Reservation};
+use snapdex_runtime::priority::{Priority, SpreadThread};
+use snapdex_schema::{ErrorKind, Result};
+use snapdex_search::Pace;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::loads::LoadReport;
+use super::out_of_memory;
+use super::queue::{Account, BENCH_PER_CORE, Queue, Ticket, Verdict};
+
+/// How long a search runs before it may have to give way. A core stands idle while the next thread wakes,
+/// so slices should be long. With one millisecond for each core, some slice still ends every millisecond.
+const SLICE_PER_CORE: Duration = Duration::from_millis(1);
+const MIN_SLICE: Duration = Duration::from_millis(2);
+const MAX_SLICE: Duration = Duration::from_millis(8);
+/// With this many searches asleep, no more give way.
+const ASLEEP_PER_CORE: usize = BENCH_PER_CORE + 8;
+/// A new search is expected to wait this long at most, to save a wake-up.
+const MAX_EXPECTED_WAIT: Duration = Duration::from_micros(200);
+/// If the search ahead turns out to be long, it is given a free core after this time.
+const MAX_NEEDLESS_WAIT: Duration = Duration::from_micros(500);
+/// How soon a search that is asleep notices that nobody wants it any more.
+const NAP: Duration = Duration::from_millis(100);
+
+/// Shares a node's cores among searches.
+#[derive(Clone)]
+pub struct Scheduler(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+    slice: Duration,
+    max_asleep: usize,
+    memory: MemoryBudget,
+}
+
+struct State {
+    queue: Queue<Waiter>,
+    asleep: usize,
+    workers: Vec<Arc<Worker>>,
+    /// The workers that have no job. The one that finished last is at the end, and is used first.
+    idle: Vec<Arc<Worker>>,
+}
+
+enum Waiter {
+    New(Job),
+    Asleep(Arc<Worker>),
+}
+
+/// One search thread.
+struct Worker {
+    thread: Mutex<SpreadThread>,
+    /// What it is to do, if it has just been taken from the idle ones.
+    job: Mutex<Option<Job>>,
+    has_core: Condvar,
+}
+
+/// What gives a search its place in the queue.
+#[derive(Clone, Copy, Default)]
+pub struct Standing {
+    /// How long ago it began.
+    pub age: Duration,
+    /// Whether it is from a transaction that has written.
+    pub is_writer: bool,
+}
+
+struct Job {
+    account: Account,
+    is_unwanted: Arc<AtomicBool>,
+    work: Box<dyn FnOnce(CorePermit) + Send>,
+}
+
+/// A running search's hold on its core.
+pub struct CorePermit(Rc<Meter>);
+
+struct Meter {
+    scheduler: Scheduler,
+    worker: Arc<Worker>,
+    is_unwanted: Arc<AtomicBool>,
+    account: Cell<Account>,
+    slice_began: Cell<Instant>,
+    /// A search has its thread to itself from start to end, so the thread's allocations are its own.
+    allocations: AllocationMeter,
+    memory: RefCell<Reservation>,
+}
+
+/// Stops a search when its caller goes away.
+struct CancelOnDrop(Arc<AtomicBool>);
+
+impl Scheduler {
+    /// The threads come and go as they are needed, for as long as the process lasts.
+    pub fn new(cores: usize, memory_bytes: usize) -> std::io::Result<Scheduler> {
+        let max_asleep = ASLEEP_PER_CORE * cores;
+        let state = Mutex::new(State {
+            queue: Queue::new(cores, Instant::now()),
+            asleep: 0,
+            workers: Vec::new(),
+            idle: Vec::new(),
+        });
+        let memory = MemoryBudget::new(memory_bytes);
+        let slice = (SLICE_PER_CORE * cores as u32).clamp(MIN_SLICE, MAX_SLICE);
+        Ok(Scheduler(Arc::new(Shared { state, slice, max_asleep, memory })))
+    }
+
+    /// The budget that running searches are charged to.
+    pub fn memory(&self) -> &MemoryBudget {
+        &self.0.memory
+    }
+
+    /// How busy the cores are.
+    pub fn load_report(&self) -> LoadReport {
+        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        LoadReport { wait: state.queue.expected_wait(now), load: state.queue.load(now) }
+    }
+
+    /// Fails if no more searches should begin.
+    pub fn admit(&self) -> Result<()> {
+        if self.0.state.lock().queue.is_overloaded(Instant::now()) {
+            return Err(
+                ErrorKind::Overloaded.because("too many searches are waiting; try again shortly")
+            );
+        }
+        Ok(())
+    }
+
+    /// Runs `work` in its turn. Dropping the future stops it.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        Standing { age, is_writer }: Standing,
+        work: impl FnOnce(CorePermit) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let cancel = CancelOnDrop(Arc::default());
+        let (reply, mut result) = oneshot::channel();
+        let now = Instant::now();
+        let work = Box::new(move |permit| {
+            let allocations = AllocationMeter::start();
+            let output = work(permit);
+            drop(reply.send((output, allocations.net_bytes())));
+        });
+        let mut job = Job { account: Account::aged(age, now), is_unwanted: cancel.0.clone(), work };
+        let is_deferred = {
+            let mut state = self.0.state.lock();
+            if is_writer {
+                state.queue.favour(&mut job.account, now);
+            }
+            state.queue.join(job.account.due(), Waiter::New(job), now);
+            let is_deferred = state.queue.will_empty_within(MAX_EXPECTED_WAIT, now);
+            if !is_deferred {
+                self.dispatch(&mut state);
+            }
+            is_deferred
+        };
+        let prompt = if is_deferred {
+            let waited = timeout(MAX_NEEDLESS_WAIT, &mut result).await;
+            waited.inspect_err(|_| self.dispatch(&mut self.0.state.lock())).ok()
+        } else {
+            None
+        };
+        let outcome = match prompt {
+            Some(outcome) => outcome,
+            None => result.await,
+        };
+        let failed = |_| ErrorKind::Unavailable.because("the search failed; see the node's log");
+        let (output, output_bytes) = outcome.map_err(failed)?;
+        snapdex_runtime::memory::take_over(output_bytes.try_into().unwrap_or(0));
+        output
+    }
+
+    /// Gives any free cores to the searches whose turn it is.
+    fn dispatch(&self, state: &mut State) {
+        while let Some(waiter) = state.queue.next() {
+            self.hand_over(state, waiter);
+        }
+    }
+
+    /// Wakes a thread for a search that the queue has given a core.
+    fn hand_over(&self, state: &mut State, waiter: Waiter) {
+        let worker = match waiter {
+            Waiter::Asleep(worker) => worker,
+            Waiter::New(job) => {
+                let Some(worker) = state.idle.pop() else { return self.spawn(state, job) };
+                *worker.job.lock() = Some(job);
+                worker
+            }
+        };
+        worker.thread.lock().avoid(state.busy_cores(&worker));
+        worker.has_core.notify_one();
+    }
+
+    fn spawn(&self, state: &mut State, job: Job) {
+        let account = job.account;
+        let scheduler = self.clone();
+        let builder = std::thread::Builder::new().name("search".into());
+        if let Err(error) = builder.spawn(move || scheduler.work(job)) {
+            // The job has been dropped, which fails its search.
+            tracing::warn!("cannot start a thread for a search: {error}");
+            state.queue.finish(&account, Duration::ZERO, Instant::now());
+        }
+    }
+
+    /// The life of one thread. It ends when it has had nothing to do for a while, which frees its memory.
+    fn work(&self, first_job: Job) {
+        Priority::Search.adopt();
+        let worker = Arc::new(Worker {
+            thread: Mutex::new(SpreadThread::current()),
+            job: Mutex::default(),
+            has_core: Condvar::new(),
+        });
+        self.0.state.lock().workers.push(worker.clone());
+        let mut next_job = Some(first_job);
+        while let Some(job) = next_job {
+            worker.thread.lock().start();
+            let (account, last_slice) = self.execute(&worker, job);
+            let mut state = self.0.state.lock();
+            state.queue.finish(&account, last_slice, Instant::now());
+            next_job = self.next_job(&mut state, &worker);
+        }
+    }
+
+    /// Finds more work for a worker that has finished a job, or else retires it.
+    fn next_job(&self, state: &mut MutexGuard<State>, worker: &Arc<Worker>) -> Option<Job> {
+        let next = match state.queue.next() {
+            Some(Waiter::New(job)) => {
+                // The kernel may have moved two busy threads to one core, and would leave them there.
+                let core = worker.thread.lock().core();
+                if state.busy_cores(worker).any(|other| Some(other) == core) {
+                    worker.thread.lock().avoid(state.busy_cores(worker));
+                }
+                return Some(job);
+            }
+            next => next,
+        };
+        worker.thread.lock().stop();
+        if let Some(asleep) = next {
+            self.hand_over(state, asleep);
+        }
+        state.idle.push(worker.clone());
+        let has_no_job = |_: &mut State| worker.job.lock().is_none();
+        worker.has_core.wait_while_for(state, has_no_job, snapdex_runtime::memory::PERIOD);
+        let job = worker.job.lock().take();
+        if job.is_none() {
+            state.idle.retain(|other| !Arc::ptr_eq(other, worker));
+            state.workers.retain(|other| !Arc::ptr_eq(other, worker));
+        }
+        job
+    }
+
+    /// Runs a job to its end. Returns what it has been charged, and the time that is still to charge.
+    fn execute(&self, worker: &Arc<Worker>, job: Job) -> (Account, Duration) {
+        let meter = Rc::new(Meter {
+            scheduler: self.clone(),
+            worker: worker.clone(),
+            is_unwanted: job.is_unwanted,
+            account: Cell::new(job.account),
+            slice_began: Cell::new(Instant::now()),
+            allocations: AllocationMeter::start(),
+            memory: RefCell::new(self.0.memory.empty_reservation()),
+        });
+        if !meter.is_unwanted.load(Relaxed) {
+            let _ = catch_unwind(AssertUnwindSafe(|| (job.work)(CorePermit(meter.clone()))));
+        }
+        (meter.account.get(), meter.slice_began.get().elapsed())
+    }
+}
+
+impl State {
+    /// The cores on which workers other than `worker` are searching.
+    fn busy_cores(&self, worker: &Arc<Worker>) -> impl Iterator<Item = usize> {
+        let others = self.workers.iter().filter(move |other| !Arc::ptr_eq(other, worker));
+        others.filter_map(|other| other.thread.lock().core())
+    }
+}
+
+impl Pace for CorePermit {
+    fn check(&self) -> Result<()> {
+        let meter = &self.0;
+        let held_bytes = meter.allocations.net_bytes().try_into().unwrap_or(0);
+        meter.memory.borrow_mut().resize(held_bytes).map_err(out_of_memory)?;
+        let is_wanted = || !meter.is_unwanted.load(Relaxed);
+        let is_over = meter.slice_began.get().elapsed() >= meter.scheduler.0.slice;
+        if is_over && is_wanted() {
+            meter.end_slice()?;
+        }
+        if !is_wanted() {
+            return Err(ErrorKind::Unavailable.because("the search is no longer wanted"));
+        }
+        Ok(())
+    }
+}
+
+impl Meter {
+    fn end_slice(&self) -> Result<()> {
+        let (now, mut account) = (Instant::now(), self.account.get());
+        let mut state = self.scheduler.0.state.lock();
+        let may_wait = state.asleep < self.scheduler.0.max_asleep;
+        let waiter = || Waiter::Asleep(self.worker.clone());
+        let slice = now - self.slice_began.get();
+        let verdict = state.queue.charge(&mut account, slice, may_wait, waiter, now);
+        if let Ok(Verdict::Wait(ticket)) = verdict {
+            state.asleep += 1;
+            self.sleep(&mut state, ticket, &mut account);
+            state.asleep -= 1;
+        }
+        drop(state);
+        self.worker.thread.lock().start();
+        self.account.set(account);
+        self.slice_began.set(Instant::now());
+        verdict.map(drop)
+    }
+
+    fn sleep(&self, state: &mut MutexGuard<State>, ticket: Ticket, account: &mut Account) {
+        self.worker.thread.lock().stop();
+        self.scheduler.dispatch(state);
+        while state.queue.is_waiting(ticket) {
+            if self.is_unwanted.load(Relaxed) {
+                return state.queue.recall(ticket, account);
+            }
+            self.worker.has_core.wait_for(state, NAP);
+        }
+        account.resume(Instant::now());
+    }
+}
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    /// Works until it is stopped, and drops `alive` then.
+    async fn endless(scheduler: Scheduler, alive: mpsc::Sender<()>) -> Result<()> {
+        let work = move |permit: CorePermit| {
+            let began = Instant::now();
+            while began.elapsed() < 3 * super::super::queue::LONG {
+                permit.check()?;
+            }
+            let _ = alive.try_send(());
+            loop {
+                permit.check()?;
+            }
+        };
+        scheduler.run(Standing::default(), work).await
+    }
+
+    #[tokio::test]
+    async fn endless_searches_give_way_and_end_when_they_are_dropped() {
+        let (scheduler, (alive, mut signs)) =
+            (Scheduler::new(1, usize::MAX).unwrap(), mpsc::channel(8));
+        let mut reports = tokio::task::JoinSet::new();
+        for _ in 0..3 {
+            reports.spawn(endless(scheduler.clone(), alive.clone()));
+        }
+        signs.recv().await.unwrap();
+        for number in 0..20 {
+            assert_eq!(scheduler.run(Standing::default(), move |_| Ok(number)).await, Ok(number));
+        }
+        drop((reports, alive));
+        while signs.recv().await.is_some() {}
+
+        // The one core and the one place are free again.
+        let (alive, mut signs) = mpsc::channel(1);
+        let report = tokio::spawn(endless(scheduler, alive));
+        signs.recv().await.unwrap();
+        report.abort();
+    }
+
+    #[tokio::test]
+    async fn a_search_that_waited_for_a_running_thread_gets_a_free_core_if_that_one_is_stuck() {
+        let scheduler = Scheduler::new(2, usize::MAX).unwrap();
+        let (release, released) = std::sync::mpsc::channel();
+        let stuck = scheduler.run(Standing::default(), move |_| Ok(released.recv().unwrap()));
+        let releasing = scheduler.run(Standing::default(), move |_| Ok(release.send(7).is_ok()));
+        assert_eq!(tokio::join!(biased; stuck, releasing), (Ok(7), Ok(true)));
+    }
+
+    #[tokio::test]
+    async fn a_panic_costs_no_core() {
+        let scheduler = Scheduler::new(1, usize::MAX).unwrap();
+        assert!(scheduler.run::<()>(Standing::default(), |_| panic!("on purpose")).await.is_err());
+        assert_eq!(scheduler.run(Standing::default(), |_| Ok(())).await, Ok(()));
+    }
+}

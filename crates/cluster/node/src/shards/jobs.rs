@@ -1,0 +1,61 @@
+//! How much of a node its replicas' disk work may take.
+//!
+//! Writes wait for seals, so those run at once. Nothing waits for a merge or a cleanup, so together
+//! they get a third of the cores and searches keep the rest. Where a third is not a whole number, a
+//! slot stands idle for a while after each job.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use snapdex_index::{Done, Job};
+use snapdex_runtime::priority::in_background;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+const CORES_PER_MERGE: usize = 3;
+const MAX_REST: Duration = Duration::from_secs(60);
+
+/// The slots for each kind of job. They are apart so that a long merge cannot hold up a seal.
+#[derive(Clone)]
+pub struct JobSlots {
+    pub checkpoints: Slots,
+    pub merges: Slots,
+}
+
+/// Runs a few jobs at once, each on a thread of its own.
+#[derive(Clone)]
+pub struct Slots {
+    count: usize,
+    free: Arc<Semaphore>,
+    /// How long a slot rests after a job, as a multiple of the time that the job took.
+    rest: f64,
+}
+
+impl JobSlots {
+    pub fn new(cores: usize) -> JobSlots {
+        let slots = |count, rest| Slots { count, free: Arc::new(Semaphore::new(count)), rest };
+        let merges = cores.div_ceil(CORES_PER_MERGE);
+        let rest = (merges * CORES_PER_MERGE - cores) as f64 / cores as f64;
+        JobSlots { checkpoints: slots(cores.max(2), 0.0), merges: slots(merges, rest) }
+    }
+}
+
+impl Slots {
+    /// How many are running a job, or resting after one.
+    pub fn busy(&self) -> usize {
+        self.count - self.free.available_permits()
+    }
+
+    pub async fn run(self, job: Job) -> Result<Done> {
+        let slot = self.free.acquire_owned().await?;
+        let began = Instant::now();
+        let done = in_background("job", || job.run()).await?;
+        let rest = began.elapsed().mul_f64(self.rest).min(MAX_REST);
+        tokio::spawn(async move {
+            sleep(rest).await;
+            drop(slot);
+        });
+        Ok(done)
+    }
+}

@@ -1,0 +1,335 @@
+//! The calling side: a connection to each peer, opened on first use and reopened when it fails.
+//!
+//! Peers are learnt while the process runs, and may move. Nobody can tell which of two addresses for
+//! a peer is the later, so a few are kept and tried in turn, and the greeting shows which is right.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::frame::{self, Frame, Kind};
+use super::outbox::Outbox;
+use super::pulse::Caller;
+use super::{Channel, Message, Request};
+use crate::{Cluster, Member, MemberId};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PEERS: usize = 4096;
+const MAX_ADDRESSES: usize = 3;
+
+/// Why a call has no reply. The peer may have acted on it all the same.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{peer} did not answer: {reason}")]
+pub struct CallError {
+    peer: String,
+    reason: String,
+}
+
+/// This process's connections to the members of its cluster.
+#[derive(Clone)]
+pub struct Network {
+    cluster: Arc<Cluster>,
+    /// The channel that this handle calls on.
+    channel: Channel,
+    control_runtime: Handle,
+    search_runtime: Handle,
+    epoch: Instant,
+    /// Each peer's connections, indexed by channel.
+    peers: Arc<RwLock<HashMap<MemberId, [Peer; 2]>>>,
+}
+
+/// One member, as something to call.
+#[derive(Clone)]
+pub struct Peer(Arc<Connection>);
+
+struct Connection {
+    name: String,
+    /// The first is in use, or is the next to be tried.
+    addresses: Mutex<VecDeque<String>>,
+    cluster: String,
+    channel: Channel,
+    runtime: Handle,
+    epoch: Instant,
+    started: Once,
+    down: AtomicBool,
+    outbox: Arc<Outbox>,
+    next_call: AtomicU64,
+    calls: Mutex<HashMap<u64, oneshot::Sender<Result<Bytes, String>>>>,
+}
+
+impl Network {
+    /// Prepares connections, which will run on the current Tokio runtime.
+    pub fn new(cluster: &Cluster) -> Self {
+        Network::with_search_runtime(cluster, Handle::current())
+    }
+
+    /// As [`Network::new`], but the connections of [`Channel::Search`] run on `search_runtime`.
+    pub fn with_search_runtime(cluster: &Cluster, search_runtime: Handle) -> Self {
+        let network = Network {
+            cluster: Arc::new(cluster.clone()),
+            channel: Channel::Control,
+            control_runtime: Handle::current(),
+            search_runtime,
+            epoch: Instant::now(),
+            peers: Arc::default(),
+        };
+        cluster.members().for_each(|member| network.learn(member));
+        network
+    }
+
+    /// The same peers, called on `channel`. A new network calls on [`Channel::Control`].
+    pub fn on(&self, channel: Channel) -> Self {
+        Network { channel, ..self.clone() }
+    }
+
+    /// The cluster as this process was told of it. The map's roster says which nodes it has now.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Adds a peer, or another address at which to look for one.
+    pub fn learn(&self, member: &Member) {
+        let known = self.peers.read().get(&member.id()).cloned();
+        for Peer(connection) in known.or_else(|| self.add(member)).into_iter().flatten() {
+            let mut addresses = connection.addresses.lock();
+            if !addresses.contains(&member.address) {
+                addresses.truncate(MAX_ADDRESSES - 1);
+                addresses.insert(1, member.address.clone());
+            }
+        }
+    }
+
+    /// As [`Network::learn`], unless this process was told where the member is. That may be a way to
+    /// it which is this process's own, such as a tunnel.
+    pub fn learn_unless_told(&self, member: &Member) {
+        let is_told = self.cluster.members().any(|told| told.name == member.name);
+        if !is_told || self.peer(member.id()).is_none() {
+            self.learn(member);
+        }
+    }
+
+    /// Stops trying to reach a peer.
+    pub fn forget(&self, id: MemberId) {
+        self.peers.write().remove(&id);
+    }
+
+    /// Every node that this process has been told of or has learnt of, by name.
+    pub fn nodes(&self) -> Vec<Member> {
+        let member =
+            |[Peer(to), _]: &[Peer; 2]| Member { name: to.name.clone(), address: to.address() };
+        let mut nodes: Vec<Member> = self.peers.read().values().map(member).collect();
+        nodes.retain(|node| self.cluster.stores.iter().all(|store| store.name != node.name));
+        nodes.sort_by(|a, b| a.name.cmp(&b.name));
+        nodes
+    }
+
+    /// The name of the member `id`, for people to read.
+    pub fn name_of(&self, id: MemberId) -> String {
+        self.peer(id).map_or_else(|| id.to_string(), |peer| peer.0.name.clone())
+    }
+
+    fn add(&self, member: &Member) -> Option<[Peer; 2]> {
+        let peer = |channel, runtime: &Handle| {
+            Peer(Arc::new(Connection {
+                name: member.name.clone(),
+                addresses: Mutex::new([member.address.clone()].into()),
+                cluster: self.cluster.name.clone(),
+                channel,
+                runtime: runtime.clone(),
+                epoch: self.epoch,
+                started: Once::new(),
+                down: AtomicBool::new(false),
+                outbox: Arc::default(),
+                next_call: AtomicU64::new(0),
+                calls: Mutex::default(),
+            }))
+        };
+        let both = || {
+            [
+                peer(Channel::Control, &self.control_runtime),
+                peer(Channel::Search, &self.search_runtime),
+            ]
+        };
+        let mut peers = self.peers.write();
+        (peers.len() < MAX_PEERS).then(|| peers.entry(member.id()).or_insert_with(both).clone())
+    }
+
+    /// The member `id`, if there is one.
+    pub fn peer(&self, id: MemberId) -> Option<Peer> {
+        self.peers.read().get(&id).map(|both| both[self.channel as usize].clone())
+    }
+
+    /// Calls the member `id`.
+    pub async fn call<R: Request>(&self, id: MemberId, request: &R) -> Result<R::Reply, CallError> {
+        match self.peer(id) {
+            Some(peer) => peer.call(request).await,
+            None => Err(CallError { peer: id.to_string(), reason: "it is not a member".into() }),
+        }
+    }
+
+    /// Calls whichever member of `cluster` is at `address`, over a connection of its own.
+    pub async fn call_at<R: Request>(
+        cluster: &str,
+        address: &str,
+        request: &R,
+    ) -> io::Result<R::Reply> {
+        let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        frame::greet(&mut stream, cluster, None, Channel::Control).await?;
+        let (outbox, mut reply) = (Outbox::default(), None);
+        outbox.push(&frame::encode(Kind::Request, R::METHOD, 0, request).unwrap_or_default());
+        let receive = |frame: Frame| {
+            reply = postcard::from_bytes(&frame.body).ok().filter(|_| frame.kind == Kind::Reply);
+            Err(io::Error::other("it gave no answer that could be read"))
+        };
+        let pulse = Caller::new(Instant::now(), &outbox, || true);
+        let error = frame::converse(stream, &outbox, pulse, receive).await;
+        reply.ok_or(error)
+    }
+
+    /// Calls all of `members` at once, and returns the replies that come within `patience`.
+    pub async fn survey<R: Request>(
+        &self,
+        members: &[Member],
+        request: &R,
+        patience: Duration,
+    ) -> HashMap<MemberId, R::Reply> {
+        let calls = members.iter().map(Member::id).map(|id| async move {
+            Some((id, timeout(patience, self.call(id, request)).await.ok()?.ok()?))
+        });
+        futures::future::join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// Whether the last attempt to reach `id` failed, on this channel or on the control channel,
+    /// which is in use more steadily. It is a hint for choosing among peers.
+    pub fn is_down(&self, id: MemberId) -> bool {
+        self.peers.read().get(&id).is_none_or(|both| {
+            let is_down = |channel| both[channel as usize].0.down.load(Relaxed);
+            is_down(self.channel) || is_down(Channel::Control)
+        })
+    }
+}
+
+impl Peer {
+    /// Sends `request`, and waits until it is answered or the connection fails. A peer that is
+    /// alive may take as long as it likes, so callers bring their own deadline.
+    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
+        let failed = |reason: String| CallError { peer: self.0.name.clone(), reason };
+        let call = Call { connection: &self.0, id: self.0.next_call.fetch_add(1, Relaxed) };
+        let frame = frame::encode(Kind::Request, R::METHOD, call.id, request)
+            .ok_or_else(|| failed("the request is too large to send".into()))?;
+        let (sender, reply) = oneshot::channel();
+        self.0.calls.lock().insert(call.id, sender);
+        if !self.outbox().send_on(self.0.channel, &frame) {
+            return Err(failed("too much is waiting to be sent to it".into()));
+        }
+        let body = reply.await.map_err(|error| failed(error.to_string()))?.map_err(failed)?;
+        // The connection's task allocated these bytes, and this task is about to free them.
+        snapdex_runtime::memory::take_over(body.len());
+        postcard::from_bytes(&body).map_err(|error| failed(format!("a garbled reply: {error}")))
+    }
+
+    /// Sends `message`, or drops it if the peer is down or far behind. It never blocks. It may
+    /// cost a system call, so the caller should put all that it has to say in one message.
+    pub fn send<M: Message>(&self, message: &M) {
+        if let Some(frame) = frame::encode(Kind::Message, M::METHOD, 0, message) {
+            self.outbox().write(&frame);
+        }
+    }
+
+    fn outbox(&self) -> &Outbox {
+        self.0.started.call_once(|| drop(self.0.runtime.spawn(keep_connected(self))));
+        &self.0.outbox
+    }
+}
+
+/// Forgets a call when its caller stops waiting.
+struct Call<'a> {
+    connection: &'a Connection,
+    id: u64,
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        self.connection.calls.lock().remove(&self.id);
+    }
+}
+
+/// Runs a peer's connection until the peer is dropped.
+fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
+    let weak = Arc::downgrade(&peer.0);
+    let (outbox, epoch) = (peer.0.outbox.clone(), peer.0.epoch);
+    async move {
+        loop {
+            let connected = weak.upgrade()?.connect().await;
+            let error = match connected {
+                Ok(stream) => {
+                    let receive = |frame| match weak.upgrade() {
+                        Some(connection) => connection.receive(frame),
+                        None => Err(io::ErrorKind::NotConnected.into()),
+                    };
+                    let has_calls = || weak.upgrade().is_some_and(|it| !it.calls.lock().is_empty());
+                    let pulse = Caller::new(epoch, &outbox, has_calls);
+                    frame::converse(stream, &outbox, pulse, receive).await
+                }
+                Err(error) => error,
+            };
+            weak.upgrade()?.fail(&error);
+            sleep(RECONNECT_PAUSE).await;
+        }
+    }
+}
+
+impl Connection {
+    fn address(&self) -> String {
+        self.addresses.lock()[0].clone()
+    }
+
+    async fn connect(&self) -> io::Result<TcpStream> {
+        let connecting = TcpStream::connect(self.address());
+        let mut stream = timeout(CONNECT_TIMEOUT, connecting).await??;
+        // Dialling a free local port can pick that same port, which would keep its owner out.
+        if stream.local_addr()? == stream.peer_addr()? {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        frame::greet(&mut stream, &self.cluster, Some(MemberId::of(&self.name)), self.channel)
+            .await?;
+        if self.down.swap(false, Relaxed) {
+            tracing::info!(channel = ?self.channel, "reached {}", self.name);
+        }
+        Ok(stream)
+    }
+
+    fn receive(&self, frame: Frame) -> io::Result<()> {
+        let reply = match frame.kind {
+            Kind::Reply => Ok(frame.body),
+            Kind::Refusal => Err(postcard::from_bytes(&frame.body).unwrap_or_default()),
+            _ => return Err(io::Error::other("it sent a frame that is not a reply")),
+        };
+        if let Some(caller) = self.calls.lock().remove(&frame.call) {
+            let _ = caller.send(reply);
+        }
+        Ok(())
+    }
+
+    fn fail(&self, error: &io::Error) {
+        if !self.down.swap(true, Relaxed) {
+            tracing::warn!(channel = ?self.channel, "cannot reach {} at {}: {error}", self.name, self.address());
+        }
+        self.addresses.lock().rotate_left(1);
+        // In this order, a call whose frame is thrown away is always among those that fail.
+        self.outbox.clear();
+        for (_, caller) in self.calls.lock().drain() {
+            let _ = caller.send(Err(error.to_string()));
+        }
+    }
+}

@@ -1,0 +1,4 @@
+//! What every Snapdex process needs from the operating system: memory, and priorities for its threads.
+
+pub mod memory;
+pub mod priority;

@@ -1,0 +1,318 @@
+//! What Larkspur's searches cost on one core, from the body's text to the response's, with no network.
+//!
+//! `cargo run --release -p snapdex-search --example larkspur -- DIR`, and `--help` for the rest.
+//!
+//! The segments are kept in `DIR` for the next run. The last line is a digest of all the responses,
+//! which no gain in speed may change.
+
+mod heavy;
+mod index;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::time::ClockId;
+use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random, table};
+use snapdex_query::{Body, Request};
+use snapdex_schema::Mapping;
+use snapdex_search::{
+    Answer, Cache, CacheLimits, Caches, Envelope, Gather, Share, Step, answer, query_key,
+};
+use snapdex_segment::View;
+
+use self::index::Index;
+
+#[global_allocator]
+static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
+
+const TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(Parser)]
+struct Options {
+    /// Where the segments are kept.
+    dir: PathBuf,
+    #[arg(long, default_value_t = 10_000_000)]
+    rows: u64,
+    /// The size of the table that the rows are a sample of, which decides how many sellers there
+    /// are. It needs a folder of its own.
+    #[arg(long)]
+    table_rows: Option<u64>,
+    #[arg(long, default_value_t = 1)]
+    shards: u64,
+    /// Among how many nodes the shards are dealt out. Their costs are added up.
+    #[arg(long, default_value_t = 1)]
+    shares: usize,
+    /// Times only what one of so many leaves does, and its part of the root's work. There are then no responses.
+    #[arg(long)]
+    leaf_of: Option<usize>,
+    /// Takes only the queries that would keep to one of so many copies of the shards.
+    #[arg(long, default_value_t = 1)]
+    copies: u64,
+    /// Runs the finance report after each run of so many searches, at the first snapshot.
+    #[arg(long)]
+    report_every: Option<usize>,
+    /// Also reports each run of so many searches from the first on, to show how the caches warm up.
+    #[arg(long)]
+    every: Option<usize>,
+    /// How many searches of the mix are timed.
+    #[arg(long, default_value_t = 10_000)]
+    searches: usize,
+    /// How many go before those.
+    #[arg(long, default_value_t = 1000)]
+    warm_up: usize,
+    #[arg(long, default_value_t = 2)]
+    seed: u64,
+    /// How many writes there are for a hundred searches.
+    #[arg(long, default_value_t = 25)]
+    writes: u64,
+    /// Only searches of this kind, as the table names it.
+    #[arg(long)]
+    kind: Option<String>,
+    /// Leaves the aggregations out.
+    #[arg(long)]
+    no_facets: bool,
+    /// What the notes may take.
+    #[arg(long, default_value_t = 1024)]
+    cache_mib: usize,
+    /// Keeps no notes from one search to the next.
+    #[arg(long)]
+    no_cache: bool,
+    /// How much of the segments' columns can be expected to stay in memory.
+    #[arg(long)]
+    resident_mib: Option<usize>,
+    /// Stores no text. It needs a folder of its own.
+    #[arg(long)]
+    no_source: bool,
+    /// Asks for no hits.
+    #[arg(long)]
+    no_hits: bool,
+    /// Runs each request that visits every row so many times, after the searches.
+    #[arg(long, default_value_t = 0)]
+    heavy: usize,
+    /// Only those of them whose names start with this.
+    #[arg(long)]
+    only_heavy: Option<String>,
+    /// A file of requests to run in their place. Each line has a name, a tab and a body.
+    #[arg(long)]
+    requests: Option<PathBuf>,
+}
+
+/// What one search took.
+#[derive(Default)]
+struct Cost {
+    parse: Duration,
+    search: Duration,
+    print: Duration,
+    rounds: usize,
+    bytes: usize,
+    /// From the disk, which happens only if the index does not fit in memory.
+    read_bytes: u64,
+    page_faults: u64,
+    matches: u64,
+}
+
+struct Runner<'a> {
+    options: &'a Options,
+    mapping: &'a Mapping,
+    cache: Cache<'a>,
+    digest: DefaultHasher,
+}
+
+fn main() {
+    let options = Options::parse();
+    options.resident_mib.inspect(|mib| snapdex_segment::limit_resident_bytes(mib << 20));
+    let catalogue = Catalogue::new(1, options.table_rows.unwrap_or(options.rows));
+    let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
+    let mut index = Index::open(&options.dir, &catalogue, &mapping, options.rows, options.shards);
+    let caches =
+        Caches::new(CacheLimits { note_bytes: options.cache_mib << 20, ..Default::default() });
+    let cache = caches.of_index(0, !options.no_cache);
+    let mut runner =
+        Runner { options: &options, mapping: &mapping, cache, digest: DefaultHasher::new() };
+    let (mut random, mut writes) = (Random::new(options.seed), Random::new(options.seed + 1));
+
+    let mix = std::iter::repeat_with(|| catalogue.search(&mut random));
+    let mix = mix.map(|search| (format!("{:?}", search.kind), search.body));
+    let mix = mix.filter(|(kind, _)| options.kind.as_ref().is_none_or(|only| only == kind));
+    let key = |body: &str| {
+        query_key(&Request::parse(&Body::parse(body).unwrap(), &mapping, 0).unwrap().query)
+    };
+    let mix = mix.filter(|(_, body)| options.copies == 1 || key(body) % options.copies == 0);
+    let mix: Vec<_> = mix.take(options.warm_up + options.searches).collect();
+    let pinned = index.shares(options.shares);
+    let mut searches = 0;
+    let mut finance_reports = Vec::new();
+    let mut run = |body: &str| {
+        searches += 1;
+        if options.report_every.is_some_and(|every| searches % every == 0) {
+            finance_reports.push(runner.run(FINANCE_REPORT, &pinned));
+        }
+        for _ in 0..options.writes / 100 + u64::from(writes.percent(options.writes % 100)) {
+            index.write(&mut writes);
+        }
+        runner.run(body, &index.shares(options.shares))
+    };
+    let costs: Vec<_> = mix.iter().map(|(kind, body)| (kind, run(body))).collect();
+
+    println!(
+        "kind             count  matches   mean µs    p50 µs    p99 µs  parse  print rounds  bytes  KiB read  p50 KiB  faults"
+    );
+    for (run, costs) in options.every.iter().flat_map(|&every| costs.chunks(every)).enumerate() {
+        report(&format!("run {run}"), costs.iter().map(|(_, cost)| cost).collect());
+    }
+    let costs = &costs[options.warm_up..];
+    let mut kinds = BTreeMap::<_, Vec<_>>::new();
+    costs.iter().for_each(|(kind, cost)| kinds.entry(kind).or_default().push(cost));
+    kinds.into_iter().for_each(|(kind, costs)| report(kind, costs));
+    report("all", costs.iter().map(|(_, cost)| cost).collect());
+    let is_chosen = |(name, _): &(&str, _)| {
+        options.only_heavy.as_ref().is_none_or(|only| name.starts_with(only))
+    };
+    let file = options.requests.as_ref().map(|path| std::fs::read_to_string(path).unwrap());
+    let requests = match &file {
+        Some(file) => {
+            let lines = file.lines().filter_map(|line| line.split_once('\t'));
+            lines.map(|(name, body)| (name, body.to_owned())).collect()
+        }
+        None => heavy::requests(),
+    };
+    for (name, body) in requests.into_iter().filter(is_chosen) {
+        let costs: Vec<_> = (0..options.heavy).map(|_| run(&body)).collect();
+        report(name, costs.iter().collect());
+    }
+    finance_reports.iter().for_each(|cost| report("pinned report", vec![cost]));
+    println!("{:?}", caches.report());
+    let digest = runner.digest.finish();
+    println!("{:.1} bytes a version; digest {digest:016x}", index.bytes_a_version());
+}
+
+impl Runner<'_> {
+    fn run(&mut self, body: &str, shares: &[Vec<View>]) -> Cost {
+        let (read_before, faults_before) = disk_reads();
+        let start = cpu_time();
+        let mut request = Request::parse(&Body::parse(body).unwrap(), self.mapping, 0).unwrap();
+        if self.options.no_facets {
+            request.aggregations = Default::default();
+        }
+        if self.options.no_hits {
+            (request.size, request.max_score) = (0, false);
+        }
+        let mut cost = Cost { parse: cpu_time() - start, ..Cost::default() };
+        if let Some(leaves) = self.options.leaf_of {
+            self.search_as_leaf(&request, &shares[0], leaves, &mut cost);
+            return cost;
+        }
+        let answer = self.search(&request, shares, &mut cost);
+        cost.search = cpu_time() - start - cost.parse;
+        let envelope =
+            Envelope { index: table::NAME, shards: 1, took: Duration::ZERO, pit_id: None };
+        let response = answer.to_json(&request, self.mapping, &envelope);
+        cost.print = cpu_time() - start - cost.search - cost.parse;
+        response.hash(&mut self.digest);
+        let (read, faults) = disk_reads();
+        Cost {
+            matches: answer.total(),
+            read_bytes: read - read_before,
+            page_faults: faults - faults_before,
+            ..cost
+        }
+    }
+
+    /// The root is given the one leaf's replies as those of all. Its time for each counts as printing.
+    fn search_as_leaf(&self, request: &Request, views: &[View], leaves: usize, cost: &mut Cost) {
+        let start = cpu_time();
+        let (mut gather, mut round) = Gather::new(request, self.mapping, leaves);
+        loop {
+            let before = cpu_time();
+            let deadline = Instant::now() + TIMEOUT;
+            let partial =
+                Share::new(request, self.mapping, views, self.cache, deadline).reply(&round);
+            let bytes = postcard::to_stdvec(&partial.unwrap()).unwrap();
+            cost.search += cpu_time() - before;
+            cost.bytes += bytes.len();
+            cost.rounds += 1;
+            let partials = gather.asked().iter().map(|_| postcard::from_bytes(&bytes).unwrap());
+            match gather.absorb(partials.collect()).unwrap() {
+                Step::Again(next) => round = next,
+                Step::Done(_) => break,
+            }
+        }
+        cost.print = (cpu_time() - start - cost.search) / leaves as u32;
+    }
+
+    /// With several shares, their partials are encoded and decoded.
+    fn search(&self, request: &Request, shares: &[Vec<View>], cost: &mut Cost) -> Answer {
+        let deadline = Instant::now() + TIMEOUT;
+        if let [views] = shares {
+            return answer(request, self.mapping, views, self.cache, deadline).unwrap();
+        }
+        let (mut gather, mut round) = Gather::new(request, self.mapping, shares.len());
+        let share = |views| Share::new(request, self.mapping, views, self.cache, deadline);
+        let mut shares: Vec<_> = shares.iter().map(Vec::as_slice).map(share).collect();
+        loop {
+            let partials = gather.asked().iter().map(|&at| {
+                let partial = shares[at].reply(&round).unwrap();
+                let bytes = postcard::to_stdvec(&partial).unwrap();
+                cost.bytes += bytes.len();
+                postcard::from_bytes(&bytes).unwrap()
+            });
+            let step = gather.absorb(partials.collect()).unwrap();
+            cost.rounds += 1;
+            match step {
+                Step::Again(next) => round = next,
+                Step::Done(answer) => return answer,
+            }
+        }
+    }
+}
+
+impl Cost {
+    fn micros(&self) -> f64 {
+        micros(self.parse + self.search + self.print)
+    }
+}
+
+/// The time that this thread has run for. Unlike the wall clock, it stops while others run.
+fn cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("a clock for the thread").into()
+}
+
+/// How many bytes this thread has read from disks, and how often it has waited for a page.
+fn disk_reads() -> (u64, u64) {
+    let usage = getrusage(UsageWho::RUSAGE_THREAD).expect("a thread's own usage");
+    (512 * usage.block_reads() as u64, usage.major_page_faults() as u64)
+}
+
+fn micros(time: Duration) -> f64 {
+    time.as_secs_f64() * 1e6
+}
+
+fn report(name: &str, mut costs: Vec<&Cost>) {
+    if costs.is_empty() {
+        return;
+    }
+    costs.sort_by(|a, b| a.micros().total_cmp(&b.micros()));
+    let count = costs.len();
+    let mut reads: Vec<u64> = costs.iter().map(|cost| cost.read_bytes).collect();
+    reads.sort_unstable();
+    let mean = |of: fn(&Cost) -> f64| costs.iter().map(|cost| of(cost)).sum::<f64>() / count as f64;
+    println!(
+        "{name:16}{count:6} {:8.0} {:9.1} {:9.1} {:9.1} {:6.1} {:6.1} {:6.2} {:6.0} {:9.0} {:8} {:7.1}",
+        mean(|cost| cost.matches as f64),
+        mean(Cost::micros),
+        costs[count / 2].micros(),
+        costs[count * 99 / 100].micros(),
+        mean(|cost| micros(cost.parse)),
+        mean(|cost| micros(cost.print)),
+        mean(|cost| cost.rounds as f64),
+        mean(|cost| cost.bytes as f64),
+        mean(|cost| cost.read_bytes as f64 / 1024.0),
+        reads[count / 2] / 1024,
+        mean(|cost| cost.page_faults as f64),
+    );
+}

@@ -1,0 +1,313 @@
+//! Huge, deep and senseless input gets an error, and the server lives on.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use snapdex_runtime::memory::MemoryBudget;
+use snapdex_sql::Resources;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::server::{PATIENCE, Server, until};
+
+const STARTUP: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0a\0\0";
+
+/// Sends bytes, and returns all that comes back before the server hangs up.
+async fn exchange(server: &Server, bytes: &[u8]) -> String {
+    let (mut stream, mut reply) = (TcpStream::connect(server.address).await.unwrap(), Vec::new());
+    stream.write_all(bytes).await.unwrap();
+    stream.shutdown().await.unwrap();
+    stream.read_to_end(&mut reply).await.unwrap();
+    String::from_utf8_lossy(&reply).into()
+}
+
+fn message(kind: u8, body: &[u8]) -> Vec<u8> {
+    [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
+}
+
+/// The start of a session, and then each of `texts` as a simple query.
+fn pipeline(texts: &[&str]) -> Vec<u8> {
+    let queries = texts.iter().flat_map(|text| message(b'Q', format!("{text}\0").as_bytes()));
+    STARTUP.iter().copied().chain(queries).collect()
+}
+
+#[tokio::test]
+async fn a_pipeline_that_ends_the_session_inside_a_block_is_answered_in_full() {
+    let server = Server::start().await;
+    let queries = pipeline(&["BEGIN", "SHOW transaction_isolation"]);
+    let replies = exchange(&server, &[queries, message(b'X', b"")].concat()).await;
+    assert!(replies.contains("read committed"), "{replies:?}");
+}
+
+#[tokio::test]
+async fn a_commit_is_acknowledged_without_waiting_for_the_next_one_in_its_pipeline() {
+    let server = Server::start().await;
+    let mut stream = TcpStream::connect(server.address).await.unwrap();
+    let texts = ["BEGIN; DELETE FROM t WHERE id = 1; COMMIT; BEGIN; DELETE FROM t", "COMMIT"];
+    server.commits_allowed.send_replace(1);
+    stream.write_all(&pipeline(&texts)).await.unwrap();
+    let mut replies = Vec::new();
+    let reading = async {
+        while !String::from_utf8_lossy(&replies).contains("COMMIT") {
+            assert_ne!(stream.read_buf(&mut replies).await.unwrap(), 0);
+        }
+    };
+    timeout(PATIENCE, reading).await.expect("the first commit was never acknowledged");
+}
+
+#[tokio::test]
+async fn chains_and_nests_of_any_depth_get_an_answer_or_an_error() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    let shapes = [
+        ("", "1", "+1"),
+        ("", "id = 0", " OR id = 1"),
+        ("", "v", "::text"),
+        ("", "1", " IS NULL"),
+        ("", "1::int", "[]"),
+        ("", "1", " UNION SELECT 1, 2"),
+        ("(", "1", ")"),
+        ("(", "1", "+1+1+1+1+1+1+1+1)"),
+        ("(", "1", ""),
+        ("NOT ", "true", ""),
+        ("- ", "id", ""),
+        ("abs(", "id", ")"),
+        ("ARRAY[", "1", "]"),
+        ("(SELECT ", "1", ")"),
+        ("* FROM (SELECT ", "1", ") s"),
+        ("* FROM (", "t", ")"),
+        ("CASE WHEN true THEN ", "id", " END"),
+        ("CASE WHEN true THEN ", "id", ""),
+        ("CAST(", "id", " AS text)"),
+        ("CAST(", "id", ")"),
+        ("substring(", "v", " FROM"),
+        ("position(", "v", ")"),
+        ("INTERVAL ", "'1'", ""),
+        ("nullif(", "id", ", 1)"),
+        ("(", "id > 1", " BETWEEN false AND true)"),
+        ("replace(", "'aa'", ", 'a', 'aaaaaaaaaaaaaaaa')"),
+    ];
+    for (before, core, after) in shapes {
+        for depth in [40, 120, 190, 2000, 12_000, 24_000, 100_000] {
+            let sql =
+                format!("SELECT {}{core}{} FROM t", before.repeat(depth), after.repeat(depth));
+            let outcome = session.run(&sql).await;
+            assert!(!["closed", "XX000"].contains(&&*outcome), "{before}{core}{after} × {depth}");
+        }
+    }
+    let chain =
+        |link: &str, length| format!("SELECT id FROM t WHERE id = 0{}", link.repeat(length));
+    assert_eq!(session.run(&chain(" OR id = 2", 10_000)).await, "2");
+    assert_eq!(session.run(&chain(" OR id = 2", 100_000)).await, "54001");
+    assert_eq!(session.run(&chain("+1", 100_000)).await, "54001");
+    let default = format!("CREATE TABLE u (id int PRIMARY KEY DEFAULT 1{})", "+1".repeat(20_000));
+    assert_eq!(session.run(&default).await, "54001");
+}
+
+#[tokio::test]
+async fn huge_statements_and_values_fail_only_themselves() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    let list = format!("SELECT id FROM t WHERE id IN (2{})", ",3".repeat(200_000));
+    assert_eq!(session.run(&list).await, "2");
+    for (sql, state) in [
+        (format!("SELECT '{}'", "a".repeat(17 << 20)), "54000"),
+        (format!("SELECT '{}'", "a".repeat(65 << 20)), "54000"),
+        (format!("SELECT 1{}", ",1".repeat(2000)), "54011"),
+        (format!("SELECT 1{}", "0".repeat(1 << 20)), "22003"),
+        (format!("SELECT '{}'::jsonb", "[".repeat(1 << 20)), "22P02"),
+        (format!("SELECT '{}'::json", "[".repeat(1 << 20)), "22P02"),
+        ("SELECT 1e2000000000".into(), "22003"),
+        ("SELECT repeat('ab', 2000000000)".into(), "54000"),
+        ("SELECT now() + interval '1000000 years'".into(), "22008"),
+    ] {
+        assert_eq!(session.run(&sql).await, state, "{}", &sql[..16]);
+    }
+}
+
+#[tokio::test]
+async fn one_row_cannot_keep_a_thread_for_long() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    let quadratic = "SELECT repeat('a', 9000000) LIKE '%' || repeat('a', 4000000) || 'b'";
+    assert_eq!(session.run(quadratic).await, "54000");
+    let copies = format!("SELECT 0{}", " + octet_length(repeat('a', 50000000))".repeat(100));
+    assert_eq!(session.run(&copies).await, "54000");
+    // The limit is for each row, and not for the statement.
+    let rows = "SELECT sum(octet_length(repeat('a', 20000000 + g))) FROM generate_series(1, 60) g";
+    assert_eq!(session.run(rows).await, "1200001830");
+}
+
+#[tokio::test]
+async fn all_sessions_share_one_budget_which_spares_small_statements() {
+    let memory = MemoryBudget::new(64 << 20);
+    let server =
+        Server::start_with(Resources { memory: memory.clone(), ..Resources::default() }).await;
+    let session = server.session().await;
+    let numbered = "repeat('a', 1000000) || g FROM generate_series(1, 40) g";
+    for too_large in [
+        "SELECT repeat('a', 40000000)".into(),
+        format!("SELECT {numbered} ORDER BY 1"),
+        format!("SELECT DISTINCT {numbered}"),
+        format!("SELECT 1 IN (2{})", ",3".repeat(200_000)),
+        format!("BEGIN; {}", "SET a.b = 1; SAVEPOINT s;".repeat(30_000)),
+    ] {
+        assert_eq!(session.run(&too_large).await, "53200", "{}", &too_large[..28]);
+        session.run("ROLLBACK").await;
+    }
+    let parameter = "a".repeat(40 << 20);
+    let refusal = session.0.query("SELECT length($1)", &[&parameter]).await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "53200");
+
+    // This client never reads its result, which is too large for the sockets' buffers.
+    let large = "SELECT repeat('a', 30000000)";
+    let mut silent = TcpStream::connect(server.address).await.unwrap();
+    let query = message(b'Q', format!("{large}\0").as_bytes());
+    silent.write_all(&[STARTUP, &query].concat()).await.unwrap();
+    until(|| memory.reserved_bytes() > 20 << 20).await;
+    assert_eq!(session.run(large).await, "53200");
+    assert_eq!(session.run("UPDATE t SET v = 'b' WHERE id = 1 RETURNING v").await, "b");
+    drop(silent);
+    until(|| memory.reserved_bytes() == 0).await;
+    assert_eq!(session.run(large).await.len(), 30_000_000);
+}
+
+#[tokio::test]
+async fn the_number_of_tables_is_limited() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    let create = |number| format!("CREATE TABLE t{number} (id bigint PRIMARY KEY);");
+    for number in 1..4096 {
+        assert_eq!(session.run(&create(number)).await, "");
+    }
+    assert_eq!(session.run(&create(0)).await, "54000");
+    assert_eq!(session.run("CREATE INDEX ON t (v)").await, "54000");
+    assert_eq!(session.run(&format!("DROP TABLE t; {}", create(0))).await, "");
+}
+
+#[tokio::test]
+async fn what_is_left_out_is_refused_plainly() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    for sql in [
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        "SET default_transaction_isolation = serializable",
+        "SELECT * FROM t, t u",
+        "SELECT * FROM t JOIN t u USING (id)",
+        "WITH u AS (SELECT 1) SELECT * FROM u",
+        "SELECT 1 UNION SELECT 2",
+        "SELECT count(*) OVER () FROM t",
+        "SELECT DISTINCT ON (v) id FROM t",
+        "SELECT id FROM t GROUP BY ROLLUP (id)",
+        "SELECT * FROM t FOR SHARE",
+        "SELECT * FROM t TABLESAMPLE SYSTEM (1)",
+        "UPDATE t SET v = 'a' FROM t u",
+        "CREATE TABLE u (id bigint)",
+        "CREATE TABLE u (id serial PRIMARY KEY)",
+        "CREATE TABLE u (id bigint PRIMARY KEY, v text UNIQUE)",
+        "CREATE TABLE u (id bigint PRIMARY KEY CHECK (id > 0))",
+        "CREATE TABLE u (id bigint PRIMARY KEY, v varchar(3))",
+        "CREATE UNIQUE INDEX ON t (v)",
+        "CREATE VIEW u AS SELECT 1",
+        "ALTER TABLE t ADD w text",
+        "TRUNCATE t",
+        "COPY t TO STDOUT",
+        "COPY t FROM '/etc/passwd'",
+        "COPY t FROM STDIN BINARY",
+    ] {
+        assert_eq!(session.run(sql).await, "0A000", "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn encryption_is_declined_and_other_protocols_are_turned_away() {
+    let server = Server::start().await;
+    let requests =
+        [80_877_104_u32, 80_877_103].map(|code| [8, code].map(u32::to_be_bytes).concat());
+    let reply = exchange(&server, &[&requests.concat(), STARTUP].concat()).await;
+    assert!(reply.starts_with("NNR"), "{reply:?}");
+    assert!(exchange(&server, b"GET / HTTP/1.1\r\n\r\n").await.contains("08P01"));
+    assert!(exchange(&server, b"\0\0\0\x09\0\x02\0\0\0").await.contains("0A000"));
+    assert!(exchange(&server, b"\0\0\0\x10\0\x03\0\x02user\0a\0\0").await.starts_with('v'));
+    for (garbage, state) in [
+        (b"Q\xff\xff\xff\xff".to_vec(), "08P01"),
+        (message(b'?', b""), "08P01"),
+        (message(b'Q', b"SELECT 1"), "08P01"),
+        (message(b'Q', b"SELECT '\xff'\0"), "22021"),
+    ] {
+        assert!(exchange(&server, &[STARTUP, &garbage].concat()).await.contains(state));
+    }
+}
+
+#[tokio::test]
+async fn damaged_messages_never_end_a_session() {
+    let (server, mut random) = (Server::start().await, StdRng::seed_from_u64(1));
+    let oids = [16_u32, 20, 700, 1009, 1016, 1082, 1184, 1186, 1231, 1700, 3802];
+    let mut bytes = STARTUP.to_vec();
+    for _ in 0..20_000 {
+        let oid = oids.choose(&mut random).unwrap().to_be_bytes();
+        let length = *[1_u32, 4, 8, 10, 12, 16, 28].choose(&mut random).unwrap();
+        let value: Vec<u8> = (0..length)
+            .map(|_| *[0, 0, 0, 1, 25, 0x7f, 0x80, 0xff].choose(&mut random).unwrap())
+            .collect();
+        for (kind, mut body) in [
+            (b'P', [&b"\0SELECT $1, $1::text\0\0\x01"[..], &oid].concat()),
+            (
+                b'B',
+                [&b"\0\0\0\x01\0\x01\0\x01"[..], &length.to_be_bytes(), &value, b"\0\0"].concat(),
+            ),
+            (b'D', b"P\0".to_vec()),
+            (b'E', vec![0; 5]),
+            (b'C', b"S\0".to_vec()),
+        ] {
+            let at = random.random_range(0..body.len());
+            match random.random_range(0..20) {
+                0 => body.truncate(at),
+                1 => body[at] = random.random(),
+                _ => {}
+            }
+            bytes.extend(message(kind, &body));
+        }
+        bytes.extend(message(b'S', b""));
+    }
+    bytes.extend([message(b'Q', b"SELECT 'still' || ' here'\0"), message(b'X', b"")].concat());
+    let (mut reader, mut writer) = TcpStream::connect(server.address).await.unwrap().into_split();
+    let mut reply = Vec::new();
+    tokio::try_join!(writer.write_all(&bytes), reader.read_to_end(&mut reply)).unwrap();
+    assert!(String::from_utf8_lossy(&reply).contains("still here"));
+}
+
+#[tokio::test]
+async fn jumbled_statements_never_end_a_session() {
+    let (server, mut random) = (Server::start().await, StdRng::seed_from_u64(2));
+    let session = server.session().await;
+    let values = "id v NULL 0 -1 2147483647 -2147483648 -9223372036854775808 1e999 1e-999 0.5 '' 'é' \
+        'year' '{a,NULL}' 'NaN'::float8 1e308::float8 '0001-01-01Z'::timestamptz '9999-12-31'::date \
+        '9999-12-31T23:59Z'::timestamptz '-178956970years'::interval '1mon'::interval ARRAY[id] \
+        '[1]'::json 'Asia/Tokyo' true count(*) max(v)";
+    let forms = "(#+#) (#-#) (#*#) (#/#) (#%#) (#||#) (#<#) (#=ANY(#)) (#->#) (#)[#] -(#) (#)::int \
+        (#)::numeric(3,1) (#)::real (#)::text[] (#)::date (#)::timestamptz (#)::jsonb round(#,#) \
+        substr(#,#,#) left(#,#) right(#,#) date_trunc(#,#) date_part(#,#) timezone(#,#) power(#,#) \
+        to_timestamp(#) coalesce(#,#) nullif(#,#) sum(#) avg(#) (#)IN(#,#) (#)LIKE(#) ARRAY[#,#]";
+    let [values, forms] = [values, forms].map(|all| all.split_whitespace().collect::<Vec<_>>());
+    let mut answered = 0;
+    for _ in 0..40_000 {
+        let mut sql = [
+            "SELECT # FROM t",
+            "SELECT 1 FROM t WHERE id=# GROUP BY #",
+            "SELECT 1 FROM unnest(#) LIMIT #",
+        ][random.random_range(0..8_usize).saturating_sub(5)]
+        .to_owned();
+        for _ in 0..random.random_range(1..3) {
+            sql = sql.replacen('#', forms.choose(&mut random).unwrap(), 1);
+        }
+        while sql.contains('#') {
+            sql = sql.replacen('#', &format!(" {}", values.choose(&mut random).unwrap()), 1);
+        }
+        let outcome = session.run(&sql).await;
+        assert_ne!(outcome, "closed", "{sql}");
+        answered += usize::from(outcome.len() != 5);
+    }
+    assert!(answered > 2000, "only {answered} statements were valid");
+}

@@ -1,0 +1,257 @@
+//! One incarnation: all that the leading store knows beyond the log.
+//!
+//! A store that is elected logs an incarnation, and serves only once it has applied that. It has
+//! then applied every commit of its predecessors, and nothing else of theirs can ever commit. If
+//! the fate of any entry becomes unknown the incarnation ends, with all its sessions, and the next
+//! one's record settles the matter.
+//!
+//! Nobody hears of a commit before it has been applied here. So the present of a leader that still
+//! leads holds all that anyone has seen, and [`Leader::confirm`] need not wait for the log.
+
+mod captures;
+mod horizons;
+mod pins;
+mod queue;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdex_link::{Deadlines, Link, Token};
+use snapdex_mvcc::{self as mvcc, Generation, Own, Position, Signature, Succession};
+use snapdex_planted_bugs::Bug;
+use snapdex_protocol::Network;
+use snapdex_protocol::latency::Stage;
+use snapdex_protocol::to_database::{CatalogueEntry, Grant, Refusal};
+use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
+use tokio_util::sync::CancellationToken;
+
+pub use self::captures::{Capture, Captures, Keeper};
+pub use self::horizons::describe;
+use self::horizons::{Holders, Horizons};
+use self::pins::Pins;
+use self::queue::Queue;
+pub use self::queue::{Deposed, Receipt};
+use crate::descriptor::{Descriptor, Projection, catalogue_entry};
+use crate::replica::{Operation, Replica};
+
+/// The leading store, for one incarnation.
+pub struct Leader {
+    pub database: Database,
+    pub link: Link,
+    pub queue: Queue,
+    pub captures: Captures,
+    /// The tokens of open transactions.
+    pub exports: Mutex<HashMap<Token, Export>>,
+    replica: Replica,
+    term: u64,
+    signature: Signature,
+    deadlines: Deadlines,
+    holders: Holders,
+    last_writer: AtomicU64,
+    ended: CancellationToken,
+}
+
+/// What a transaction's token stands for.
+#[derive(Clone)]
+pub struct Export {
+    pub snapshot: Snapshot,
+    pub own: Option<Own>,
+    /// The indexes that the transaction has made, and nobody else knows of yet.
+    pub own_indexes: Vec<CatalogueEntry>,
+    /// Those that it has dropped, and everybody else still has.
+    pub own_drops: Vec<Generation>,
+}
+
+impl Leader {
+    /// Begins an incarnation in `term`. Nothing is logged until [`Leader::run`].
+    pub async fn take_office(
+        replica: Replica,
+        term: u64,
+        network: Network,
+        for_nodes: Arc<dyn snapdex_link::Database>,
+    ) -> Result<Leader, Deposed> {
+        queue::log(&replica, term, &[Operation::Incarnation { random: rand::random() }]).await?;
+        let Succession { incarnation, signature, .. } = replica.state.succession();
+        let database = replica.state.database();
+        let tables = database.tables();
+        // Had we been deposed since our entry, what we have just read might be another's.
+        confirm(&replica, term).await?;
+        let indexed = || tables.iter().filter_map(|table| Some((table, Descriptor::of(table)?)));
+        let indexes = indexed().map(|(_, index)| (index.generation, index.definition));
+        let leader = Leader {
+            database,
+            holders: Holders::inherit(&network, &replica.state),
+            link: Link::start(incarnation, for_nodes, network, indexes),
+            queue: Queue::new(),
+            captures: Captures::default(),
+            exports: Mutex::default(),
+            deadlines: pins::restart_clocks(&replica.state),
+            replica,
+            term,
+            signature,
+            last_writer: AtomicU64::new(0),
+            ended: CancellationToken::new(),
+        };
+        for (table, Descriptor { generation, definition, .. }) in indexed() {
+            let index = leader.link.index(generation).expect("the link was started with it");
+            let projection = Projection::new(table.schema(), &definition);
+            let projection = projection.expect("it was checked when the index was created");
+            let capture = Capture { table: table.id(), index, projection };
+            leader.captures.start(Arc::new(capture), Keeper::Table);
+        }
+        tracing::info!("leading, as incarnation {incarnation}");
+        Ok(leader)
+    }
+
+    /// Logs what is queued, expires pins and moves the horizon, until the incarnation ends.
+    pub async fn run(&self) {
+        let (pins, horizons) = (self.pins(), self.horizons());
+        tokio::select! {
+            Deposed = self.queue.drain(&self.replica, self.term) => {}
+            Deposed = pins.expire() => {}
+            Deposed = horizons.run() => {}
+            () = self.ended() => {}
+        }
+    }
+
+    /// Ends the incarnation.
+    pub fn end(&self) -> Deposed {
+        self.ended.cancel();
+        self.queue.close();
+        self.link.stop();
+        Deposed
+    }
+
+    pub async fn ended(&self) {
+        // Each poll locks the token, so every session has one of its own.
+        self.ended.child_token().cancelled().await;
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.is_cancelled()
+    }
+
+    /// Proves, by a round begun after this call, that no later incarnation had committed anything.
+    pub async fn confirm(&self) -> Result<(), Deposed> {
+        match confirm(&self.replica, self.term).await {
+            Ok(()) if !self.has_ended() => Ok(()),
+            _ => Err(self.end()),
+        }
+    }
+
+    /// Makes the large commit of `writer` take effect, once this store has written its rows.
+    pub async fn publish(&self, writer: u64) -> Result<(), Deposed> {
+        let position = self.replica.state.has_written(writer).await;
+        // Even if it was published meanwhile, this waits until that has been applied.
+        self.queue.push(Operation::Publish(position)).await
+    }
+
+    /// Whether the stores are so short of room that no row may be added.
+    pub fn is_cramped(&self) -> bool {
+        self.replica.is_cramped.load(Ordering::Relaxed)
+    }
+
+    /// An id that no other writer of this incarnation has.
+    pub fn new_writer(&self) -> u64 {
+        self.last_writer.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    /// Drops the generations that are no longer needed. Once the incarnation has ended we cannot
+    /// tell which those are, and leave it to the next.
+    pub fn sweep_generations(&self, finished: Option<Generation>) {
+        if !self.has_ended() {
+            self.captures.sweep(finished, &self.database, &self.link);
+        }
+    }
+
+    pub fn pins(&self) -> Pins<'_> {
+        Pins { deadlines: &self.deadlines, state: &self.replica.state, queue: &self.queue }
+    }
+
+    pub fn horizons(&self) -> Horizons<'_> {
+        Horizons { holders: &self.holders, state: &self.replica.state, queue: &self.queue }
+    }
+
+    /// The snapshot at `position`, as the nodes hear of it.
+    pub fn sign(&self, position: rows::Position, own: Option<Own>) -> mvcc::Snapshot {
+        let position = Position(position.0);
+        mvcc::Snapshot { position, running: None, own, signature: self.signature }
+    }
+
+    /// Leave to search at the present.
+    pub async fn fresh(&self) -> Result<Grant, Deposed> {
+        // As in Raft's ReadIndex, the position is read first. It is recent enough, and during the
+        // round the feed has time to bring it to the nodes.
+        let present = self.present();
+        if !Bug::DeposedLeaderGrants.is_planted() {
+            self.confirm().await?;
+        }
+        Ok(present)
+    }
+
+    /// The present as this store has it, which nothing has shown to be current.
+    pub fn present(&self) -> Grant {
+        // Read apart, the position could be later than the drop of a listed index, which no longer
+        // hears of commits.
+        let (tables, position) = self.database.present();
+        let indexes = Arc::new(tables.iter().filter_map(catalogue_entry).collect());
+        Grant { snapshot: self.sign(position, None), indexes, pinned_index: None }
+    }
+
+    /// The snapshot behind an open token of either kind, for SQL and for the nodes.
+    pub async fn resolve(
+        &self,
+        token: &str,
+        keep_alive: Duration,
+    ) -> Result<(Snapshot, Grant), Refusal> {
+        self.confirm().await?;
+        let token = Token::parse(token).ok_or_else(Token::refusal)?;
+        let export = self.exports.lock().get(&token).cloned();
+        let (Export { snapshot, own, own_indexes, own_drops }, pinned_index) = match export {
+            Some(export) => (export, None),
+            None => {
+                let pin = self.pins().find(token, keep_alive).await?;
+                let (own, own_indexes, own_drops) = Default::default();
+                let export = Export { snapshot: pin.snapshot, own, own_indexes, own_drops };
+                (export, Some(pin.details.index))
+            }
+        };
+        let committed = self.indexes().filter(|index| !own_drops.contains(&index.generation));
+        let indexes = Arc::new(own_indexes.into_iter().chain(committed).collect());
+        let at = self.sign(snapshot.position(), own);
+        Ok((snapshot, Grant { snapshot: at, indexes, pinned_index }))
+    }
+
+    /// The committed indexes.
+    pub fn indexes(&self) -> impl Iterator<Item = CatalogueEntry> {
+        self.database.tables().into_iter().filter_map(|table| catalogue_entry(&table))
+    }
+}
+
+async fn confirm(replica: &Replica, term: u64) -> Result<(), Deposed> {
+    match Stage::Confirm.time(replica.group.confirm()).await {
+        Ok(confirmed) if confirmed.term == term => Ok(()),
+        _ => Err(Deposed),
+    }
+}
+
+impl Drop for Leader {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
+
+impl From<Deposed> for Refusal {
+    fn from(Deposed: Deposed) -> Refusal {
+        Refusal::NotLeading
+    }
+}
+
+impl From<Deposed> for rows::Error {
+    fn from(Deposed: Deposed) -> rows::Error {
+        SqlState("57P01").because("this store no longer leads the database; connect again")
+    }
+}

@@ -1,0 +1,123 @@
+//! One replica of the stand-in database.
+//!
+//! ```text
+//!   SQL sessions ──► escort: one a transaction ──► the link ──► the shards
+//!                       │
+//!   search nodes ──► leader: one an incarnation. Captures, tokens, pins, horizons, the queue
+//!                       │
+//!                    replica: the Raft log, applied to tables, feed and pins; checkpoints
+//! ```
+//!
+//! Every store is a replica. The one that leads is a leader too, and all that it knows beyond the
+//! log ends with its incarnation. `docs/store.md` follows a commit through.
+
+mod allowance;
+mod descriptor;
+mod escort;
+mod leader;
+mod replica;
+mod room;
+mod sessions;
+mod store;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use snapdex_consensus::Options;
+use snapdex_disk::Disk;
+use snapdex_protocol::directory::Directory;
+use snapdex_protocol::monitor::Monitor;
+use snapdex_protocol::upkeep::Vouch;
+use snapdex_protocol::{Cluster, Folder, Member, Network, Router, bind};
+use snapdex_runtime::memory::MemoryBudget;
+use tokio::net::TcpListener;
+
+use crate::allowance::Allowance;
+use crate::replica::Replica;
+pub use crate::sessions::workers;
+use crate::store::Store;
+
+/// What a store needs to start.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The cluster's members.
+    pub cluster: Cluster,
+    /// Which of its stores this is.
+    pub name: String,
+    /// Where it keeps its files.
+    pub dir: PathBuf,
+    /// The address to serve SQL on.
+    pub sql: String,
+    /// The address to serve peers on, if not the one at which they reach it.
+    pub listen: Option<String>,
+    /// What open transactions' changes may take, if not a quarter of the machine's memory.
+    pub max_changes_bytes: Option<u64>,
+    /// What sessions may hold besides, if not an eighth of the machine's memory.
+    pub session_memory_bytes: Option<u64>,
+}
+
+/// Runs a store, on a multi-threaded runtime, until something fails that it cannot work around. It
+/// returns `Ok` when the process should start again, because its disk failed and has recovered.
+pub async fn run(config: Config) -> Result<()> {
+    let Config { cluster, name, dir, sql, listen, max_changes_bytes, session_memory_bytes } =
+        config;
+    cluster.check().map_err(|problem| anyhow!(problem))?;
+    let member = cluster.stores.iter().find(|store| store.name == name);
+    let member = member.with_context(|| format!("{name} is not one of the cluster's stores"))?;
+    let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
+    let sql_listener = bind(&sql).await?;
+    let folder = Folder::claim(&dir, &cluster, &name)?;
+    let disk = Disk::new(&folder, &cluster, member.id(), &peer_listener)?;
+    let memory = (Allowance::new(max_changes_bytes), sessions::memory_budget(session_memory_bytes));
+    disk.supervise(serve(&cluster, member, &folder, &disk, memory, peer_listener, sql_listener))
+        .await
+}
+
+async fn serve(
+    cluster: &Cluster,
+    member: &Member,
+    folder: &Folder,
+    disk: &Disk,
+    (allowance, session_memory): (Arc<Allowance>, MemoryBudget),
+    peer_listener: TcpListener,
+    sql_listener: TcpListener,
+) -> Result<()> {
+    let sessions = sessions::Threads::start()?;
+    // Clients decide how large the replies to their searches are, so Raft's threads do not read them.
+    let network = Network::with_search_runtime(cluster, sessions.handle().clone());
+    let directory = Directory::open(folder.path(), network.clone());
+    // A change of leader ends every session, so the lead is never moved for tidiness.
+    let options = Options { return_to_preferred: false, ..Options::default() };
+    let consensus = disk.open_log(&network, options).await?;
+    let (replica, applying) = Replica::join(folder.path(), disk, &consensus, cluster).await?;
+    let rationing = room::ration(member.id(), disk.clone(), replica.clone(), network.clone());
+    let store = Arc::new(Store::new(member.id(), replica, network, allowance));
+    let router = snapdex_link::routes(
+        consensus.routes(directory.routes(Router::of(member.id()), None)),
+        store.clone(),
+    );
+    let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
+    let monitor = Monitor::new(member.id(), directory.clone());
+    let monitored = store.clone();
+    let leads_database = move || snapdex_link::Database::is_leading(&*monitored);
+    let router = monitor.routes(disk.routes(router), leads_database);
+    tracing::info!("{} serves SQL on {}", member.name, sql_listener.local_addr()?);
+
+    let mut parts = tokio::task::JoinSet::new();
+    parts.spawn(router.serve(peer_listener, cluster));
+    parts.spawn(directory.run());
+    parts.spawn(monitor.run(consensus));
+    parts.spawn(sessions.serve(sql_listener, store.clone(), session_memory));
+    parts.spawn(rationing);
+    parts.spawn(snapdex_protocol::latency::log_stalls());
+    parts.spawn(store.clone().keep_clean());
+    parts.spawn(store.lead_when_elected());
+    tokio::select! {
+        error = applying => Err(error),
+        ended = parts.join_next() => {
+            ended.transpose()?;
+            Err(anyhow!("the store's Raft group has stopped"))
+        }
+    }
+}

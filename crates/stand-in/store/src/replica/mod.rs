@@ -1,0 +1,217 @@
+//! What every store does, leader or not: apply the log, keep a checkpoint, and clean its rows.
+//!
+//! One thread does the applying, since a new index can take seconds. It also
+//! decides which file is the checkpoint, so a peer is never offered one that is being replaced.
+
+mod checkpoints;
+mod cleaner;
+mod paced;
+mod reserved;
+mod state;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, anyhow, bail};
+use snapdex_consensus::{Consensus, Entry, Event, Events, Group, GroupId, Import, Origin};
+use snapdex_disk::{Damage, Disk};
+use snapdex_protocol::{Cluster, Member};
+use snapdex_runtime::priority::Priority;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinSet, block_in_place, yield_now};
+use tokio::time::sleep;
+
+use self::checkpoints::{Checkpoints, Draft, Written};
+pub use self::cleaner::Cleaner;
+pub use self::state::{CleanupState, Operation, Pin, State};
+
+const GROUP: GroupId = GroupId(0);
+
+/// What an entry costs in the log, beyond its data.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
+
+/// This much of a large commit is written at a time, which takes a fraction of a millisecond.
+const ROWS_BETWEEN_ENTRIES: usize = 64;
+
+/// A store is at rest if it has logged less than this in such a period.
+const REST_BYTES: usize = 16 << 10;
+const REST_PERIOD: Duration = Duration::from_secs(5);
+
+/// This store's part in the database's Raft group.
+#[derive(Clone)]
+pub struct Replica {
+    pub group: Group,
+    pub state: Arc<State>,
+    /// Whether the stores are so short of room that no row may be added.
+    pub is_cramped: Arc<AtomicBool>,
+    consensus: Consensus,
+    /// Asks the applier for a checkpoint, if one would free space. It answers by hanging up.
+    shrinking: mpsc::Sender<oneshot::Sender<()>>,
+}
+
+struct Applier {
+    replica: Replica,
+    disk: Disk,
+    checkpoints: Checkpoints,
+    writing: JoinSet<Result<Written>>,
+    /// Whoever asked for the checkpoint that is being written.
+    asker: Option<oneshot::Sender<()>>,
+    logged_lately_bytes: usize,
+}
+
+impl Replica {
+    /// Loads the checkpoint and joins the group. The log is applied for as long as the future
+    /// lives, which resolves only if that fails.
+    pub async fn join(
+        dir: &Path,
+        disk: &Disk,
+        consensus: &Consensus,
+        cluster: &Cluster,
+    ) -> Result<(Replica, impl Future<Output = Error> + use<>)> {
+        let state = Arc::new(State::default());
+        let open = || Checkpoints::open(dir, disk, state.freeze(), cluster.stores.len() > 1);
+        let (mut checkpoints, thawed) = block_in_place(open)?;
+        state.restore(thawed);
+        checkpoints.count_items(state.items());
+        let members: Vec<_> = cluster.stores.iter().map(Member::id).collect();
+        // An empty folder may be one that was lost, so we never claim to be new.
+        let (group, events) =
+            consensus.join(GROUP, &members, state.log_index(), Origin::Unknown)?;
+        group.checkpointed(state.log_index());
+
+        let (shrinking, askers) = mpsc::channel(1);
+        let (consensus, is_cramped) = (consensus.clone(), Arc::default());
+        let replica = Replica { group, state, is_cramped, consensus, shrinking };
+        let applier = Applier {
+            replica: replica.clone(),
+            disk: disk.clone(),
+            checkpoints,
+            writing: JoinSet::new(),
+            asker: None,
+            logged_lately_bytes: 0,
+        };
+        let (runtime, (mut report, failure)) = (Handle::current(), oneshot::channel());
+        std::thread::Builder::new().name("apply".into()).spawn(move || {
+            Priority::Prompt.adopt();
+            let result = runtime.block_on(async {
+                tokio::select! {
+                    result = applier.run(events, askers) => result,
+                    () = report.closed() => Ok(()),
+                }
+            });
+            result.or_else(|error| report.send(error))
+        })?;
+        let panicked = |_| anyhow!("the thread that applies the log has stopped");
+        Ok((replica, async move { failure.await.unwrap_or_else(panicked) }))
+    }
+
+    /// Gives back the space that the checkpoint and the log waste, without waiting for a rest.
+    pub async fn shrink(&self) {
+        let (asker, answered) = oneshot::channel();
+        let _ = self.shrinking.send(asker).await;
+        let _ = answered.await;
+        self.consensus.shrink_log().await;
+    }
+}
+
+impl Applier {
+    async fn run(
+        mut self,
+        mut events: Events,
+        mut askers: mpsc::Receiver<oneshot::Sender<()>>,
+    ) -> Result<()> {
+        let mut period_end = std::pin::pin!(sleep(REST_PERIOD));
+        let (disk, path) = (self.disk.clone(), self.checkpoints.path());
+        let mut scrubbing = std::pin::pin!(disk.scrub(vec![path.clone()]));
+        loop {
+            tokio::select! {
+                found = &mut scrubbing => {
+                    found.iter().for_each(|damage| self.mend(damage));
+                    scrubbing.set(disk.scrub(vec![path.clone()]));
+                }
+                Some(written) = self.writing.join_next() => {
+                    self.checkpoints.finish(written??).context("cannot replace the checkpoint")?;
+                    self.replica.group.checkpointed(self.checkpoints.log_index());
+                    self.asker = None;
+                }
+                Some(asker) = askers.recv(), if self.writing.is_empty() => {
+                    if self.checkpoints.is_wasteful(self.replica.state.items()) {
+                        self.start_checkpoint();
+                        self.asker = (!self.writing.is_empty()).then_some(asker);
+                    }
+                }
+                () = &mut period_end => {
+                    period_end.set(sleep(REST_PERIOD));
+                    snapdex_runtime::memory::release();
+                    let is_at_rest = std::mem::take(&mut self.logged_lately_bytes) < REST_BYTES;
+                    if is_at_rest && self.checkpoints.is_wasteful(self.replica.state.items()) {
+                        self.start_checkpoint();
+                    }
+                }
+                // While a large commit has rows left to write, the loop does not wait.
+                () = yield_now(), if self.replica.state.has_rows_to_write() => {}
+                event = events.next() => match event {
+                    Some(Event::Committed(entries)) => self.apply(&entries)?,
+                    // The peer has lost state for which its log was cut. It will ask again.
+                    Some(Event::Export(export)) if export.at_least() > self.checkpoints.log_index() => {
+                        if export.at_least() <= self.replica.state.log_index() {
+                            self.start_checkpoint();
+                        }
+                    }
+                    Some(Event::Export(export)) => {
+                        export.provide(self.checkpoints.log_index(), &[self.checkpoints.path()]);
+                    }
+                    Some(Event::Import(import)) => self.install(import)?,
+                    None => bail!("the store's Raft group has stopped"),
+                },
+            }
+            self.replica.state.write_rows(ROWS_BETWEEN_ENTRIES).context("cannot apply a commit")?;
+            if self.checkpoints.is_due() {
+                self.start_checkpoint();
+            }
+        }
+    }
+
+    /// What is in memory was read when the file was sound, so no peer is needed.
+    fn mend(&mut self, damage: &Damage) {
+        self.disk.note_damage(&damage.description);
+        // It may be that there is nothing left to keep.
+        let _ = self.disk.set_aside(&damage.path);
+        self.start_checkpoint();
+    }
+
+    fn start_checkpoint(&mut self) {
+        if self.writing.is_empty() && !self.checkpoints.is_put_off() {
+            let state = &self.replica.state;
+            self.writing.spawn_blocking(self.checkpoints.writer(state.freeze(), state.items()));
+        }
+    }
+
+    fn apply(&mut self, entries: &[Entry]) -> Result<()> {
+        for Entry { index, data, .. } in entries {
+            let applied = self.replica.state.apply(*index, data);
+            applied.with_context(|| format!("cannot apply entry {index} of the log"))?;
+            self.checkpoints.count_logged(data.len() + ENTRY_OVERHEAD_BYTES);
+            self.logged_lately_bytes += data.len();
+        }
+        Ok(())
+    }
+
+    fn install(&mut self, import: Import) -> Result<()> {
+        if import.index > self.replica.state.log_index() {
+            let read = Draft::read(&import.dir);
+            let read = read.inspect_err(|error| tracing::warn!("a peer's checkpoint: {error:#}"));
+            let Ok((draft, thawed)) = read else { return Ok(()) };
+            self.checkpoints.adopt(draft).context("cannot replace the checkpoint")?;
+            self.replica.group.checkpointed(self.checkpoints.log_index());
+            self.replica.state.restore(thawed);
+            self.checkpoints.count_items(self.replica.state.items());
+            tracing::info!("installed a peer's checkpoint, up to entry {}", import.index);
+        }
+        import.done();
+        Ok(())
+    }
+}
