@@ -180,7 +180,8 @@ impl Kind {
 
 /// Fails unless two responses to `body` have the same total, hits, scores and facets.
 pub fn compare(body: &str, answer: &[u8], expected: &[u8]) -> Result<()> {
-    let (answer, expected) = (serde_json::from_slice(answer)?, serde_json::from_slice(expected)?);
+    let answer = serde_json::from_slice(answer)?;
+    let expected = serde_json::from_slice(expected)?;
     expect_same_answer(&answer, &expected).with_context(|| format!("searching for {body}"))
 }
 
@@ -202,11 +203,13 @@ fn compare_counts(body: &str, place: usize, answer: &[u8], all: &[u8]) -> Result
     let part = |json, name: &str| {
         anyhow::Ok(serde_json::from_slice::<Value>(json)?[name][place.to_string()].take())
     };
-    let (search, expected) = (part(body.as_bytes(), "aggs")?, part(all, "aggregations")?);
+    let search = part(body.as_bytes(), "aggs")?;
+    let expected = part(all, "aggregations")?;
     let mut found = serde_json::from_slice::<Value>(answer)?["aggregations"].take();
     found["hits"] = json!({"doc_count": total(answer)?});
     for name in search["aggs"].as_object().context("no such search was scanned")?.keys() {
-        let (found, expected) = (&found[name], &expected[name]);
+        let found = &found[name];
+        let expected = &expected[name];
         ensure!(found == expected, "{search}: {name} differ\nindex: {found}\n scan: {expected}");
     }
     Ok(())

@@ -270,7 +270,9 @@ impl Attackers {
                 _ => snapdex.http().address(node),
             };
             let address = address.to_owned();
-            let (snapdex, action, outcomes) = (snapdex.clone(), action.clone(), outcomes.clone());
+            let snapdex = snapdex.clone();
+            let action = action.clone();
+            let outcomes = outcomes.clone();
             let client = async move {
                 loop {
                     let outcome = action.perform(&snapdex, &address).await;

@@ -108,7 +108,8 @@ fn run_script(
 ) -> Result<()> {
     let script = options.scenario.script()?;
     let (system, cores) = start(options, script.shape(options), report)?;
-    let (system, catalogue) = (wrap(system), Catalogue::new(seed, options.rows));
+    let system = wrap(system);
+    let catalogue = Catalogue::new(seed, options.rows);
     drive(&cores.driver.clone(), || system.logs(), async {
         if !load(options, &*system, &Table::listings(&catalogue), report).await? {
             return Ok(());
@@ -118,7 +119,9 @@ fn run_script(
         if script.begins_with_pins() {
             traffic.start_pinning().await?;
         }
-        let (hold, fixed_rate, parts) = (options.hold(), options.rate, options.parts.clone());
+        let hold = options.hold();
+        let fixed_rate = options.rate;
+        let parts = options.parts.clone();
         play(script, Run { traffic, cores, hold, fixed_rate, parts }, report).await
     })
 }
@@ -163,7 +166,8 @@ async fn load(
     report: &mut Report,
 ) -> Result<bool> {
     if let Some(folder) = &options.start_from {
-        let (saved, asked) = (Host::saved_figures(folder)?, report.figures());
+        let saved = Host::saved_figures(folder)?;
+        let asked = report.figures();
         for name in ["scenario", "system", "rows", "seed", "shards", "source"] {
             ensure!(saved[name] == asked[name], "the folder was saved with {name} {}", saved[name]);
         }

@@ -73,7 +73,8 @@ pub async fn find<A: Attempt, F: Future<Output = Result<A>>>(
 async fn find_edge(start: Start, trial: impl AsyncFn(f64) -> Result<bool>) -> Result<f64> {
     let (Start::Guess(first_rate) | Start::Target(first_rate)) = start;
     let (mut good, mut bad): (Option<f64>, Option<f64>) = (None, None);
-    let (mut rate, mut stride) = (first_rate, FIRST_STRIDE);
+    let mut rate = first_rate;
+    let mut stride = FIRST_STRIDE;
     loop {
         // One stall is enough to break a trial, and must not end the climb.
         let passed = trial(rate).await? || (bad.is_none() && trial(rate).await?);

@@ -24,7 +24,8 @@ pub fn define() {
         (c"snapdex.store", c"This server, as the nodes know it: NAME=HOST:PORT.", &STORE),
         (c"snapdex.listen", c"Where to listen for the nodes, if not at that address.", &LISTEN),
     ] {
-        let (context, flags) = (GucContext::Postmaster, GucFlags::default());
+        let context = GucContext::Postmaster;
+        let flags = GucFlags::default();
         GucRegistry::define_string_guc(name, about, c"", setting, context, flags);
     }
     GucRegistry::define_int_guc(

@@ -18,7 +18,8 @@ pub struct Shape {
 impl Shape {
     /// Reads the body of `create_index`.
     pub fn parse(table: &Table, body: &str) -> Result<(IndexDefinition, Shape)> {
-        let (name, attributes) = (table.name(), table.attributes());
+        let name = table.name();
+        let attributes = table.attributes();
         let key = attributes.iter().find(|attribute| Some(attribute.place) == table.key_place());
         let key = key.ok_or_else(|| ErrorKind::Invalid.because("the table has no key"))?;
         let describe = |attribute: &Attribute| query::Column {

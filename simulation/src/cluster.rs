@@ -88,15 +88,19 @@ impl Program {
 
 impl Server {
     fn new(role: Role, machine: MachineId, me: Member, mut cluster: Cluster) -> Server {
-        let (name, dir, listen) = (me.name.clone(), me.name.clone().into(), None);
-        let (clients, mut join) = (machine.address(CLIENT_PORT).to_string(), Vec::new());
+        let name = me.name.clone();
+        let dir = me.name.clone().into();
+        let listen = None;
+        let clients = machine.address(CLIENT_PORT).to_string();
+        let mut join = Vec::new();
         if !cluster.members().any(|member| *member == me) {
             join.extend(cluster.stores.drain(..).map(|store| store.address));
             cluster.nodes = vec![me.clone()];
         }
         let program = match role {
             Role::Store => {
-                let (sql, max_changes_bytes) = (clients, Some(1 << 30));
+                let sql = clients;
+                let max_changes_bytes = Some(1 << 30);
                 Program::Store(snapdex_store::Config {
                     cluster,
                     name,
@@ -108,7 +112,8 @@ impl Server {
                 })
             }
             Role::Node => {
-                let (http, zone) = (clients, None);
+                let http = clients;
+                let zone = None;
                 Program::Node(snapdex_node::Config {
                     cluster,
                     join,

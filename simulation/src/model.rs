@@ -161,7 +161,8 @@ impl Model {
 pub fn expect_same(found: &Rows, expected: &Rows, what: &str) {
     let differs = |key: &&i64| found.get(key) != expected.get(key);
     if let Some(key) = found.keys().chain(expected.keys()).find(differs) {
-        let (found, expected) = (found.get(key), expected.get(key));
+        let found = found.get(key);
+        let expected = expected.get(key);
         fail(format!("promise 1: row {key} is {found:?}, but in {what} it is {expected:?}"));
     }
 }

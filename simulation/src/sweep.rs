@@ -60,7 +60,8 @@ pub fn main() -> ExitCode {
         arguments.plant.inspect(|bug| bug.plant());
         crate::run::run(seed, arguments.faults);
     }
-    let (began, findings) = (Instant::now(), sweep(&arguments));
+    let began = Instant::now();
+    let findings = sweep(&arguments);
     let mut report = String::new();
     if let Some((_, story)) = findings.failures.first_key_value() {
         report += story;
@@ -71,13 +72,15 @@ pub fn main() -> ExitCode {
     }
     print!("{report}");
     findings.counts.iter().for_each(|(what, count)| eprintln!("{count:>10} {what}"));
-    let (passed, failed) = (findings.passed, findings.failures.len());
+    let passed = findings.passed;
+    let failed = findings.failures.len();
     eprintln!("{passed} seeds passed and {failed} failed, in {:.0?}", began.elapsed());
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn sweep(arguments: &Arguments) -> Findings {
-    let (seeds, findings) = (Mutex::new(arguments.seeds.clone()), Mutex::<Findings>::default());
+    let seeds = Mutex::new(arguments.seeds.clone());
+    let findings = Mutex::<Findings>::default();
     let next_seed = || {
         let goes_on = arguments.keep_going || findings.lock().failures.is_empty();
         seeds.lock().next().filter(|_| goes_on)
@@ -107,7 +110,8 @@ fn sweep(arguments: &Arguments) -> Findings {
 }
 
 fn replayed(run: impl Fn() -> Result<String>) -> Result<String> {
-    let (first, second) = (run()?, run()?);
+    let first = run()?;
+    let second = run()?;
     match first.lines().zip(second.lines()).find(|(first, second)| first != second) {
         Some((first, second)) => bail!("it does not replay: `{first}` became `{second}`"),
         None => Ok(first),

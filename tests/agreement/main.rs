@@ -39,7 +39,8 @@ fn search_gives_the_scans_response() {
 
 /// Returns how many of the searches found something.
 fn try_seed(seed: u64) -> usize {
-    let (mut random, folder) = (Random::new(seed), tempfile::tempdir().unwrap());
+    let mut random = Random::new(seed);
+    let folder = tempfile::tempdir().unwrap();
     let index = Index::new(&mut random, folder.path());
     let mut telling = 0;
     for _ in 0..SEARCHES_A_SEED {
@@ -64,7 +65,8 @@ struct Index {
 impl Index {
     fn new(random: &mut Random, folder: &Path) -> Index {
         let limits = CacheLimits { note_bytes: 1 << 24, least_matches: 1, ..Default::default() };
-        let (mapping, caches) = (Arc::new(random.mapping()), Caches::new(limits));
+        let mapping = Arc::new(random.mapping());
+        let caches = Caches::new(limits);
         let mut index = Index { mapping, views: vec![], rows: vec![], caches };
         let most_docs = random.pick(&[4, 40, 40, 300, 300, 300, 1500]);
         // Now and then, enough to fill the blocks that postings and columns are read in.

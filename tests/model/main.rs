@@ -40,7 +40,8 @@ where
     let builder = model.checker().threads(threads()).finish_when(HasDiscoveries::AnyFailures);
     let checker = builder.spawn_dfs().join();
     checker.assert_properties();
-    let (model, states) = (checker.model(), checker.unique_state_count());
+    let model = checker.model();
+    let states = checker.unique_state_count();
     println!("{model:?}: {states} states in {:.0?}", start.elapsed());
 }
 
@@ -56,7 +57,8 @@ where
     let builder = model.checker().threads(threads());
     let checker = builder.finish_when(HasDiscoveries::AnyOf([name].into())).spawn_bfs().join();
     let history = checker.assert_any_discovery(name).into_actions();
-    let (model, states) = (checker.model(), checker.unique_state_count());
+    let model = checker.model();
+    let states = checker.unique_state_count();
     println!(
         "{model:?}: not {name:?} in {} steps, after {states} states: {history:?}",
         history.len()

@@ -58,7 +58,8 @@ impl Comparison {
                 Some(reply) if reply.starts_with("ERROR") => format!("{reply} {}", wire.last_error),
                 reply => reply.cloned().unwrap_or_default(),
             };
-            let (expected, found) = (show(&expected, &wires[0]), show(&found, &wires[1]));
+            let expected = show(&expected, &wires[0]);
+            let found = show(&found, &wires[1]);
             let report =
                 format!("{line} ({protocol:?})\n  PostgreSQL: {expected}\n    stand-in: {found}\n");
             self.differences.push((line.into(), report));

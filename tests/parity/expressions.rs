@@ -27,7 +27,8 @@ const COLUMNS: [(&str, &[&str]); 7] = [
 #[test]
 fn random_queries_get_the_same_rows() -> Result<()> {
     let servers = Servers::start()?;
-    let (mut wires, mut comparison) = (servers.connect()?, Comparison::default());
+    let mut wires = servers.connect()?;
+    let mut comparison = Comparison::default();
     for seed in crate::seeds(0..20) {
         let random = &mut Random::new(seed);
         let mut lines = set_up(random);
@@ -57,7 +58,8 @@ fn set_up(random: &mut Random) -> Vec<String> {
         lines.extend((id == ROWS - 10).then(|| "BEGIN".into()));
         lines.push(format!("INSERT INTO awkward VALUES ({id}, {})", values.join(", ")));
         let (name, values) = random.pick(&COLUMNS[1..]);
-        let (value, id) = (literal(random, values), random.below(ROWS));
+        let value = literal(random, values);
+        let id = random.below(ROWS);
         lines.push(match random.chance(0.8) {
             true => format!("UPDATE awkward SET {name} = {value} WHERE id = {id}"),
             false => format!("DELETE FROM awkward WHERE id = {id}"),
@@ -71,7 +73,8 @@ fn literal(random: &mut Random, values: &[&'static str]) -> &'static str {
 }
 
 fn query(random: &mut Random) -> String {
-    let (filter, value) = (condition(random, 2), number(random, 3));
+    let filter = condition(random, 2);
+    let value = number(random, 3);
     let direction = random.pick(&["", "DESC", "NULLS FIRST", "DESC NULLS LAST"]);
     let window = random.pick(&["", "", "LIMIT 3", "LIMIT 5 OFFSET 4", "LIMIT 0"]);
     let column = random.pick(&["i", "b", "n", "t", "z"]);
@@ -92,13 +95,14 @@ fn query(random: &mut Random) -> String {
 
 fn condition(random: &mut Random, depth: usize) -> String {
     if depth > 0 && random.chance(0.6) {
-        let (a, b) = (condition(random, depth - 1), condition(random, depth - 1));
+        let a = condition(random, depth - 1);
+        let b = condition(random, depth - 1);
         return format!("({a} {} {b})", random.pick(&["AND", "AND", "OR", "AND NOT"]));
     }
     let (column, values) = if random.chance(0.3) { COLUMNS[0] } else { random.pick(&COLUMNS) };
     let [a, b, c] = [(); 3].map(|()| literal(random, values));
-    let (not, test) =
-        (random.pick(&["", "", "NOT"]), random.pick(&["=", "=", "<>", "<", "<=", ">", ">="]));
+    let not = random.pick(&["", "", "NOT"]);
+    let test = random.pick(&["=", "=", "<>", "<", "<=", ">", ">="]);
     match random.below(8) {
         0 => format!("{column} {not} IN ({a}, {b}, {c})"),
         1 => format!("{column} {not} BETWEEN {a} AND {b}"),
@@ -114,7 +118,8 @@ fn number(random: &mut Random, depth: usize) -> String {
     if depth == 0 || random.chance(0.2) {
         return random.pick(&["i", "b", "n", "id", "3", "0.07", "12345.678", "(-2)"]).into();
     }
-    let (a, b) = (number(random, depth - 1), number(random, depth - 1));
+    let a = number(random, depth - 1);
+    let b = number(random, depth - 1);
     match random.below(8) {
         0 => format!("({a} {} {b})", random.pick(&["+", "-"])),
         1 => format!("({a}::numeric * {b})"),

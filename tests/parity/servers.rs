@@ -33,7 +33,9 @@ pub struct Servers {
 
 impl Servers {
     pub fn start() -> Result<Servers> {
-        let (group, dir, ports) = (ProcessGroup::new()?, TempDir::new()?, Ports::reserve()?);
+        let group = ProcessGroup::new()?;
+        let dir = TempDir::new()?;
+        let ports = Ports::reserve()?;
         let postgres = start_postgres(&group, &dir, ports.first())?;
         let (stand_in, cluster) = match std::env::var("SNAPDEX_STAND_IN") {
             Ok(address) => (address, None),

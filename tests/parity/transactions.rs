@@ -48,7 +48,8 @@ type Replies = BTreeMap<usize, Vec<String>>;
 
 #[test]
 fn random_transactions_end_the_same_way() -> Result<()> {
-    let (servers, seeds) = (Servers::start()?, crate::seeds(0..60));
+    let servers = Servers::start()?;
+    let seeds = crate::seeds(0..60);
     let mut all = String::new();
     for seed in seeds.clone() {
         let mut log = String::new();
@@ -96,7 +97,8 @@ fn play(servers: &Servers, random: &mut Random, log: &mut String) -> Result<()> 
 }
 
 fn settle(sides: &mut [Side; 2], log: &mut String) -> Result<()> {
-    let (expected, found) = (sides[0].settle()?, sides[1].settle()?);
+    let expected = sides[0].settle()?;
+    let found = sides[1].settle()?;
     ensure!(expected == found, "PostgreSQL: {expected:?}\n       stand-in: {found:?}");
     expected
         .iter()
@@ -126,7 +128,8 @@ impl Side {
     /// Waits until all that are running are blocked. Whatever one session does can free another, so
     /// that takes two passes in which nothing changes.
     fn settle(&mut self) -> Result<Replies> {
-        let (mut finished, mut last_pass) = (Replies::new(), None);
+        let mut finished = Replies::new();
+        let mut last_pass = None;
         let deadline = Instant::now() + PATIENCE;
         loop {
             ensure!(Instant::now() < deadline, "a session neither finishes nor blocks");
@@ -211,7 +214,8 @@ fn statement(random: &mut Random, status: &str, step: usize) -> String {
 }
 
 fn access(random: &mut Random, step: usize) -> String {
-    let (key, other) = (random.below(KEYS), random.below(KEYS));
+    let key = random.below(KEYS);
+    let other = random.below(KEYS);
     let mut filter = match random.below(4) {
         0 => format!("k IN ({key}, {other})"),
         1 => format!("k >= {key}"),

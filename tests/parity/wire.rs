@@ -124,7 +124,8 @@ impl Wire {
     fn take_replies(&mut self) -> Option<Vec<String>> {
         loop {
             let size = 1 + u32::from_be_bytes(self.input.get(1..5)?.try_into().ok()?) as usize;
-            let (kind, body) = (self.input[0], self.input.get(5..size)?.to_vec());
+            let kind = self.input[0];
+            let body = self.input.get(5..size)?.to_vec();
             self.input.drain(..size);
             let reply = self.words(kind, &body);
             self.replies.extend(reply);
@@ -171,9 +172,11 @@ fn text(bytes: &[u8]) -> String {
 fn columns(mut body: &[u8]) -> Vec<String> {
     let mut columns = Vec::new();
     while let Some(end) = body.iter().position(|byte| *byte == 0) {
-        let (name, rest) = (text(&body[..end]), &body[end + 7..]);
+        let name = text(&body[..end]);
+        let rest = &body[end + 7..];
         let number = |at: usize| i32::from_be_bytes(rest[at..at + 4].try_into().unwrap());
-        let (size, format) = (i16::from_be_bytes([rest[4], rest[5]]), rest[11]);
+        let size = i16::from_be_bytes([rest[4], rest[5]]);
+        let format = rest[11];
         columns.push(format!("{name}:{}/{size}/{}/{format}", number(0), number(6)));
         body = &rest[12..];
     }

@@ -73,7 +73,8 @@ fn abort(record: &mut Record) -> &mut Transaction {
 fn show_abort_as(outcome: Outcome, record: &mut Record) {
     let aborted = abort(record);
     aborted.outcome = outcome;
-    let (lane, stamp) = (*aborted.parents.keys().next().unwrap(), aborted.stamp);
+    let lane = *aborted.parents.keys().next().unwrap();
+    let stamp = aborted.stamp;
     answer(last(record, is_fresh)).lanes.get_mut(&lane).unwrap().head = stamp;
 }
 
@@ -254,7 +255,8 @@ fn a_token_that_is_refused_before_its_transaction_commits() {
 fn a_token_that_is_refused_before_its_session_rolls_back_and_goes_on() {
     expect(Promise::Tokens, "404", |record| {
         let later = seen_commit(record).clone();
-        let (stamp, outcome) = (Stamp::MAX, Outcome::Aborted);
+        let stamp = Stamp::MAX;
+        let outcome = Outcome::Aborted;
         record.transactions.push(Transaction { stamp, outcome, began: 0, ..later });
         let read = last(record, |read| read.token.is_some());
         read.reply = Err(Refusal::Http(404, String::new()));

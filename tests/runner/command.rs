@@ -65,7 +65,8 @@ pub fn index_body(
     routing: Option<&str>,
     fields: &[(String, String)],
 ) -> Value {
-    let (shards, replicas) = (shards.unwrap_or(3), replicas.unwrap_or(2));
+    let shards = shards.unwrap_or(3);
+    let replicas = replicas.unwrap_or(2);
     let mut settings = json!({"number_of_shards": shards, "number_of_replicas": replicas});
     if let Some(column) = routing {
         settings["routing_column"] = column.into();

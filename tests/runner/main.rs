@@ -29,7 +29,8 @@ fn main() -> Result<ExitCode> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("scenarios");
     let mut trials = Vec::new();
     for script in scripts(&root)? {
-        let (name, text) = (script.strip_prefix(&root)?, fs::read_to_string(&script)?);
+        let name = script.strip_prefix(&root)?;
+        let text = fs::read_to_string(&script)?;
         for database in databases(name, &text) {
             let text = text.clone();
             let test = move || run(&text, database).map_err(|error| format!("{error:#}").into());
@@ -79,6 +80,8 @@ fn first_difference(expected: &str, found: &str) -> String {
         let lines = text.lines().skip(same).take_while(|line| !line.is_empty());
         lines.map(|line| format!("    {line}\n")).collect::<String>()
     };
-    let (line, expected, found) = (same + 1, rest_of_block(expected), rest_of_block(found));
+    let line = same + 1;
+    let expected = rest_of_block(expected);
+    let found = rest_of_block(found);
     format!("from line {line}, expected\n{expected}but found\n{found}")
 }

@@ -60,7 +60,8 @@ impl Scenario {
     }
 
     fn execute(&mut self, command: &Command, context: &Context) -> Result<String> {
-        let (who, tags) = (context.prefix.as_deref().unwrap_or(SHARED), &context.tags);
+        let who = context.prefix.as_deref().unwrap_or(SHARED);
+        let tags = &context.tags;
         match command {
             Command::Other(words) if words.name.starts_with(char::is_uppercase) => {
                 return self.sql(who, self.statement(words)?, tags);
@@ -69,7 +70,8 @@ impl Scenario {
                 return allow_failure(self.session(who)?.finish().map(|rows| rows + "done"), tags);
             }
             Command::Search { body, table, at } => {
-                let (table, body) = (table.as_deref().unwrap_or(TABLE), body.as_deref());
+                let table = table.as_deref().unwrap_or(TABLE);
+                let body = body.as_deref();
                 return self.search(who, table, body.unwrap_or("{}"), at.as_deref(), tags);
             }
             Command::Count => return self.stage.count(),
@@ -126,7 +128,8 @@ impl Scenario {
 
     fn session(&mut self, who: &str) -> Result<&mut Session> {
         if !self.sessions.contains_key(who) {
-            let (mut sql, mut backend) = (self.stage.connect()?, None);
+            let mut sql = self.stage.connect()?;
+            let mut backend = None;
             if self.stage.cluster.is_postgres() {
                 let name = format!("SET application_name = '{who}'; SELECT pg_backend_pid()");
                 backend = Some(sql.value(&name)?.parse()?);
@@ -197,7 +200,8 @@ impl Scenario {
             let token = at.map(|name| self.token(name)).transpose()?;
             return self.stage.search(table, body, token, with_scores);
         }
-        let (table, body) = (table.to_owned(), body.to_owned());
+        let table = table.to_owned();
+        let body = body.to_owned();
         let answer =
             self.session(who)?.run(move |sql: &mut Sql| sql.checked_search(&table, &body))?;
         Ok(summary::answer(&answer, with_scores))

@@ -72,7 +72,8 @@ impl Stage {
                 copy_folder(&dir.with_extension("saved"), dir)
             }),
             Fault::StopRelay => {
-                let (pid, patience) = (self.cluster.relay_pid()?, PATIENCE.as_millis());
+                let pid = self.cluster.relay_pid()?;
+                let patience = PATIENCE.as_millis();
                 let stop = format!("SELECT pg_terminate_backend({pid}, {patience})");
                 ensure!(self.cluster.sql()?.value(&stop)? == "t", "the relay does not stop");
                 self.cluster.relay_pid().map(drop)

@@ -292,7 +292,8 @@ impl Cluster {
         wait_for("a store to take a session", || {
             let (sender, sessions) = std::sync::mpsc::channel();
             for (at, &store) in stores.iter().enumerate() {
-                let (sender, connection) = (sender.clone(), connection_string(&[store]));
+                let sender = sender.clone();
+                let connection = connection_string(&[store]);
                 std::thread::spawn(move || sender.send((at, Sql::connect(&connection))).is_ok());
             }
             drop(sender);

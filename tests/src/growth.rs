@@ -13,11 +13,15 @@ impl Cluster {
     /// Lists one more node, which will `--join` by way of the stores, and returns its name. It is not
     /// running until [`Cluster::restart`] starts it.
     pub fn spare_node(&mut self, zone: Option<&str>) -> Result<String> {
-        let (first, number) = (self.nodes()[0].clone(), self.nodes().len() as u16);
-        let (name, port) = (format!("node-{}", number + 1), first.port()? + number);
+        let first = self.nodes()[0].clone();
+        let number = self.nodes().len() as u16;
+        let name = format!("node-{}", number + 1);
+        let port = first.port()? + number;
         let stores = first.flag("--stores")?.split(',').filter_map(|store| store.split_once('='));
         let seeds: Vec<_> = stores.map(|(_, address)| address).collect();
-        let (dir, address, peers) = (self.dir().join(&name), local(port), local(port + PEER_PORTS));
+        let dir = self.dir().join(&name);
+        let address = local(port);
+        let peers = local(port + PEER_PORTS);
         let words = [
             [&first.command[0], "node"],
             ["--name", &name],

@@ -124,7 +124,8 @@ impl Machines {
 impl Process {
     /// Every file in its folder, in order.
     pub fn files(&self) -> Vec<PathBuf> {
-        let (mut folders, mut files) = (vec![self.dir.clone()], Vec::new());
+        let mut folders = vec![self.dir.clone()];
+        let mut files = Vec::new();
         while let Some(folder) = folders.pop() {
             for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path()) {
                 if path.is_dir() { &mut folders } else { &mut files }.push(path);
@@ -143,14 +144,17 @@ fn identify(path: PathBuf) -> Result<(FileId, PathBuf)> {
 
 /// The writes in a diary after which no sync of their file began and succeeded, in order.
 fn unsynced(diary: &[u8]) -> Vec<Undo<'_>> {
-    let (mut rest, mut writes, mut synced) = (diary, Vec::new(), HashMap::new());
+    let mut rest = diary;
+    let mut writes = Vec::new();
+    let mut synced = HashMap::new();
     while let Some((entry, after)) = rest.split_first_chunk::<48>() {
         let [is_sync, inode, born_ns, file_bytes, offset, replaced_bytes] =
             std::array::from_fn(|at| u64::from_ne_bytes(entry.as_chunks().0[at]));
         let Some((replaced, after)) = after.split_at_checked(replaced_bytes as usize) else {
             break;
         };
-        let (file, at) = ((inode, born_ns), (diary.len() - rest.len()) as u64);
+        let file = (inode, born_ns);
+        let at = (diary.len() - rest.len()) as u64;
         match is_sync {
             0 => writes.push((at, Undo { file, file_bytes, offset, replaced })),
             _ => _ = synced.insert(file, offset.max(*synced.get(&file).unwrap_or(&0))),

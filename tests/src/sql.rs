@@ -88,7 +88,8 @@ pub fn sqlstate(error: &anyhow::Error) -> Option<&str> {
 /// Fails unless two `_search` responses have the same hits, scores and aggregations.
 pub fn expect_same_answer(search: &Value, scan: &Value) -> Result<()> {
     for part in ["hits", "aggregations"] {
-        let (search, scan) = (&search[part], &scan[part]);
+        let search = &search[part];
+        let scan = &scan[part];
         ensure!(search == scan, "the {part} differ\nindex: {search}\n scan: {scan}");
     }
     Ok(())

@@ -15,7 +15,8 @@ const FIGURES: &str = r#"{"query": {"match": {"title": "hat"}}, "size": 3, "aggs
 #[test]
 fn a_million_rows_commit_together() -> Result<()> {
     let cluster = Cluster::start()?;
-    let (mut sql, keys) = (shop::create(&cluster, 2)?, 1001..1001 + ROWS);
+    let mut sql = shop::create(&cluster, 2)?;
+    let keys = 1001..1001 + ROWS;
     let hats = |node| cluster.http(node).post("/shop/_search?timeout=2m", FIGURES)?.ok();
     let expect_all = |found: &Value| {
         assert_eq!(total(found), ROWS);

@@ -19,7 +19,9 @@ fn create(sql: &mut Sql, table: &str, caches: bool) -> Result<()> {
 #[test]
 fn counts_are_corrected_for_each_snapshot_unless_the_cache_is_off() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
-    let (mut sql, mut seller, node) = (cluster.sql()?, cluster.sql()?, cluster.http(0));
+    let mut sql = cluster.sql()?;
+    let mut seller = cluster.sql()?;
+    let node = cluster.http(0);
     create(&mut sql, "kept", true)?;
     create(&mut sql, "plain", false)?;
     // Nothing is kept until the rows are in a segment, where cleaning up puts them.
@@ -30,7 +32,8 @@ fn counts_are_corrected_for_each_snapshot_unless_the_cache_is_off() -> Result<()
         ensure!(index["shards"][0]["replicas"][0]["report"]["segments"].as_u64() > Some(0));
     }
     let hits = || node.metric("snapdex_cache_hits_total");
-    let (pit, at_first) = (node.pin("kept")?, sql.scan("kept", BODY)?);
+    let pit = node.pin("kept")?;
+    let at_first = sql.scan("kept", BODY)?;
     let pinned = BODY.replacen('{', &format!(r#"{{"pit": {{"id": "{pit}"}}, "#), 1);
     seller.run("BEGIN; UPDATE kept SET n = 1 WHERE id < 20")?;
 

@@ -63,13 +63,15 @@ fn opensearch_py() -> Result<()> {
 
 #[test]
 fn jdbc() -> Result<()> {
-    let (driver, cluster) = (installed("postgresql.jar")?, Cluster::start()?);
+    let driver = installed("postgresql.jar")?;
+    let cluster = Cluster::start()?;
     run(client("java", &cluster)?.arg("-cp").arg(driver).arg("WithJdbc.java"))?;
     cluster.verify("stock")
 }
 
 fn python(program: &str) -> Result<()> {
-    let (python, cluster) = (installed("venv/bin/python")?, Cluster::start()?);
+    let python = installed("venv/bin/python")?;
+    let cluster = Cluster::start()?;
     run(client(python, &cluster)?.arg(program)).map(drop)
 }
 
@@ -85,7 +87,8 @@ fn installed(name: &str) -> Result<PathBuf> {
 
 /// A command that is told where the cluster is.
 fn client(program: impl AsRef<Path>, cluster: &Cluster) -> Result<Command> {
-    let (leader, mut stores) = (cluster.store_leader()?, cluster.stores());
+    let leader = cluster.store_leader()?;
+    let mut stores = cluster.stores();
     stores.sort_by_key(|store| store.name == leader);
     let stores: Vec<_> = stores.iter().map(|store| store.address.as_str()).collect();
     let nodes: Vec<_> = cluster.nodes().iter().map(|node| node.address.as_str()).collect();

@@ -12,7 +12,8 @@ const YEAR_SECONDS: i64 = 365 * 24 * 3600;
 fn no_answer_pin_token_or_leader_is_moved_by_a_clock() -> Result<()> {
     let machines = Machines::new()?;
     let cluster = machines.host(Cluster::options()).start()?;
-    let (mut sql, mut reader) = (shop::create(&cluster, 2)?, cluster.sql()?);
+    let mut sql = shop::create(&cluster, 2)?;
+    let mut reader = cluster.sql()?;
     let pin = |keep_alive: &str| -> Result<String> {
         let path = format!("/shop/_search/point_in_time?keep_alive={keep_alive}");
         let pinned = cluster.http(0).post(&path, "")?.ok()?;

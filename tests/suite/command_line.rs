@@ -129,7 +129,8 @@ fn dev_leaves_a_running_cluster_alone() -> Result<()> {
 
 #[test]
 fn dev_says_why_it_cannot_start_and_leaves_no_process() -> Result<()> {
-    let (dir, ports) = (tempfile::tempdir()?, Ports::reserve()?);
+    let dir = tempfile::tempdir()?;
+    let ports = Ports::reserve()?;
     let dev = ["dev", "--dir", text(dir.path()), "--port", &ports.first().to_string()];
     let squatter = TcpListener::bind(("127.0.0.1", ports.first() + 1))?;
     assert_refused(snapdex(&dev)?, "choose others with --port");
@@ -147,7 +148,8 @@ fn dev_says_why_it_cannot_start_and_leaves_no_process() -> Result<()> {
 
 #[test]
 fn members_start_from_a_shared_file() -> Result<()> {
-    let (dir, ports) = (tempfile::tempdir()?, Ports::reserve()?);
+    let dir = tempfile::tempdir()?;
+    let ports = Ports::reserve()?;
     let [a, http, s, sql] = [0, 1, 2, 3].map(|offset| ports.first() + offset);
     let file = dir.path().join("snapdex.toml");
     let config = format!(

@@ -164,7 +164,8 @@ fn outlives_damage_to_the_leaders_log(
     let laggard = &stores.iter().find(|store| store.name != leader).context("no follower")?.name;
     cluster.kill(laggard)?;
     // This is more than a leader keeps in memory, so the laggard's entries come from the files.
-    let (mut sql, note) = (cluster.sql()?, "x".repeat(100_000));
+    let mut sql = cluster.sql()?;
+    let note = "x".repeat(100_000);
     sql.run("CREATE TABLE notes (id bigint PRIMARY KEY, note text)")?;
     sql.run(&format!("INSERT INTO notes SELECT n, '{note}' FROM generate_series(1, 200) n"))?;
     reprice(&cluster, 1)?;

@@ -114,7 +114,8 @@ fn a_store_keeps_room_for_the_checkpoint_that_frees_its_space() -> Result<()> {
             Ok(())
         })
     };
-    let (mut sql, note) = (cluster.sql()?, "x".repeat(100_000));
+    let mut sql = cluster.sql()?;
+    let note = "x".repeat(100_000);
     sql.run("CREATE TABLE notes (id bigint PRIMARY KEY, note text)")?;
     sql.run(&format!("INSERT INTO notes SELECT n, '{note}' FROM generate_series(1, 100) n"))?;
     wait_for_size(9..11)?;

@@ -8,7 +8,8 @@ use snapdex_tests::{Cluster, Process, binary};
 
 /// Checks a cluster that meets `mishap` in the middle of the load.
 fn check_through(mishap: impl Fn(&Cluster) -> Result<()>) -> Result<Counts> {
-    let (cluster, folder) = (Cluster::start()?, tempfile::tempdir()?);
+    let cluster = Cluster::start()?;
+    let folder = tempfile::tempdir()?;
     let addresses = |all: Vec<&Process>| all.iter().map(|one| one.address.clone()).collect();
     let settings = Settings {
         sql: addresses(cluster.stores()),

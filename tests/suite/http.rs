@@ -53,7 +53,8 @@ fn every_node_serves_every_endpoint() -> Result<()> {
 #[test]
 fn a_bad_search_is_400_or_22023_and_names_its_fault() -> Result<()> {
     let cluster = Cluster::start()?;
-    let (mut sql, http) = (shop::create(&cluster, 2)?, cluster.http(0));
+    let mut sql = shop::create(&cluster, 2)?;
+    let http = cluster.http(0);
     for (body, words) in [
         (r#"{"query": "#, "JSON"),
         (r#"{"size": "many"}"#, "size"),
@@ -78,7 +79,8 @@ fn a_bad_search_is_400_or_22023_and_names_its_fault() -> Result<()> {
 #[test]
 fn a_missing_index_is_404_or_42p01() -> Result<()> {
     let cluster = Cluster::start()?;
-    let (mut early, http) = (cluster.sql()?, cluster.http(0));
+    let mut early = cluster.sql()?;
+    let http = cluster.http(0);
     let before = early.value("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT snapdex.snapshot()")?;
     let mut sql = shop::create(&cluster, 2)?;
     expect_error(http.post("/shop/_search", &at(&before))?, 404, "shop")?;
@@ -99,8 +101,10 @@ fn a_missing_index_is_404_or_42p01() -> Result<()> {
 #[test]
 fn a_token_that_is_not_open_is_404_or_72000() -> Result<()> {
     let cluster = Cluster::start()?;
-    let (mut sql, http) = (shop::create(&cluster, 2)?, cluster.http(0));
-    let (open, released) = (http.pin("shop")?, http.pin("shop")?);
+    let mut sql = shop::create(&cluster, 2)?;
+    let http = cluster.http(0);
+    let open = http.pin("shop")?;
+    let released = http.pin("shop")?;
     let release = json!({"pit_id": [released]}).to_string();
     cluster.http(1).request("DELETE", "/_search/point_in_time", &release)?.ok()?;
     let brief = http.post("/shop/_search/point_in_time?keep_alive=1ms", "")?.ok()?;
@@ -125,7 +129,8 @@ fn a_token_that_is_not_open_is_404_or_72000() -> Result<()> {
 #[test]
 fn a_token_has_no_index_that_its_transaction_has_dropped() -> Result<()> {
     let cluster = Cluster::start()?;
-    let (mut sql, http) = (shop::create(&cluster, 2)?, cluster.http(0));
+    let mut sql = shop::create(&cluster, 2)?;
+    let http = cluster.http(0);
     let before = sql.value("BEGIN; SELECT snapdex.snapshot()")?;
     sql.run("DROP TABLE shop; CREATE TABLE shop (id bigint PRIMARY KEY)")?;
     let after = sql.value("SELECT snapdex.snapshot()")?;
@@ -137,7 +142,8 @@ fn a_token_has_no_index_that_its_transaction_has_dropped() -> Result<()> {
 #[test]
 fn a_shard_with_no_replica_up_is_503_or_57014() -> Result<()> {
     let cluster = Cluster::start()?;
-    let (mut sql, http) = (shop::create(&cluster, 0)?, cluster.http(0));
+    let mut sql = shop::create(&cluster, 0)?;
+    let http = cluster.http(0);
     let pin = http.pin("shop")?;
     cluster.kill("node-3")?;
 
@@ -186,7 +192,8 @@ fn without_the_database_there_is_no_snapshot() -> Result<()> {
 fn a_pin_outlives_a_minority_and_a_restart_of_all() -> Result<()> {
     let cluster = Cluster::start()?;
     let mut sql = shop::create(&cluster, 2)?;
-    let (pin, released) = (cluster.http(0).pin("shop")?, cluster.http(0).pin("shop")?);
+    let pin = cluster.http(0).pin("shop")?;
+    let released = cluster.http(0).pin("shop")?;
     let release = json!({"pit_id": [released]}).to_string();
     cluster.http(0).request("DELETE", "/_search/point_in_time", &release)?.ok()?;
     let then = sql.scan("shop", RED)?;
@@ -221,7 +228,8 @@ fn a_pin_outlives_a_minority_and_a_restart_of_all() -> Result<()> {
 #[test]
 fn status_and_health_follow_the_cluster() -> Result<()> {
     let cluster = Cluster::start()?;
-    let (mut sql, http) = (shop::create(&cluster, 2)?, cluster.http(0));
+    let mut sql = shop::create(&cluster, 2)?;
+    let http = cluster.http(0);
     let pin = http.pin("shop")?;
     sql.run("UPDATE shop SET price = 0 WHERE id <= 10")?;
     sql.run("BEGIN; INSERT INTO shop VALUES (0, 'hat', 0)")?;

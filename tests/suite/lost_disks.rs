@@ -173,7 +173,8 @@ fn empty_the_rest(cluster: &Cluster) -> Result<()> {
 
 /// Copies a process's folder between two of its runs.
 fn back_up(cluster: &Cluster, name: &str) -> Result<PathBuf> {
-    let (dir, backup) = (&cluster.process(name)?.dir, cluster.dir().join("backup"));
+    let dir = &cluster.process(name)?.dir;
+    let backup = cluster.dir().join("backup");
     cluster.kill(name)?;
     ensure!(Command::new("cp").arg("-a").arg(dir).arg(&backup).status()?.success());
     cluster.restart(name)?;

@@ -23,7 +23,8 @@ fn a_commit_needs_a_majority_of_its_own_shard_and_holds_up_no_other() -> Result<
     sql.run(&update(stopped_key))?;
 
     // The leader is left, to write the change to its own disk.
-    let (leader, holders) = (leader_of(&cluster, 0)?, holders_of(&cluster, 0)?);
+    let leader = leader_of(&cluster, 0)?;
+    let holders = holders_of(&cluster, 0)?;
     let stopped: Vec<_> = holders.iter().filter(|name| **name != leader).collect();
     ensure!(stopped.iter().all(|name| holders_of(&cluster, 1).is_ok_and(|of| !of.contains(name))));
     stopped.iter().try_for_each(|name| cluster.kill(name))?;

@@ -17,9 +17,11 @@ const COSTLY: &str = r#"{"size": 0, "aggs": {"n": {"cardinality": {"field": "sel
 fn overload_is_429_or_53000() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).demo(20_000).start()?;
     let _node = restart_on_one_core(&cluster, "node-1")?;
-    let (mut sql, searches) = (cluster.sql()?, format!("{{}}\n{COSTLY}\n").repeat(16));
+    let mut sql = cluster.sql()?;
+    let searches = format!("{{}}\n{COSTLY}\n").repeat(16);
     let scan = sql.scan("listings", COSTLY)?;
-    let (refused, done) = (AtomicBool::new(false), AtomicBool::new(false));
+    let refused = AtomicBool::new(false);
+    let done = AtomicBool::new(false);
 
     let flood = || {
         let http = cluster.http(0);
@@ -52,7 +54,8 @@ fn restart_on_one_core(cluster: &Cluster, name: &str) -> Result<ProcessGroup> {
     let cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
     let core = cores.and_then(|cores| cores.trim().split([',', '-']).next()).context("no core")?;
     cluster.kill(name)?;
-    let (group, command) = (ProcessGroup::new()?, &cluster.process(name)?.command);
+    let group = ProcessGroup::new()?;
+    let command = &cluster.process(name)?.command;
     group.spawn(Command::new("taskset").args(["-c", core]).args(command).env("RUST_LOG", "off"))?;
     cluster.wait_for_green()?;
     Ok(group)
@@ -73,7 +76,8 @@ fn a_store_refuses_bulk_changes_beyond_its_allowance_and_goes_on_with_small_ones
         )
     };
 
-    let (mut first, mut second) = (cluster.sql()?, cluster.sql()?);
+    let mut first = cluster.sql()?;
+    let mut second = cluster.sql()?;
     shop::expect_state(first.run(&insert(1000, 1_000_000_000)), "53000")?;
     first.run(&format!("BEGIN; SAVEPOINT empty; {}", insert(1000, 12_000)))?;
     shop::expect_state(second.run(&insert(100_000, 12_000)), "53000")?;

@@ -64,7 +64,8 @@ fn no_search_or_commit_fails_while_a_sound_index_is_rebuilt() -> Result<()> {
 #[test]
 fn the_new_index_answers_from_its_base_unless_its_mapping_is_another() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
-    let (mut builder, mut reader) = (shop::create(&cluster, 0)?, cluster.sql()?);
+    let mut builder = shop::create(&cluster, 0)?;
+    let mut reader = cluster.sql()?;
     let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM shop WHERE id = 1";
 
     // Its token has no marks in the new generation, which would show the row that it has deleted.

@@ -40,7 +40,8 @@ fn a_replica_whose_log_was_cut_copies_a_peer() -> Result<()> {
 #[test]
 fn a_replica_whose_feed_was_trimmed_copies_a_peer() -> Result<()> {
     let (cluster, mut sql) = start()?;
-    let (dir, old) = (&cluster.process(LAGGARD)?.dir, cluster.dir().join("old"));
+    let dir = &cluster.process(LAGGARD)?.dir;
+    let old = cluster.dir().join("old");
     let pin = cluster.http(0).pin("t")?;
     wait_for_checkpoints(&cluster)?;
     cluster.kill(LAGGARD)?;

@@ -42,9 +42,12 @@ impl Contest {
         mut draw: impl FnMut() -> Vec<String>,
         mut judge: impl FnMut(&str, [&Bytes; 2]),
     ) -> Result<Contest> {
-        let (began, mut batches, mut requests) = (Instant::now(), Vec::new(), 0);
+        let began = Instant::now();
+        let mut batches = Vec::new();
+        let mut requests = 0;
         while batches.len() <= FEWEST_BATCHES || began.elapsed() < length {
-            let (bodies, first) = (draw(), batches.len() % 2);
+            let bodies = draw();
+            let first = batches.len() % 2;
             let (mut seconds, mut answers) = ([0.0; 2], [Vec::new(), Vec::new()]);
             for at in [first, 1 - first] {
                 (seconds[at], answers[at]) = sides[at].answer(&bodies).await?;
@@ -85,7 +88,8 @@ impl Contest {
 impl Side<'_> {
     /// Asks one request at a time, and returns the node's CPU seconds with the answers.
     async fn answer(&self, bodies: &[String]) -> Result<(f64, Vec<Bytes>)> {
-        let (before, mut answers) = (cpu_seconds(self.system)?, Vec::new());
+        let before = cpu_seconds(self.system)?;
+        let mut answers = Vec::new();
         for body in bodies {
             answers.push(self.system.search_on(0, body, self.pin).await?);
         }
@@ -95,7 +99,8 @@ impl Side<'_> {
 
 /// Waits until the node has been idle for `quiet`, and returns how long it worked before that.
 pub async fn rest(system: &Snapdex, quiet: Duration) -> Result<Duration> {
-    let (began, interval) = (Instant::now(), (quiet / REST_READINGS).max(Duration::from_secs(1)));
+    let began = Instant::now();
+    let interval = (quiet / REST_READINGS).max(Duration::from_secs(1));
     let mut last_busy = began;
     while last_busy.elapsed() < quiet {
         let before = cpu_seconds(system)?;

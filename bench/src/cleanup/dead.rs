@@ -137,7 +137,9 @@ impl Twins {
         self.dirty.load_through_index(&Table::listings(&self.catalogue)).await?;
         self.say("loaded the shard that is to be dirty");
         report.add(json!({"load_seconds": self.began.elapsed().as_secs_f64()}));
-        let (began, mut pins, mut dead) = (Instant::now(), Vec::new(), 0);
+        let began = Instant::now();
+        let mut pins = Vec::new();
+        let mut dead = 0;
         for cents in [1, -1] {
             pins.push(self.dirty.pin().await?);
             dead += self.change_prices(cents).await?;
@@ -154,7 +156,8 @@ impl Twins {
         firsts.sort_by_cached_key(|_| self.random.lock().bits());
         let firsts = Mutex::new(firsts);
         let update = async || {
-            let (session, mut changed) = (self.dirty.session().await?, 0);
+            let session = self.dirty.session().await?;
+            let mut changed = 0;
             let next = || firsts.lock().pop();
             while let Some(first) = next() {
                 let (last, (updated, among)) = (first + IDS_AN_UPDATE - 1, UPDATED_ROWS);
@@ -185,7 +188,8 @@ impl Twins {
     /// Returns the slowdown of fresh searches, and its figures.
     async fn compare_searches(&self) -> Result<(f64, Value)> {
         let sides = [&self.clean, &self.dirty].map(|system| Side { system, pin: None });
-        let (mut matches, mut searches) = (0, 0);
+        let mut matches = 0;
+        let mut searches = 0;
         let judge = |body: &str, [clean, dirty]: [&Bytes; 2]| {
             self.evidence.record(Kind::Twin, check::compare(body, dirty, clean));
             matches += check::total(clean).unwrap_or(0);
@@ -234,7 +238,8 @@ impl Twins {
             self.wait_until(|index| index.dead_versions() * 10 <= dead).await?;
             let most_seconds = began.elapsed().as_secs_f64();
             self.rest().await?;
-            let (left, asked) = (self.holdings().await?.dead_versions(), Instant::now());
+            let left = self.holdings().await?.dead_versions();
+            let asked = Instant::now();
             self.dirty.clean_up().await?;
             anyhow::Ok(json!({
                 "seconds_to_remove_nine_tenths": most_seconds,

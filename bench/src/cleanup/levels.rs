@@ -32,7 +32,8 @@ pub fn line(reading: &Reading) -> String {
 
 /// The verdict on readings that were taken at even intervals.
 pub fn figures(readings: &[Reading]) -> Value {
-    let (mut levels, mut growing) = (Map::new(), Vec::new());
+    let mut levels = Map::new();
+    let mut growing = Vec::new();
     for (name, figure) in FIGURES {
         let peaks = peaks(&readings.iter().map(figure).collect::<Vec<_>>());
         let growth = peaks[3] / peaks[1].max(1.0);

@@ -50,7 +50,8 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
     let cores = Cores::share_out(&cores::allowed()?, shape.nodes);
     println!("{shape}\n{cores}");
     let system = Arc::new(Snapdex::start(options, shape, &cores)?);
-    let (catalogue, minute) = (Catalogue::new(seed, options.rows), options.hold());
+    let catalogue = Catalogue::new(seed, options.rows);
+    let minute = options.hold();
     crate::drive(&cores.driver, || system.logs(), async {
         report.add(system.load(&Table::listings(&catalogue)).await?);
         let watch = Watch {
@@ -99,7 +100,9 @@ impl Watch<'_> {
     /// Sends the traffic a minute at a time, with a restart between two of them.
     async fn write(&self, minutes: u32) -> Result<Value> {
         let _ends = self.writes_ended.drop_guard_ref();
-        let (mut commits, mut seconds, mut restart) = (0, 0.0, Duration::ZERO);
+        let mut commits = 0;
+        let mut seconds = 0.0;
+        let mut restart = Duration::ZERO;
         for minute in 0..minutes {
             if minute == minutes * 2 / 5 {
                 restart = self.traffic.during(RATES, self.restart()).await?;
@@ -130,11 +133,13 @@ impl Watch<'_> {
 
     /// Asks every node for the report. Only the one that is away may fail, and none may differ.
     async fn keep_asking(&self, first: &Bytes) -> Result<Value> {
-        let (mut rounds, mut took) = (interval(self.minute / ROUNDS_A_MINUTE), Vec::new());
+        let mut rounds = interval(self.minute / ROUNDS_A_MINUTE);
+        let mut took = Vec::new();
         rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while self.writes_ended.run_until_cancelled(rounds.tick()).await.is_some() {
             for node in 0..SHAPE.nodes {
-                let (began, was_away) = (Instant::now(), self.is_node_away.get());
+                let began = Instant::now();
+                let was_away = self.is_node_away.get();
                 match self.system.search_on(node, FINANCE_REPORT, Some(&self.pin)).await {
                     Err(_) if node == RESTARTED_NODE && (was_away || self.is_node_away.get()) => {}
                     answer => {
@@ -146,12 +151,14 @@ impl Watch<'_> {
             }
         }
         let took = Series::from_iter(took);
-        let (median, worst) = (took.percentile(50), took.percentile(100));
+        let median = took.percentile(50);
+        let worst = took.percentile(100);
         Ok(json!({"count": took.len(), "p50_ms": median, "worst_ms": worst}))
     }
 
     async fn keep_reading(&self) -> Result<Vec<Reading>> {
-        let (mut ticks, mut readings) = (interval(self.minute / READINGS_A_MINUTE), Vec::new());
+        let mut ticks = interval(self.minute / READINGS_A_MINUTE);
+        let mut readings = Vec::new();
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while self.writes_ended.run_until_cancelled(ticks.tick()).await.is_some() {
             let reading = self.system.read().await?;

@@ -22,13 +22,15 @@ pub async fn run(
     catalogue: &Catalogue,
     records: &Records,
 ) -> Result<Value> {
-    let (table, shards) = (Table::listings(catalogue), shards_for(catalogue.rows()));
+    let table = Table::listings(catalogue);
+    let shards = shards_for(catalogue.rows());
     let shape =
         Shape { nodes, stores: 3, shards: options.shards.unwrap_or(shards), copies: COPIES };
     hosts.wait_for_green().await?;
     create_table(hosts, &table, catalogue).await?;
 
-    let (began, body) = (Instant::now(), Indexing::new(options, shape).apply_to(table.index));
+    let began = Instant::now();
+    let body = Indexing::new(options, shape).apply_to(table.index);
     tokio::select! {
         created = hosts.create_index(&body) => created?,
         () = show_progress(hosts, began) => {}
@@ -80,7 +82,8 @@ async fn show_progress(hosts: &Hosts, began: Instant) {
 
 /// When the index was last being merged before it stayed the same for `quiet`, and its size.
 async fn wait_for_merges(hosts: &Hosts, quiet: Duration) -> Result<(Instant, f64)> {
-    let (mut changed, mut index_bytes) = (Instant::now(), 0.0);
+    let mut changed = Instant::now();
+    let mut index_bytes = 0.0;
     while changed.elapsed() < quiet {
         let counters = hosts.read_counters().await?;
         let now = counters.index_bytes;

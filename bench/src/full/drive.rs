@@ -91,13 +91,14 @@ pub async fn run(
 
 impl Driver {
     async fn play(&self, round: &Round) -> Result<Vec<(Still, Vec<Sample>)>> {
-        let (mut stills, mut start) = (Vec::new(), round.start_seconds as f64);
+        let mut stills = Vec::new();
+        let mut start = round.start_seconds as f64;
         let share = 1.0 / round.seat.of as f64;
         for (place, &Order { searches, writes, length, is_pipelined }) in
             round.orders.iter().enumerate()
         {
-            let (is_last, mut end) =
-                (place + 1 == round.orders.len(), start + length.as_secs_f64());
+            let is_last = place + 1 == round.orders.len();
+            let mut end = start + length.as_secs_f64();
             self.traffic.set_pipelined(is_pipelined);
             if searches.is_none() {
                 self.find_peak(writes, length).await?;
@@ -158,7 +159,8 @@ impl Driver {
     }
 
     async fn sample(&self, pin: Option<&Pin>) -> Option<Sample> {
-        let (seed, asked) = (rand::random(), now());
+        let seed = rand::random();
+        let asked = now();
         let body = self.catalogue.search(&mut Random::new(seed)).body;
         let answer = self.traffic.attempt(self.hosts.search(&body, pin)).await?;
         Some(Sample { seed, asked, answered: now(), answer })
@@ -167,7 +169,8 @@ impl Driver {
     async fn audit(self, pin: Pin, ended: CancellationToken) -> Audit {
         let audit = Mutex::new(Audit::default());
         let report = || async {
-            let (began, asked) = (Instant::now(), now());
+            let began = Instant::now();
+            let asked = now();
             match self.traffic.attempt(self.hosts.search(FINANCE_REPORT, Some(&pin))).await {
                 Some(answer) => self.note_report(&mut audit.lock(), answer, began.elapsed()),
                 None => audit.lock().failures.push(asked),
@@ -180,7 +183,8 @@ impl Driver {
             }
         };
         let health = || async {
-            let (asked, health) = (now(), timeout(HEALTH_PATIENCE, self.hosts.health()).await);
+            let asked = now();
+            let health = timeout(HEALTH_PATIENCE, self.hosts.health()).await;
             let health = health.ok().and_then(Result::ok).unwrap_or("unknown".into());
             let changes = &mut audit.lock().health;
             if changes.last().is_none_or(|(_, last)| *last != health) {

@@ -70,12 +70,14 @@ async fn play(
     let hosts = Hosts::connect(&addresses(cluster.nodes()), &addresses(cluster.stores()));
     build::run(options, &hosts, NODES, catalogue, records).await?;
 
-    let (minute, searches) = (options.hold(), Some(options.rate.unwrap_or(200).into()));
+    let minute = options.hold();
+    let searches = Some(options.rate.unwrap_or(200).into());
     let steady = Order { searches, writes: 1_000.0, length: minute, is_pipelined: false };
     let round = async |orders: Vec<Order>| {
         let start_seconds = now() as u64 + LEAD_SECONDS;
         let one = async |number| {
-            let (seat, orders) = (Seat { number, of: DRIVERS }, orders.clone());
+            let seat = Seat { number, of: DRIVERS };
+            let orders = orders.clone();
             let round = Round { start_seconds, seat, orders, minute };
             drive::run(hosts.clone(), catalogue, seed, &round, records).await
         };

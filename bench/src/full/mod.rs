@@ -31,7 +31,8 @@ use crate::system::Hosts;
 
 /// Runs one stage, or else all of them on a small cluster on this machine.
 pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
-    let (full, catalogue) = (&options.full, Catalogue::new(seed, options.rows));
+    let full = &options.full;
+    let catalogue = Catalogue::new(seed, options.rows);
     let Some(stage) = full.stage else { return local::run(options, seed, report) };
     let records = Records(full.records.clone().context("a stage needs --records")?);
     std::fs::create_dir_all(&records.0)?;

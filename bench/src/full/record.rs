@@ -161,7 +161,8 @@ impl Records {
     }
 
     pub fn read<T: DeserializeOwned>(&self, name: impl AsRef<Path>) -> Result<T> {
-        let (path, mut bytes) = (self.0.join(name), Vec::new());
+        let path = self.0.join(name);
+        let mut bytes = Vec::new();
         let mut read = || {
             GzDecoder::new(File::open(&path)?).read_to_end(&mut bytes)?;
             anyhow::Ok(postcard::from_bytes(&bytes)?)
@@ -193,7 +194,8 @@ impl Records {
         }
         for records in &rounds {
             let Record { start_seconds, seat, .. } = &records[0];
-            let (found, of) = (records.len(), seat.of);
+            let found = records.len();
+            let of = seat.of;
             ensure!(found as u64 == of, "the round of {start_seconds} has {found} records of {of}");
         }
         Ok(rounds)

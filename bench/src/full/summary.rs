@@ -84,7 +84,8 @@ impl Merged<'_> {
             &Second::sum(&self.timeline.0);
         let [nodes, stores] =
             [true, false].map(|is_node| busy(usage, is_node, began..began + seconds));
-        let (count, offered) = (searches.len() as f64, sum(|part| part.rates.searches));
+        let count = searches.len() as f64;
+        let offered = sum(|part| part.rates.searches);
         let node = |name: &str| nodes[name].as_f64().unwrap_or(f64::NAN);
         json!({
             "began": began as u64,
@@ -131,7 +132,8 @@ fn busy(usage: &[Vec<Usage>], is_node: bool, time: Range<f64>) -> Value {
             |(first, last): &(Usage, Usage)| (figure(last) - figure(first)) / (last.at - first.at);
         processes.iter().map(rate).collect()
     };
-    let (own, machine) = (rates(|it| it.cpu_seconds), rates(|it| it.machine_cpu_seconds));
+    let own = rates(|it| it.cpu_seconds);
+    let machine = rates(|it| it.machine_cpu_seconds);
     json!({
         "cores": processes.iter().map(|(first, _)| first.cores).sum::<usize>(),
         "cores_busy": own.sum(),
@@ -165,12 +167,15 @@ fn faults(record: &Record, seconds: &BTreeMap<u64, &Second>) -> Vec<Value> {
     let is_green = |place: usize| health[place].1 == "green";
     let starts = (0..health.len()).filter(|&at| !is_green(at) && (at == 0 || is_green(at - 1)));
     let fault = |start: usize| {
-        let (from, to) = (health[start].0, (start..health.len()).find(|&at| is_green(at)));
+        let from = health[start].0;
+        let to = (start..health.len()).find(|&at| is_green(at));
         let to = to.map(|at| health[at].0);
-        let (first, soon) = (from as u64 - FAULT_LEAD_SECONDS, from as u64 + FAULT_SECONDS);
+        let first = from as u64 - FAULT_LEAD_SECONDS;
+        let soon = from as u64 + FAULT_SECONDS;
         let last = to.map_or(u64::MAX, |to| soon.max(to as u64));
         let until = |end| seconds.range(first..end).map(|(_, second)| *second);
-        let (early, whole) = (Second::sum(until(soon)), Second::sum(until(last)));
+        let early = Second::sum(until(soon));
+        let whole = Second::sum(until(last));
         let failed_pinned =
             record.audit.failures.iter().filter(|&&at| (first..last).contains(&(at as u64)));
         json!({

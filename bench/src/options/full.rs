@@ -75,7 +75,8 @@ pub struct Round {
 
 impl FullOptions {
     pub(crate) fn round(&self, minute: Duration) -> Result<Round> {
-        let (seat, orders) = (self.driver, self.steps.clone());
+        let seat = self.driver;
+        let orders = self.steps.clone();
         ensure!(!orders.is_empty(), "give --steps");
         let seeks_peak = orders.iter().any(|order| order.searches.is_none());
         ensure!(seat.of == 1 || !seeks_peak, "drivers cannot agree on a peak; give them rates");

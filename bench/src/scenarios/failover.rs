@@ -56,7 +56,8 @@ impl Script for Failover {
         let rates = Rates { searches, writes: WRITES_PER_SECOND };
         run.traffic.begin_part("faults");
         // Seeking a peak overloads the cluster on purpose.
-        let (failed_before, mut faults) = (system.failed_searches(), Map::new());
+        let failed_before = system.failed_searches();
+        let mut faults = Map::new();
         for (role, victim, p99_limit_millis) in VICTIMS {
             for (fault, name) in FAULTS {
                 run.traffic.step(rates, run.hold / 12, Goal::None).await?;
@@ -90,7 +91,8 @@ pub(super) async fn ride_out(
     (role, fault): (Role, Fault),
     p99_limit_millis: f64,
 ) -> Result<Value> {
-    let (victim, failed_before) = (system.victim(role).await?, system.failed_searches());
+    let victim = system.victim(role).await?;
+    let failed_before = system.failed_searches();
     let length = (run.hold / 6).max(LEAST_OUTAGE);
     let hurting = async {
         sleep(LEAD_IN).await;
@@ -103,8 +105,8 @@ pub(super) async fn ride_out(
         system.heal(&victim, fault).await.map(|()| began.elapsed())
     };
     let healed_in = run.traffic.during(rates, healing).await?;
-    let (failed, p99) =
-        (system.failed_searches() - failed_before, step.search_millis.percentile(99));
+    let failed = system.failed_searches() - failed_before;
+    let p99 = step.search_millis.percentile(99);
     let is_timely =
         p99 <= p99_limit_millis && step.commit_pause_millis <= COMMIT_PAUSE_LIMIT_MILLIS;
     Ok(json!({

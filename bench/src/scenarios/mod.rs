@@ -180,7 +180,8 @@ pub async fn sizes(system: &dyn System) -> Result<Value> {
 /// A build leaves merges behind it, which are no part of any scenario. The nodes must be idle for
 /// some seconds running, in which they also give back the memory that the build used.
 pub async fn wait_until_idle(system: &dyn System, hold: Duration) -> Result<()> {
-    let (nodes, glance) = (system.processes()?.nodes, hold / 60);
+    let nodes = system.processes()?.nodes;
+    let glance = hold / 60;
     let mut idle = 0;
     for _ in 0..MOST_GLANCES {
         let before = usage::family_cpu_seconds(&nodes)?;

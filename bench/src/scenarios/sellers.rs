@@ -69,7 +69,8 @@ pub async fn measure_open_edits(run: &Run, rates: Rates) -> Result<Value> {
     };
     // A small table must keep most of its rows for the other writers.
     let rows = ROWS_AN_OPEN_EDIT.min(traffic.rows() / OPEN_EDITS / 4);
-    let (mut beside, mut alone) = (Vec::new(), Vec::new());
+    let mut beside = Vec::new();
+    let mut alone = Vec::new();
     for _ in 0..TURNS {
         measure(STEPS_AROUND, &mut alone).await?;
         let while_open = async {

@@ -82,7 +82,8 @@ pub fn shards_for(rows: u64) -> u16 {
 /// Searches flat out in each of a peer's ways, since a JVM is slow to compile its searches. Then
 /// tries each at one rate, and keeps the way with the lowest p99.
 async fn warm_up_peer(run: &Run, writes: f64) -> Result<Value> {
-    let (traffic, ways) = (&run.traffic, run.traffic.system().ways());
+    let traffic = &run.traffic;
+    let ways = run.traffic.system().ways();
     let step = async |place, rates| {
         traffic.system().use_way(place).await?;
         traffic.step(rates, run.hold / 6, Goal::None).await
@@ -93,7 +94,8 @@ async fn warm_up_peer(run: &Run, writes: f64) -> Result<Value> {
     for place in (0..ways.len()).rev() {
         most = most.max(step(place, Rates::flat_out(writes)).await?.searches_per_second());
     }
-    let (rates, mut p99s) = (Rates { searches: most * SHARE_FOR_WAYS, writes }, Vec::new());
+    let rates = Rates { searches: most * SHARE_FOR_WAYS, writes };
+    let mut p99s = Vec::new();
     for place in 0..ways.len() {
         p99s.push(step(place, rates).await?.search_millis.percentile(99));
     }

@@ -134,7 +134,8 @@ async fn beside_reports(run: &Run, rates: Rates) -> Result<Value> {
 /// Searches while one node has a single core, and shares that with threads that only spin.
 async fn beside_a_slow_node(run: &Run, rates: Rates) -> Result<Value> {
     let victim = *run.traffic.system().processes()?.nodes.last().context("there are no nodes")?;
-    let (all, spinning) = (&run.cores.driver, CancellationToken::new());
+    let all = &run.cores.driver;
+    let spinning = CancellationToken::new();
     let (core, _stop) = ([all[all.len() - 1]], spinning.clone().drop_guard());
     for spinning in vec![spinning; SPINNERS] {
         std::thread::spawn(
@@ -162,7 +163,8 @@ async fn measure(run: &Run, part: &'static str, rates: Rates) -> Result<(Period,
 
 impl Reading {
     async fn of(system: &dyn System) -> Result<Reading> {
-        let (counters, processes) = (system.counters().await?, system.processes()?);
+        let counters = system.counters().await?;
+        let processes = system.processes()?;
         let cpu = |pids: Vec<u32>| pids.into_iter().map(usage::exact_cpu_seconds);
         let cpu_seconds_by_node = cpu(processes.nodes).collect::<Result<Vec<_>>>()?;
         Ok(Reading {
@@ -177,7 +179,8 @@ impl Reading {
 
 impl Period {
     async fn of<T>(system: &dyn System, work: impl Future<Output = T>) -> Result<(Period, T)> {
-        let (before, done) = (Reading::of(system).await?, work.await);
+        let before = Reading::of(system).await?;
+        let done = work.await;
         Ok((Period([before, Reading::of(system).await?]), done))
     }
 
@@ -248,7 +251,8 @@ async fn upkeep(system: &Fallible) -> Result<Value> {
         let size_bytes = system.get(path).await?.len();
         figures[name] = json!({"ms": millis(began.elapsed()), "bytes": size_bytes});
     }
-    let (session, shards) = (system.session().await?, shards_for(system.processes()?.nodes.len()));
+    let session = system.session().await?;
+    let shards = shards_for(system.processes()?.nodes.len());
     let index = json!({"settings": {"number_of_shards": shards},
         "mappings": {"properties": {"n": {"type": "long"}}}});
     session.batch_execute("CREATE TABLE empty (id bigint PRIMARY KEY, n bigint)").await?;
@@ -262,7 +266,8 @@ async fn upkeep(system: &Fallible) -> Result<Value> {
 async fn fail_over(run: &Run, system: &Fallible, rates: Rates) -> Result<Value> {
     run.traffic.begin_part("faults");
     system.greet_nodes();
-    let (failed_before, mut faults) = (system.failed_searches(), Map::new());
+    let failed_before = system.failed_searches();
+    let mut faults = Map::new();
     for (role, victim, p99_limit_millis) in VICTIMS {
         for (fault, name) in FAULTS.into_iter().filter(|it| !matches!(it.0, Fault::CutOff)) {
             println!("{victim} {name}");

@@ -57,7 +57,8 @@ impl Balancer {
 
     /// Likewise, takes nodes out and puts them back.
     pub fn watch_nodes(self: &Arc<Self>, index: &str) {
-        let (this, path) = (self.clone(), format!("/{index}/_count"));
+        let this = self.clone();
+        let path = format!("/{index}/_count");
         tokio::spawn(async move { this.probe_nodes((Method::POST, &path, PROBE)).await });
     }
 
@@ -104,7 +105,8 @@ impl Balancer {
 
     /// The same by any method.
     pub async fn send(&self, method: Method, path: &str, body: String) -> Result<Bytes> {
-        let (first, mut is_in) = (self.next_node(None), self.is_in.subscribe());
+        let first = self.next_node(None);
+        let mut is_in = self.is_in.subscribe();
         let taken_out = async move { drop(is_in.wait_for(|is_in| !is_in[first]).await) };
         tokio::select! {
             answer = self.http.send_to(first, method.clone(), path, body.clone()) => {

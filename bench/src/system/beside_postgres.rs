@@ -33,7 +33,8 @@ struct Lines {
 
 /// Gives PostgreSQL the memory that it would have in earnest.
 pub fn tune(cluster: &Cluster) -> Result<()> {
-    let (mut sql, store) = (cluster.sql()?, cluster.store_leader()?);
+    let mut sql = cluster.sql()?;
+    let store = cluster.store_leader()?;
     SETTINGS.iter().try_for_each(|each| sql.run(&format!("ALTER SYSTEM SET {each}")).map(drop))?;
     cluster.kill(&store)?;
     cluster.restart(&store)?;
@@ -46,7 +47,8 @@ pub async fn scan(system: &dyn System, pin: &Pin, body: &str) -> Result<Bytes> {
         let session = pin.import(system).await?;
         let copy =
             format!("COPY (SELECT * FROM {NAME} WHERE abs(id) % {READERS} = {reader}) TO STDOUT");
-        let (mut lines, mut chunks) = (pin!(session.copy_out(&copy).await?), vec![String::new()]);
+        let mut lines = pin!(session.copy_out(&copy).await?);
+        let mut chunks = vec![String::new()];
         while let Some(line) = lines.try_next().await? {
             match chunks.last_mut() {
                 Some(chunk) if chunk.len() < CHUNK_BYTES => chunk.push_str(str::from_utf8(&line)?),
@@ -75,7 +77,8 @@ pub async fn search_and_scan(session: &Client, body: &str) -> Result<[Bytes; 2]>
 }
 
 async fn answer(chunks: Vec<String>, body: &str) -> Result<Bytes> {
-    let (lines, body) = (Lines { chunks, mapping: table::mapping() }, body.to_owned());
+    let lines = Lines { chunks, mapping: table::mapping() };
+    let body = body.to_owned();
     Ok(spawn_blocking(move || scan_rows(NAME, &lines.mapping, &body, &lines)).await??.into())
 }
 

@@ -44,7 +44,8 @@ impl Host {
             // Or the copy would be written out in the middle of a measurement.
             finish(Command::new("sync").arg("--file-system").arg(dir.path()))?;
         }
-        let (group, ports) = (ProcessGroup::new()?, Ports::reserve()?);
+        let group = ProcessGroup::new()?;
+        let ports = Ports::reserve()?;
         let host = Host { children: Mutex::default(), group, ports, dir };
         host.folder("")?;
         host.folder("logs")?;

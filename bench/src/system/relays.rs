@@ -105,7 +105,8 @@ impl Way {
     async fn connect(self, mut caller: TcpStream) -> Result<()> {
         let mut callee = TcpStream::connect(&self.target).await?;
         caller.set_nodelay(true).and(callee.set_nodelay(true))?;
-        let (caller, callee) = (caller.split(), callee.split());
+        let caller = caller.split();
+        let callee = callee.split();
         tokio::select! {
             ended = self.pass_on(&self.ends[0], caller.0, callee.1) => ended,
             ended = self.pass_on(&self.ends[1], callee.0, caller.1) => ended,

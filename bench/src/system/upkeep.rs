@@ -117,7 +117,8 @@ impl Snapdex {
 
     /// Starts a killed node on `cores`, and waits until it has caught up.
     pub async fn restart_node(&self, node: usize, cores: &[usize]) -> Result<()> {
-        let (cluster, cores) = (self.cluster.clone(), cores.to_vec());
+        let cluster = self.cluster.clone();
+        let cores = cores.to_vec();
         let restart = move || {
             pin_this_thread(&cores)?;
             cluster.restart(&cluster.nodes()[node].name)?;
@@ -134,7 +135,8 @@ impl Snapdex {
     /// Reads the first node's status, `/proc` and the folders. It leaves out a process that is down.
     pub async fn read(&self) -> Result<Reading> {
         let status = self.http.ask(Method::GET, "/_status", Value::Null).await?;
-        let (nodes, stores) = (self.cluster.nodes(), self.cluster.stores());
+        let nodes = self.cluster.nodes();
+        let stores = self.cluster.stores();
         let holdings = nodes.iter().map(|node| holdings(&status, &node.name));
         let holdings = holdings.collect::<Result<Vec<_>>>()?;
         let rows = members(&status["stores"]).filter_map(|store| store.get("versions"));

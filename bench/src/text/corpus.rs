@@ -66,7 +66,8 @@ impl Corpus {
     fn passage(&self, number: i64) -> Passage<'_> {
         let random = &mut self.root.fork(number as u64);
         let which = random.below(DICTIONARIES.len() as u64) as usize;
-        let (pieces, length) = (&self.dictionaries[which], random.within(8..=40) as usize);
+        let pieces = &self.dictionaries[which];
+        let length = random.within(8..=40) as usize;
         let first = random.below((pieces.len() - length) as u64) as usize;
         Passage { number, dictionary: DICTIONARIES[which], pieces: &pieces[first..][..length] }
     }
@@ -74,9 +75,12 @@ impl Corpus {
     fn copy_text(&self, numbers: Range<i64>) -> String {
         let mut text = String::new();
         for passage in numbers.map(|number| self.passage(number)) {
-            let (key, body) = (passage.key(), passage.pieces.join(" "));
-            let (opening, longest) = (passage.opening(), passage.longest());
-            let (dictionary, letters) = (passage.dictionary, body.len());
+            let key = passage.key();
+            let body = passage.pieces.join(" ");
+            let opening = passage.opening();
+            let longest = passage.longest();
+            let dictionary = passage.dictionary;
+            let letters = body.len();
             _ = writeln!(text, "{key}\t{body}\t{opening}\t{longest}\t{dictionary}\t{letters}");
         }
         text

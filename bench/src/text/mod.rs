@@ -56,7 +56,8 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
         if !load(options, &*system, &corpus.table(), report).await? {
             return Ok(());
         }
-        let (random, hold) = (Random::new(!seed), options.hold());
+        let random = Random::new(!seed);
+        let hold = options.hold();
         wait_until_idle(&*system, hold).await?;
         report.add(sizes(&*system).await?);
         system.use_result_cache(false);
@@ -108,9 +109,11 @@ impl Reader {
         println!("searching in every way, for {length:?} each");
         let nodes = self.system.processes()?.nodes;
         for (kind, cost) in KINDS.iter().zip(costs) {
-            let (before, end) = (usage::family_cpu_seconds(&nodes)?, Instant::now() + length);
+            let before = usage::family_cpu_seconds(&nodes)?;
+            let end = Instant::now() + length;
             let search = |_| {
-                let (system, corpus) = (self.system.clone(), self.corpus.clone());
+                let system = self.system.clone();
+                let corpus = self.corpus.clone();
                 let mut random = Random::new(self.random.bits());
                 tokio::spawn(async move {
                     let mut totals = Vec::new();

@@ -56,7 +56,8 @@ pub async fn start_pinning(market: &Arc<Market>) -> Result<()> {
 
 /// Every answer is at one snapshot, so one scan checks them all.
 async fn keep_reporting(market: Arc<Market>, pin: Pin) {
-    let (mut due, mut answers) = (Instant::now(), Vec::new());
+    let mut due = Instant::now();
+    let mut answers = Vec::new();
     let report = || market.attempt(market.system.search(FINANCE_REPORT, Some(&pin)));
     while market.is_open_at(due).await {
         if let Some(answer) = report().await {

@@ -107,7 +107,8 @@ impl Epoch {
             let rows = session.query(READ, &[&ids]).await?;
             ids.iter().for_each(|&id| self.push(id, Edit::Deleted));
             for row in rows {
-                let (title, tags) = (row.try_get(1)?, row.try_get(2)?);
+                let title = row.try_get(1)?;
+                let tags = row.try_get(2)?;
                 let found =
                     Found { title, tags, price_cents: row.try_get(3)?, stock: row.try_get(4)? };
                 self.push(row.try_get(0)?, Edit::Found(Box::new(found)));

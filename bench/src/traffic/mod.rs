@@ -199,7 +199,8 @@ impl Traffic {
         let notes = market.notes.lock();
         let summary = |millis: &[f64]| {
             let series: Series = millis.iter().copied().collect();
-            let (median, worst) = (series.percentile(50), series.percentile(100));
+            let median = series.percentile(50);
+            let worst = series.percentile(100);
             json!({"count": series.len(), "p50_ms": median, "worst_ms": worst})
         };
         json!({"steps": notes.steps, "whole_run": {

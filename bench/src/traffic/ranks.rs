@@ -144,7 +144,8 @@ mod tests {
 
     #[test]
     fn sellers_and_short_writes_keep_apart() {
-        let (mut ranks, random) = (Ranks::new(Catalogue::new(1, 4)), &mut Random::new(1));
+        let mut ranks = Ranks::new(Catalogue::new(1, 4));
+        let random = &mut Random::new(1);
         let short = ranks.claim(2, Use::Shared, random);
         let seller = ranks.claim(4, Use::Sole, random);
         assert!(seller.len() == 2 && seller.iter().all(|held| !ids(&short).contains(&held.id)));
@@ -160,7 +161,8 @@ mod tests {
 
     #[test]
     fn an_insert_takes_over_a_deleted_rank() {
-        let (mut ranks, random) = (Ranks::new(Catalogue::new(1, 1)), &mut Random::new(1));
+        let mut ranks = Ranks::new(Catalogue::new(1, 1));
+        let random = &mut Random::new(1);
         let doomed = ranks.claim(1, Use::Sole, random)[0];
         ranks.vacate(doomed);
         assert!(ranks.claim(1, Use::Shared, random).is_empty());

@@ -25,7 +25,8 @@ const FULL_FACET: &str = r#""terms":{"shard_size":1000000,"field""#;
 pub async fn compare(market: &Market, kind: Kind, moments: u32) -> Result<()> {
     let in_one_moment = async |moment| {
         sleep(market.minute / 80 * moment).await;
-        let (session, mut random) = (market.system.session().await?, market.random());
+        let session = market.system.session().await?;
+        let mut random = market.random();
         let searches = [(); SEARCHES_A_STILL_MOMENT].map(|()| {
             let body = market.catalogue.search(&mut random).body;
             if kind == Kind::AtRest { body.replace(FACET, FULL_FACET) } else { body }
@@ -59,7 +60,8 @@ fn expect_same_counts(answer: &[u8], expected: &[u8]) -> Result<()> {
         buckets.map(|bucket| bucket["doc_count"].as_u64()).collect()
     };
     for (name, facet) in expected["aggregations"].as_object().into_iter().flatten() {
-        let (found, expected) = (counts(&answer["aggregations"][name]), counts(facet));
+        let found = counts(&answer["aggregations"][name]);
+        let expected = counts(facet);
         ensure!(found == expected, "{name} has the counts {found:?}, and not {expected:?}");
     }
     Ok(())

@@ -67,7 +67,8 @@ async fn keep_selling(market: Arc<Market>, place: u32) {
 
 /// One transaction of this `length`. It ends early if the rate of writes leaves no room for it.
 async fn sell_slowly(market: &Market, place: u32, length: Duration) -> Result<()> {
-    let (began, mut rate) = (Instant::now(), market.write_rate.subscribe());
+    let began = Instant::now();
+    let mut rate = market.write_rate.subscribe();
     let mut lasts_until = async |share: f64| {
         tokio::select! {
             biased;
@@ -76,7 +77,8 @@ async fn sell_slowly(market: &Market, place: u32, length: Duration) -> Result<()
         }
     };
     let mut sale = Sale::begin(market).await?;
-    let (rows, phase) = (sale.random.within(1_000..=5_000), sale.random.fraction());
+    let rows = sale.random.within(1_000..=5_000);
+    let phase = sale.random.fraction();
     let steps = rows.div_ceil(ROWS_A_STEP);
     for step in 0..steps {
         if !lasts_until((step as f64 + phase) / steps as f64).await {
@@ -101,7 +103,8 @@ pub async fn time_edits(
     let one = async |number: u32| {
         sleep(length * number / count).await;
         let mut sale = Sale::begin(market).await?;
-        let (edit, search) = (sale.edit(rows).await?, sale.search().await?);
+        let edit = sale.edit(rows).await?;
+        let search = sale.search().await?;
         let rolls_back = number % 3 == 2;
         let end = sale.end(rolls_back).await?;
         Ok(Timing { edit, search, commit: (!rolls_back).then_some(end) })
@@ -153,7 +156,8 @@ struct Sale<'a> {
 
 impl<'a> Sale<'a> {
     async fn begin(market: &'a Market) -> Result<Self> {
-        let (session, mut random) = (market.system.session().await?, market.random());
+        let session = market.system.session().await?;
+        let mut random = market.random();
         session.batch_execute("BEGIN").await?;
         let tag = format!("sale-{:x}", random.bits());
         Ok(Sale { market, session, random, tag, claims: Vec::new(), edited: 0 })
@@ -170,7 +174,8 @@ impl<'a> Sale<'a> {
     }
 
     async fn search(&self) -> Result<Duration> {
-        let (began, body) = (Instant::now(), sale_search(&self.tag));
+        let began = Instant::now();
+        let body = sale_search(&self.tag);
         let answer = self.market.system.search_within(&self.session, &body).await?;
         let took = began.elapsed();
         let verdict = check::total(&answer).and_then(|total| {

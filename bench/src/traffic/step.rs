@@ -231,7 +231,8 @@ impl Progress {
 
     fn let_crowd_in(self: &Arc<Self>, length: Duration) {
         for _ in 0..CROWD {
-            let (this, mut random) = (self.clone(), self.market.random());
+            let this = self.clone();
+            let mut random = self.market.random();
             self.requests.spawn(async move {
                 while this.began.elapsed() < length && !this.given_up.is_cancelled() {
                     this.clone().search(Instant::now(), Random::new(random.bits())).await;
@@ -247,7 +248,8 @@ impl Progress {
         request: fn(Arc<Self>, Instant, Random) -> F,
         failures: fn(&mut Second) -> &mut u64,
     ) -> Result<()> {
-        let (this, runtime) = (self.clone(), Handle::current());
+        let this = self.clone();
+        let runtime = Handle::current();
         let times = arrivals::times(rate, self.market.random()).take_while(move |&at| at < length);
         let most_waiting = (self.rates.searches + self.rates.writes) * BACKLOG_SECONDS;
         let mut random = self.market.random();
@@ -419,7 +421,8 @@ impl fmt::Display for Step {
             (rates.searches, "searches", &self.search_millis),
             (rates.writes, "writes", &self.commit_millis),
         ] {
-            let (median, p99) = (millis.percentile(50), millis.percentile(99));
+            let median = millis.percentile(50);
+            let p99 = millis.percentile(99);
             let rate = if rate.is_finite() { rate } else { millis.len() as f64 / seconds };
             write!(f, " | {rate:5.0} {name}/s, p50 {median:5.1} p99 {p99:6.1} ms")?;
         }

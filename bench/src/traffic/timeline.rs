@@ -67,7 +67,8 @@ impl Second {
 
     /// The longest time in these seconds in which no commit was acknowledged.
     pub fn commit_pause_millis<'a>(seconds: impl IntoIterator<Item = &'a Second>) -> u32 {
-        let (mut pause, mut longest) = (0, 0);
+        let mut pause = 0;
+        let mut longest = 0;
         for second in seconds {
             for tick in 0..TICKS_A_SECOND {
                 pause = if second.commit_ticks >> tick & 1 == 0 { pause + TICK_MILLIS } else { 0 };

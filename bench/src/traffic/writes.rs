@@ -212,7 +212,8 @@ mod tests {
 
     #[test]
     fn the_mix_has_its_shares() {
-        let (catalogue, random) = (Catalogue::new(1, 1_000_000), &mut Random::new(1));
+        let catalogue = Catalogue::new(1, 1_000_000);
+        let random = &mut Random::new(1);
         let ranks = &mut Ranks::new(catalogue.clone());
         let writes: Vec<_> = (0..100_000).map(|_| Write::draw(&catalogue, ranks, random)).collect();
         let assert_share = |percent: f64, test: &dyn Fn(&Write) -> bool| {

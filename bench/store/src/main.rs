@@ -47,7 +47,8 @@ impl Base for Listings {
     }
 
     fn values(&self, key: i64) -> Vec<Datum> {
-        let (listing, text) = (self.0.listing(key), |name: names::Name| Datum::Text(name.into()));
+        let listing = self.0.listing(key);
+        let text = |name: names::Name| Datum::Text(name.into());
         vec![
             Datum::Int(key),
             Datum::Int(listing.seller_id),

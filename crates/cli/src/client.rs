@@ -57,7 +57,8 @@ impl Client {
     }
 
     pub fn of(manifest: &Manifest) -> Result<Client> {
-        let (mut nodes, mut stores) = (Vec::new(), Vec::new());
+        let mut nodes = Vec::new();
+        let mut stores = Vec::new();
         for process in &manifest.processes {
             match &process.role {
                 Role::Node { http } => nodes.push(http.clone()),
@@ -164,7 +165,8 @@ async fn first_success<'a, T, F: Future<Output = Result<T>>>(
         Err(error) => Err(format!("{}: {}", addresses[at], error.root_cause())),
     };
     let mut untried = (first..addresses.len()).chain(0..first);
-    let (mut running, mut failures) = (FuturesUnordered::new(), Vec::new());
+    let mut running = FuturesUnordered::new();
+    let mut failures = Vec::new();
     loop {
         running.extend(untried.next().map(&start));
         tokio::select! {

@@ -67,7 +67,8 @@ pub struct SettingsArguments {
 }
 
 pub async fn drain(DrainArguments { node, undo, no_wait, location }: DrainArguments) -> Result<()> {
-    let (client, path) = (location.client()?, format!("/_nodes/{node}/drain"));
+    let client = location.client()?;
+    let path = format!("/_nodes/{node}/drain");
     if undo {
         client.delete(&path).await?;
         say(format_args!("{node} takes its share again."));

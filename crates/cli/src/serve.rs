@@ -155,7 +155,8 @@ fn max_connections() -> usize {
 }
 
 pub async fn node(arguments: NodeArguments) -> Result<()> {
-    let (cores, cache_bytes) = (arguments.cores(), arguments.cache_bytes());
+    let cores = arguments.cores();
+    let cache_bytes = arguments.cache_bytes();
     let request_bytes = arguments.request_bytes();
     let NodeArguments { http, address, join, zone, mut member, .. } = arguments;
     let role = if join.is_empty() { Role::Node } else { Role::Joiner };

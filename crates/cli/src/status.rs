@@ -137,7 +137,8 @@ fn index(index: &IndexStatus) -> String {
         .flat_map(|shard| shard.replicas.iter().map(move |replica| replica_row(shard, replica)));
     let header =
         "shard,health,node,part,lag,live,pinned,removable,unresolved,side records,segments,disk";
-    let (name, generation) = (&index.name, index.generation);
+    let name = &index.name;
+    let generation = index.generation;
     format!("Index {name} (generation {generation}): {shards}, {rows}\n{}", table(header, replicas))
 }
 

@@ -137,7 +137,8 @@ fn describe_pins(pins: &[PinStatus]) -> String {
     }
     let time = |seconds| HumanDuration(Duration::from_secs(seconds)).to_string();
     let row = |pin: &PinStatus| {
-        let (age, left) = (time(pin.age_seconds), time(pin.expires_in_seconds));
+        let age = time(pin.age_seconds);
+        let left = time(pin.expires_in_seconds);
         vec![pin.id.to_string(), pin.index.clone(), pin.position.to_string(), age, left]
     };
     table("id,index,position,age,expires in", pins.iter().map(row))

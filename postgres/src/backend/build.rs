@@ -53,7 +53,8 @@ impl Build<'_> {
         table.id().wait_for_writers();
         transaction::next_command();
 
-        let (snapshot, connection) = (Snapshot::latest(), session.connection()?);
+        let snapshot = Snapshot::latest();
+        let connection = session.connection()?;
         send_base(connection, table, &snapshot, &shape, &progress)?;
         let scanned = snapshot.seen();
         let base: mvcc::Snapshot = connection.call(Call::CompleteBase(scanned.clone()))?;
@@ -87,8 +88,10 @@ fn send_base(
     shape: &Shape,
     progress: &Progress,
 ) -> Result<()> {
-    let (mut scan, pages) = (table.scan(snapshot), u64::from(table.pages()));
-    let (mut rows, mut next_notice) = (0, Instant::now() + NOTICE_INTERVAL);
+    let mut scan = table.scan(snapshot);
+    let pages = u64::from(table.pages());
+    let mut rows = 0;
+    let mut next_notice = Instant::now() + NOTICE_INTERVAL;
     let mut keys = KeyCheck::new(table, shape.key_kind());
     while let Some(cells) = scan.next() {
         let row = shape.row(&cells)?;

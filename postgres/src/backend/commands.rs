@@ -149,7 +149,9 @@ mod tests {
         fn a_snapshot_sees_the_changes_that_postgresql_would_show_it(
             steps in prop::collection::vec((0..7_u8, 0..6_u32), 0..60),
         ) {
-            let (mut commands, mut open, mut last) = (Commands::default(), vec![(1, 0)], 1);
+            let mut commands = Commands::default();
+            let mut open = vec![(1, 0)];
+            let mut last = 1;
             let mut changes: Vec<(Command, u32, bool)> = Vec::new();
             for (step, cid) in steps {
                 match step {

@@ -78,7 +78,8 @@ pub fn lost() -> Error {
 impl Connection {
     /// Connects, waiting for a relay that is starting.
     pub fn open() -> Result<Connection> {
-        let (shared, give_up) = (shared(), Instant::now() + settings::timeout());
+        let shared = shared();
+        let give_up = Instant::now() + settings::timeout();
         expect_relay();
         loop {
             if let Some(incarnation) = shared.incarnation()
@@ -173,7 +174,8 @@ impl Connection {
         call: Call,
         patience: Duration,
     ) -> Result<T> {
-        let (give_up, start) = (Instant::now() + patience, self.offset());
+        let give_up = Instant::now() + patience;
+        let start = self.offset();
         self.last_call += 1;
         if self.queue(&Request::Call(self.last_call, call)).len() > MAX_FRAME_BYTES {
             self.retract(start);

@@ -252,7 +252,8 @@ fn fit(id: TableId, name: &str, check: impl Fn(&Table)) -> Table {
 
 /// Fails if some index has the table's name, in whatever schema.
 fn expect_no_namesake(table: &Table) {
-    let (name, entries) = (table.name(), catalogue::read(&Snapshot::latest()));
+    let name = table.name();
+    let entries = catalogue::read(&Snapshot::latest());
     if entries.iter().any(|it| it.table.name().as_ref() == Some(&name)) {
         refuse!(
             DUPLICATE_TABLE,

@@ -110,7 +110,8 @@ impl Session {
     pub fn begin_writing(&mut self) -> Result<&mut Connection> {
         match self.transaction.stage {
             Stage::Reading => {
-                let (xid, connection) = (transaction::xid(), self.connection()?);
+                let xid = transaction::xid();
+                let connection = self.connection()?;
                 let start = connection.offset();
                 connection.queue(&Request::Begin(xid));
                 let spool = transaction::can_prepare().then(|| Spool::new(xid));
@@ -187,7 +188,8 @@ impl Session {
         let Transaction { commands, edits, overwrites, captured, .. } = &mut self.transaction;
         captured.roll_back(subtransaction);
         overwrites.roll_back(subtransaction);
-        let (from, builds) = (commands.roll_back(subtransaction), edits.roll_back(subtransaction));
+        let from = commands.roll_back(subtransaction);
+        let builds = edits.roll_back(subtransaction);
         if self.close(Some(from), builds, brief_patience())
             && let Some(connection) = &mut self.connection
         {

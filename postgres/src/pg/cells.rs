@@ -61,7 +61,8 @@ pub struct Cells<'a> {
 
 impl Kind {
     pub(super) fn of(attribute: &pg_sys::FormData_pg_attribute) -> Option<Kind> {
-        let (mut id, mut modifier) = (attribute.atttypid, attribute.atttypmod);
+        let mut id = attribute.atttypid;
+        let mut modifier = attribute.atttypmod;
         if id.to_u32() >= pg_sys::FirstGenbkiObjectId {
             // SAFETY: it only reads the catalogues.
             id = unsafe { pg_sys::getBaseTypeAndTypmod(id, &mut modifier) };
@@ -88,8 +89,8 @@ impl<'a> Cells<'a> {
     /// The row at `tid`, whoever can see it.
     pub(super) fn fetch(table: &'a Table, tid: Tid) -> Cells<'a> {
         assert!(table.is_heap());
-        let (mut tuple, mut buffer) =
-            (pg_sys::HeapTupleData { t_self: tid, ..Default::default() }, 0);
+        let mut tuple = pg_sys::HeapTupleData { t_self: tid, ..Default::default() };
+        let mut buffer = 0;
         // SAFETY: it checks the place, and on success leaves the page pinned.
         unsafe {
             let any = &raw mut pg_sys::SnapshotAnyData;
@@ -105,7 +106,8 @@ impl<'a> Cells<'a> {
         mut tuple: pg_sys::HeapTupleData,
         buffer: Option<pg_sys::Buffer>,
     ) -> Cells<'a> {
-        let (count, descriptor) = (table.forms().len(), table.relation().rd_att);
+        let count = table.forms().len();
+        let descriptor = table.relation().rd_att;
         let (mut datums, mut nulls) = (vec![Datum::null(); count], vec![true; count]);
         // SAFETY: the caller's word, and there is room for every attribute.
         unsafe {
@@ -241,7 +243,8 @@ impl<'a> Cells<'a> {
             _ => "text that is not UTF-8",
         };
         let attribute = self.table.attributes().into_iter().find(|it| it.place == column.place);
-        let (name, table) = (attribute.map(|it| it.name).unwrap_or_default(), self.table.name());
+        let name = attribute.map(|it| it.name).unwrap_or_default();
+        let table = self.table.name();
         ErrorKind::Invalid.because(format!("field [{name}] of index [{table}] cannot hold {what}"))
     }
 }
@@ -300,8 +303,11 @@ unsafe fn texts(datum: Datum) -> Option<Vec<Option<String>>> {
     unsafe {
         unpacked(datum, pg_sys::pg_detoast_datum, |array| {
             let array = array.cast::<pg_sys::ArrayType>();
-            let (mut datums, mut nulls, mut count) = (null_mut(), null_mut(), 0);
-            let (kind, align) = ((*array).elemtype, pg_sys::TYPALIGN_INT as _);
+            let mut datums = null_mut();
+            let mut nulls = null_mut();
+            let mut count = 0;
+            let kind = (*array).elemtype;
+            let align = pg_sys::TYPALIGN_INT as _;
             pg_sys::deconstruct_array(
                 array,
                 kind,

@@ -91,7 +91,8 @@ pub fn reserve_settings(prefix: &CStr) {
 pub fn install_hooks(hooks: Hooks) {
     // SAFETY: the library is being loaded, and is never unloaded.
     unsafe {
-        let (next_utility, next_access) = (pg_sys::ProcessUtility_hook, pg_sys::object_access_hook);
+        let next_utility = pg_sys::ProcessUtility_hook;
+        let next_access = pg_sys::object_access_hook;
         let next_finish = pg_sys::ExecutorFinish_hook;
         let next_permissions = pg_sys::ExecutorCheckPerms_hook;
         let installed =

@@ -67,7 +67,8 @@ impl IndexesTable {
     }
 
     fn rows<T>(&self, snapshot: &Snapshot, read: impl Fn(&Cells) -> Option<T>) -> Vec<T> {
-        let (mut scan, mut rows) = (self.0.scan(snapshot), Vec::new());
+        let mut scan = self.0.scan(snapshot);
+        let mut rows = Vec::new();
         while let Some(cells) = scan.next() {
             rows.extend(read(&cells));
         }

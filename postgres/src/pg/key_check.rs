@@ -125,7 +125,8 @@ impl<'a> KeyCheck<'a> {
                 if !self.places.contains(place) {
                     continue;
                 }
-                let (entry, columns) = ((*scan).xs_itup, (*scan).xs_itupdesc);
+                let entry = (*scan).xs_itup;
+                let columns = (*scan).xs_itupdesc;
                 pg_sys::index_deform_tuple(entry, columns, datums.as_mut_ptr(), nulls.as_mut_ptr());
                 let key = match self.kind {
                     _ if nulls[0] => continue,
@@ -148,8 +149,10 @@ fn precedes(index: &Table, first: &Key, second: &Key) -> bool {
     // SAFETY: the index has a collation for its first column, and each text has its length.
     unsafe {
         let collation = *index.relation().rd_indcollation;
-        let (first_length, second_length) = (first.len() as _, second.len() as _);
-        let (first, second) = (first.as_ptr().cast(), second.as_ptr().cast());
+        let first_length = first.len() as _;
+        let second_length = second.len() as _;
+        let first = first.as_ptr().cast();
+        let second = second.as_ptr().cast();
         pg_sys::varstr_cmp(first, first_length, second, second_length, collation) < 0
     }
 }

@@ -71,7 +71,8 @@ fn track_counts(source: pg_sys::GucSource::Type, action: pg_sys::GucAction::Type
     let context = pg_sys::GucContext::PGC_SUSET;
     // SAFETY: we are in a transaction, and both strings are copied.
     unsafe {
-        let (name, value) = (c"track_counts".as_ptr(), c"on".as_ptr());
+        let name = c"track_counts".as_ptr();
+        let value = c"on".as_ptr();
         pg_sys::set_config_option(name, value, context, source, action, true, 0, false);
     }
 }

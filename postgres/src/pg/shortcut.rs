@@ -96,8 +96,8 @@ unsafe extern "C-unwind" fn condition(
     // SAFETY: the executor has the table open. For a trigger's condition, the inner row is the old
     // one and the outer the new, and either may be null.
     unsafe {
-        let (table, context) =
-            (ManuallyDrop::new(Table((*compiled).evalfunc_private.cast())), &*context);
+        let table = ManuallyDrop::new(Table((*compiled).evalfunc_private.cast()));
+        let context = &*context;
         (installed().capture)(Written {
             table: &table,
             cid: Cid((*context.ecxt_estate).es_output_cid),

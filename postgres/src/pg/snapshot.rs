@@ -113,7 +113,8 @@ impl Snapshot {
         };
         let next = next_xid();
         let widen = |xid: TransactionId| next.nearest(xid.into());
-        let (xmin, xmax) = (widen(snapshot.xmin), widen(snapshot.xmax));
+        let xmin = widen(snapshot.xmin);
+        let xmax = widen(snapshot.xmax);
         let own = Some(own).filter(|own| *own != TransactionId::INVALID);
         let mut running: Vec<_> = listed.into_iter().chain(own).map(widen).collect();
         running.retain(|xid| *xid < xmax);
@@ -214,12 +215,12 @@ pub fn processes() -> Vec<Process> {
     // SAFETY: the array has `allProcCount` entries, and each field is read in one piece. With the
     // lock held exclusively, no snapshot is being taken or passed from one process to another.
     unsafe {
-        let (lock, all) =
-            (&raw mut (*pg_sys::MainLWLockArray.add(PROC_ARRAY_LOCK)).lock, pg_sys::ProcGlobal);
+        let lock = &raw mut (*pg_sys::MainLWLockArray.add(PROC_ARRAY_LOCK)).lock;
+        let all = pg_sys::ProcGlobal;
         let describe = |at: usize| {
             let it = (*all).allProcs.add(at);
-            let (pid, xmin) =
-                ((&raw const (*it).pid).read_volatile(), (&raw const (*it).xmin).read_volatile());
+            let pid = (&raw const (*it).pid).read_volatile();
+            let xmin = (&raw const (*it).xmin).read_volatile();
             let is_ours = (&raw const (*it).databaseId).read_volatile() == pg_sys::MyDatabaseId;
             let is_vacuum = u32::from((*it).statusFlags) & pg_sys::PROC_IN_VACUUM != 0;
             (is_ours && pid != 0 && it != pg_sys::MyProc && !is_vacuum).then(|| Process {

@@ -60,10 +60,8 @@ impl TableId {
             match pg_sys::RelnameGetRelid(text.as_ptr()) {
                 Oid::INVALID if name.contains(['.', '"']) => {
                     let parts = pg_sys::stringToQualifiedNameList(text.as_ptr());
-                    let (name, flags) = (
-                        pg_sys::makeRangeVarFromNameList(parts),
-                        pg_sys::RVROption::RVR_MISSING_OK,
-                    );
+                    let name = pg_sys::makeRangeVarFromNameList(parts);
+                    let flags = pg_sys::RVROption::RVR_MISSING_OK;
                     pg_sys::RangeVarGetRelidExtended(name, Lock::Held as _, flags, None, null_mut())
                 }
                 oid => oid,
@@ -159,7 +157,8 @@ impl Table {
 
     /// What keeps an index on it from being exact, if anything does.
     pub fn obstacle(&self) -> Option<&'static str> {
-        let (class, oid) = (self.class(), self.id().oid());
+        let class = self.class();
+        let oid = self.id().oid();
         // SAFETY: these only read the catalogues.
         let inherits = || unsafe {
             pg_sys::ffi::pg_guard_ffi_boundary(|| {
@@ -201,7 +200,8 @@ impl Table {
         // SAFETY: the table is open, and the set is our own copy. It is empty for a deferrable key.
         unsafe {
             let kind = pg_sys::IndexAttrBitmapKind::INDEX_ATTR_BITMAP_PRIMARY_KEY;
-            let (columns, mut only) = (pg_sys::RelationGetIndexAttrBitmap(self.0, kind), 0);
+            let columns = pg_sys::RelationGetIndexAttrBitmap(self.0, kind);
+            let mut only = 0;
             pg_sys::bms_get_singleton_member(columns, &mut only)
                 .then(|| (only + pg_sys::FirstLowInvalidHeapAttributeNumber - 1) as u16)
         }

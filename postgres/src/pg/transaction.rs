@@ -167,8 +167,8 @@ pub fn has_unicode() -> bool {
 /// Sleeps, if only for no time. If the postmaster has died the process ends here, as PostgreSQL
 /// cannot start again before it has.
 pub fn pause(length: Duration) {
-    let (events, length_ms) =
-        (pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH, length.as_millis());
+    let events = pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
+    let length_ms = length.as_millis();
     // SAFETY: no latch is needed for those events.
     unsafe {
         pg_sys::WaitLatch(null_mut(), events as _, length_ms as _, pg_sys::PG_WAIT_EXTENSION)

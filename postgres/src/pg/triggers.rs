@@ -80,9 +80,11 @@ fn replace(table: &Table) {
             if let Some(call) = (*statement).whenClause.cast::<pg_sys::FuncCall>().as_mut() {
                 call.funcformat = CALL_FORMAT;
             }
-            let (table, none, always) =
-                (table.id().oid(), Oid::INVALID, pg_sys::TRIGGER_FIRES_ALWAYS as _);
-            let (text, is_internal) = (text.as_ptr(), true);
+            let table = table.id().oid();
+            let none = Oid::INVALID;
+            let always = pg_sys::TRIGGER_FIRES_ALWAYS as _;
+            let text = text.as_ptr();
+            let is_internal = true;
             pg_sys::CreateTriggerFiringOn(
                 statement,
                 text,

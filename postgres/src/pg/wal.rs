@@ -202,9 +202,11 @@ impl Reader {
         // SAFETY: a record has just been read, and its kind says what its data is.
         unsafe {
             let record = &*(*self.state).record;
-            let (info, data) = (record.header.xl_info, record.main_data);
+            let info = record.header.xl_info;
+            let data = record.main_data;
             let widen = |xid: pg_sys::TransactionId| near.nearest(xid.into());
-            let (manager, own) = (u32::from(record.header.xl_rmid), widen(record.header.xl_xid));
+            let manager = u32::from(record.header.xl_rmid);
+            let own = widen(record.header.xl_xid);
             if manager == RmgrIds::RM_XLOG_ID
                 && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == pg_sys::XLOG_NOOP
                 && !data.is_null()

@@ -108,7 +108,8 @@ fn take_signals() {
 }
 
 fn set(name: &CStr, value: &CStr) {
-    let (context, source) = (pg_sys::GucContext::PGC_SUSET, pg_sys::GucSource::PGC_S_OVERRIDE);
+    let context = pg_sys::GucContext::PGC_SUSET;
+    let source = pg_sys::GucSource::PGC_S_OVERRIDE;
     // SAFETY: both strings are copied.
     unsafe { pg_sys::SetConfigOption(name.as_ptr(), value.as_ptr(), context, source) }
 }

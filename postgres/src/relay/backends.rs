@@ -56,7 +56,8 @@ impl Backends {
             .retain(|_, it| processes.iter().any(|process| process.backend == it.backend));
         let unknown =
             processes.iter().filter(|it| !self.is_registered(it.backend)).filter_map(|process| {
-                let (xmin, known) = (process.xmin?, self.unknown.get(&process.backend));
+                let xmin = process.xmin?;
+                let known = self.unknown.get(&process.backend);
                 let (floor, since) =
                     known.map_or((self.surveyed, Instant::now()), |it| (it.floor, it.since));
                 Some((process.backend, Unknown { xmin, floor: floor.max(floor_of(xmin)), since }))
@@ -68,7 +69,8 @@ impl Backends {
     pub fn register(&mut self, backend: Backend, seen: &PgSnapshot, placed: &Snapshot) {
         if !self.is_registered(backend) {
             let since = self.unknown.remove(&backend).map_or_else(Instant::now, |it| it.since);
-            let (seen, placed) = (seen.clone(), placed.clone());
+            let seen = seen.clone();
+            let placed = placed.clone();
             self.registered.insert(backend.pid, Registered { backend, seen, placed, since });
         }
     }
@@ -132,7 +134,8 @@ mod tests {
         assert_eq!(survey(&mut backends, 20, &[(1, 2)]), Some(10));
         assert_eq!(survey(&mut backends, 30, &[(1, 2), (2, 1)]), Some(10));
 
-        let (reporter, placed) = (Backend { pid: 1, transaction: 2 }, Snapshot::at(Position(14)));
+        let reporter = Backend { pid: 1, transaction: 2 };
+        let placed = Snapshot::at(Position(14));
         backends.register(reporter, &PgSnapshot::default(), &placed);
         assert_eq!(survey(&mut backends, 40, &[(1, 2), (2, 1)]), Some(20));
         assert!(backends.spans().eq([placed.span()]));

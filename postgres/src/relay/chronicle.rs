@@ -76,8 +76,8 @@ impl Chronicle {
     /// Incarnations can run ahead of the clock's seconds, so `used` is the last that is known.
     pub fn begin(origin: Origin, standing: Standing, used: Incarnation, feed: &Feed) -> Chronicle {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let (incarnation, head) =
-            (Incarnation(now.as_secs() as u32).max(used), Position(now.as_micros() as u64));
+        let incarnation = Incarnation(now.as_secs() as u32).max(used);
+        let head = Position(now.as_micros() as u64);
         feed.restore(FeedImage::default());
         feed.append([], head);
         feed.trim(Trim { through: head, ..Trim::default() });
@@ -176,7 +176,8 @@ mod tests {
 
     /// The writers in the feed.
     fn commits(records: impl IntoIterator<Item = Record>) -> Result<Vec<String>, String> {
-        let (mut chronicle, mut writers) = (Chronicle::default(), Vec::new());
+        let mut chronicle = Chronicle::default();
+        let mut writers = Vec::new();
         for record in [restart()].into_iter().chain(records) {
             if let Some(FeedRecord { event: Event::Commit(commit), .. }) =
                 chronicle.apply(record)?

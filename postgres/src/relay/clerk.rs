@@ -102,8 +102,9 @@ impl Clerk {
     }
 
     pub fn run(mut self, jobs: &Receiver<Job>) -> ! {
-        let (mut pause, mut next_signals, mut next_upkeep) =
-            (IDLE_PAUSE, Instant::now(), Instant::now());
+        let mut pause = IDLE_PAUSE;
+        let mut next_signals = Instant::now();
+        let mut next_upkeep = Instant::now();
         loop {
             match jobs.recv_timeout(pause) {
                 Ok(first) => {

@@ -162,8 +162,11 @@ mod tests {
             steps in prop::collection::vec((0..7_u8, any::<prop::sample::Index>()), 0..120),
         ) {
             let mut history = History::new(Succession::default(), Xid(0), |_| true);
-            let (mut next, mut xmax, mut head) = (1, Xid(1), Position(0));
-            let (mut running, mut log) = (BTreeSet::<Xid>::new(), BTreeMap::new());
+            let mut next = 1;
+            let mut xmax = Xid(1);
+            let mut head = Position(0);
+            let mut running = BTreeSet::<Xid>::new();
+            let mut log = BTreeMap::new();
             let (mut open, mut bases): (Vec<PgSnapshot>, Vec<Snapshot>) = Default::default();
             for (step, pick) in steps {
                 let chosen = running.iter().nth(pick.index(running.len().max(1))).copied();

@@ -22,7 +22,8 @@ impl Clerk {
 
         // A horizon takes up a position itself, so one that passed the last change would never
         // rest.
-        let (last, last_change) = (&self.log.chronicle.horizon, self.log.chronicle.last_change);
+        let last = &self.log.chronicle.horizon;
+        let last_change = self.log.chronicle.last_change;
         let leased = self.relay.leases.oldest(Instant::now()).map(|lease| lease.oldest);
         let bounds =
             [Some(self.settled()), self.backends.floor(), self.generations.floor(), leased]

@@ -41,7 +41,8 @@ impl Log {
     /// Reads all that earlier incarnations left, and begins the next. `is_used` says whether the
     /// catalogue shows that there has been one.
     pub fn open(is_used: bool) -> io::Result<Log> {
-        let (feed, slot) = (Arc::new(Feed::default()), Slot::acquire());
+        let feed = Arc::new(Feed::default());
+        let slot = Slot::acquire();
         let is_new = slot.is_none() && !Path::new(FILE).exists() && !is_used;
         let recovered = recover(slot.as_ref(), &feed)?;
         let (chronicle, reader, slot) = match (recovered, slot) {
@@ -98,7 +99,8 @@ impl Log {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        let (timeline, lsn) = (wal::timeline(), self.reader.position());
+        let timeline = wal::timeline();
+        let lsn = self.reader.position();
         Checkpoint { timeline, lsn, chronicle: self.chronicle.clone(), feed: self.feed.image() }
     }
 }

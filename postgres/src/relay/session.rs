@@ -58,7 +58,8 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
     let mut session =
         Session { relay, pid, tokens: Vec::new(), xid: Xid(0), writer: Ok(None), base: Ok(None) };
     // A backend that has given a call up may write instead of reading, so we never only write.
-    let (mut unsent, mut overtaking) = (VecDeque::new(), None);
+    let mut unsent = VecDeque::new();
+    let mut overtaking = None;
     loop {
         let next = match overtaking.take() {
             Some(next) => next,
@@ -187,9 +188,12 @@ impl Session {
         view: View,
         body: Arc<str>,
     ) -> Result<Vec<u8>> {
-        let (mut lost, mut has_doubted) = (None, false);
+        let mut lost = None;
+        let mut has_doubted = false;
         loop {
-            let (locate, target, seen) = (self.locate(&view)?, target.clone(), view.seen.clone());
+            let locate = self.locate(&view)?;
+            let target = target.clone();
+            let seen = view.seen.clone();
             let found = self.relay.grant(move |clerk| {
                 let snapshot = locate(clerk)?;
                 match target {

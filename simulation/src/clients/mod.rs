@@ -100,7 +100,8 @@ impl Shop {
         who: &'static str,
         errand: impl AsyncFn(&Shop, &mut Session) -> Outcome<()> + 'static,
     ) {
-        let (shop, mut session) = (self.clone(), Session::default());
+        let shop = self.clone();
+        let mut session = Session::default();
         clients.spawn_local(async move {
             loop {
                 sleep(shop.rest.mul_f64(random_range(0.0..1.0))).await;

@@ -88,8 +88,10 @@ impl Shop {
         let request = self.http.request(method, format!("http://{node}{path}")).body(body);
         let response = request.header("content-type", "application/json").send().await;
         let response = response.map_err(silence)?;
-        let (status, body) = (response.status(), parse(&response.text().await.map_err(silence)?));
-        let (kind, reason) = (&body["error"]["type"], body["error"]["reason"].to_string());
+        let status = response.status();
+        let body = parse(&response.text().await.map_err(silence)?);
+        let kind = &body["error"]["type"];
+        let reason = body["error"]["reason"].to_string();
         match status.as_u16() {
             200 => Ok(body),
             404 if kind == "index_not_found_exception" => Err(Refusal::NoIndex),
@@ -171,7 +173,8 @@ impl From<tokio_postgres::Error> for Refusal {
         let Some(error) = error.as_db_error() else {
             return Refusal::Silence("the connection to the store is lost".into());
         };
-        let (code, reason) = (error.code().code(), error.message().to_string());
+        let code = error.code().code();
+        let reason = error.message().to_string();
         match code {
             "08007" => Refusal::Silence(reason),
             "72000" => Refusal::Closed(reason),

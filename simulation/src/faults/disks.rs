@@ -78,7 +78,8 @@ impl Storm {
 
     pub(super) async fn watch_health(self: Rc<Self>) {
         loop {
-            let (losses, is_clear) = (self.losses.get(), Some(BTreeSet::new()));
+            let losses = self.losses.get();
+            let is_clear = Some(BTreeSet::new());
             if *self.damaged.borrow() != is_clear
                 && self.shop.is_green().await
                 && self.losses.get() == losses
@@ -91,7 +92,8 @@ impl Storm {
     }
 
     pub(super) async fn slow_disk(&self, victim: usize) {
-        let (machine, most_ms) = (self.with(victim, |it| it.machine), 1 << random_range(4..10));
+        let machine = self.with(victim, |it| it.machine);
+        let most_ms = 1 << random_range(4..10);
         tell!("{} takes up to {most_ms} ms to sync", self.with(victim, |it| it.name.clone()));
         host::with(|host| host.machine(machine).sync_micros = 1000..most_ms * 1000);
         a_while().await;

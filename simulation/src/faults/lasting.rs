@@ -68,7 +68,8 @@ impl Storm {
 
     async fn endure_slowness(&self, fault: Fault, victim: usize, name: &str) {
         let normal = self.slowest_commit(STEADY).await;
-        let (machine, micros) = (self.machine(victim), random_range(40_000..400_000));
+        let machine = self.machine(victim);
+        let micros = random_range(40_000..400_000);
         host::with(|host| match fault {
             Fault::SlowLink => host.machine(machine).send_delay = Duration::from_micros(micros),
             _ => host.machine(machine).sync_micros = micros..2 * micros,

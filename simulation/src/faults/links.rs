@@ -23,7 +23,8 @@ impl Storm {
     pub(super) async fn isolate(&self, victim: usize) {
         let (machine, role) = self.with(victim, |server| (server.machine, server.role));
         let kin = self.of_role(role).into_iter().map(|at| self.with(at, |server| server.machine));
-        let (kin, is_total) = (kin.collect::<Vec<_>>(), random_bool(0.5));
+        let kin = kin.collect::<Vec<_>>();
+        let is_total = random_bool(0.5);
         let is_cut = |(from, to): &_| {
             [*from, *to].contains(&machine) && (is_total || kin.contains(from) && kin.contains(to))
         };
@@ -41,8 +42,8 @@ impl Storm {
     }
 
     pub(super) async fn slow_link(&self, victim: usize) {
-        let (machine, delay) =
-            (self.machine(victim), Duration::from_millis(1 << random_range(4..10)));
+        let machine = self.machine(victim);
+        let delay = Duration::from_millis(1 << random_range(4..10));
         tell!("all that {} sends is {delay:?} late", self.with(victim, |it| it.name.clone()));
         host::with(|host| host.machine(machine).send_delay = delay);
         a_while().await;
@@ -60,7 +61,8 @@ impl Storm {
 }
 
 pub(super) async fn spoil_network() {
-    let (most_ms, loss) = (1 << random_range(0..8), [0.0, 0.01, 0.1][random_range(0..3)]);
+    let most_ms = 1 << random_range(0..8);
+    let loss = [0.0, 0.01, 0.1][random_range(0..3)];
     let breakage = [0.0, 0.002, 0.02][random_range(0..3)];
     tell!("the network delays up to {most_ms} ms, loses {loss} and breaks {breakage}");
     let set = |weather: Weather| {

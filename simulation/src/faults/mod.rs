@@ -82,7 +82,8 @@ impl Storm {
         loop {
             sleep(mean_gap.mul_f64(random_range(0.0..2.0))).await;
             self.with(self.victim(), |server| server.backups.push(server.image()));
-            let (storm, fault) = (self.clone(), *kinds.choose(&mut rand::rng()).expect("some"));
+            let storm = self.clone();
+            let fault = *kinds.choose(&mut rand::rng()).expect("some");
             faults.spawn_local(async move { storm.cause(fault).await });
         }
     }
@@ -207,8 +208,8 @@ impl Storm {
     }
 
     fn jump_clock(&self, victim: usize) {
-        let (machine, seconds) =
-            (self.with(victim, |it| it.machine), random_range(-86_400..86_400));
+        let machine = self.with(victim, |it| it.machine);
+        let seconds = random_range(-86_400..86_400);
         tell!("the calendar of {} is {seconds} s out", self.with(victim, |it| it.name.clone()));
         host::with(|host| host.machine(machine).skew_seconds = seconds);
     }

@@ -26,7 +26,8 @@ impl Baton {
     }
 
     fn futex(&self, operation: i32, value: usize) {
-        let (word, operation) = (self.0.as_ptr() as usize, operation | libc::FUTEX_PRIVATE_FLAG);
+        let word = self.0.as_ptr() as usize;
+        let operation = operation | libc::FUTEX_PRIVATE_FLAG;
         // SAFETY: the word outlives the call, and the timeout is null.
         unsafe { real_syscall(libc::SYS_futex, [word, operation as usize, value, 0, 0, 0]) };
     }

@@ -174,8 +174,8 @@ impl Host {
 
     fn survivor(&mut self, inode: u64, luck: f64) -> io::Result<Image> {
         let is_lucky = self.random.random_bool(luck);
-        let (synced, present) =
-            (self.disks.inodes[&inode].synced.clone(), self.disks.present(inode)?);
+        let synced = self.disks.inodes[&inode].synced.clone();
+        let present = self.disks.present(inode)?;
         match (synced, present) {
             (Contents::Bytes(synced), Contents::Bytes(written)) => {
                 let least = synced.min(written);

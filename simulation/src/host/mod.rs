@@ -194,7 +194,8 @@ impl Host {
 
     /// As `exec` does: of the running process, only the caller's thread is left.
     pub fn start_afresh(&mut self) {
-        let (process, machine) = (self.current_process(), self.current_machine());
+        let process = self.current_process();
+        let machine = self.current_machine();
         self.processes.push(Process { machine, name: String::new(), life: Life::Dead });
         self.threads.give_others_to(process, ProcessId(self.processes.len() - 1));
         self.close_sockets_of(process);

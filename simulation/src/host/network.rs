@@ -113,7 +113,8 @@ impl Network {
 
     fn add(&mut self, process: ProcessId, local: SocketAddrV4) -> SocketId {
         let (copies, peer, received, sent) = Default::default();
-        let (remote, state) = (local, State::New);
+        let remote = local;
+        let state = State::New;
         self.sockets.push(Socket { local, remote, copies, process, state, peer, received, sent });
         SocketId(self.sockets.len() - 1)
     }
@@ -130,7 +131,8 @@ impl Socket {
     }
 
     pub fn receive(&mut self, buffer: &mut [u8]) -> Result<usize, i32> {
-        let (received, count) = (self.received.make_contiguous(), buffer.len());
+        let received = self.received.make_contiguous();
+        let count = buffer.len();
         let count = count.min(received.len());
         buffer[..count].copy_from_slice(&received[..count]);
         self.received.drain(..count);
@@ -235,7 +237,8 @@ impl Host {
 
     fn is_lost(&mut self, from: SocketId) -> bool {
         let Socket { local, remote, .. } = *self.network.socket(from);
-        let (from, to) = (MachineId::at(local), MachineId::at(remote));
+        let from = MachineId::at(local);
+        let to = MachineId::at(remote);
         !self.machine(to).is_on
             || self.network.weather.cuts.contains(&(from, to))
             || self.random.random_bool(self.network.weather.loss)

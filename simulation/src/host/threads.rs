@@ -112,7 +112,8 @@ impl Threads {
 
     /// A thread that is ready to run.
     pub fn add(&mut self, process: ProcessId) -> (ThreadId, &'static Baton) {
-        let (thread, baton) = (ThreadId(self.all.len()), &*Box::leak(Box::default()));
+        let thread = ThreadId(self.all.len());
+        let baton = &*Box::leak(Box::default());
         self.all.push(Thread { process, baton, wait: None, was_woken: false });
         self.ready.push(thread);
         (thread, baton)

@@ -190,7 +190,8 @@ impl Group {
         counted: Set,
         actions: &mut Vec<Action>,
     ) {
-        let (at, voters) = (member.me, member.newest().voters);
+        let at = member.me;
+        let voters = member.newest().voters;
         if counted.is_majority_of(voters) {
             return actions.push(Action::Win(at));
         }
@@ -206,7 +207,8 @@ impl Group {
     }
 
     fn leading(&self, scope: &Scope, leader: &Member, actions: &mut Vec<Action>) {
-        let (at, newest) = (leader.me, leader.newest());
+        let at = leader.me;
+        let newest = leader.newest();
         actions.push(Action::Commit(at));
         let follows = |peer: &&Member| {
             newest.includes(peer.me) && peer.rejoin.floor().is_some() && peer.term <= leader.term
@@ -239,7 +241,8 @@ impl Group {
     }
 
     fn faults(&self, scope: &Scope, member: &Member, actions: &mut Vec<Action>) {
-        let (at, length) = (member.me, member.log.len());
+        let at = member.me;
+        let length = member.log.len();
         if self.used.restarts < scope.restarts {
             let inherited = member.log.iter().filter(|entry| entry.term < member.term).count();
             let is_leader = matches!(member.part, Part::Leader { .. });
@@ -266,7 +269,8 @@ impl Group {
     pub fn take(&mut self, scope: &Scope, action: Action) {
         match action {
             Action::Stand(at) => {
-                let (member, me) = (&mut self.members[at], Set::of([at]));
+                let member = &mut self.members[at];
+                let me = Set::of([at]);
                 member.reach_term(member.term + 1);
                 (member.has_voted, member.part) =
                     (true, Part::Candidate { granted: me, counted: me });
@@ -429,7 +433,8 @@ impl Group {
         // Acknowledgements of what is committed can do no more.
         matched.iter_mut().filter(|held| usize::from(**held) <= index).for_each(|held| *held = 0);
         leader.commit = index;
-        let (log, known) = (&leader.log[..index], &self.committed.0);
+        let log = &leader.log[..index];
+        let known = &self.committed.0;
         self.has_forked |= !log.starts_with(known) && !known.starts_with(log);
         if log.len() > known.len() {
             self.committed = (log.iter().copied().collect(), leader.term);

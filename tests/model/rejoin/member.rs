@@ -223,7 +223,9 @@ impl Member {
     }
 
     pub fn ask(&mut self, scope: &Scope, witness: &Member) {
-        let (term, last, role) = (witness.term.into(), witness.last(), witness.role());
+        let term = witness.term.into();
+        let last = witness.last();
+        let role = witness.role();
         let is_voter = witness.newest().voters.has(witness.me);
         let pledge = witness.held.filter(|held| held.from == self.me).map(|held| held.pledge);
         if pledge.is_some() && scope.has(Guard::InheritingPledge) {
@@ -233,7 +235,8 @@ impl Member {
         let news =
             (witness.me, term, last, role, is_voter, source.log, source.commit, source.given);
         self.rejoin = self.rejoin.after((news, pledge), |rejoin| {
-            let (round, outlook) = (rejoin.round().unwrap_or(0), source.outlook(scope));
+            let round = rejoin.round().unwrap_or(0);
+            let outlook = source.outlook(scope);
             rejoin.reported(
                 id(witness.me),
                 Report { round, term, last, role, is_voter, outlook, pledge },

@@ -203,7 +203,8 @@ impl Database {
             .caller
             .map_or(self.tables[usize::from(view.position)], |writer| self.table_of(writer));
         if let Some(hidden) = view.hidden.map(usize::from) {
-            let (before, after) = (self.tables[hidden - 1], self.tables[hidden]);
+            let before = self.tables[hidden - 1];
+            let after = self.tables[hidden];
             (0..2)
                 .filter(|&key| before[key] != after[key])
                 .for_each(|key| table[key] = before[key]);
@@ -241,7 +242,8 @@ impl Database {
     }
 
     pub fn rolled_back(&self, writer: u8) -> RolledBack {
-        let (mut all, undone) = (RolledBack::default(), self.writers[usize::from(writer)].undone);
+        let mut all = RolledBack::default();
+        let undone = self.writers[usize::from(writer)].undone;
         (0..u16::BITS)
             .filter(|at| undone >> at & 1 == 1)
             .for_each(|at| all.add(Command(at)..Command(at + 1)));

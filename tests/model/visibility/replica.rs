@@ -112,8 +112,8 @@ impl Replica {
 
 impl<'a> Knowledge<'a> {
     fn of(scope: &'a Scope, database: &'a Database, state: State) -> Self {
-        let (commits, horizon) =
-            (vec![(BASE, Position(0), RolledBack::default())], Horizon::default());
+        let commits = vec![(BASE, Position(0), RolledBack::default())];
+        let horizon = Horizon::default();
         let mut known = Knowledge { scope, database, state, commits, horizon, incarnation: 0 };
         for (position, record) in
             (1u8..).zip(&database.feed).filter(|(at, _)| state.applied >> at & 1 == 1)
@@ -143,7 +143,8 @@ impl<'a> Knowledge<'a> {
     }
 
     fn answer(&self, view: View) -> Answer {
-        let (scope, snapshot) = (self.scope, self.database.snapshot(self.scope, view));
+        let scope = self.scope;
+        let snapshot = self.database.snapshot(self.scope, view);
         let lacks_own = view.caller.is_some_and(|writer| !self.reaches(writer));
         if !self.horizon.keeps(&snapshot) && scope.has(Guard::ProofOfHorizon) {
             Answer::Closed

@@ -74,7 +74,8 @@ impl<'a> Writer<'a> {
     /// Opens a session, learns what became of the commit in doubt, and judges what the table holds.
     fn resume(&mut self) -> Result<Sql> {
         let mut sql = self.run.connect()?;
-        let (table, head) = (&self.run.settings.table, self.head());
+        let table = &self.run.settings.table;
+        let head = self.head();
         // Unlike FOR UPDATE, this also waits for a head that is being inserted.
         sql.run(&format!(
             "BEGIN; INSERT INTO {table} (id) VALUES ({head}) ON CONFLICT (id) DO UPDATE SET amount = 0"
@@ -105,7 +106,8 @@ impl<'a> Writer<'a> {
         }
         let doomed = self.head() + random_range(1..=CHANGING_ROWS);
         changes.insert(doomed, None);
-        let (table, undone) = (&self.run.settings.table, self.upsert(&self.draw(2), 5));
+        let table = &self.run.settings.table;
+        let undone = self.upsert(&self.draw(2), 5);
         let opened = sql.run(&format!(
             "BEGIN; {upsert}; SAVEPOINT s; {undone}; ROLLBACK TO s; \
              DELETE FROM {table} WHERE id = {doomed}"
@@ -123,7 +125,8 @@ impl<'a> Writer<'a> {
         let outcome = sql.run(statement);
         if let Err(error) = &outcome {
             let why = sqlstate(error).unwrap_or("no answer");
-            let (writer, turn) = (self.number, self.turn.0);
+            let writer = self.number;
+            let turn = self.turn.0;
             self.run.note(Event::CommitFailed, format_args!("writer {writer} turn {turn}: {why}"));
         }
         match outcome.as_ref().map_err(sqlstate) {
@@ -187,7 +190,8 @@ impl<'a> Writer<'a> {
     }
 
     fn own_rows(&self) -> String {
-        let (table, head) = (&self.run.settings.table, self.head());
+        let table = &self.run.settings.table;
+        let head = self.head();
         format!("{table} WHERE id >= {head} AND id < {}", head + IDS_A_WRITER)
     }
 

@@ -91,7 +91,9 @@ pub fn create() -> [String; 2] {
 pub fn insert(rows: impl Iterator<Item = Row>) -> String {
     let note = "n".repeat(NOTE_BYTES);
     let values = rows.map(|Row { id, stamp, amount, zone, title }| {
-        let (lane, zone, title) = (lane_of(id), zone_literal(zone), TITLES[title as usize]);
+        let lane = lane_of(id);
+        let zone = zone_literal(zone);
+        let title = TITLES[title as usize];
         format!("({id}, {lane}, {stamp}, 0, {amount}, {zone}, '{title}', '{note}')")
     });
     format!("INSERT INTO items VALUES {}", values.collect::<Vec<_>>().join(", "))
@@ -112,7 +114,8 @@ impl Edit {
 
     /// The statement or statements that do it.
     pub fn sql(&self) -> String {
-        let (first, last) = (self.keys.start(), self.keys.end());
+        let first = self.keys.start();
+        let last = self.keys.end();
         let keys = format!("WHERE id BETWEEN {first} AND {last}");
         let set = |assignment: String| format!("UPDATE items SET {assignment} {keys}");
         match self.change {
@@ -145,7 +148,8 @@ impl Edit {
                 self.keys.clone().count() as u64
             }
             Change::Rekey(id) => {
-                let (displaced, moved) = (rows.remove(&id), rows.remove(self.keys.start()));
+                let displaced = rows.remove(&id);
+                let moved = rows.remove(self.keys.start());
                 rows.extend(moved.map(|row| (id, Row { id, ..row })));
                 u64::from(displaced.is_some()) + u64::from(moved.is_some())
             }

@@ -90,7 +90,8 @@ impl Tally {
         self.0.insert("serialisation failures after the shards' word", postgres.failed_late.len());
         let mut commits_sent = BTreeMap::new();
         for transaction in &record.transactions {
-            let (stamp, sent) = (transaction.stamp, transaction.end.from);
+            let stamp = transaction.stamp;
+            let sent = transaction.end.from;
             let committed = transaction.outcome == Outcome::Acknowledged;
             let prepared = postgres.prepared.get(&stamp);
             let outlived = |at| postgres.restarts.iter().any(|it| at < it.began && it.gone < sent);
@@ -103,7 +104,8 @@ impl Tally {
             commits_sent.insert(stamp, sent);
         }
         for (read, answer) in record.answers() {
-            let (taken, own) = (read.snapshot.taken, read.snapshot.own.map(|(stamp, _)| stamp));
+            let taken = read.snapshot.taken;
+            let own = read.snapshot.own.map(|(stamp, _)| stamp);
             let heads = answer.lanes.values().map(|it| it.head).filter(|it| Some(*it) != own);
             let latest = heads.filter_map(|head| commits_sent.get(&head).copied()).max();
             let passes = |stall: &Span| Some(stall.from) < latest && taken.until < stall.until;
@@ -142,8 +144,10 @@ impl Tally {
             let behind = matches!(refusal, Refusal::Http(503, _)) || refusal.is("57014");
             return self.count("reads that timed out", behind);
         }
-        let (pinned, cleaned) = (record.is_pinned(read), lies_across(read, &record.cleanups));
-        let (http, own) = (matches!(read.via, Via::Http(_)), read.snapshot.own.is_some());
+        let pinned = record.is_pinned(read);
+        let cleaned = lies_across(read, &record.cleanups);
+        let http = matches!(read.via, Via::Http(_));
+        let own = read.snapshot.own.is_some();
         self.count("answers", true);
         self.count("asides", matches!(read.aside, Some((_, Ok(_)))));
         self.count("reports", has_report);

@@ -48,7 +48,8 @@ pub fn timeline(title: &str, record: &Record, violations: &[Violation]) -> Strin
     picture.clients(record);
     picture.axis(top, end);
     picture.violations(top, end, violations);
-    let (width, height) = ((x(end) + 120.0).max(1100.0), picture.y + 2.0 * ROW);
+    let width = (x(end) + 120.0).max(1100.0);
+    let height = picture.y + 2.0 * ROW;
     format!(
         "<svg xmlns='http://www.w3.org/2000/svg' width='{width:.0}' height='{height}' \
          font-family='sans-serif' font-size='11'>\n<rect width='100%' height='100%' fill='white'/>\n\
@@ -81,7 +82,8 @@ impl Picture {
         self.text(8.0, "black", "faults", "");
         let (top, mut taken, mut last) = (self.y, [0.0; LABEL_ROWS], ("", 0.0));
         for blow in &record.faults {
-            let (left, tip) = (x(blow.at), format!("{} {}", blow.fault, blow.details));
+            let left = x(blow.at);
+            let tip = format!("{} {}", blow.fault, blow.details);
             let row = taken.iter().position(|right| *right < left).unwrap_or(LABEL_ROWS - 1);
             let again = blow.fault == last.0 && left < last.1;
             let drop = if again { LABEL_ROWS as f64 } else { row as f64 } * 12.0;
@@ -196,7 +198,9 @@ impl Picture {
     }
 
     fn text(&mut self, x: f64, colour: &str, words: &str, tip: &str) {
-        let (y, words, tip) = (self.y + 15.0, escaped(words), tooltip(tip));
+        let y = self.y + 15.0;
+        let words = escaped(words);
+        let tip = tooltip(tip);
         self.shapes +=
             &format!("<text x='{x:.1}' y='{y:.1}' fill='{colour}'>{words}{tip}</text>\n");
     }

@@ -83,7 +83,8 @@ impl Random {
     }
 
     fn range(&mut self) -> Value {
-        let (field, mut options) = (self.any_field(), json!({}));
+        let field = self.any_field();
+        let mut options = json!({});
         for sides in [["gt", "gte"], ["lt", "lte"]] {
             let name = self.pick(&sides);
             self.maybe(0.6, &mut options, name, |random| random.bound(field));

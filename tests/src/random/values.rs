@@ -98,7 +98,8 @@ impl Random {
                 Value::Date(self.pick(&[-1, 0, -30_000_000_000_000_500, LAST_DAY_OF_9999_MICROS]))
             }
             "listed" => {
-                let (hours, side) = (rank * (1 + rank / 8), self.pick(&[1, -1]));
+                let hours = rank * (1 + rank / 8);
+                let side = self.pick(&[1, -1]);
                 let nudge = self.pick(&[0, 0, -1, 250, 1000, HOUR_MICROS / 2]);
                 Value::Date(CLOCK_CHANGE_MICROS + side * (hours % 2000) * HOUR_MICROS + nudge)
             }

@@ -61,7 +61,9 @@ fn expect_refusal(
         let at = command.iter().position(|argument| argument == flag).context("no such flag")?;
         command[at + 1] = value.to_string();
     }
-    let (before, log, group) = (files(dir)?, tempfile::NamedTempFile::new()?, ProcessGroup::new()?);
+    let before = files(dir)?;
+    let log = tempfile::NamedTempFile::new()?;
+    let group = ProcessGroup::new()?;
     let mut child =
         group.spawn(Command::new(&command[0]).args(&command[1..]).stderr(log.reopen()?))?;
     let status = wait_for("a refusal", || child.try_wait()?.context("it is running"))?;

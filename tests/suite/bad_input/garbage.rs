@@ -18,7 +18,8 @@ const PEER_GREETING_BYTES: usize = 18;
 #[test]
 fn noise_on_every_port() -> Result<()> {
     survives(|cluster, _| {
-        let (mut random, mut idle) = (Random::new(1), Vec::new());
+        let mut random = Random::new(1);
+        let mut idle = Vec::new();
         let clients = cluster.processes().iter().map(|process| process.address.clone());
         for address in clients.chain(peer_addresses(cluster)?) {
             let mut samples = vec![vec![], vec![0; 100], vec![0xff; 1 << 20], SQL_GREETING.into()];
@@ -123,7 +124,8 @@ fn noise_in_postgres_messages() -> Result<()> {
 fn noise_in_peer_frames() -> Result<()> {
     let frame = |kind: u8, method: u16, body: &[u8]| {
         let rest = [&[kind], &method.to_le_bytes()[..], &[1; 8], body].concat();
-        let (length, checksum) = (rest.len() as u32, crc32fast::hash(&rest));
+        let length = rest.len() as u32;
+        let checksum = crc32fast::hash(&rest);
         [&length.to_le_bytes(), &checksum.to_le_bytes(), &rest[..]].concat()
     };
     survives(|cluster, _| {

@@ -191,7 +191,8 @@ fn spoilt_statements_are_refused_or_run() -> Result<()> {
         sql.run("CREATE TABLE t (id bigint PRIMARY KEY, title text, price bigint)")?;
         sql.run("INSERT INTO t VALUES (1, 'a', -9223372036854775807), (3, NULL, 0)")?;
         sql.run("SELECT snapdex.create_index('t', '{}')")?;
-        let (mut random, mut accepted) = (Random::new(7), 0);
+        let mut random = Random::new(7);
+        let mut accepted = 0;
         for _ in 0..10_000 {
             let mut statement: Vec<_> = random.pick(&statements).split(' ').collect();
             let at = random.below(statement.len());

@@ -39,7 +39,8 @@ impl Stage {
                 Ok(replica.and_then(|r| r["node"].as_str()).context("none is")?.to_owned())
             })
         };
-        let (with_the_row, stalled) = (holder(1)?, holder(0)?);
+        let with_the_row = holder(1)?;
+        let stalled = holder(0)?;
         let mut names = cluster.nodes().into_iter().map(|node| node.name.clone());
         let coordinator = names.find(|name| ![&with_the_row, &stalled].contains(&name));
         let coordinator = coordinator.context("every node has a shard")?;
@@ -75,7 +76,8 @@ impl Stage {
 
     /// Changes the row, cleans up, and returns the new value and how many old ones are left.
     fn update_and_clean(&mut self) -> Result<(u64, u64)> {
-        let (value, node) = (self.update()?, self.node(&self.with_the_row)?);
+        let value = self.update()?;
+        let node = self.node(&self.with_the_row)?;
         ensure!(node.post("/_cleanup?timeout=100s", "")?.ok()?["done"] == true);
         Ok((value, node.metric("snapdex_dead_versions")?))
     }

@@ -35,7 +35,8 @@ fn total(status: &Value, figure: &str) -> Result<u64> {
 
 /// Fails unless each store, and each node, holds just so many versions of the one table.
 fn expect_versions(cluster: &Cluster, [live, pinned, removable]: [u64; 3]) -> Result<()> {
-    let (status, nodes) = (cluster.status()?, cluster.nodes().len() as u64);
+    let status = cluster.status()?;
+    let nodes = cluster.nodes().len() as u64;
     let expected = json!({"live": live, "pinned": pinned, "removable": removable});
     for store in each(&status["stores"]) {
         ensure!(store["versions"] == expected, "{store} should have {expected}");
@@ -120,7 +121,8 @@ fn a_pin_outlives_cleanup_failover_and_restarts_and_then_is_refused() -> Result<
 #[test]
 fn read_committed_holds_only_the_snapshots_that_it_has_given_tokens_for() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).demo(ROWS).start()?;
-    let (mut reader, mut writer) = (cluster.sql()?, cluster.sql()?);
+    let mut reader = cluster.sql()?;
+    let mut writer = cluster.sql()?;
     let mut update_and_clean = || writer.run(UPDATE).and_then(|_| run(&cluster, &["cleanup"]));
     reader.run("BEGIN; SELECT count(*) FROM listings")?;
     update_and_clean()?;
@@ -141,7 +143,8 @@ fn read_committed_holds_only_the_snapshots_that_it_has_given_tokens_for() -> Res
 #[test]
 fn a_builder_can_search_its_index_after_the_horizon_has_passed_its_base() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).demo(ROWS).start()?;
-    let (mut builder, mut writer) = (cluster.sql()?, cluster.sql()?);
+    let mut builder = cluster.sql()?;
+    let mut writer = cluster.sql()?;
     writer.run("CREATE TABLE t (id bigint PRIMARY KEY, n bigint); INSERT INTO t VALUES (1, 1)")?;
     builder.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")?;
     writer.run(UPDATE)?;

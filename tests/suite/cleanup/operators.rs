@@ -68,7 +68,8 @@ fn dev_can_start_with_cleanup_off() -> Result<()> {
 #[test]
 fn a_cleanup_comes_to_an_end_while_writes_go_on() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).demo(ROWS).start()?;
-    let (mut sql, is_over) = (cluster.sql()?, AtomicBool::new(false));
+    let mut sql = cluster.sql()?;
+    let is_over = AtomicBool::new(false);
     sql.run(UPDATE)?;
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| {

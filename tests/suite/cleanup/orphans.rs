@@ -37,7 +37,8 @@ fn relay(mut client: &TcpStream, node: &Http, orphans: u64) -> Result<()> {
 
 /// The exit code of `verify`, and what it prints.
 fn verify_with(cluster: &Cluster, orphans: u64) -> Result<(Option<i32>, String)> {
-    let (listener, node) = (TcpListener::bind("127.0.0.1:0")?, cluster.http(0));
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let node = cluster.http(0);
     let http = listener.local_addr()?.to_string();
     std::thread::spawn(move || {
         listener.incoming().try_for_each(|client| relay(&client?, &node, orphans))

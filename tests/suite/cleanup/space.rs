@@ -58,7 +58,8 @@ fn at_rest(cluster: &Cluster) -> Result<[Footprint; 2]> {
 #[test]
 fn a_held_snapshot_costs_one_version_a_row_and_its_release_gives_everything_back() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).demo(LISTINGS).start()?;
-    let (mut report, mut writer) = (cluster.sql()?, cluster.sql()?);
+    let mut report = cluster.sql()?;
+    let mut writer = cluster.sql()?;
     report.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
     let expected = report.checked_search("listings", REPORT)?;
     let fresh = wait_for("the new index to come to rest", || at_rest(&cluster))?;
@@ -84,7 +85,8 @@ fn a_held_snapshot_costs_one_version_a_row_and_its_release_gives_everything_back
         for (now, fresh) in released.iter().zip(fresh) {
             ensure!(now.disk_bytes * 10 <= fresh.disk_bytes * 12, "{now:?} against {fresh:?}");
         }
-        let (now, fresh) = (released[0], fresh[0]);
+        let now = released[0];
+        let fresh = fresh[0];
         ensure!(now.memory_bytes * 10 <= fresh.memory_bytes * 12, "{now:?} against {fresh:?}");
         Ok(released)
     })?;

@@ -103,7 +103,8 @@ fn one_shard() -> Result<()> {
 
 #[test]
 fn six_shards_rebuilt_under_writers() -> Result<()> {
-    let (keys, routing_column) = (KeyType::Text, "brand");
+    let keys = KeyType::Text;
+    let routing_column = "brand";
     check(Shape { seed: 2, shards: 6, keys, routing_column, builds: 12, ..PLAIN })
 }
 
@@ -125,13 +126,16 @@ fn postgres_one_shard() -> Result<()> {
 
 #[test]
 fn postgres_asynchronous_six_shards_rebuilt_under_writers() -> Result<()> {
-    let (database, keys, routing_column) = (Database::POSTGRES[3], KeyType::Text, "brand");
+    let database = Database::POSTGRES[3];
+    let keys = KeyType::Text;
+    let routing_column = "brand";
     check(Shape { database, seed: 6, shards: 6, keys, routing_column, builds: 12, ..PLAIN })
 }
 
 #[test]
 fn postgres_asynchronous_repeatable_read_without_copies() -> Result<()> {
-    let (database, routing_column) = (Database::POSTGRES[1], "views");
+    let database = Database::POSTGRES[1];
+    let routing_column = "views";
     check(Shape { database, seed: 7, nodes: 4, shards: 6, replicas: 0, routing_column, ..PLAIN })
 }
 
@@ -213,7 +217,8 @@ fn has_merged(status: &Value, before: &mut HashMap<String, u64>) -> bool {
 /// With nobody writing, each copy of the index has one live version a row and none unresolved.
 fn expect_settled(status: &Value, rows: u64) -> Result<()> {
     let copies = status["indexes"][0]["shards"][0]["replicas"].as_array().map_or(0, Vec::len);
-    let (live, unresolved) = (sum(status, "live_versions"), sum(status, "unresolved_versions"));
+    let live = sum(status, "live_versions");
+    let unresolved = sum(status, "unresolved_versions");
     ensure!(
         copies > 0 && live == rows * copies as u64 && unresolved == 0,
         "{copies} copies of {rows} rows have {live} live and {unresolved} unresolved versions"

@@ -32,7 +32,8 @@ impl<'a> Reader<'a> {
 
     /// Makes a pin, and revisits an old one.
     pub fn visit(&mut self) -> Result<()> {
-        let (era, http) = (self.run.era(), self.run.cluster.http(self.random.below(100)));
+        let era = self.run.era();
+        let http = self.run.cluster.http(self.random.below(100));
         let id = match http.pin(TABLE) {
             Err(_) if self.run.may_lack_index(era) => return Ok(()),
             id => id?,
@@ -61,7 +62,8 @@ impl<'a> Reader<'a> {
             let body = self.random.search().to_string();
             let found = self.run.cluster.http(node).post(&format!("/{TABLE}/_search"), &body)?;
             let scan = Outcome::of_sql(self.sql.scan(TABLE, &body))?;
-            let (era, found) = (self.run.era(), Outcome::of_http(found)?);
+            let era = self.run.era();
+            let found = Outcome::of_http(found)?;
             self.run.compare(Event::PinAnswer, era, &found, &scan).context(body)?;
         }
         Ok(())

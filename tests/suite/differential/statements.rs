@@ -28,7 +28,8 @@ pub fn fill(random: &mut Random, shape: &Shape) -> String {
 }
 
 pub fn write(random: &mut Random, shape: &Shape) -> Write {
-    let (first, rows) = (key_number(random, shape), random.pick(&[1, 1, 1, 2, 3, 12]));
+    let first = key_number(random, shape);
+    let rows = random.pick(&[1, 1, 1, 2, 3, 12]);
     let numbers = (first..first + rows).map(|n| n % shape.key_count);
     let keys: Vec<_> = numbers.clone().map(|n| sql_key(&random.key(n))).collect();
     let rows: Vec<_> = numbers.map(|n| random.row(n)).collect();
@@ -36,7 +37,8 @@ pub fn write(random: &mut Random, shape: &Shape) -> Write {
     let insert = format!("INSERT INTO {TABLE} VALUES {values}");
     let chosen = format!("id IN ({})", keys.join(", "));
     let update = |set: &str| format!("UPDATE {TABLE} SET {set} WHERE {chosen}");
-    let (column, routing) = (random.pick(&COLUMNS).0, shape.routing_column);
+    let column = random.pick(&COLUMNS).0;
+    let routing = shape.routing_column;
 
     let kinds = if shape.is_postgres() { 24 } else { 20 };
     let (event, statement) = match random.below(kinds) {
@@ -47,13 +49,14 @@ pub fn write(random: &mut Random, shape: &Shape) -> Write {
             (Event::Upsert, format!("{insert} ON CONFLICT (id) DO UPDATE SET {set}"))
         }
         7 => {
-            let (statement, lines) =
-                (format!("COPY {TABLE} FROM STDIN"), rows.iter().map(copy_line));
+            let statement = format!("COPY {TABLE} FROM STDIN");
+            let lines = rows.iter().map(copy_line);
             return Write { event: Event::Copy, statement, lines: Some(lines.collect()) };
         }
         8..=9 => {
             let other = key_number(random, shape);
-            let (new, old) = (sql_key(&random.key(other)), &keys[0]);
+            let new = sql_key(&random.key(other));
+            let old = &keys[0];
             (Event::KeyChange, format!("UPDATE {TABLE} SET id = {new} WHERE id = {old}"))
         }
         10..=11 if routing != "id" => (Event::RoutingChange, update(&assignment(random, routing))),
@@ -64,7 +67,8 @@ pub fn write(random: &mut Random, shape: &Shape) -> Write {
             (Event::Update, format!("UPDATE {TABLE} SET {set} WHERE stock = {}", random.below(10)))
         }
         20 => {
-            let (source, set) = (keys.join("), ("), assignment(random, column));
+            let source = keys.join("), (");
+            let set = assignment(random, column);
             let merge = format!(
                 "MERGE INTO {TABLE} USING (VALUES ({source})) AS new (key) ON id = key
                  WHEN MATCHED AND sold THEN DELETE WHEN MATCHED THEN UPDATE SET {set}

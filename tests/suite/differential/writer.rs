@@ -41,7 +41,8 @@ struct Token {
 
 impl<'a> Writer<'a> {
     pub fn new(run: &'a Run, random: Random) -> Result<Self> {
-        let (sql, importer) = (run.cluster.sql()?, run.cluster.sql()?);
+        let sql = run.cluster.sql()?;
+        let importer = run.cluster.sql()?;
         Ok(Writer { run, random, sql, importer, open: Transaction::new(run.era()) })
     }
 
@@ -162,7 +163,8 @@ impl<'a> Writer<'a> {
         let body = self.random.search();
         let both = "SELECT snapdex.snapshot(), snapdex.scan($1, $2)::text";
         let row = self.sql.query_one(both, &[&TABLE, &body.to_string()])?;
-        let (id, scan) = (row.get(0), Outcome::Answer(finish_scan(row.get(1))?.parse()?));
+        let id = row.get(0);
+        let scan = Outcome::Answer(finish_scan(row.get(1))?.parse()?);
         self.open.story.push(format!("-- token {id}"));
         self.open.tokens.push(Token { id, writes: self.open.writes.len(), body, scan });
         Ok(())

@@ -43,7 +43,8 @@ struct Traffic {
 /// Runs `work` while one client pays and another audits, by SQL and on each node that is up. Every
 /// commit must succeed, and every search that reaches a node must be answered, exactly.
 pub fn under_traffic(cluster: &Cluster, work: impl FnOnce() -> Result<()>) -> Result<()> {
-    let (traffic, mut sql) = (Traffic::default(), cluster.sql()?);
+    let traffic = Traffic::default();
+    let mut sql = cluster.sql()?;
     traffic.paid.store(sql.value("SELECT sum(paid) FROM bank")?.parse()?, SeqCst);
     thread::scope(|scope| {
         let _ending = Ending(&traffic);
@@ -52,7 +53,8 @@ pub fn under_traffic(cluster: &Cluster, work: impl FnOnce() -> Result<()>) -> Re
             scope.spawn(|| traffic.audit(cluster).context("an audit failed")),
         ];
         let goes_on = || {
-            let (paid, audits) = (traffic.paid.load(SeqCst), traffic.audits.load(SeqCst));
+            let paid = traffic.paid.load(SeqCst);
+            let audits = traffic.audits.load(SeqCst);
             wait_for("traffic", || {
                 let is_busy =
                     traffic.paid.load(SeqCst) > paid && traffic.audits.load(SeqCst) > audits;
@@ -80,7 +82,8 @@ impl Traffic {
     fn pay(&self, mut sql: Sql) -> Result<()> {
         while !self.is_over.load(SeqCst) {
             let number = self.paid.load(SeqCst);
-            let (from, to) = (number * 7 % ACCOUNTS, (number * 13 + 5) % ACCOUNTS);
+            let from = number * 7 % ACCOUNTS;
+            let to = (number * 13 + 5) % ACCOUNTS;
             sql.run(&format!(
                 "BEGIN;
                  UPDATE bank SET balance = balance - 1, paid = paid + 1 WHERE id = {from};

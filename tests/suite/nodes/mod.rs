@@ -204,7 +204,8 @@ fn dev_grows_a_cluster_and_an_index_gets_the_rest_of_its_copies() -> Result<()> 
 fn a_drain_can_be_undone_and_outlives_an_older_disk() -> Result<()> {
     let cluster = Cluster::options().nodes(4).stores(1).start()?;
     bank::open(&cluster)?;
-    let (dir, old) = (&cluster.process("node-4")?.dir, cluster.dir().join("old"));
+    let dir = &cluster.process("node-4")?.dir;
+    let old = cluster.dir().join("old");
     cluster.kill("node-4")?;
     ensure!(Command::new("cp").arg("-a").args([dir, &old]).status()?.success());
     cluster.restart("node-4")?;

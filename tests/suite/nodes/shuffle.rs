@@ -110,7 +110,8 @@ fn at_rest(cluster: &Cluster) -> Result<Value> {
 
 fn while_dead(cluster: &Cluster, name: &str, fault: Fault) -> Result<()> {
     println!("{name}: {fault:?}");
-    let (dir, old) = (&cluster.process(name)?.dir, cluster.dir().join(format!("old-{name}")));
+    let dir = &cluster.process(name)?.dir;
+    let old = cluster.dir().join(format!("old-{name}"));
     match fault {
         EmptyDisk => cluster.wipe(name)?,
         OlderDisk if old.exists() => {

@@ -15,14 +15,18 @@ const WRITERS: u64 = 4;
 #[test]
 fn a_build_under_writes_shows_its_progress_and_misses_nothing() -> Result<()> {
     let (cluster, mut sql) = with_items(ROWS)?;
-    let (commits, is_built) = (AtomicU64::new(0), AtomicBool::new(false));
-    let (cluster, commits, is_built) = (&cluster, &commits, &is_built);
+    let commits = AtomicU64::new(0);
+    let is_built = AtomicBool::new(false);
+    let cluster = &cluster;
+    let commits = &commits;
+    let is_built = &is_built;
     thread::scope(|scope| {
         let write = |number| scope.spawn(move || write(cluster, number, commits, is_built));
         let writers: Vec<_> = (0..WRITERS).map(write).collect();
         let builder = scope.spawn(move || create_index(&mut sql));
 
-        let (mut watcher, mut seen) = (cluster.sql()?, Vec::new());
+        let mut watcher = cluster.sql()?;
+        let mut seen = Vec::new();
         while !builder.is_finished() {
             let progress = "SELECT tuples_done FROM pg_stat_progress_create_index";
             let done = watcher.value(progress).ok().and_then(|done| done.parse::<u64>().ok());
@@ -45,7 +49,8 @@ fn a_build_under_writes_shows_its_progress_and_misses_nothing() -> Result<()> {
 
 /// Each writer has its own keys, which lie all over the table.
 fn write(cluster: &Cluster, number: u64, commits: &AtomicU64, is_built: &AtomicBool) -> Result<()> {
-    let (mut sql, mut random) = (cluster.sql()?, rand::rng());
+    let mut sql = cluster.sql()?;
+    let mut random = rand::rng();
     while !is_built.load(SeqCst) {
         let [a, b, c] = [(); 3].map(|()| random.random_range(0..ROWS / WRITERS) * WRITERS + number);
         let end = if random.random_bool(0.2) { "ROLLBACK" } else { "COMMIT" };

@@ -56,7 +56,8 @@ fn a_restored_dump_takes_writes_and_is_refused_until_it_is_indexed_again() -> Re
     sql.run("DROP FUNCTION snapdex.scan")?;
     let cluster = Cluster::options().postgres().start()?;
     cluster.sql()?.run("DROP SCHEMA snapdex CASCADE")?;
-    let (from, to) = (source.connection_string(), cluster.connection_string());
+    let from = source.connection_string();
+    let to = cluster.connection_string();
     let restore = format!("pg_dump '{from}' | psql -X --set=ON_ERROR_STOP=1 '{to}'");
     printed(Command::new("bash").args(["-o", "pipefail", "-c", &restore]).output()?)?;
 

@@ -22,7 +22,8 @@ pub fn compare(
     history: &History,
 ) -> Result<()> {
     let answer: Value = serde_json::from_slice(&question.answer)?;
-    let (criteria, hits) = (&question.search.criteria, &answer["hits"]);
+    let criteria = &question.search.criteria;
+    let hits = &answer["hits"];
     same("the total", &hits["total"], json!({"value": tally.total, "relation": "eq"}))?;
 
     let found = hits["hits"].as_array().context("there are no hits")?;

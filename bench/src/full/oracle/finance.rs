@@ -38,8 +38,8 @@ impl Finance {
                     (category["key"].as_str().unwrap_or_default().into(), month(millis / 1000));
                 let cents =
                     bucket["price"]["value"].to_string().trim_end_matches(".0").parse().ok();
-                let (found, expected) =
-                    (bucket["doc_count"].as_u64().zip(cents), expected.remove(&key));
+                let found = bucket["doc_count"].as_u64().zip(cents);
+                let expected = expected.remove(&key);
                 if found != expected {
                     bail!("the report has {found:?} for {key:?}, and not {expected:?}");
                 }

@@ -29,7 +29,8 @@ impl<'a> History<'a> {
     /// Takes the edits out of the records.
     pub fn new(catalogue: &'a Catalogue, rounds: &mut [Vec<Record>]) -> Self {
         let mut tags: Vec<String> = (0..FIRST_SALE).map(|rank| names::tag(rank).into()).collect();
-        let (mut edits, mut moments) = (Vec::new(), 1);
+        let mut edits = Vec::new();
+        let mut moments = 1;
         for round in rounds {
             for record in round.iter_mut() {
                 for (number, moment) in (moments as u32..).zip(&mut record.moments) {

@@ -58,7 +58,8 @@ struct Pass {
 
 /// The verdicts on at most so many samples, on every report, and the drivers' own.
 pub fn judge(catalogue: &Catalogue, mut rounds: Vec<Vec<Record>>, most: usize) -> Result<Value> {
-    let (began, evidence) = (Instant::now(), Evidence::new(false));
+    let began = Instant::now();
+    let evidence = Evidence::new(false);
     let history = History::new(catalogue, &mut rounds);
     let (questions, unsure) = questions(catalogue, &rounds, most);
     if most > 0 {
@@ -91,7 +92,8 @@ pub fn judge(catalogue: &Catalogue, mut rounds: Vec<Vec<Record>>, most: usize) -
 fn questions(catalogue: &Catalogue, rounds: &[Vec<Record>], most: usize) -> (Vec<Question>, usize) {
     let pinned = rounds.iter().flatten().flat_map(|record| &record.audit.samples);
     let mut sure: Vec<(usize, &Sample)> = pinned.map(|sample| (0, sample)).collect();
-    let (mut moment, mut unsure) = (0, 0);
+    let mut moment = 0;
+    let mut unsure = 0;
     for round in rounds {
         let skew = if round.len() > 1 { SKEW_SECONDS } else { 0.0 };
         for place in 0..round[0].moments.len() {

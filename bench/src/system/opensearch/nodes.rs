@@ -67,7 +67,8 @@ fn settings(host: &Host, folder: &Path, number: usize, nodes: usize) -> String {
     let names: Vec<_> = (0..nodes).map(|node| format!("node-{node}")).collect();
     let seed = |node| format!("127.0.0.1:{}", host.port(TRANSPORT_PORTS + node));
     let seeds: Vec<_> = (0..nodes).map(seed).collect();
-    let (http, transport) = (host.port(HTTP_PORTS + number), host.port(TRANSPORT_PORTS + number));
+    let http = host.port(HTTP_PORTS + number);
+    let transport = host.port(TRANSPORT_PORTS + number);
     format!(
         "node.name: node-{number}
 path.data: {data:?}

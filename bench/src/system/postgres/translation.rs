@@ -30,7 +30,8 @@ pub fn statement(search: &Value) -> Result<String> {
     if search["size"] == 0 {
         return Ok(FINANCE_REPORT.into());
     }
-    let (mut of_query, mut needs) = (Needs::default(), Needs::default());
+    let mut of_query = Needs::default();
+    let mut needs = Needs::default();
     let matching = condition(&search["query"], &mut of_query)?;
     let ticked = search.get("post_filter").map(|filter| condition(filter, &mut needs));
     let ticked = ticked.transpose()?.unwrap_or("true".into());

@@ -40,8 +40,10 @@ pub fn plan(home: &Home) -> Result<Manifest> {
         home.path().display()
     );
     let binary = text(&std::env::current_exe()?)?;
-    let (nodes, stores) = (nodes(shape), stores(shape));
-    let (all_nodes, all_stores) = (members(&nodes), members(&stores));
+    let nodes = nodes(shape);
+    let stores = stores(shape);
+    let all_nodes = members(&nodes);
+    let all_stores = members(&stores);
     let cluster = ["--cluster", &shape.cluster, "--nodes", &all_nodes, "--stores", &all_stores];
 
     let process = |place: &Place, role: Role| {

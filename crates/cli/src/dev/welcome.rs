@@ -13,7 +13,9 @@ const FACETED_SEARCH: &str = r#"{"size": 2,
 const FIND_UNICORN: &str = r#"{"query": {"match": {"title": "unicorn"}}}"#;
 
 pub fn text(home: &Home, client: &Client, has_demo: bool) -> String {
-    let (shape, dir, node) = (home.shape(), home.path().display(), &client.nodes[0]);
+    let shape = home.shape();
+    let dir = home.path().display();
+    let node = &client.nodes[0];
     let nodes = count(shape.nodes, "search node");
     let (stores, psql) = match shape.database {
         Database::StandIn => (count(shape.stores, "store"), psql(&client.stores)),
@@ -24,7 +26,8 @@ pub fn text(home: &Home, client: &Client, has_demo: bool) -> String {
         false => (without_demo(&psql, node), "notes"),
     };
     let program = std::env::args_os().next().unwrap_or_else(|| "snapdex".into());
-    let (program, quoted_dir) = (quote(Path::new(&program)), quote(home.path()));
+    let program = quote(Path::new(&program));
+    let quoted_dir = quote(home.path());
     format!(
         "Snapdex is ready, with {nodes} and {stores} in {dir}
 

@@ -97,7 +97,8 @@ pub fn label(cluster: &str, dir: &Path) -> OsString {
 
 impl Server {
     async fn claim(dir: &Path) -> Result<Server> {
-        let (installation, user) = (Installation::find()?, unprivileged_user()?);
+        let installation = Installation::find()?;
+        let user = unprivileged_user()?;
         // The server's user must be able to read what we write.
         umask(Mode::from_bits_truncate(0o022));
         fs::create_dir_all(dir)?;
@@ -216,7 +217,8 @@ fn unprivileged_user() -> Result<Option<User>> {
 /// Puts a folder and all within it on disk. `initdb` would wait for its thousand files one after
 /// another, which on a busy disk took over half a minute.
 fn sync_everything(folder: &Path) -> io::Result<()> {
-    let (mut paths, mut listed) = (vec![folder.to_owned()], 0);
+    let mut paths = vec![folder.to_owned()];
+    let mut listed = 0;
     while let Some(path) = paths.get(listed) {
         if path.is_dir() {
             for entry in fs::read_dir(path)? {

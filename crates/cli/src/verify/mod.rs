@@ -69,7 +69,8 @@ async fn compare(sides: &Sides<'_>) -> Result<Findings> {
     }
     let index_rows = sides.count_index().await?;
     let bar = row_bar("Comparing", index_rows);
-    let (mut findings, mut after) = (Findings::default(), None);
+    let mut findings = Findings::default();
+    let mut after = None;
     let mut rows = Vec::new();
     loop {
         let refill = async {
@@ -124,7 +125,8 @@ impl Findings {
         for (column, cell) in columns.iter().zip(&row.cells) {
             let found = hit.source.get(column);
             if !found.is_some_and(|found| cell.equals(found)) {
-                let (key, found) = (&row.key, found.map_or("absent".into(), Value::to_string));
+                let key = &row.key;
+                let found = found.map_or("absent".into(), Value::to_string);
                 self.note(format!(
                     "key {key}: {column} is {cell} in the table, {found} in the index"
                 ));

@@ -36,11 +36,14 @@ async fn measure(dir: &Path) -> anyhow::Result<()> {
     }
     let mut data = vec![0; bytes];
     rand::fill(&mut data[..]);
-    let (data, leaders) = (Bytes::from(data), Arc::new(leaders));
+    let data = Bytes::from(data);
+    let leaders = Arc::new(leaders);
     let terms = || leaders.iter().map(|group| group.status().borrow().term).sum::<u64>();
-    let (first_terms, end) = (terms(), Instant::now() + Duration::from_secs(seconds as u64));
+    let first_terms = terms();
+    let end = Instant::now() + Duration::from_secs(seconds as u64);
     let writing = (0..leaders.len() * writers).map(|at| {
-        let (group, data) = (leaders[at % leaders.len()].clone(), data.clone());
+        let group = leaders[at % leaders.len()].clone();
+        let data = data.clone();
         tokio::spawn(repeat(end, move || group.propose(data.clone(), None)))
     });
     let writing = futures::future::try_join_all(writing);
@@ -111,7 +114,8 @@ async fn repeat<T, E, F: Future<Output = Result<T, E>>>(
 fn report(what: &str, mut times: Vec<Duration>, seconds: usize) {
     times.sort();
     if let Some(worst) = times.last() {
-        let (median, tail) = (times[times.len() / 2], times[times.len() * 99 / 100]);
+        let median = times[times.len() / 2];
+        let tail = times[times.len() * 99 / 100];
         println!(
             "{} {what} a second: median {median:.2?}, p99 {tail:.2?}, worst {worst:.2?}",
             times.len() / seconds

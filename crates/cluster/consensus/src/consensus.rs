@@ -89,7 +89,9 @@ impl Consensus {
             failure: disk.failure(),
             writer,
         };
-        let (written, purged, synced) = (disk.clone(), disk.clone(), inbox.clone());
+        let written = disk.clone();
+        let purged = disk.clone();
+        let synced = inbox.clone();
         // Each thread ends when the one before it has.
         let threads = [
             spawn("raft", &disk, move || driver::run(&around, &inputs)),
@@ -100,7 +102,8 @@ impl Consensus {
             spawn("raft-purger", &disk, move || purged.keep_purging(&writer_ended)),
         ];
         let groups = Mutex::new(disk.groups().map(|group| (group, Presence::Stored)).collect());
-        let (dir, threads) = (dir.into(), threads.into());
+        let dir = dir.into();
+        let threads = threads.into();
         Ok(Consensus(Arc::new(Shared {
             me,
             options,
@@ -116,7 +119,8 @@ impl Consensus {
 
     /// Adds the handlers for what peers send.
     pub fn routes(&self, router: Router) -> Router {
-        let (bundles, exports) = (self.0.inbox.clone(), self.0.inbox.clone());
+        let bundles = self.0.inbox.clone();
+        let exports = self.0.inbox.clone();
         let router = router.message(move |bundle| bundles.take_bundle(bundle));
         self.0
             .exporter

@@ -157,7 +157,8 @@ impl Hosted {
             Call::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
             Call::MadeRoom => {}
             Call::Fetched(files) => {
-                let (inbox, seat) = (inbox.clone(), self.seat);
+                let inbox = inbox.clone();
+                let seat = self.seat;
                 let report = move |index| inbox.call(seat, Call::Imported(index));
                 self.outlet.push(Event::Import(Import::new(files, report)));
                 self.installing = true;
@@ -184,7 +185,8 @@ impl Hosted {
     }
 
     fn publish_status(&self, me: MemberId) {
-        let (status, old) = (self.member.status(), *self.status.borrow());
+        let status = self.member.status();
+        let old = *self.status.borrow();
         if status != old {
             self.status.send_replace(status);
             if (status.leader == Some(me)) != (old.leader == Some(me)) {
@@ -419,8 +421,8 @@ impl Driver {
             let Some(peer) = around.network.peer(to) else { continue };
             let mut envelopes = envelopes.into_iter().peekable();
             while envelopes.peek().is_some() {
-                let (mut bundle, mut bytes) =
-                    (Bundle { from: around.me, envelopes: Vec::new() }, 0);
+                let mut bundle = Bundle { from: around.me, envelopes: Vec::new() };
+                let mut bytes = 0;
                 while let Some(next) = envelopes.next_if(|_| bytes < BUNDLE_BYTES) {
                     bytes += next.1.size_bytes();
                     bundle.envelopes.push(next);
@@ -433,7 +435,8 @@ impl Driver {
 }
 
 fn start_import(seat: Seat, need: Need, around: &Surroundings) -> AbortHandle {
-    let (fetcher, inbox) = (around.fetcher.clone(), around.inbox.clone());
+    let fetcher = around.fetcher.clone();
+    let inbox = around.inbox.clone();
     let import = async move {
         match fetcher.fetch(need.from, seat.group, need.at_least).await {
             Ok(files) => inbox.call(seat, Call::Fetched(files)),

@@ -33,7 +33,8 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
 impl Disk {
     /// Opens the process's log. One that is damaged is set aside for an empty one, if that is safe.
     pub async fn open_log(&self, network: &Network, options: Options) -> Result<Consensus> {
-        let (me, dir) = (self.0.me, self.0.dir.join(LOG));
+        let me = self.0.me;
+        let dir = self.0.dir.join(LOG);
         let open = || block_in_place(|| Consensus::open_with(&dir, me, network.clone(), options));
         let consensus = match open() {
             Err(damage @ Error::Damaged { .. }) => {
@@ -73,7 +74,8 @@ impl Disk {
 
     /// Keeps a damaged file or folder for good. A folder is moved, and a file gains a second name.
     pub fn set_aside(&self, path: &Path) -> io::Result<()> {
-        let (found, folder) = (path.metadata()?, self.0.dir.join(SET_ASIDE));
+        let found = path.metadata()?;
+        let folder = self.0.dir.join(SET_ASIDE);
         let name = path.file_name().unwrap_or_default().display();
         let kept = folder.join(format!("{name}.{}", found.ino()));
         fs::create_dir_all(&folder)?;

@@ -135,8 +135,10 @@ impl Disk {
 
     /// Has the log and the disk fail together, whichever is first.
     pub(crate) fn bind_to(&self, consensus: &Consensus) {
-        let (disk, failure) = (self.clone(), consensus.failure());
-        let (mut report, ours) = (self.subscribe(), failure.clone());
+        let disk = self.clone();
+        let failure = consensus.failure();
+        let mut report = self.subscribe();
+        let ours = failure.clone();
         tokio::spawn(async move {
             tokio::select! {
                 reason = failure.wait() => reason.into_iter().for_each(|reason| disk.fail(reason)),

@@ -22,7 +22,8 @@ impl Deadlines {
     /// Draws a token for a new pin, and holds a place for it until [`Deadlines::start`].
     pub fn reserve(&self, keep_alive: Duration) -> Result<Token> {
         check(keep_alive)?;
-        let (token, mut deadlines) = (Token::random()?, self.0.lock());
+        let token = Token::random()?;
+        let mut deadlines = self.0.lock();
         if deadlines.len() >= MAX_PINS {
             let reason = format!("{MAX_PINS} snapshots are pinned already; release some");
             return Err(ErrorKind::Overloaded.because(reason));
@@ -39,7 +40,8 @@ impl Deadlines {
     /// Says whether the pin is open and, if so, keeps it for at least `keep_alive` longer.
     pub fn extend(&self, token: Token, keep_alive: Duration) -> Result<bool> {
         check(keep_alive)?;
-        let (mut deadlines, now) = (self.0.lock(), Instant::now());
+        let mut deadlines = self.0.lock();
+        let now = Instant::now();
         let open = deadlines.get_mut(&token).filter(|deadline| **deadline > now);
         Ok(open.map(|deadline| *deadline = (*deadline).max(now + keep_alive)).is_some())
     }
@@ -56,7 +58,8 @@ impl Deadlines {
 
     /// Forgets the pins that have expired, and returns them.
     pub fn take_expired(&self) -> Vec<Token> {
-        let (mut deadlines, now) = (self.0.lock(), Instant::now());
+        let mut deadlines = self.0.lock();
+        let now = Instant::now();
         deadlines.extract_if(|_, deadline| *deadline <= now).map(|(token, _)| token).collect()
     }
 }

@@ -207,7 +207,8 @@ mod tests {
     fn batches_join_up_without_gaps_or_repeats() {
         let feed = Feed::default();
         feed.append((1..=20_000).map(|n| record(3 * n)), Position(60_007));
-        let (mut after, mut read) = (Position(4), Vec::new());
+        let mut after = Position(4);
+        let mut read = Vec::new();
         while after < feed.head() {
             let FeedReply::Batch(batch) = feed.read(after, None) else {
                 panic!("nothing was trimmed")
@@ -267,7 +268,8 @@ mod tests {
     }
 
     fn commit(position: u64, to: u16) -> FeedRecord {
-        let (mut marks, writer) = (Marks::default(), Writer { incarnation: Incarnation(1), id: 1 });
+        let mut marks = Marks::default();
+        let writer = Writer { incarnation: Incarnation(1), id: 1 };
         marks.advance(shard(to), Serial(position));
         let commit = Commit { writer, rolled_back: Default::default(), marks };
         FeedRecord { position: Position(position), event: Event::Commit(commit) }
@@ -279,7 +281,8 @@ mod tests {
         let commits = (2..=20_000).map(|position| commit(position, (position % 100) as u16));
         feed.append([record(1)].into_iter().chain(commits), Position(20_000));
         let read = |after| feed.read(after, Some(vec![shard(70), shard(7)]));
-        let (mut after, mut positions) = (Position(0), Vec::new());
+        let mut after = Position(0);
+        let mut positions = Vec::new();
         while after < feed.head() {
             let FeedReply::Batch(batch) = read(after) else { panic!("nothing was trimmed") };
             positions.extend(batch.records.iter().map(|record| record.position.0));

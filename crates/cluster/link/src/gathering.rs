@@ -76,8 +76,8 @@ impl<T> Gathering<T> {
     /// Queues `item`, or drops it if the queue is closed.
     pub fn push(&self, item: T) -> Presence {
         let mut waiting = self.waiting.lock();
-        let (presence, is_first) =
-            (Presence { _batch: waiting.next.clone() }, waiting.items.is_empty());
+        let presence = Presence { _batch: waiting.next.clone() };
+        let is_first = waiting.items.is_empty();
         if !waiting.is_closed {
             waiting.items.push_back(item);
         }
@@ -96,7 +96,8 @@ impl<T> Gathering<T> {
     pub async fn next(&self, mut fills: impl FnMut(&T) -> bool) -> Vec<T> {
         loop {
             let due = {
-                let (mut waiting, now) = (self.waiting.lock(), Instant::now());
+                let mut waiting = self.waiting.lock();
+                let now = Instant::now();
                 match waiting.due() {
                     Some(due) if due <= now => return self.take(&mut waiting, &mut fills, now),
                     later => later,

@@ -70,7 +70,8 @@ mod tests {
     fn a_new_leader_waits_for_each_node_until_it_speaks_or_its_lease_runs_out() {
         let member = |name: &str| Member { name: name.into(), address: String::new() };
         let nodes = vec![member("prompt"), member("silent")];
-        let (node, start) = (nodes[0].id(), Instant::now());
+        let node = nodes[0].id();
+        let start = Instant::now();
         let leases = Leases::inherit(&nodes, Position(5), start);
         let oldest = |after| leases.oldest(start + after).map(|lease| lease.oldest.0);
 

@@ -162,7 +162,8 @@ impl Link {
             if self.0.stopped.is_cancelled() {
                 stream.close_fenced();
             }
-            let (shared, stream) = (self.0.clone(), stream.clone());
+            let shared = self.0.clone();
+            let stream = stream.clone();
             self.spawn(async move { stream.run(shared.incarnation, &shared.nodes).await });
         }
         index
@@ -182,8 +183,10 @@ impl Shared {
 
     /// Removes unwanted generations from the map, and needless records from the feed.
     async fn upkeep(&self) {
-        let (mut retention, mut trimmed) = (Retention::default(), Trim::default());
-        let (network, report) = (&self.nodes.network, Report::default());
+        let mut retention = Retention::default();
+        let mut trimmed = Trim::default();
+        let network = &self.nodes.network;
+        let report = Report::default();
         loop {
             let _ = timeout(UPKEEP_INTERVAL, self.dropped_one.notified()).await;
             let reports =
@@ -233,7 +236,8 @@ impl Shared {
 
     /// The map as it should be, and the generations that must go to make it so.
     fn split_map(&self) -> (ClusterMap, Vec<Generation>) {
-        let (mut map, wanted) = (Arc::unwrap_or_clone(self.nodes.map.get()), self.indexes.lock());
+        let mut map = Arc::unwrap_or_clone(self.nodes.map.get());
+        let wanted = self.indexes.lock();
         let unwanted = map.layouts.extract_if(.., |generation, _| {
             self.may_drop(*generation) && !wanted.contains_key(generation)
         });

@@ -75,7 +75,8 @@ impl Nodes {
     pub async fn search(&self, search: &Search) -> Result<String> {
         let give_up = Instant::now() + PATIENCE;
         let ask = |node| async move { (node, self.searches.call(node, search).await) };
-        let (mut asked, mut calls) = (Vec::new(), FuturesUnordered::new());
+        let mut asked = Vec::new();
+        let mut calls = FuturesUnordered::new();
         loop {
             if let Some(node) = self.next_coordinator(&asked) {
                 asked.push(node);
@@ -131,7 +132,8 @@ impl Leader {
     where
         R: Request<Reply = Result<T, NotLeader>>,
     {
-        let (mut maps, subject) = (nodes.map.subscribe(), self.subject);
+        let mut maps = nodes.map.subscribe();
+        let subject = self.subject;
         loop {
             let members = maps.borrow().hosts(subject);
             let guess = self.guess.lock().filter(|guess| members.contains(guess));

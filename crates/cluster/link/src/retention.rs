@@ -58,13 +58,16 @@ impl Retention {
     pub fn needless(&self, map: &ClusterMap, feed: &Feed) -> Trim {
         let is_far_back = |position| feed.records_after(position) > self.straggler_records;
         let newcomer_records = STRAGGLERS_A_NEWCOMER * self.straggler_records;
-        let (mut all, mut majorities, mut spared) = (feed.head(), feed.head(), BTreeMap::new());
+        let mut all = feed.head();
+        let mut majorities = feed.head();
+        let mut spared = BTreeMap::new();
         for layout in map.layouts.values() {
             for (shard, nodes) in layout.iter() {
                 let durable = |node| *self.durable.get(&(shard, node)).unwrap_or(&layout.start);
                 let mut positions: Vec<Position> = nodes.iter().copied().map(durable).collect();
                 positions.sort();
-                let (slowest, majority) = (positions[0], positions[(positions.len() - 1) / 2]);
+                let slowest = positions[0];
+                let majority = positions[(positions.len() - 1) / 2];
                 let up = nodes.iter().filter(|node| self.answered.contains(node)).count();
                 if up <= nodes.len() / 2 || is_far_back(majority) {
                     spared.insert(shard, slowest);
@@ -108,8 +111,12 @@ mod tests {
 
     /// One shard, on nodes 1, 2 and 3.
     fn map() -> ClusterMap {
-        let (name, key_column, routing_column) = ("t".into(), "id".into(), "id".into());
-        let (key_type, fields, sort) = (KeyType::Int, vec![], vec![]);
+        let name = "t".into();
+        let key_column = "id".into();
+        let routing_column = "id".into();
+        let key_type = KeyType::Int;
+        let fields = vec![];
+        let sort = vec![];
         let mapping = Mapping { key_column, key_type, fields, source: true, sort };
         let layout = Layout {
             generation: GENERATION,
@@ -134,7 +141,8 @@ mod tests {
     }
 
     fn feed(records: u64) -> Feed {
-        let (feed, event) = (Feed::default(), Event::Incarnation(Succession::default()));
+        let feed = Feed::default();
+        let event = Event::Incarnation(Succession::default());
         let record = |n| FeedRecord { position: Position(n), event: event.clone() };
         feed.append((1..=records).map(record), Position(records));
         feed
@@ -185,7 +193,8 @@ mod tests {
 
     #[test]
     fn the_feed_is_kept_for_the_slowest_replica() {
-        let (mut retention, feed) = (Retention::default(), feed(100));
+        let mut retention = Retention::default();
+        let feed = feed(100);
         let mut after = |heard: &[_]| needless(&mut retention, &feed, heard);
         assert_eq!(after(&[(1, Some(50)), (2, Some(60))]), START, "one has never answered");
         assert_eq!(after(&[(3, Some(40))]), Position(40));
@@ -213,7 +222,8 @@ mod tests {
             [(START.0 + most, START.0), (START.0 + most + 1, START.0 + most + 1)]
         {
             let mut retention = Retention { straggler_records: 100, ..Retention::default() };
-            let (feed, at) = (feed(head), Some(head));
+            let feed = feed(head);
+            let at = Some(head);
             needless(&mut retention, &feed, &[(1, at), (2, at), (3, at), (4, None)]);
             let trim = retention.needless(&moving(), &feed);
             assert_eq!((trim.through.0, floor(trim).0), (head, kept_after));
@@ -223,7 +233,9 @@ mod tests {
     #[test]
     fn the_feed_is_kept_for_a_replica_that_is_being_made_while_its_node_answers() {
         let head = MAX_RECORDS_FOR_STRAGGLERS as u64 + 100;
-        let (mut retention, feed, moving) = (Retention::default(), feed(head), moving());
+        let mut retention = Retention::default();
+        let feed = feed(head);
+        let moving = moving();
         let mut after = |heard: &[_]| {
             needless(&mut retention, &feed, heard);
             floor(retention.needless(&moving, &feed))
@@ -236,7 +248,8 @@ mod tests {
     #[test]
     fn the_feed_is_kept_for_a_replica_that_is_filled_again_however_busy_the_others_are() {
         let mut retention = Retention { straggler_records: 100, ..Retention::default() };
-        let (feed, at) = (feed(300), Some(300));
+        let feed = feed(300);
+        let at = Some(300);
         for (third, kept_after) in [(None, START.0), (Some(START.0), START.0), (Some(50), 50)] {
             let heard = [(1, at), (2, at), (3, third)];
             assert_eq!(needless(&mut retention, &feed, &heard), Position(kept_after));
@@ -257,7 +270,8 @@ mod tests {
             (101, false, false, false),
         ] {
             let mut retention = Retention { straggler_records: 100, ..Retention::default() };
-            let (feed, at) = (feed(50 + behind), Some(50 + behind));
+            let feed = feed(50 + behind);
+            let at = Some(50 + behind);
             needless(&mut retention, &feed, &[(1, at), (2, at), (3, Some(50))]);
             if !answers {
                 needless(&mut retention, &feed, &[(1, at), (2, at)]);
@@ -272,7 +286,8 @@ mod tests {
     #[test]
     fn a_minority_that_is_far_behind_is_left_but_a_majority_never() {
         let head = MAX_RECORDS_FOR_STRAGGLERS as u64 + 100;
-        let (mut retention, feed) = (Retention::default(), feed(head));
+        let mut retention = Retention::default();
+        let feed = feed(head);
         let mut after = |heard: &[_]| needless(&mut retention, &feed, heard);
         assert_eq!(after(&[(1, Some(head)), (2, Some(500)), (3, Some(100))]), Position(100));
         assert_eq!(after(&[(3, Some(99))]), Position(99), "a majority is down, so all is spared");

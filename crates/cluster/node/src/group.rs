@@ -16,7 +16,8 @@ pub fn propose(
     entry: Bytes,
 ) -> impl Future<Output = Result<Logged, NotLeader>> + use<> {
     let term = group.status().borrow().term;
-    let (proposed, group) = (group.propose(entry, Some(term)), group.clone());
+    let proposed = group.propose(entry, Some(term));
+    let group = group.clone();
     async move { proposed.await.map(|index| Logged { index, term }).map_err(|_| not_leader(&group)) }
 }
 

@@ -43,7 +43,8 @@ impl InFlight {
     pub fn hold(&self) -> Hold<'_> {
         let mut holds = self.0.lock();
         holds.last_number += 1;
-        let (number, floor) = (holds.last_number, holds.floor);
+        let number = holds.last_number;
+        let floor = holds.floor;
         holds.open.insert(number, (floor, Instant::now()));
         Hold { in_flight: self, number }
     }

@@ -125,7 +125,8 @@ async fn serve(
     peer_listener: TcpListener,
     http: HttpListener,
 ) -> Result<()> {
-    let (me, name) = (site.member.id(), site.member.name.clone());
+    let me = site.member.id();
+    let name = site.member.name.clone();
     let executor = Executor::start(resources.cores)?;
     let requests = &executor.runtime().clone();
     let network = Network::with_search_runtime(&cluster, requests.clone());
@@ -182,7 +183,8 @@ async fn serve(
     let monitor = Monitor::new(me, directory.clone());
     let router = monitor.routes(router, || false);
     let replicas = replica_runtime(resources.cores)?;
-    let (following_map, following_feed) = (directory.saved.subscribe(), node.clone());
+    let following_map = directory.saved.subscribe();
+    let following_feed = node.clone();
     let keeping = node.clone();
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
     let serving_http = async move {

@@ -89,7 +89,8 @@ pub struct Stopwatch(Counter<f64, AtomicU64>);
 
 impl Stopwatch {
     pub fn time<T>(&self, work: impl FnOnce() -> T) -> T {
-        let (began, result) = (Instant::now(), work());
+        let began = Instant::now();
+        let result = work();
         self.0.inc_by(began.elapsed().as_secs_f64());
         result
     }
@@ -157,7 +158,8 @@ impl Metrics {
         self.search_stages.register(&mut registry);
         let overtaken = "Fresh searches that began again because cleanup overtook them";
         registry.register("search_restarts", overtaken, self.restarts.clone());
-        let (hedges, retries) = (self.hedges.clone(), self.retries.clone());
+        let hedges = self.hedges.clone();
+        let retries = self.retries.clone();
         registry.register(
             "search_hedges",
             "Shares that were late, and went to a second node",
@@ -262,7 +264,8 @@ impl Collector for CommitStages {
 }
 
 fn register_caches(registry: &mut Registry, caches: CacheReport) {
-    let (hits, misses) = (ConstCounter::new(caches.hits), ConstCounter::new(caches.misses));
+    let hits = ConstCounter::new(caches.hits);
+    let misses = ConstCounter::new(caches.misses);
     registry.register("cache_hits", "Aggregations answered from earlier counts", hits);
     registry.register("cache_misses", "Aggregations counted in full, and then kept", misses);
     let size = |size_bytes| ConstGauge::new(size_bytes as i64);

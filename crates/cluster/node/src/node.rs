@@ -97,7 +97,8 @@ impl Node {
 
     pub async fn report(self: Arc<Self>, Report { expected }: Report) -> NodeReport {
         let map_version = self.coordinator.map.borrow().version;
-        let (hosted, until) = (self.shards.all(), Instant::now() + MOMENT);
+        let hosted = self.shards.all();
+        let until = Instant::now() + MOMENT;
         let replicas = hosted.iter().map(|hosted| hosted.report(expected.as_ref(), until));
         NodeReport {
             boot: self.shards.boot(),
@@ -110,7 +111,8 @@ impl Node {
     }
 
     async fn clean_up(self: Arc<Self>, CleanUp { through }: CleanUp) -> Cleaned {
-        let (hosted, until) = (self.shards.all(), Instant::now() + CLEANUP_ROUND);
+        let hosted = self.shards.all();
+        let until = Instant::now() + CLEANUP_ROUND;
         let each = join_all(hosted.iter().map(|hosted| hosted.clean_up(through, until))).await;
         let _ = timeout_at(until, self.shards.shrink_log()).await;
         Cleaned {

@@ -43,7 +43,8 @@ pub async fn gather(directory: &Directory, me: MemberId) -> ClusterStatus {
 }
 
 async fn gather_groups(directory: &Directory, me: MemberId) -> ClusterStatus {
-    let (network, cluster) = (&directory.network, &directory.cluster());
+    let network = &directory.network;
+    let cluster = &directory.cluster();
     let stores = network.survey(&cluster.stores, &Describe, PATIENCE).await;
     let leader = leader(&stores);
     let present = leader.and_then(|leader| leader.present.as_ref());

@@ -81,7 +81,8 @@ impl Horizon {
             let future = horizon.position..=Position(u64::MAX);
             horizon.open.iter().cloned().chain([future]).collect::<Vec<_>>()
         };
-        let (ours, theirs) = (spans(self), spans(other));
+        let ours = spans(self);
+        let theirs = spans(other);
         let shared = ours.iter().flat_map(|our| {
             let reaching = &theirs[theirs.partition_point(|their| their.end() < our.start())..];
             let overlapping = reaching.iter().take_while(|their| their.start() <= our.end());

@@ -44,15 +44,19 @@ impl Canvass<'_> {
             (member, reply.ok().and_then(Result::ok))
         };
         let patience = self.patience + time_to_send(request);
-        let (mut open, mut calls) = (Vec::new(), FuturesUnordered::new());
-        let (mut next, mut last, mut refusals) = (Some(self.guess), self.guess, 0);
+        let mut open = Vec::new();
+        let mut calls = FuturesUnordered::new();
+        let mut next = Some(self.guess);
+        let mut last = self.guess;
+        let mut refusals = 0;
         loop {
             if let Some(member) = next {
                 calls.push(ask(member));
                 open.push(member);
                 last = member;
             }
-            let (mut hint, mut until) = (None, Instant::now() + patience);
+            let mut hint = None;
+            let mut until = Instant::now() + patience;
             while let Ok(Some((member, reply))) = timeout_at(until, calls.next()).await {
                 match reply.map_or(Err(NotLeader::default()), &judge) {
                     Ok(answer) => return (member, answer),

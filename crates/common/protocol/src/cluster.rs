@@ -60,7 +60,8 @@ impl Cluster {
         if self.nodes.is_empty() || self.stores.is_empty() {
             return Err("a cluster needs at least one node and one store".into());
         }
-        let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());
+        let mut ids = HashSet::new();
+        let mut addresses = HashSet::new();
         for member in self.members() {
             if !ids.insert(member.id()) {
                 return Err(format!("two members are called {}; rename one", member.name));

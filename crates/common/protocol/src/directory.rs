@@ -84,7 +84,8 @@ impl Directory {
 
     /// Adds the answers to peers. A node says what it is, for as long as it has no map.
     pub fn routes(&self, router: Router, node: Option<Site>) -> Router {
-        let (directory, network) = (self.clone(), self.network.clone());
+        let directory = self.clone();
+        let network = self.network.clone();
         router
             .request(move |Introduce| std::future::ready(directory.introduce(node.as_ref())))
             .message(move |Announcement { member, has_moved }| learn(&network, &member, has_moved))
@@ -126,7 +127,8 @@ impl Directory {
     }
 
     async fn keep_teaching(&self) {
-        let (mut maps, mut last) = (self.map.subscribe(), self.saved.get());
+        let mut maps = self.map.subscribe();
+        let mut last = self.saved.get();
         loop {
             let map = maps.borrow_and_update().clone();
             self.teach(&last, &map);

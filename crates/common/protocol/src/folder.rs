@@ -78,7 +78,8 @@ fn claim(path: &Path, identity: &Identity) -> io::Result<Folder> {
         }
         Err(error) => return Err(error),
     }
-    let (file, pid) = (path.join("pid"), format!("{}\n", std::process::id()));
+    let file = path.join("pid");
+    let pid = format!("{}\n", std::process::id());
     // On a full disk the old file's block may be the only one to be had. Without even that, the
     // process should still come up, and say what is wrong.
     let _ = write_atomically(&file, pid.as_bytes()).or_else(|_| fs::write(&file, &pid));
@@ -87,7 +88,8 @@ fn claim(path: &Path, identity: &Identity) -> io::Result<Folder> {
 
 /// One sound file is enough to go on with, so a failure here can wait for the next start.
 fn mend_identity(path: &Path, text: &[u8]) {
-    let (plain, spare) = (path.join(IDENTITY), path.join(SPARE_IDENTITY));
+    let plain = path.join(IDENTITY);
+    let spare = path.join(SPARE_IDENTITY);
     if fs::read(&plain).ok().as_deref() != Some(text) {
         tracing::warn!("{} is damaged, and is written again from its spare", plain.display());
         let _ = write_atomically(&plain, text);
@@ -173,7 +175,8 @@ mod tests {
     #[test]
     fn a_folder_serves_one_member_of_one_cluster() {
         let dir = tempfile::tempdir().unwrap();
-        let (path, ours) = (dir.path(), cluster("shop", &["a", "b"]));
+        let path = dir.path();
+        let ours = cluster("shop", &["a", "b"]);
         let held = Folder::claim(path, &ours, "a").unwrap();
         assert!(refusal(path, &ours, "a").contains("another process"));
         drop(held);
@@ -187,7 +190,8 @@ mod tests {
     #[test]
     fn a_first_start_that_was_cut_short_and_then_damaged_is_begun_again() {
         let dir = tempfile::tempdir().unwrap();
-        let (path, ours) = (dir.path(), cluster("shop", &["a"]));
+        let path = dir.path();
+        let ours = cluster("shop", &["a"]);
         fs::create_dir(path.join("identity.spare.new")).unwrap();
         assert!(Folder::claim(path, &ours, "a").is_err() && !path.join(IDENTITY).exists());
         fs::remove_dir(path.join("identity.spare.new")).unwrap();
@@ -198,7 +202,8 @@ mod tests {
     #[test]
     fn a_foreign_folder_is_left_alone() {
         let dir = tempfile::tempdir().unwrap();
-        let (path, ours) = (dir.path(), cluster("shop", &["a"]));
+        let path = dir.path();
+        let ours = cluster("shop", &["a"]);
         fs::write(path.join("thesis.tex"), "").unwrap();
         assert!(refusal(path, &ours, "a").contains("not Snapdex's"));
         fs::write(path.join(IDENTITY), r#"{"format": 99}"#).unwrap();

@@ -48,7 +48,8 @@ impl MapCopy {
     /// All the keepers that an old copy names may have gone, so each other node has a turn as well.
     pub async fn follow(&self, network: &Network) {
         for turn in 0_usize.. {
-            let (held, nodes) = (self.get(), network.nodes());
+            let held = self.get();
+            let nodes = network.nodes();
             let mut sources: Vec<_> = match held.is_blank() {
                 true => {
                     let mut ids = nodes.iter().map(Member::id);

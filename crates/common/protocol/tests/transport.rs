@@ -115,7 +115,8 @@ async fn a_peer_is_found_at_its_new_address_though_another_has_the_old() {
     };
     tokio::spawn(answering("usurper").serve(old, &cluster));
     tokio::spawn(answering("a").serve(new, &cluster));
-    let (network, echo) = (Network::new(&cluster), Echo(Default::default()));
+    let network = Network::new(&cluster);
+    let echo = Echo(Default::default());
     let refusal = network.call(MemberId::of("a"), &echo).await.unwrap_err();
     assert!(refusal.to_string().contains("another member's"), "{refusal}");
 

@@ -36,7 +36,8 @@ impl Units {
 
         let mut places = whole.len() as i64 + i64::from(exponent) + i64::from(scale);
         let shift = |size: i128, digit| size.saturating_mul(10).saturating_add(digit).min(BEYOND);
-        let (mut size, mut exact) = (0, true);
+        let mut size = 0;
+        let mut exact = true;
         for digit in digits.map(|byte| i128::from(byte - b'0')) {
             if places > 0 {
                 size = shift(size, digit);
@@ -60,7 +61,8 @@ impl Units {
 /// Units of `10^-scale` as a number, with no more decimals than it needs.
 pub fn print_trimmed(units: i128, scale: u32) -> String {
     let sign = if units < 0 { "-" } else { "" };
-    let (size, one) = (units.unsigned_abs(), 10_u128.pow(scale));
+    let size = units.unsigned_abs();
+    let one = 10_u128.pow(scale);
     let text = format!("{sign}{}.{:02$}", size / one, size % one, scale as usize);
     text.trim_end_matches('0').trim_end_matches('.').to_owned()
 }

@@ -210,7 +210,8 @@ fn field_types(column: &ColumnType, scaling_factor: Option<f64>) -> Vec<FieldTyp
 }
 
 fn index_sort(settings: Options, mapping: &Mapping) -> Result<Vec<IndexSort>> {
-    let (names, orders) = (settings.list("sort.field"), settings.list("sort.order"));
+    let names = settings.list("sort.field");
+    let orders = settings.list("sort.order");
     if names.len() > MAX_KEYS || (!orders.is_empty() && orders.len() != names.len()) {
         refuse!("[sort.field] takes up to {MAX_KEYS} fields, and [sort.order] an order for each");
     }

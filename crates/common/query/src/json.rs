@@ -64,7 +64,8 @@ impl<'de> Visitor<'de> for Skipping<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut input: A) -> Result<Around<'de>, A::Error> {
-        let (mut members, mut unread) = (Map::with_capacity(USUAL_MEMBERS), None);
+        let mut members = Map::with_capacity(USUAL_MEMBERS);
+        let mut unread = None;
         let values = &Cell::new(1);
         while let Some(name) = input.next_key::<String>()? {
             check_key(&name, &members)?;

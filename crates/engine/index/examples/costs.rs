@@ -75,7 +75,9 @@ fn main() {
 
 impl Bench {
     fn new(replica: Replica, catalogue: Catalogue) -> Self {
-        let (published, random, zero) = (replica.state(), Random::new(1), Duration::ZERO);
+        let published = replica.state();
+        let random = Random::new(1);
+        let zero = Duration::ZERO;
         Bench {
             replica,
             published,

@@ -135,7 +135,8 @@ fn compare(what: &str, askers: &[(&Shard, Snapshot)], bodies: &[String], tries: 
 
 fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     let cpu = || Duration::from(ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
-    let (started, result) = (cpu(), work());
+    let started = cpu();
+    let result = work();
     *total += cpu() - started;
     result
 }
@@ -174,8 +175,9 @@ impl Shard {
     }
 
     fn churn(&mut self, catalogue: &Catalogue) {
-        let (rows, round_percent, mut random) =
-            (catalogue.rows(), self.case.round_percent, Random::new(3));
+        let rows = catalogue.rows();
+        let round_percent = self.case.round_percent;
+        let mut random = Random::new(3);
         let mut ranks = (0..).map(|update| match round_percent {
             Some(percent) => update % (rows * percent / 100),
             None => random.below(rows),
@@ -196,7 +198,8 @@ impl Shard {
     }
 
     fn totals(&self, snapshot: &Snapshot, mapping: &Mapping, requests: &[Request]) -> Vec<u64> {
-        let (state, deadline) = (self.replica.state(), Instant::now() + Duration::from_hours(1));
+        let state = self.replica.state();
+        let deadline = Instant::now() + Duration::from_hours(1);
         let caches = snapdex_search::Caches::new(Default::default());
         let total = |request| {
             let views = state.views(snapshot).unwrap();
@@ -236,7 +239,8 @@ impl Shard {
     }
 
     fn record(&mut self, event: Event) {
-        let (after, position) = (self.replica.received(), Position(self.replica.received().0 + 1));
+        let after = self.replica.received();
+        let position = Position(self.replica.received().0 + 1);
         let records = vec![Arc::new(FeedRecord { position, event })];
         self.replica.feed(&FeedBatch { after, through: position, records }).unwrap();
     }

@@ -70,7 +70,8 @@ struct Table {
 fn main() {
     let numbers: Vec<u64> = std::env::args().skip(1).map(|it| it.parse().unwrap()).collect();
     let [rows, shards, replicas, rate, seconds] = numbers[..] else { panic!("see the usage") };
-    let (catalogue, random) = (Catalogue::new(1, rows), Random::new(2));
+    let catalogue = Catalogue::new(1, rows);
+    let random = Random::new(2);
     let (keys, deleted) = Default::default();
     let mut table = Table { catalogue, shards, random, keys, deleted, writers: 0 };
 
@@ -105,7 +106,8 @@ impl Table {
     fn write(&mut self, shards: &mut [Shard]) {
         self.writers += 1;
         let writer = Writer { incarnation: Incarnation(1), id: self.writers };
-        let (kind, rolls_back) = (self.random.below(100), self.random.percent(2));
+        let kind = self.random.below(100);
+        let rolls_back = self.random.percent(2);
         let rows = if (70..85).contains(&kind) { self.random.within(2..=4) } else { 1 };
         for command in 0..rows {
             let vacant = self.deleted.pop_front_if(|_| (85..92).contains(&kind) && !rolls_back);
@@ -149,12 +151,13 @@ impl Table {
     }
 
     fn search(&mut self, shards: &[Shard], costs: &mut Costs) {
-        let (body, mapping) =
-            (self.catalogue.fresh_search(&mut self.random).body, table::mapping());
+        let body = self.catalogue.fresh_search(&mut self.random).body;
+        let mapping = table::mapping();
         let request = Request::parse(&Body::parse(&body).unwrap(), &mapping, 0).unwrap();
         let caches = snapdex_search::Caches::new(Default::default());
         let views = shards.iter().flat_map(|shard| shard.published.views(&shard.now()).unwrap());
-        let (views, deadline) = (Vec::from_iter(views), Instant::now() + Duration::from_hours(1));
+        let views = Vec::from_iter(views);
+        let deadline = Instant::now() + Duration::from_hours(1);
         costs.parts += views.len() as u64;
         timed(&mut costs.searches, || {
             snapdex_search::answer(&request, &mapping, &views, caches.of_index(0, false), deadline)
@@ -168,7 +171,8 @@ impl Shard {
         let dir = TempDir::new().unwrap();
         let replica =
             Replica::open(dir.path(), SHARD, table::mapping().into(), Position(0)).unwrap();
-        let (published, pin) = (replica.state(), Snapshot::at(Position(0)));
+        let published = replica.state();
+        let pin = Snapshot::at(Position(0));
         let mut shard =
             Shard { replica, published, changes: vec![], commits: vec![], pin, _dir: dir };
         let mut ids =
@@ -202,8 +206,8 @@ impl Shard {
 
     fn send(&mut self, versions: &mut u64) {
         if !self.changes.is_empty() {
-            let (first, changes) =
-                (self.replica.stream().1.0 + 1, std::mem::take(&mut self.changes));
+            let first = self.replica.stream().1.0 + 1;
+            let changes = std::mem::take(&mut self.changes);
             let is_row = |change: &&Change| matches!(change, Change::Version(..) | Change::Base(_));
             *versions += changes.iter().filter(is_row).count() as u64;
             let batch = Batch { incarnation: Incarnation(1), first: Serial(first), changes };
@@ -270,7 +274,8 @@ impl Costs {
 
 fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     let cpu = || Duration::from(ClockId::CLOCK_PROCESS_CPUTIME_ID.now().unwrap());
-    let (started, result) = (cpu(), work());
+    let started = cpu();
+    let result = work();
     *total += cpu() - started;
     result
 }

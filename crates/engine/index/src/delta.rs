@@ -30,14 +30,16 @@ impl Delta {
 
     /// Adds what happened next.
     pub fn add(&mut self, later: &Delta) {
-        let (began, ended) = (self.began.bitmap_mut(), self.ended.bitmap_mut());
+        let began = self.began.bitmap_mut();
+        let ended = self.ended.bitmap_mut();
         if later.len() <= FEW_DOCS {
             later.began.iter().for_each(|doc| _ = began.insert(doc.0));
             for Doc(doc) in later.ended.iter() {
                 _ = began.remove(doc) || ended.insert(doc);
             }
         } else {
-            let (later_began, later_ended) = (later.began.bitmap(), later.ended.bitmap());
+            let later_began = later.began.bitmap();
+            let later_ended = later.ended.bitmap();
             *ended |= &*later_ended - &*began;
             *began -= &*later_ended;
             *began |= &*later_began;

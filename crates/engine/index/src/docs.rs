@@ -81,7 +81,8 @@ impl Default for Docs {
 
 impl FromIterator<Doc> for Docs {
     fn from_iter<I: IntoIterator<Item = Doc>>(docs: I) -> Self {
-        let (mut all, mut docs) = (Docs::default(), docs.into_iter().peekable());
+        let mut all = Docs::default();
+        let mut docs = docs.into_iter().peekable();
         docs.by_ref().take(FEW).for_each(|doc| all.insert(doc));
         if docs.peek().is_some() {
             // A bitmap takes docs far sooner if they are in order.
@@ -96,7 +97,8 @@ impl FromIterator<Doc> for Docs {
 /// As the gaps between docs, which for one doc or for a dense list take fewer bytes than the docs.
 impl Serialize for Docs {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut gaps, mut last) = (serializer.serialize_seq(Some(self.len() as usize))?, 0);
+        let mut gaps = serializer.serialize_seq(Some(self.len() as usize))?;
+        let mut last = 0;
         for Doc(doc) in self.iter() {
             gaps.serialize_element(&(doc - std::mem::replace(&mut last, doc)))?;
         }
@@ -126,7 +128,8 @@ mod tests {
     proptest! {
         #[test]
         fn it_holds_what_a_set_would(docs in prop::collection::vec((0..9_u32).prop_map(Doc), 0..9)) {
-            let (plain, mut inserted) = (BTreeSet::from_iter(docs.clone()), Docs::default());
+            let plain = BTreeSet::from_iter(docs.clone());
+            let mut inserted = Docs::default();
             docs.iter().for_each(|&doc| inserted.insert(doc));
             let read = postcard::from_bytes(&postcard::to_stdvec(&inserted).unwrap()).unwrap();
             for docs in [inserted, read, Docs::from_iter(docs)] {

@@ -117,7 +117,8 @@ impl Folder {
     /// Takes in every file in `source`, by a hard link where it can.
     pub fn import(&self, source: &Path) -> Result<()> {
         for name in list(source)? {
-            let (from, to) = (source.join(&name), self.0.join(&name));
+            let from = source.join(&name);
+            let to = self.0.join(&name);
             fs::hard_link(&from, &to)
                 .or_else(|_| fs::copy(&from, &to).map(drop))
                 .map_err(IndexError::io(&from))?;

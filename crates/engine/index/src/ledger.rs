@@ -49,7 +49,9 @@ pub struct Ledger {
 impl Ledger {
     /// A ledger of which its files know everything.
     pub fn new(id: FileId, newest: View, history: History, unresolved: Unresolved) -> Self {
-        let (docs, news, past) = (newest.part().len(), List::default(), PastViews::default());
+        let docs = newest.part().len();
+        let news = List::default();
+        let past = PastViews::default();
         Ledger { id, docs, newest, history, unresolved, news, past }
     }
 

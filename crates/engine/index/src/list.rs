@@ -165,7 +165,9 @@ mod tests {
     proptest! {
         #[test]
         fn it_and_its_clones_hold_what_a_deque_would(steps in prop::collection::vec(0..8, 0..200)) {
-            let (mut list, mut plain, mut clones) = (List::default(), VecDeque::new(), Vec::new());
+            let mut list = List::default();
+            let mut plain = VecDeque::new();
+            let mut clones = Vec::new();
             for (item, step) in steps.into_iter().enumerate() {
                 match step {
                     0 => _ = (list.push_front(item), plain.push_front(item)),

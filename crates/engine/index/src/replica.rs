@@ -66,7 +66,8 @@ impl Replica {
         let folder = match Folder::current(dir)? {
             Some(folder) => folder,
             None => {
-                let (staged, manifest) = (Folder::stage(dir)?, Manifest::empty(shard, start));
+                let staged = Folder::stage(dir)?;
+                let manifest = Manifest::empty(shard, start);
                 staged.publish(manifest.id, &manifest)?;
                 staged.promote(dir)?
             }
@@ -387,7 +388,8 @@ impl Replica {
 
     fn start_tail(&mut self) {
         let tail = Part::Tail(Arc::new(Tail::new(self.mapping.clone())));
-        let (history, unresolved) = (History::default(), Unresolved::default());
+        let history = History::default();
+        let unresolved = Unresolved::default();
         let ledger = Ledger::new(self.next_id(), View::none(tail), history, unresolved);
         self.state.ledgers.push(Arc::new(ledger));
     }

@@ -59,7 +59,8 @@ impl Rewrite {
     pub fn run(folder: &Folder, scribe: &Scribe, plan: &Plan) -> Result<Self> {
         let Plan { inputs, position, .. } = plan;
         let parts: Vec<Part> = inputs.iter().map(|input| input.part().clone()).collect();
-        let (mut outputs, mut live) = (Vec::new(), None);
+        let mut outputs = Vec::new();
+        let mut live = None;
         // The live output is written last, since its map is the one that must be kept.
         for (id, kinds) in plan.outputs.iter().rev() {
             let taken: Vec<DocSet> = inputs.iter().map(|input| docs_of(input, kinds)).collect();
@@ -67,7 +68,8 @@ impl Rewrite {
             let keep = |input: usize, doc| taken[input].contains(doc);
             let (segment, map) = scribe.write(&path, &parts, keep)?;
 
-            let (segment, renumbering) = (Part::Segment(Arc::new(segment)), Renumbering(map));
+            let segment = Part::Segment(Arc::new(segment));
+            let renumbering = Renumbering(map);
             let takes_live = kinds.contains(&Kind::Live);
             let unresolved = takes_live.then(|| renumbering.unresolved(inputs));
             let output = renumbering.ledger(*id, segment, inputs, unresolved.unwrap_or_default());

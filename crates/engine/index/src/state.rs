@@ -186,7 +186,8 @@ impl State {
 
     /// The replica's figures. This takes time in proportion to its unresolved writers.
     pub fn stats(&self) -> Stats {
-        let (position, horizon) = (self.position, self.progress.horizon.position());
+        let position = self.position;
+        let horizon = self.progress.horizon.position();
         let mut stats = Stats { position, horizon, ready: self.is_ready(), ..Stats::default() };
         let mut writers = BTreeSet::new();
         for ledger in &self.ledgers {

@@ -53,7 +53,8 @@ struct Shard {
 
 impl Shard {
     fn built(rows: i64) -> Self {
-        let (dir, heap_bytes_before) = (TempDir::new().unwrap(), HEAP_BYTES.get());
+        let dir = TempDir::new().unwrap();
+        let heap_bytes_before = HEAP_BYTES.get();
         let replica = open(dir.path(), Position(0)).unwrap().with_limits(Limits::default());
         let mut shard = Shard { replica, dir, pins: Vec::new(), heap_bytes_before };
         shard.send((0..rows).map(|key| Change::Base(row(key, &label(key, 0)))));
@@ -63,13 +64,15 @@ impl Shard {
     }
 
     fn send(&mut self, changes: impl IntoIterator<Item = Change>) {
-        let (first, changes) = (Serial(self.replica.stream().1.0 + 1), Vec::from_iter(changes));
+        let first = Serial(self.replica.stream().1.0 + 1);
+        let changes = Vec::from_iter(changes);
         let batch = Batch { incarnation: Incarnation(1), first, changes };
         self.replica.apply(self.replica.log_index() + 1, Some(batch));
     }
 
     fn record(&mut self, event: Event) {
-        let (after, position) = (self.replica.received(), Position(self.replica.received().0 + 1));
+        let after = self.replica.received();
+        let position = Position(self.replica.received().0 + 1);
         let records = vec![Arc::new(FeedRecord { position, event })];
         self.replica.feed(&FeedBatch { after, through: position, records }).unwrap();
     }
@@ -139,7 +142,8 @@ fn label(key: i64, round: u32) -> String {
 fn a_pin_costs_one_more_version_a_row_and_gives_it_all_back() {
     const ROWS: i64 = 20_000;
     let mut shard = Shard::built(ROWS);
-    let (fresh_disk, fresh_heap) = (shard.disk_bytes(), shard.heap_bytes());
+    let fresh_disk = shard.disk_bytes();
+    let fresh_heap = shard.heap_bytes();
     shard.pins.push(shard.now());
 
     for round in 1..=20 {
@@ -168,7 +172,8 @@ fn a_pin_costs_one_more_version_a_row_and_gives_it_all_back() {
     let Stats { dead_versions, side_records, orphaned_side_records, .. } = shard.stats();
     assert_eq!([dead_versions, side_records, orphaned_side_records], [0; 3]);
     assert_eq!(read(&shard.replica.state(), &pin), Err(Unproven::Closed));
-    let (disk, heap) = (shard.disk_bytes(), shard.heap_bytes());
+    let disk = shard.disk_bytes();
+    let heap = shard.heap_bytes();
     println!("disk {disk} against {fresh_disk}, heap {heap} against {fresh_heap}");
     assert!(disk <= 1.2 * fresh_disk);
     // Memory is the heap and the segments, which are mapped.
@@ -178,7 +183,8 @@ fn a_pin_costs_one_more_version_a_row_and_gives_it_all_back() {
 #[test]
 fn steady_updates_leave_live_segments_mostly_live() {
     const ROWS: i64 = 30_000;
-    let (mut shard, rng) = (Shard::built(ROWS), &mut StdRng::seed_from_u64(1));
+    let mut shard = Shard::built(ROWS);
+    let rng = &mut StdRng::seed_from_u64(1);
     let mut rounds = vec![0; ROWS as usize];
     let mut pinned = Vec::new();
     let stepped_over = |shard: &Shard| {

@@ -197,7 +197,8 @@ fn a_bad_transfer_is_not_installed() {
 fn a_failed_checkpoint_can_be_tried_again() {
     let (mut replica, dir) = built();
     update(&mut replica, 0..10);
-    let (folder, away) = (folder(&replica), dir.path().join("away"));
+    let folder = folder(&replica);
+    let away = dir.path().join("away");
     fs::rename(&folder, &away).unwrap();
     let job = replica.start_checkpoint().unwrap();
     assert!(matches!(replica.finish(job.run()), Err(IndexError::Io { .. })));
@@ -216,7 +217,8 @@ fn a_checkpoint_writes_only_what_is_new() {
     assert!(replica.start_checkpoint().is_none());
 
     let before = files(&replica);
-    let (after, through) = (replica.received(), Position(50));
+    let after = replica.received();
+    let through = Position(50);
     replica.feed(&FeedBatch { after, through, records: Vec::new() }).unwrap();
     checkpoint(&mut replica);
     assert_eq!(replica.checkpoint().position, through);

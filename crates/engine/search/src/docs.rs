@@ -339,7 +339,8 @@ impl DocSet {
         deadline: &Deadline,
         mut retain: impl FnMut(&mut Vec<Doc>) -> Result<()>,
     ) -> Result<Self> {
-        let (mut kept, mut docs) = (DocSet::new(self.reach().end.0), Vec::new());
+        let mut kept = DocSet::new(self.reach().end.0);
+        let mut docs = Vec::new();
         self.each_block(deadline, |block| {
             block.clone_into(&mut docs);
             retain(&mut docs)?;
@@ -396,7 +397,8 @@ fn sort_runs(docs: &mut Vec<Doc>) {
     if others.len() > 1 {
         sort_runs(&mut others);
     }
-    let (mut from, mut to) = (first, 0);
+    let mut from = first;
+    let mut to = 0;
     for doc in others {
         let before = count_before(&docs[from..], doc);
         docs.copy_within(from..from + before, to);

@@ -66,7 +66,8 @@ impl Figures {
         }
         // If there is an infinity or a NaN, it is an extreme, and the two decide the sum.
         let (least, most) = self.extremes.unwrap_or_default();
-        let (least, most) = (number_to_double(least as i64), number_to_double(most as i64));
+        let least = number_to_double(least as i64);
+        let most = number_to_double(most as i64);
         if least.is_finite() && most.is_finite() {
             nearest_double(&self.sum, DOUBLE_SHIFT)
         } else {

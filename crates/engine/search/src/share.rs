@@ -68,7 +68,8 @@ impl<'a> Share<'a> {
         cache: Cache<'a>,
         deadline: impl Pace,
     ) -> Self {
-        let (deadline, cache) = (Deadline::new(deadline), cache.for_request(request));
+        let deadline = Deadline::new(deadline);
+        let cache = cache.for_request(request);
         Share { request, mapping, views, cache, deadline, matches: None, candidates: None }
     }
 
@@ -92,7 +93,8 @@ impl<'a> Share<'a> {
     /// Works out the reply to a round.
     pub fn reply(&mut self, round: &Round) -> Result<Partial> {
         self.deadline.check()?;
-        let (words, mut partial) = (Words::of(self.request), Partial::default());
+        let words = Words::of(self.request);
+        let mut partial = Partial::default();
         partial.hits = match &round.task {
             Task::None => None,
             Task::Rank(..) if self.needs_only_a_total() => {
@@ -125,8 +127,10 @@ impl<'a> Share<'a> {
 
     /// Finds the matches, and gives the statistics of the words if it `counts_words`.
     fn find(&mut self, words: &Words, counts_words: bool) -> Result<Vec<WordStatistics>> {
-        let (request, mut statistics) = (self.request, words.nothing());
-        let (mut rows, mut candidates) = (Rows::default(), Vec::new());
+        let request = self.request;
+        let mut statistics = words.nothing();
+        let mut rows = Rows::default();
+        let mut candidates = Vec::new();
         // A page that is ranked by several words or clauses needs all the matches, as aggregations do.
         let is_plain = words.is_empty() || matches!(request.query, Query::Word { .. });
         let may_count =

@@ -258,7 +258,8 @@ mod wide {
 
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
     pub fn sift(pages: &Pages, docs: &mut [Doc]) -> usize {
-        let (mut kept, whole) = (0, docs.len() / LANES * LANES);
+        let mut kept = 0;
+        let whole = docs.len() / LANES * LANES;
         for at in (0..whole).step_by(LANES) {
             let [first, last] = [docs[at], docs[at + LANES - 1]].map(|doc| doc.index() / PAGE_DOCS);
             let Some(page) = pages.get(first).filter(|_| first == last) else {

@@ -77,7 +77,8 @@ impl Lineage {
     /// Moves on by some flips.
     pub fn note(&mut self, docs: &[Doc]) {
         let mut log = self.log.write();
-        let (room, behind) = (log.room, log.last() - self.moment.flip);
+        let room = log.room;
+        let behind = log.last() - self.moment.flip;
         if docs.len() > room / FLOOD_RATIO || behind >= u32::MAX.into() {
             drop(log);
             return *self = Lineage::with_room(room);
@@ -95,7 +96,8 @@ impl Lineage {
 
     /// The docs that are otherwise than at `then`, ascending, if that takes at most so many flips.
     pub fn changes_since(&self, then: Moment, most: usize) -> Option<Vec<Doc>> {
-        let (mut ends, mut docs) = ([self.moment.flip, then.flip], Vec::new());
+        let mut ends = [self.moment.flip, then.flip];
+        let mut docs = Vec::new();
         let log = (then.tree == self.moment.tree).then(|| self.log.read())?;
         while ends[0] != ends[1] {
             // The later of two flips cannot be an ancestor of the other.

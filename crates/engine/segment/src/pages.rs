@@ -120,7 +120,8 @@ impl Pages {
 
 impl FromIterator<u64> for Pages {
     fn from_iter<I: IntoIterator<Item = u64>>(words: I) -> Self {
-        let (mut pages, mut words) = (Pages::default(), words.into_iter().peekable());
+        let mut pages = Pages::default();
+        let mut words = words.into_iter().peekable();
         for page in 0.. {
             if words.peek().is_none() {
                 break;

@@ -292,7 +292,8 @@ impl Visible {
         self.count = self.count.wrapping_add_signed(change * docs.len() as i64);
         let reader = part.reader();
         for field in reader.term_fields() {
-            let (lengths, totals) = (reader.lengths(field), &mut self.totals[field.index()]);
+            let lengths = reader.lengths(field);
+            let totals = &mut self.totals[field.index()];
             docs.iter().for_each(|&doc| totals.add(lengths.get(doc), change));
         }
     }
@@ -301,7 +302,8 @@ impl Visible {
         self.count = docs_in(&self.pages).count() as u64;
         let reader = part.reader();
         for field in reader.term_fields() {
-            let (lengths, mut totals) = (reader.lengths(field), FieldTotals::default());
+            let lengths = reader.lengths(field);
+            let mut totals = FieldTotals::default();
             match lengths.lengths.as_constant() {
                 Some(length) => totals.add(length as u32, self.count as i64),
                 None => docs_in(&self.pages).for_each(|doc| totals.add(lengths.get(doc), 1)),

@@ -63,7 +63,8 @@ pub fn scale(kind: FieldType) -> u8 {
 
 /// A whole number of a field's units, with the point in its place.
 pub fn exact(units: impl Display, kind: FieldType) -> String {
-    let (units, scale) = (units.to_string(), usize::from(scale(kind)));
+    let units = units.to_string();
+    let scale = usize::from(scale(kind));
     let sign = if units.starts_with('-') { "-" } else { "" };
     let digits = format!("{:0>1$}", &units[sign.len()..], scale + 1);
     let (whole, mut decimals) = digits.split_at(digits.len() - scale);

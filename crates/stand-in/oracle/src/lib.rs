@@ -111,7 +111,8 @@ fn fold<State: Send>(
 ) -> Result<State> {
     let threads = rayon::current_num_threads().min(rows.chunks());
     let one_thread = |first_chunk| {
-        let (mut state, mut outcome) = (start(), Ok(()));
+        let mut state = start();
+        let mut outcome = Ok(());
         for chunk in (first_chunk..rows.chunks()).step_by(threads) {
             rows.visit(chunk, &mut |row| {
                 if outcome.is_ok() {

@@ -118,7 +118,8 @@ pub fn as_double(units: f64, kind: FieldType) -> f64 {
 }
 
 fn double_units(value: f64) -> BigInt {
-    let (exponent, fraction) = ((value.to_bits() >> 52) & 0x7ff, value.to_bits() % (1 << 52));
+    let exponent = (value.to_bits() >> 52) & 0x7ff;
+    let fraction = value.to_bits() % (1 << 52);
     let size = match exponent {
         0 => BigInt::from(fraction),
         _ => BigInt::from((1 << 52) + fraction) << (exponent - 1),

@@ -182,7 +182,8 @@ impl<'a> Report<'a> {
         keyed: bool,
         heads: impl Iterator<Item = (Label, String, Object)>,
     ) -> Result<Object> {
-        let (mut by_name, mut in_order) = (Object::default(), Vec::new());
+        let mut by_name = Object::default();
+        let mut in_order = Vec::new();
         for (label, name, head) in heads {
             take_one(&self.buckets_left)?;
             let bucket = all.get(&label);
@@ -229,7 +230,8 @@ impl<'a> Report<'a> {
         let Some((&place, rest)) = path.split_first() else {
             return Some(Figure::Count(bucket.count));
         };
-        let (sub, tally) = (&subs[place], &bucket.tallies[place]);
+        let sub = &subs[place];
+        let tally = &bucket.tallies[place];
         if let AggregationKind::Metric(metric) = &sub.kind {
             return tally.figures.get(figure?, self.kind(&metric.values));
         }

@@ -97,7 +97,8 @@ fn phrases_overlap_and_clauses_add_up() {
     let table = Table::texts(&["a a a", "a b a", "b c c", "c c c"]);
     let score = |query: Json| table.scores(query).split([' ', '=']).nth(1).unwrap().parse::<f64>();
     let idf = 2_f64.ln();
-    let (a, b) = (idf * 2.0 / 3.2, idf / 2.2);
+    let a = idf * 2.0 / 3.2;
+    let b = idf / 2.2;
     for (query, expected) in [
         (json!({"match_phrase": {"f": "a a"}}), 2.0 * a),
         (json!({"match": {"f": {"query": "a b", "operator": "and"}}}), a + b),

@@ -81,8 +81,11 @@ impl Checkpoint {
         if magic != MAGIC {
             return Err(invalid("it is not a checkpoint, or is in another version's format"));
         }
-        let (mut position, mut notes, mut tables) = (Position(0), Vec::new(), Vec::<Table>::new());
-        let (mut buffer, mut last_row) = (Vec::new(), None);
+        let mut position = Position(0);
+        let mut notes = Vec::new();
+        let mut tables = Vec::<Table>::new();
+        let mut buffer = Vec::new();
+        let mut last_row = None;
         loop {
             match read_frame(input, &mut buffer)? {
                 Frame::Begin(at) => position = at,
@@ -122,7 +125,8 @@ impl Checkpoint {
 
     fn write_versions(&self, table: &Table, out: &mut impl Write) -> io::Result<()> {
         let slots = table.heap.read().slot_count();
-        let (mut pending, mut bytes) = (Vec::new(), 0);
+        let mut pending = Vec::new();
+        let mut bytes = 0;
         for start in (0..slots).step_by(CHUNK as usize) {
             for stored in self.chunk(table, start..slots.min(start.saturating_add(CHUNK))) {
                 bytes += size_of::<Stored>() + stored.1.as_ref().map_or(0, Row::size_bytes);
@@ -137,7 +141,8 @@ impl Checkpoint {
     }
 
     fn chunk(&self, table: &Table, slots: std::ops::Range<u32>) -> Vec<Stored> {
-        let (heap, mut chunk) = (table.heap.read(), Vec::<Stored>::new());
+        let heap = table.heap.read();
+        let mut chunk = Vec::<Stored>::new();
         for slot in slots {
             let mut versions = heap.versions(Slot(slot)).peekable();
             while let Some(version) = versions.next() {
@@ -160,7 +165,8 @@ fn versions_frame(versions: &[Stored]) -> Frame<'_> {
 
 /// Where rows moved to is not kept: only a READ COMMITTED statement asks, and none outlives this.
 fn load(table: &Table, versions: Vec<(Position, Option<&[u8]>)>, last_row: &mut Option<Row>) {
-    let (mut heap, key_column) = (table.heap.write(), table.schema().key);
+    let mut heap = table.heap.write();
+    let key_column = table.schema().key;
     for (since, bytes) in versions {
         match (bytes.map(Row::from_bytes), last_row.take()) {
             (Some(row), _) => heap.put(row.key(key_column), last_row.insert(row).clone(), since),

@@ -86,7 +86,8 @@ impl Database {
 
     /// How many versions its tables hold.
     pub fn census(&self) -> Census {
-        let (kept, mut census) = (self.kept(), Census::default());
+        let kept = self.kept();
+        let mut census = Census::default();
         self.tables().iter().for_each(|table| table.heap.read().count(&kept, &mut census));
         census
     }

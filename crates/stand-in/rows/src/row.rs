@@ -75,7 +75,8 @@ impl Row {
 
     /// Calls `each` with the place and value of each of these columns, which are in order.
     pub fn project(&self, columns: &[usize], mut each: impl FnMut(usize, Datum)) {
-        let (mut packed, mut next) = (self.packed(), 0);
+        let mut packed = self.packed();
+        let mut next = 0;
         for &column in columns {
             each(column, packed.nth(column - next).map_or(Datum::Null, Packed::unpack));
             next = column + 1;

@@ -44,7 +44,8 @@ impl Entry {
         if !(ordered || low == high) || !low.into_iter().chain(high).all(|end| kind.holds(end)) {
             return None;
         }
-        let (low, high) = (low.map_or(Some(0), digest)?, high.map_or(Some(u64::MAX), digest)?);
+        let low = low.map_or(Some(0), digest)?;
+        let high = high.map_or(Some(u64::MAX), digest)?;
         Some(Entry::new(low, Slot(0))..=Entry::new(high, Slot(u32::MAX)))
     }
 }

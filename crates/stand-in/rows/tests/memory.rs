@@ -93,7 +93,8 @@ async fn a_listing_with_an_index_on_its_seller_takes_at_most_300_bytes() -> Resu
     let database = Database::new();
     let listings = listings(&database).await?;
 
-    let (mut load, mut packed_bytes) = (begin(&database)?, 0);
+    let mut load = begin(&database)?;
+    let mut packed_bytes = 0;
     for id in catalogue.ids() {
         let row = row(&listings, &catalogue.listing(id))?;
         packed_bytes += row.size_bytes();
@@ -102,7 +103,8 @@ async fn a_listing_with_an_index_on_its_seller_takes_at_most_300_bytes() -> Resu
     let used = || (IN_USE_BYTES.load(Ordering::Relaxed) - before) / ROWS as usize;
     let open = used();
     load.commit()?;
-    let (packed, committed) = (packed_bytes / ROWS as usize, used());
+    let packed = packed_bytes / ROWS as usize;
+    let committed = used();
     println!("bytes a row: {packed} packed, {open} before the commit, {committed} after it");
     assert!((packed..=300).contains(&committed));
     Ok(())
@@ -114,20 +116,25 @@ async fn a_listing_with_an_index_on_its_seller_takes_at_most_300_bytes() -> Resu
 async fn memory_levels_off_under_updates_deletions_and_insertions_beside_a_pin() -> Result<()> {
     const LIVE: usize = 5_000;
     let (_turn, catalogue) = (TURN.lock().await, Catalogue::new(1, ROWS as u64));
-    let (mut ids, mut random) = (Vec::from_iter(catalogue.ids().take(LIVE)), Random::new(1));
-    let (mut unused_ids, database) = (ROWS + 1.., Database::new());
+    let mut ids = Vec::from_iter(catalogue.ids().take(LIVE));
+    let mut random = Random::new(1);
+    let mut unused_ids = ROWS + 1..;
+    let database = Database::new();
     let before = IN_USE_BYTES.load(Ordering::Relaxed);
     let used = || (IN_USE_BYTES.load(Ordering::Relaxed) - before) / LIVE;
-    let (listings, mut load) = (listings(&database).await?, begin(&database)?);
+    let listings = listings(&database).await?;
+    let mut load = begin(&database)?;
     for &id in &ids {
         load.insert(&listings, row(&listings, &catalogue.listing(id))?, OnConflict::Fail).await?;
     }
     load.commit()?;
 
-    let (pin, mut cleaning, mut levels) =
-        (database.snapshot("a pin"), Duration::ZERO, vec![used()]);
+    let pin = database.snapshot("a pin");
+    let mut cleaning = Duration::ZERO;
+    let mut levels = vec![used()];
     for write in 1..=120 * LIVE {
-        let (id, mut edit) = (&mut ids[random.below(LIVE as u64) as usize], begin(&database)?);
+        let id = &mut ids[random.below(LIVE as u64) as usize];
+        let mut edit = begin(&database)?;
         let old = edit.view(&listings).get(&Key::Int(*id)).next().expect("it is live");
         let other = catalogue.listing(random.within(1..=ROWS as u64 - 1) as i64);
         edit.delete(&listings, &old).await?;
@@ -146,7 +153,8 @@ async fn memory_levels_off_under_updates_deletions_and_insertions_beside_a_pin()
     }
     drop(pin);
     database.clean(|| {});
-    let (released, each) = (used(), cleaning / (120 * LIVE as u32));
+    let released = used();
+    let each = cleaning / (120 * LIVE as u32);
     println!("bytes a row: {levels:?}, then {released} without the pin; {each:?} to clean a write");
     assert!(levels[3] * 100 <= levels[1] * 103 && levels[3] <= 3 * levels[0]);
     assert!(released * 10 <= levels[0] * 13);

@@ -47,7 +47,8 @@ impl Backends {
         while register.entries.contains_key(&pid) {
             pid = pid % i32::MAX + 1;
         }
-        let (secret, cancel) = (rand::random(), watch::Sender::new(()));
+        let secret = rand::random();
+        let cancel = watch::Sender::new(());
         let entry = Arc::new(Entry { secret, cancel, owner: Mutex::default() });
         register.last_pid = pid;
         register.entries.insert(pid, entry.clone());

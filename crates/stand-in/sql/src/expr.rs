@@ -136,7 +136,8 @@ impl Expr {
 
     /// Every node, this one first.
     pub fn nodes(&self) -> impl Iterator<Item = &Expr> {
-        let (mut next, mut rest) = (Some(self), Vec::new());
+        let mut next = Some(self);
+        let mut rest = Vec::new();
         std::iter::from_fn(move || {
             let node = next.take().or_else(|| rest.pop())?;
             rest.extend(&node.args);
@@ -218,7 +219,8 @@ impl Expr {
 }
 
 pub(crate) fn eval_all(exprs: &[Expr], row: &[Value], env: &Env) -> Result<Vec<Value>> {
-    let (mut values, mut bytes) = (Vec::with_capacity(exprs.len()), 0);
+    let mut values = Vec::with_capacity(exprs.len());
+    let mut bytes = 0;
     for expr in exprs {
         let value = expr.eval(row, env)?;
         bytes += value.size_bytes();

@@ -65,7 +65,8 @@ fn column_type(kind: ColumnType) -> query::ColumnType {
         ColumnType::Integer => query::ColumnType::Integer,
         ColumnType::Double => query::ColumnType::Double,
         ColumnType::Numeric(Some(digits)) if digits.precision.max(digits.scale) <= 255 => {
-            let (precision, scale) = (digits.precision as u8, digits.scale as u8);
+            let precision = digits.precision as u8;
+            let scale = digits.scale as u8;
             query::ColumnType::Numeric { precision, scale }
         }
         ColumnType::Numeric(_) => query::ColumnType::Other(kind.to_string()),

@@ -75,7 +75,8 @@ impl Store {
     }
 
     async fn lead(self: &Arc<Self>, term: u64) -> Result<(), Deposed> {
-        let (replica, network) = (self.replica.clone(), self.network.clone());
+        let replica = self.replica.clone();
+        let network = self.network.clone();
         let leader = Arc::new(Leader::take_office(replica, term, network, self.clone()).await?);
         let _in_office = InOffice(self);
         *self.leader.write() = Some(leader.clone());

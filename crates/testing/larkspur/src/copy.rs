@@ -55,7 +55,8 @@ impl Rows {
     where
         T: Copy,
     {
-        let (next, take) = (&AtomicI64::new(self.numbers.start), &take);
+        let next = &AtomicI64::new(self.numbers.start);
+        let take = &take;
         let work = |taker| async move {
             loop {
                 let first = next.fetch_add(ROWS_A_RUN, Ordering::Relaxed);
@@ -77,7 +78,8 @@ impl Rows {
         sessions: &[Client],
         copied: impl Fn(u64) + Sync,
     ) -> Result<()> {
-        let (statement, copied) = (&format!("COPY {table} FROM STDIN"), &copied);
+        let statement = &format!("COPY {table} FROM STDIN");
+        let copied = &copied;
         let copy = |session: usize, text| async move {
             let mut sink = pin!(sessions[session].copy_in(statement).await?);
             sink.send(Bytes::from(text)).await?;

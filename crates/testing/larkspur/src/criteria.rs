@@ -75,7 +75,9 @@ impl Criteria {
                 format!(r#"{{"bool":{{"filter":[{category},{IN_STOCK}]}}}}"#)
             }
             (None, Some(category), Some(cents)) => {
-                let (title, low, high) = (self.title(), cents.start(), cents.end());
+                let title = self.title();
+                let low = cents.start();
+                let high = cents.end();
                 let price = format!(r#"{{"range":{{"price":{{"gte":{low},"lte":{high}}}}}}}"#);
                 format!(
                     r#"{{"bool":{{"must":[{title}],"filter":[{category},{price},{IN_STOCK}]}}}}"#

@@ -64,7 +64,8 @@ pub struct Zipf {
 impl Zipf {
     /// The distribution over `ranks` ranks, with `offset` as `q`. Both count as at least 1.
     pub fn new(ranks: u64, offset: u64) -> Self {
-        let (ranks, start) = (ranks.max(1), offset.max(1) as f64 - 0.5);
+        let ranks = ranks.max(1);
+        let start = offset.max(1) as f64 - 0.5;
         Zipf { ranks, start, area: (ranks as f64 / start).ln_1p() }
     }
 
@@ -93,7 +94,8 @@ mod tests {
     fn ranks_come_as_often_as_the_formula_says() {
         const DRAWS: u32 = 1_000_000;
         for (ranks, offset) in [(1, 1), (5, 1), (200, 2), (300, 100)] {
-            let (zipf, mut random) = (Zipf::new(ranks, offset), Random::new(ranks));
+            let zipf = Zipf::new(ranks, offset);
+            let mut random = Random::new(ranks);
             let mut counts = vec![0.0; ranks as usize];
             (0..DRAWS).for_each(|_| counts[zipf.draw(&mut random) as usize] += 1.0);
 

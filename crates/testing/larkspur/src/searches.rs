@@ -114,7 +114,8 @@ impl Catalogue {
 
     fn criteria(&self, kind: SearchKind, listing: &Listing, random: &mut Random) -> Criteria {
         let title = |words, wording| Criteria { words, wording, ..Criteria::default() };
-        let (category, rest) = (Some(listing.category), Criteria::default());
+        let category = Some(listing.category);
+        let rest = Criteria::default();
         match kind {
             SearchKind::OneWord => title(words(listing, 1, random), Wording::Any),
             SearchKind::BothWords => title(words(listing, 2, random), Wording::All),
@@ -164,7 +165,8 @@ mod tests {
 
     #[test]
     fn the_mix_has_its_shares() {
-        let (catalogue, mut random) = (Catalogue::new(1, 100_000), Random::new(2));
+        let catalogue = Catalogue::new(1, 100_000);
+        let mut random = Random::new(2);
         let searches: Vec<_> = (0..40_000).map(|_| catalogue.fresh_search(&mut random)).collect();
         let assert_share = |percent: f64, test: &dyn Fn(&Search) -> bool| {
             let found = searches.iter().filter(|search| test(search)).count() as f64 / 400.0;

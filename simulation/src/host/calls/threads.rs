@@ -37,7 +37,8 @@ take_over! {
         routine: Routine,
         argument: *mut c_void
     ) -> c_int {
-        let (mut stack_bytes, mut ours) = (2 << 20, std::mem::zeroed());
+        let mut stack_bytes = 2 << 20;
+        let mut ours = std::mem::zeroed();
         if !attributes.is_null() {
             libc::pthread_attr_getstacksize(attributes, &mut stack_bytes);
         }
@@ -45,7 +46,8 @@ take_over! {
         libc::pthread_attr_setstack(&mut ours, memory::stack(stack_bytes), stack_bytes);
         let (thread, baton) = with(|host| host.threads.add(host.current_process()));
         let launch = Box::into_raw(Box::new(Launch { thread, baton, routine, argument })).cast();
-        let (ours, begin) = (&raw const ours, begin as Routine);
+        let ours = &raw const ours;
+        let begin = begin as Routine;
         let error = real!(pthread_create(
             handle: *mut pthread_t, ours: *const pthread_attr_t, begin: Routine, launch: *mut c_void
         ) -> c_int);

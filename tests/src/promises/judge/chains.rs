@@ -27,7 +27,9 @@ impl Chains {
             chains.lanes.push(chain);
         }
         for transaction in &record.transactions {
-            let (stamp, outcome, end) = (transaction.stamp, transaction.outcome, transaction.end);
+            let stamp = transaction.stamp;
+            let outcome = transaction.outcome;
+            let end = transaction.end;
             let lanes = transaction.parents.keys();
             let kept = lanes.filter(|&&lane| chains.place(lane, stamp).is_some()).count();
             let promise = match outcome {

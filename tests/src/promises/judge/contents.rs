@@ -76,7 +76,8 @@ pub fn check_zones(page: &Page, count: impl Fn(usize) -> u64) -> Result<(), Stri
     zones.retain(|(_, count)| *count > 0);
     zones.sort_by_key(|(_, count)| Reverse(*count));
     let others: u64 = zones.drain(ZONES_SHOWN.min(zones.len())..).map(|(_, count)| count).sum();
-    let (found, expected) = ((&page.zones, page.other_zones), (&zones, others));
+    let found = (&page.zones, page.other_zones);
+    let expected = (&zones, others);
     if found != expected {
         return Err(format!("the zones are {found:?}, not {expected:?}"));
     }
@@ -97,7 +98,8 @@ pub fn bm25(text: &str, title: usize, rows: &[u64; TITLES.len()]) -> f64 {
     let sum = |each: &dyn Fn(usize) -> f64| -> f64 {
         rows.iter().enumerate().map(|(title, &rows)| rows as f64 * each(title)).sum()
     };
-    let (all, frequency) = (sum(&|_| 1.0), count(text, title));
+    let all = sum(&|_| 1.0);
+    let frequency = count(text, title);
     let matching = text.split(' ').map(|word| sum(&|title| count(word, title).min(1.0)));
     let rarity: f64 = matching.map(|rows| (1.0 + (all - rows + 0.5) / (rows + 0.5)).ln()).sum();
     let damping = 1.2 * (0.25 + 0.75 * length(title) * all / sum(&length));

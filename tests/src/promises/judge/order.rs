@@ -109,7 +109,8 @@ fn check_fresh(cuts: &[(&Read, Cut)], record: &Record, chains: &Chains, verdict:
         let before = known.partition_point(|(at, _)| *at < read.snapshot.taken.from);
         let Some((_, floor)) = known[..before].last() else { continue };
         if let Some(lane) = lane_behind(cut, floor) {
-            let (shown, due) = (chains.lanes[lane][cut[lane]], chains.lanes[lane][floor[lane]]);
+            let shown = chains.lanes[lane][cut[lane]];
+            let due = chains.lanes[lane][floor[lane]];
             let what = format!("lane {lane} shows {shown}, after {due} was acknowledged or seen");
             verdict.broken_by(Promise::Fresh, read, what);
         }

@@ -24,7 +24,8 @@ pub fn check(record: &Record, postgres: &Postgres, verdict: &mut Verdict) {
         }
     }
     for transaction in &record.transactions {
-        let (stamp, began) = (transaction.stamp, transaction.began);
+        let stamp = transaction.stamp;
+        let began = transaction.began;
         let Some(&at) = postgres.prepared.get(&stamp) else { continue };
         if let Some(outage) = record.outages.iter().find(|it| it.from < began && at < it.until) {
             let evidence = format!("{stamp} began, and was prepared, within {outage:?}");

@@ -42,7 +42,8 @@ fn check_read(record: &Record, read: &Read, verdict: &mut Verdict) {
         Ok(_) => {}
         Err(refusal) if postgres::excuses(record, read, refusal) => {}
         Err(refusal) if refusal.is_not_found() => {
-            let (taken, answered) = (read.snapshot.taken.from, read.span.until);
+            let taken = read.snapshot.taken.from;
+            let answered = read.span.until;
             let meets = |span: &Span| span.from < answered && taken < span.until;
             // A takeover leaves only pins and transactions behind.
             let held = read.token.is_some() || !matches!(read.via, Via::Http(_));
@@ -68,7 +69,8 @@ fn check_read(record: &Record, read: &Read, verdict: &mut Verdict) {
 /// transaction's token also needs proof that the leader outlived the reply: a commit by the same
 /// session, which ends with its leader, or an answer that the true leader had to vouch for.
 fn was_open(record: &Record, read: &Read, token: &Token) -> bool {
-    let (replied, maker) = (read.span.until, token.maker);
+    let replied = read.span.until;
+    let maker = token.maker;
     let made_it = record.transactions.iter().find(|it| Some(it.stamp) == maker);
     let committed = |later: &Transaction| {
         later.outcome == Outcome::Acknowledged

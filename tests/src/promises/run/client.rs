@@ -95,7 +95,8 @@ impl<'a> Shared<'a> {
 
     /// The nodes but the spare, each with its number.
     pub fn serving(&self) -> Vec<(usize, &'a Process)> {
-        let (nodes, spare) = (self.cluster.nodes().into_iter().enumerate(), self.spare().clone());
+        let nodes = self.cluster.nodes().into_iter().enumerate();
+        let spare = self.spare().clone();
         nodes.filter(|(_, node)| Some(&node.name) != spare.as_ref()).collect()
     }
 
@@ -179,7 +180,8 @@ impl<'a> Shared<'a> {
         token: Option<u64>,
         reply: Result<Answer, Refusal>,
     ) {
-        let (question, span) = (Question::Sorted, self.since(from));
+        let question = Question::Sorted;
+        let span = self.since(from);
         self.record().reads.push(Read {
             via,
             snapshot,
@@ -295,7 +297,8 @@ impl<'a> Client<'a> {
         token: Option<&Held>,
         snapshot: impl FnOnce(Micros) -> Snapshot,
     ) -> Result<Answer, Refusal> {
-        let (search, from) = (question::search(question, lane), self.shared.now());
+        let search = question::search(question, lane);
+        let from = self.shared.now();
         // Two requests share a snapshot only by a token, and two calls by being in one statement.
         let shares = via == Via::Search || token.is_some();
         let aside = (shares && self.shared.plan.is_varied()).then(|| Aside::draw(&mut self.dice));
@@ -316,7 +319,8 @@ impl<'a> Client<'a> {
         };
         let aside = aside.zip(responses.next().map(|it| question::paged(&it?)));
         let report = report.zip(responses.next().map(|it| question::reported(&it?)));
-        let (span, snapshot) = (self.shared.since(from), snapshot(from));
+        let span = self.shared.since(from);
+        let snapshot = snapshot(from);
         let token = token.map(|token| token.number);
         let read = Read {
             via,

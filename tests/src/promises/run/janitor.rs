@@ -86,7 +86,8 @@ impl Client<'_> {
         let from = self.shared.now();
         self.think(if stalled.is_empty() { 60 } else { 500 });
         for stamp in stalled {
-            let (until, named) = (self.shared.now(), format!("application_name = '{stamp}'"));
+            let until = self.shared.now();
+            let named = format!("application_name = '{stamp}'");
             let cancel = format!("SELECT {stamp}, pg_cancel_backend(pid) {STALLED} AND {named}");
             if self.stamps(&cancel) == [stamp] {
                 self.shared.postgres(|it| it.stalls.insert(stamp, Span { from, until }));

@@ -80,7 +80,8 @@ const PROBE: Habit = Habit { steps: 1, searches: 0.0, mishaps: 0.0, ventures: fa
 pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
     let misfit = plan.faults().into_iter().find(|fault| !fault.applies(plan.postgres));
     ensure!(misfit.is_none(), "{misfit:?} cannot be done to this database");
-    let (machines, options) = (Machines::new()?, Cluster::options().nodes(plan.nodes()));
+    let machines = Machines::new()?;
+    let options = Cluster::options().nodes(plan.nodes());
     let mut cluster =
         machines.host(if plan.postgres { options.postgres() } else { options }).start()?;
     if plan.postgres {
@@ -118,7 +119,9 @@ pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
 
 /// Sets the clients to work and the saboteur on the cluster, and then has the last word.
 fn exercise(shared: &Shared, network: &Network, machines: &Machines) -> Result<()> {
-    let (cluster, plan, mut pins) = (shared.cluster, shared.plan, Vec::new());
+    let cluster = shared.cluster;
+    let plan = shared.plan;
+    let mut pins = Vec::new();
     thread::scope(|scope| {
         start_writers(scope, shared, plan);
         let outcome = build_index(&mut Client::new(shared, 0, PATIENCE), plan).and_then(|()| {
@@ -234,12 +237,14 @@ fn build_index(client: &mut Client, plan: &Plan) -> Result<()> {
 }
 
 fn sabotage(mut saboteur: Saboteur) -> Result<()> {
-    let (shared, plan) = (saboteur.shared, saboteur.shared.plan);
+    let shared = saboteur.shared;
+    let plan = saboteur.shared.plan;
     saboteur.recover()?;
     match &plan.schedule {
         Schedule::Listed(faults) => faults.iter().try_for_each(|fault| saboteur.inject(*fault))?,
         Schedule::Drawn(length) => {
-            let (deadline, mut deck) = (Instant::now() + *length, Vec::new());
+            let deadline = Instant::now() + *length;
+            let mut deck = Vec::new();
             while Instant::now() < deadline {
                 if deck.is_empty() {
                     deck = plan.faults();

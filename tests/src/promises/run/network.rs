@@ -58,7 +58,8 @@ impl Network {
         let mut network = Network::default();
         for (from, to) in processes.iter().flat_map(|it| processes.iter().map(move |to| (it, to))) {
             if from.name != to.name {
-                let (way, port) = ((from.name.clone(), to.name.clone()), to.peer_port()?);
+                let way = (from.name.clone(), to.name.clone());
+                let port = to.peer_port()?;
                 let proxy = network.proxy(way, ([127, 0, 0, 1], port).into())?;
                 machines.divert(&from.name, port, proxy.port())?;
             }
@@ -89,7 +90,8 @@ impl Network {
 
     fn proxy(&mut self, way: Way, target: SocketAddr) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
-        let (address, switch) = (listener.local_addr()?, self.switch.clone());
+        let address = listener.local_addr()?;
+        let switch = self.switch.clone();
         thread::spawn(move || {
             for caller in listener.incoming().take_while(|_| !switch.state().closed).flatten() {
                 _ = join(caller, target, &way, &switch);

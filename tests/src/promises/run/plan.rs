@@ -279,7 +279,9 @@ impl Plan {
 
 impl fmt::Display for Plan {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let (seed, nodes, shards) = (self.seed, self.nodes(), self.shards());
+        let seed = self.seed;
+        let nodes = self.nodes();
+        let shards = self.shards();
         let routing = if self.is_routed() { "zone" } else { "key" };
         let size = self.filling().map(|rows| format!(", {rows} rows")).unwrap_or_default();
         let database = if self.postgres { "PostgreSQL, " } else { "" };

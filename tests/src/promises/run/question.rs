@@ -106,7 +106,8 @@ fn parse_search(response: &Value) -> Option<Answer> {
 /// A facet that is not given is empty.
 fn parse_page(response: &Value) -> Option<Page> {
     let none = json!({"buckets": [], "sum_other_doc_count": 0, "doc_count_error_upper_bound": 0});
-    let (hits, zones) = (&response["hits"], response["aggregations"].get("zones").unwrap_or(&none));
+    let hits = &response["hits"];
+    let zones = response["aggregations"].get("zones").unwrap_or(&none);
     let whole_answer = response["timed_out"] == false
         && response["_shards"]["failed"] == 0
         && hits["total"]["relation"] == "eq"

@@ -153,7 +153,8 @@ impl Client<'_> {
     /// Begins at a token's snapshot, which leaves out its maker's writes. The snapshot then
     /// belongs to this transaction, and must stay whole even if the token closes.
     fn import(&mut self, token: &Held) -> Option<Snapshot> {
-        let (from, snapshot) = (self.shared.now(), Snapshot { own: None, ..token.snapshot });
+        let from = self.shared.now();
+        let snapshot = Snapshot { own: None, ..token.snapshot };
         let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT";
         let reply = self.try_sql(&format!("{begin} '{}'; {}", token.text, question::SELECT));
         let reply = reply.and_then(|reply| question::selected(&reply));
@@ -167,13 +168,15 @@ impl Client<'_> {
     }
 
     fn pin(&mut self) -> Option<Held> {
-        let (node, from) = (self.any_node(), self.shared.now());
+        let node = self.any_node();
+        let from = self.shared.now();
         let response = self.nodes[node].post("/items/_search/point_in_time?keep_alive=12h", "");
         let text = question::body(response).and_then(|body| match body["pit_id"].as_str() {
             Some(text) => Ok(text.to_string()),
             None => Err(Refusal::Malformed(body.to_string())),
         });
-        let (number, snapshot) = (self.shared.number(), self.shared.snapshot_since(from));
+        let number = self.shared.number();
+        let snapshot = self.shared.snapshot_since(from);
         // Whether the index may be missing depends on when it was asked for, as with a fresh search.
         let text = text.inspect_err(|it| match it.is_not_found() {
             true => self.shared.note_read(Via::Http(node), from, snapshot, None, Err(it.clone())),
@@ -187,7 +190,8 @@ impl Client<'_> {
 
     /// Releases a pin. A release that fails is tried again, or the pin would hold cleanup back.
     fn release(&mut self, pin: &Held) {
-        let (body, open_until) = (json!({"pit_id": [pin.text]}).to_string(), self.shared.now());
+        let body = json!({"pit_id": [pin.text]}).to_string();
+        let open_until = self.shared.now();
         let mut token = Token { maker: None, open_until, closed_from: None };
         for attempt in 0..20 {
             let node = self.any_node();

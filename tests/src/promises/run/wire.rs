@@ -54,7 +54,8 @@ impl Wire {
     }
 
     fn receive(&mut self) -> Result<Reply, Refusal> {
-        let (mut reply, mut error) = (Reply::default(), None);
+        let mut reply = Reply::default();
+        let mut error = None;
         loop {
             let Ok((kind, body)) = self.message() else {
                 self.is_broken = true;
@@ -99,7 +100,8 @@ impl From<io::Error> for Refusal {
 }
 
 fn row(body: &[u8]) -> Option<Vec<String>> {
-    let (mut rest, mut columns) = (body.get(2..)?, Vec::new());
+    let mut rest = body.get(2..)?;
+    let mut columns = Vec::new();
     while let Some((length, after)) = rest.split_first_chunk() {
         let (value, after) = after.split_at_checked(i32::from_be_bytes(*length).max(0) as usize)?;
         columns.push(text(value));

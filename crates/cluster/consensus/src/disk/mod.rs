@@ -137,7 +137,8 @@ impl Disk {
     ) -> raft_engine::Result<()> {
         let mut writes = self.writes.lock();
         *writes += 1;
-        let (mut batch, mut tags) = (LogBatch::default(), Vec::new());
+        let mut batch = LogBatch::default();
+        let mut tags = Vec::new();
         let mut changes = changes.into_iter().peekable();
         while let Some((group, change, tag)) = changes.next() {
             add(&mut batch, group, change)?;

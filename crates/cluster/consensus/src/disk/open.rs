@@ -82,7 +82,8 @@ impl Disk {
         if batches < reach {
             return Err(flaw(&format!("it ends at batch {batches}, and had reached {reach}")));
         }
-        let (engine, batches) = (Arc::new(engine), Arc::new(batches.into()));
+        let engine = Arc::new(engine);
+        let batches = Arc::new(batches.into());
         let (writes, purging, failure) = Default::default();
         let disk = Disk { engine, writes, purging, batches, failure, timing: Arc::default() };
         disk.groups().try_for_each(|group| disk.load(group).map(drop)).map_err(Flaw::Corruption)?;
@@ -97,7 +98,8 @@ impl Disk {
     /// deleted, since writes to that would go on succeeding.
     pub(super) fn note_reach(&self, noted: &mut u64) -> io::Result<()> {
         let _purging = self.purging.lock();
-        let (dir, reach) = (Path::new(self.engine.path()), self.batches.load(SeqCst));
+        let dir = Path::new(self.engine.path());
+        let reach = self.batches.load(SeqCst);
         if std::mem::replace(noted, reach) != reach {
             write_summed(&dir.join(REACH), &reach.to_le_bytes())?;
         }
@@ -116,7 +118,8 @@ impl Disk {
         let mut next = self.engine.first_index(id).unwrap_or(1);
         let end = self.engine.last_index(id).unwrap_or(0) + 1;
         while next < end {
-            let (most, entries) = (Some(BATCH_BYTES), &mut Vec::new());
+            let most = Some(BATCH_BYTES);
+            let entries = &mut Vec::new();
             next += self.engine.fetch_entries_to::<Indexed>(id, next, end, most, entries)? as u64;
         }
         Ok(())

@@ -39,9 +39,11 @@ const STOP_AFTER_COPYING: Option<u64> = Some(2);
 impl Disk {
     /// Frees the files that no group needs any more, until `stop` closes.
     pub fn keep_purging(&self, stop: &Receiver<()>) {
-        let (mut writes, mut quiet_periods) = (0, 0);
+        let mut writes = 0;
+        let mut quiet_periods = 0;
         // A restart begins the engine's count again, so short lives would never free anything.
-        let (mut purges, mut noted) = (PURGES_TO_INSIST, 0);
+        let mut purges = PURGES_TO_INSIST;
+        let mut noted = 0;
         while stop.recv_timeout(PURGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
             let groups = self.groups().count() as u64;
             let allowed_bytes = MAX_GARBAGE_BYTES.min(groups * GARBAGE_BYTES_PER_GROUP);

@@ -19,7 +19,8 @@ struct Model {
 impl Model {
     fn load(disk: &Disk, group: GroupId, entries: Vec<Entry>) -> Model {
         let log = Log::new(disk.load(group).unwrap(), disk.archive(group));
-        let (mut read, end) = (Vec::new(), log.last_index().unwrap() + 1);
+        let mut read = Vec::new();
+        let end = log.last_index().unwrap() + 1;
         while log.first_index().unwrap() + (read.len() as u64) < end {
             read.extend(log.read(log.first_index().unwrap() + read.len() as u64, end, 1000));
         }
@@ -30,10 +31,13 @@ impl Model {
 
     /// Appends, overwrites, cuts or resets.
     fn change(&mut self, random: &mut SmallRng) -> Write {
-        let (base, last) = (self.log.base().index, self.log.last_index().unwrap());
-        let (anywhere, choice) = (random.random_range(base..=last), random.random_range(0..40));
+        let base = self.log.base().index;
+        let last = self.log.last_index().unwrap();
+        let anywhere = random.random_range(base..=last);
+        let choice = random.random_range(0..40);
         self.log.hard.term += u64::from(choice < 4 || last == 0);
-        let (term, mut entries) = (self.log.hard.term, Vec::new());
+        let term = self.log.hard.term;
+        let mut entries = Vec::new();
         match choice {
             0 => {
                 self.log.reset(Point { term, index: anywhere + 3 });
@@ -74,7 +78,8 @@ fn logs_read_back_the_same_after_shrinking_too() {
 }
 
 fn read_back(tidy: fn(&Disk, usize)) {
-    let (dir, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let dir = tempfile::tempdir().unwrap();
+    let mut random = SmallRng::seed_from_u64(0);
     let mut expected = vec![Vec::new(); 8];
     for _ in 0..30 {
         // The engine caches a block for each thread, whichever engine it came from.
@@ -107,7 +112,8 @@ fn read_back(tidy: fn(&Disk, usize)) {
 
 #[test]
 fn entries_that_were_moved_and_then_overwritten_never_come_back() {
-    let (dir, group) = (tempfile::tempdir().unwrap(), GroupId(1));
+    let dir = tempfile::tempdir().unwrap();
+    let group = GroupId(1);
     let disk = Disk::open(dir.path()).unwrap();
     let mut log = Log::new(Stored::default(), disk.archive(group));
     let mut write = |term, indexes: std::ops::Range<u64>, cut| {
@@ -166,7 +172,8 @@ fn a_long_log_is_not_copied_and_is_freed_once_it_is_cut() {
 #[test]
 fn crashes_leave_no_files_behind_for_good() {
     let files = |dir: &Path| fs::read_dir(dir).unwrap().map(|file| file.unwrap());
-    let (mut dir, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let mut dir = tempfile::tempdir().unwrap();
+    let mut random = SmallRng::seed_from_u64(0);
     let mut entries = Vec::new();
     for _ in 0..20 {
         let run = || {
@@ -196,7 +203,8 @@ fn crashes_leave_no_files_behind_for_good() {
 fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
     const PAGE_BYTES: usize = 4096;
     const FILE: &str = "0000000000000001.raftlog";
-    let (dir, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let dir = tempfile::tempdir().unwrap();
+    let mut random = SmallRng::seed_from_u64(0);
     let disk = Disk::open(dir.path()).unwrap();
     let data = bytes::Bytes::from_iter((0..BATCH_BYTES).map(|_| random.random::<u8>()));
     let entries = vec![Entry { index: 1, term: 1, data, ..Entry::default() }];
@@ -211,14 +219,16 @@ fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
     drop(queue);
 
     let image = || fs::read(dir.path().join(FILE)).unwrap();
-    let (mut before, mut durable) = (image(), Vec::new());
+    let mut before = image();
+    let mut durable = Vec::new();
     let (syncs, synced) = std::sync::mpsc::channel();
     disk.keep_writing(&changes, |groups| syncs.send((image(), groups)).unwrap());
     for (after, groups) in synced.try_iter() {
         before.resize(after.len(), 0);
         let pages = (0..after.len() / PAGE_BYTES).map(|n| n * PAGE_BYTES..(n + 1) * PAGE_BYTES);
         for page in pages.filter(|page| before[page.clone()] != after[page.clone()]).step_by(63) {
-            let (cut, mut torn) = (tempfile::tempdir().unwrap(), after.clone());
+            let cut = tempfile::tempdir().unwrap();
+            let mut torn = after.clone();
             torn[page.clone()].copy_from_slice(&before[page]);
             fs::write(cut.path().join(FILE), torn).unwrap();
             let restart = || {
@@ -242,7 +252,8 @@ fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
 /// The engine alone would take each of these for a crash, and cut the file short.
 #[test]
 fn damage_before_the_reach_is_refused_and_left_as_it_was_found() {
-    let (dir, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
+    let dir = tempfile::tempdir().unwrap();
+    let mut random = SmallRng::seed_from_u64(0);
     let disk = Disk::open(dir.path()).unwrap();
     let mut model = Model::load(&disk, GroupId(0), Vec::new());
     for _ in 0..20 {
@@ -268,7 +279,8 @@ fn damage_before_the_reach_is_refused_and_left_as_it_was_found() {
 /// Only here can that be ruled out. A panic in the engine would leave the log unfailed.
 #[test]
 fn an_entry_that_is_cut_from_its_file_fails_the_log() {
-    let (dir, group) = (tempfile::tempdir().unwrap(), GroupId(1));
+    let dir = tempfile::tempdir().unwrap();
+    let group = GroupId(1);
     let disk = Disk::open(dir.path()).unwrap();
     let mut log = Log::new(Stored::default(), disk.archive(group));
     let entries = vec![Entry { index: 1, term: 1, ..Entry::default() }];

@@ -70,7 +70,8 @@ impl Member {
         if !self.has_committed() {
             return Vec::new();
         }
-        let (low, high) = (self.applied.delivered + 1, self.deliverable() + 1);
+        let low = self.applied.delivered + 1;
+        let high = self.deliverable() + 1;
         let entries = self.raft.store().read(low, high, BATCH_BYTES);
         self.applied.delivered += entries.len() as u64;
         entries.into_iter().map(|e| Entry { index: e.index, term: e.term, data: e.data }).collect()
@@ -127,7 +128,8 @@ impl Member {
     }
 
     fn cut_log(&mut self) {
-        let (log, slack) = (self.raft.store(), self.options.slack_bytes);
+        let log = self.raft.store();
+        let slack = self.options.slack_bytes;
         let limit = self.deliverable().min(self.applied.checkpointed).min(self.applied.delivered);
         let followers = self.peers().filter_map(|peer| self.progress_of(peer));
         let cuts = followers.map(|follower| {

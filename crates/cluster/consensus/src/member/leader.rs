@@ -312,7 +312,8 @@ impl Member {
 
     /// Searches on followers wait for the commit index, so it does not wait for the next entry.
     fn announce_commit(&mut self) {
-        let (term, commit) = (self.raft.term, self.raft.raft_log.committed);
+        let term = self.raft.term;
+        let commit = self.raft.raft_log.committed;
         for at in 0.. {
             let Some(follower) = self.leadership.as_mut().and_then(|l| l.followers.get_mut(at))
             else {

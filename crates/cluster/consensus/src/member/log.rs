@@ -226,7 +226,8 @@ impl Log {
         if bytes == 0 {
             return index;
         }
-        let (spans, end) = (&self.outline.spans, self.offset_bytes(index));
+        let spans = &self.outline.spans;
+        let end = self.offset_bytes(index);
         let early_enough = spans.partition_point(|s| s.offset_bytes.saturating_add(bytes) <= end);
         spans[..early_enough].last().map_or(0, |span| span.first - 1)
     }

@@ -60,7 +60,8 @@ impl Member {
     /// Makes the entry that opens a new group's log the one that notes its founders.
     pub(super) fn note_founders(&mut self) {
         if self.raft.state == StateRole::Leader && self.membership().index == 0 {
-            let (index, term) = (self.raft.raft_log.last_index(), self.raft.term);
+            let index = self.raft.raft_log.last_index();
+            let term = self.raft.term;
             let founders = Membership { index, term, ..self.given.clone() };
             self.raft.mut_store().memberships_mut().push(founders);
         }
@@ -68,7 +69,8 @@ impl Member {
 
     /// Logs a change. It is in force first, so a member is never sent the entry that removes it.
     pub(super) fn change_membership(&mut self, next: Membership) {
-        let (index, term) = (self.raft.raft_log.last_index() + 1, self.raft.term);
+        let index = self.raft.raft_log.last_index() + 1;
+        let term = self.raft.term;
         self.raft.mut_store().memberships_mut().push(Membership { index, term, ..next });
         self.enforce_membership();
         let is_logged = self.raft.append_entry(&mut [Entry::default()]);

@@ -171,8 +171,11 @@ impl Member {
 
     pub fn progress(&self) -> Progress {
         let log = &self.raft.raft_log;
-        let (base, commit, last) = (log.first_index() - 1, log.committed, log.last_index());
-        let (membership, is_settled) = (self.outlook().settled, self.is_settled());
+        let base = log.first_index() - 1;
+        let commit = log.committed;
+        let last = log.last_index();
+        let membership = self.outlook().settled;
+        let is_settled = self.is_settled();
         Progress {
             base,
             commit,
@@ -230,7 +233,8 @@ impl Member {
         self.flush_leader();
         self.flush_log();
         for message in std::mem::take(&mut self.raft.msgs) {
-            let (to, term) = (MemberId(message.to), message.term);
+            let to = MemberId(message.to);
+            let term = message.term;
             if !self.is_outdated(&message)
                 && let Some(message) =
                     RaftMessage::from_raft(message, self.raft.store().memberships())

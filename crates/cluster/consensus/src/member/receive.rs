@@ -82,7 +82,8 @@ impl Member {
             (None, None) => Role::Suspect,
         };
         let last = self.point(self.raft.raft_log.last_index());
-        let (is_voter, outlook) = (self.is_voter(self.me()), self.outlook());
+        let is_voter = self.is_voter(self.me());
+        let outlook = self.outlook();
         let report = Report {
             round,
             term: self.raft.term,
@@ -148,8 +149,8 @@ impl Member {
         {
             leadership.answered(from);
         }
-        let (base, memberships) =
-            (self.raft.raft_log.first_index() - 1, message.take_memberships());
+        let base = self.raft.raft_log.first_index() - 1;
+        let memberships = message.take_memberships();
         let mut message = message.into_raft(self.me());
         (message.from, message.term) = (from.0, term);
         self.step_raft(message);

@@ -380,7 +380,8 @@ mod tests {
 
     #[test]
     fn the_rounds_start_again_when_a_report_brings_in_somebody_new() {
-        let (old, new) = (settled(1, &[1, 2, 3]), settled(7, &[1, 2, 4]));
+        let old = settled(1, &[1, 2, 3]);
+        let new = settled(7, &[1, 2, 4]);
         let mut rejoin = suspect(&old, &[2, 3]);
         rejoin.reported(MemberId(2), report(2, &new));
         rejoin.heard(MemberId(4));
@@ -392,7 +393,8 @@ mod tests {
 
     #[test]
     fn a_membership_that_is_only_pending_is_asked_too() {
-        let (old, new) = (settled(1, &[1, 2, 3]), settled(7, &[1, 2, 3, 4]));
+        let old = settled(1, &[1, 2, 3]);
+        let new = settled(7, &[1, 2, 3, 4]);
         let mut rejoin = suspect(&old, &[2, 3]);
         rejoin.reported(
             MemberId(2),

@@ -295,7 +295,8 @@ impl RaftMessage {
     /// The crate's message, with what it needs of the memberships in the log that it was read from.
     pub fn from_raft(mut message: eraftpb::Message, logged: &[Membership]) -> Option<Self> {
         let point = Point { term: message.log_term, index: message.index };
-        let (commit, granted) = (message.commit, !message.reject);
+        let commit = message.commit;
+        let granted = !message.reject;
         Some(match message.get_msg_type() {
             MessageType::MsgAppend => {
                 let indexes = point.index + 1..=point.index + message.entries.len() as u64;

@@ -102,7 +102,8 @@ impl Exporter {
         router: Router,
         ask: impl Fn(GroupId, Export) + Send + Sync + 'static,
     ) -> Router {
-        let (ask, closer) = (Arc::new(ask), self.clone());
+        let ask = Arc::new(ask);
+        let closer = self.clone();
         router
             .request_with(self, move |exporter, open: Open| exporter.offer(open, ask.clone()))
             .request_with(self, Exporter::read)

@@ -149,7 +149,8 @@ impl Fetcher {
         let mut chunks =
             stream::iter(offsets).map(read).buffered(CHUNKS_IN_FLIGHT / TRANSFERS_AT_ONCE);
         while let Some((offset, chunk)) = chunks.next().await {
-            let (chunk, expected) = (chunk?, offered.chunk_bytes(offset));
+            let chunk = chunk?;
+            let expected = offered.chunk_bytes(offset);
             if !chunk.is_sound(expected) {
                 return Err(format!("{} arrived damaged at byte {offset}", offered.name).into());
             }

@@ -33,8 +33,8 @@ struct Bench {
 
 impl Bench {
     async fn new(patience: Patience) -> Bench {
-        let (root, listener) =
-            (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let root = TempDir::new().unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let peer =
             Member { name: "peer".into(), address: listener.local_addr().unwrap().to_string() };
         let cluster = Cluster { name: "test".into(), nodes: vec![peer], stores: Vec::new() };
@@ -44,7 +44,8 @@ impl Bench {
         rand::fill(&mut bytes[..]);
         fs::write(root.path().join("full"), bytes).unwrap();
         fs::write(root.path().join("empty"), []).unwrap();
-        let (listener, servers) = (Some(listener), JoinSet::new());
+        let listener = Some(listener);
+        let servers = JoinSet::new();
         Bench { root, cluster, network, listener, fetcher, patience, servers }
     }
 
@@ -160,7 +161,8 @@ async fn a_caller_that_never_provides_is_given_up() {
 async fn an_exporter_lets_go_of_files_that_nobody_reads() {
     let mut bench = Bench::new(Patience { idle: SHORT, ..Patience::default() }).await;
     bench.export();
-    let (peer, open) = (MemberId::of("peer"), Open { group: GroupId(1), at_least: 0 });
+    let peer = MemberId::of("peer");
+    let open = Open { group: GroupId(1), at_least: 0 };
     let transfer = bench.network.call(peer, &open).await.unwrap().unwrap().transfer;
     until(|| bench.transfers("out") == 0).await;
     let read = bench.network.call(peer, &Read { transfer, file: 0, offset_bytes: 0 }).await;

@@ -32,7 +32,8 @@ impl Throttle {
         let mut last = self.last.lock().await;
         let mut limit = self.bytes_a_second.subscribe();
         let due = loop {
-            let (bytes_a_second, now) = (*limit.borrow_and_update(), Instant::now());
+            let bytes_a_second = *limit.borrow_and_update();
+            let now = Instant::now();
             let Some((passed, owed_bytes)) = last.filter(|_| bytes_a_second > 0) else { break now };
             let seconds = owed_bytes as f64 / bytes_a_second.max(LEAST_BYTES_A_SECOND) as f64;
             let due = passed + Duration::from_secs_f64(seconds);

@@ -146,7 +146,8 @@ impl Harness {
             consensus.join(GROUP, &self.members()[..self.founders], applied, origin).unwrap();
         let listener = self.listeners[at].try_clone().unwrap();
         listener.set_nonblocking(true).unwrap();
-        let (state, mut tasks) = (Arc::new(Mutex::new(state)), JoinSet::new());
+        let state = Arc::new(Mutex::new(state));
+        let mut tasks = JoinSet::new();
         let router = consensus.routes(Router::default());
         tasks.spawn(router.serve(TcpListener::from_std(listener).unwrap(), &self.cluster));
         tasks.spawn(apply(events, state.clone()));

@@ -220,7 +220,8 @@ async fn a_caller_can_fetch_a_peers_checkpoint() {
     let harness = Harness::new(2, SLACK);
     harness.commit(noise(3 << 20)).await;
     harness.agree().await;
-    let (group, peer) = (&harness.process(0).group, harness.members()[1]);
+    let group = &harness.process(0).group;
+    let peer = harness.members()[1];
     assert!(matches!(group.fetch(peer).await, Err(Error::Fetch { .. })), "it has no file yet");
     let index = harness.process(1).state.lock().checkpoint();
     let fetched = group.fetch(peer).await.unwrap();
@@ -240,7 +241,8 @@ async fn no_second_copy_begins_while_the_caller_installs_the_first() {
     harness.commit(noise(1000)).await;
     harness.agree().await;
     harness.process(1).state.lock().checkpoint();
-    let (process, peer) = (harness.process(0), harness.members()[1]);
+    let process = harness.process(0);
+    let peer = harness.members()[1];
     let first = process.group.fetch(peer).await.unwrap();
     let copied_bytes = process.consensus.copied_bytes();
 
@@ -271,7 +273,8 @@ async fn a_slow_caller_holds_nothing_up_and_can_go_back() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_removed_group_is_gone_for_good() {
     let mut harness = Harness::new(1, SLACK);
-    let (consensus, members) = (harness.process(0).consensus.clone(), harness.members());
+    let consensus = harness.process(0).consensus.clone();
+    let members = harness.members();
     harness.commit("kept").await;
     for _ in 0..2 {
         let (group, mut events) = consensus.join(OTHER, &members, 0, Origin::New).unwrap();

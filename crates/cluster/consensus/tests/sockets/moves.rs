@@ -79,7 +79,8 @@ async fn a_throttled_copy_holds_up_no_commit_and_survives_a_crash_at_either_end(
     harness.stop(3).await;
     harness.start(3);
     until("the copy to begin again", is_midway).await;
-    let (leader, abandoned) = (harness.leader().await, copies().next().unwrap());
+    let leader = harness.leader().await;
+    let abandoned = copies().next().unwrap();
     harness.stop(leader).await;
     until("the copy to fail", async || !abandoned.exists()).await;
     harness.start(leader);

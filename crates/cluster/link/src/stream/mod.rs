@@ -147,7 +147,8 @@ impl Stream {
 
     fn stir<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> T {
         let mut queue = self.queue.lock();
-        let (due, result) = (queue.due(), change(&mut queue));
+        let due = queue.due();
+        let result = change(&mut queue);
         if queue.due() != due {
             self.stirred.notify_one();
         }
@@ -292,8 +293,10 @@ impl Stream {
         let mut durable_at_last_report = Serial(0);
         let mut calls = FuturesUnordered::new();
         self.stirred_until(|due| due != Due::Never).await;
-        let (mut untold, mut quiet) = (None, Box::pin(sleep(QUIET)));
-        let (mut sought, mut told) = (self.sought.subscribe(), Serial(0));
+        let mut untold = None;
+        let mut quiet = Box::pin(sleep(QUIET));
+        let mut sought = self.sought.subscribe();
+        let mut told = Serial(0);
         let mut next_changes = Box::pin(self.next_changes());
         loop {
             if let Some(logged) = untold.take_if(|_| *sought.borrow() > told) {
@@ -349,7 +352,8 @@ impl Stream {
     }
 
     fn tell_replicas(&self, logged: Logged, nodes: &Nodes) {
-        let (map, shard) = (nodes.map.get(), self.shard);
+        let map = nodes.map.get();
+        let shard = self.shard;
         let layout = map.layouts.get(&shard.generation);
         let replicas = layout.and_then(|layout| layout.shards.get(usize::from(shard.number)));
         for peer in replicas.into_iter().flatten().filter_map(|&node| nodes.network.peer(node)) {

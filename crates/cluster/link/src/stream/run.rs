@@ -94,7 +94,8 @@ mod tests {
             incarnation in any::<u32>().prop_map(Incarnation),
             first in any::<u64>().prop_map(Serial),
         ) {
-            let (mut joined, mut changes) = (Run::default(), Vec::new());
+            let mut joined = Run::default();
+            let mut changes = Vec::new();
             for rows in runs {
                 let mut run = Run::default();
                 for (key, text) in rows {

@@ -20,7 +20,8 @@ async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
     const MOST_ROWS_HELD: i64 = (5 << 20) / TITLE_BYTES as i64;
     let mut stage = Stage::new(1).await;
     let mut transaction = stage.link.transaction(1);
-    let (mut written, mut taken) = (0, 0);
+    let mut written = 0;
+    let mut taken = 0;
     while taken < ROWS {
         while written < ROWS
             && let Some(sent) =
@@ -60,7 +61,8 @@ async fn followers_are_told_at_once_of_changes_that_a_search_waits_for() {
 #[tokio::test]
 async fn a_batch_is_repeated_unchanged_until_a_leader_has_it() {
     let mut stage = Stage::new(1).await;
-    let (mut early, mut late) = (stage.link.transaction(1), stage.link.transaction(2));
+    let mut early = stage.link.transaction(1);
+    let mut late = stage.link.transaction(2);
     stage.insert(&mut early, 1).await.unwrap();
     let first = stage.delivery().await;
     let batch = first.batch.clone();
@@ -86,7 +88,8 @@ async fn a_batch_is_repeated_unchanged_until_a_leader_has_it() {
 #[tokio::test]
 async fn a_batch_does_not_wait_for_the_answer_to_the_one_before() {
     let mut stage = Stage::new(1).await;
-    let (mut early, mut late) = (stage.link.transaction(1), stage.link.transaction(2));
+    let mut early = stage.link.transaction(1);
+    let mut late = stage.link.transaction(2);
     stage.insert(&mut early, 1).await.unwrap();
     let unanswered = stage.delivery().await;
     stage.insert(&mut late, 2).await.unwrap();
@@ -188,7 +191,8 @@ async fn a_waiting_commit_fails_if_the_link_stops_and_goes_on_if_its_index_is_dr
 #[tokio::test]
 async fn an_abort_follows_its_writers_changes_unless_the_commit_was_handed_over() {
     let mut stage = Stage::new(1).await;
-    let (mut committer, mut aborter) = (stage.link.transaction(1), stage.link.transaction(2));
+    let mut committer = stage.link.transaction(1);
+    let mut aborter = stage.link.transaction(2);
     stage.insert(&mut committer, 1).await.unwrap();
     stage.insert(&mut aborter, 2).await.unwrap();
     committer.hand_over();

@@ -40,7 +40,8 @@ pub struct Delivery {
 impl Stage {
     /// Every node holds every shard.
     pub async fn new(shards: u16) -> Stage {
-        let (mut listeners, mut nodes) = (Vec::new(), Vec::new());
+        let mut listeners = Vec::new();
+        let mut nodes = Vec::new();
         for name in NODES {
             let listener = bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap().to_string();
@@ -48,7 +49,8 @@ impl Stage {
             listeners.push((name, listener));
         }
         let cluster = Cluster { name: "shop".into(), nodes, stores: vec![] };
-        let (generation, definition) = (Generation(1), definition(shards));
+        let generation = Generation(1);
+        let definition = definition(shards);
         let layout = Layout {
             generation,
             definition: definition.clone(),
@@ -72,7 +74,8 @@ impl Stage {
                 .message(move |_: Committed| told.send_modify(|count| *count += 1));
             tokio::spawn(node.serve(listener, &cluster));
         }
-        let (database, indexes) = (Arc::new(Idle::default()), [(generation, definition.into())]);
+        let database = Arc::new(Idle::default());
+        let indexes = [(generation, definition.into())];
         let link = Link::start(INCARNATION, database, Network::new(&cluster), indexes);
         Stage { index: link.index(generation).unwrap(), link, tellings, deliveries }
     }

@@ -98,7 +98,9 @@ impl Call {
 /// A body that is too large is still read to its end, within reason. Most clients send all of it
 /// before they listen, and would otherwise see a broken connection in place of the refusal.
 async fn read(body: Body) -> Result<Vec<u8>> {
-    let (mut chunks, mut kept, mut size_bytes) = (body.into_data_stream(), Vec::new(), 0);
+    let mut chunks = body.into_data_stream();
+    let mut kept = Vec::new();
+    let mut size_bytes = 0;
     while size_bytes <= MAX_DISCARDED_BYTES
         && let Some(chunk) = chunks.next().await
     {

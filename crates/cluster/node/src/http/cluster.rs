@@ -83,7 +83,8 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
     let nodes = status.nodes.iter().filter(|node| node.up).count();
     let shards = || status.indexes.iter().flat_map(|index| &index.shards);
     let reports = || shards().flat_map(|shard| &shard.replicas).map(|replica| &replica.report);
-    let (replicas, open) = (reports().count(), reports().flatten().count());
+    let replicas = reports().count();
+    let open = reports().flatten().count();
     let active = reports().flatten().filter(|report| report.ready && report.group.voting).count();
     let trouble = |member: &MemberStatus| {
         Some(format!("{}: {}", member.name, member.disk.as_ref()?.reason.as_ref()?))

@@ -31,7 +31,8 @@ pub async fn count(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     set_parameters(&mut body, &call.parameters)?;
     let search = node.coordinator.search(call.index.as_deref(), &body, deadline);
     let answered = node.metrics.count_search(search).await?;
-    let (count, shards) = (answered.total, all_shards(answered.shards));
+    let count = answered.total;
+    let shards = all_shards(answered.shards);
     call.reply(json!({"count": count, "_shards": shards}).to_string())
 }
 
@@ -43,7 +44,8 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: Call) -> Repl
     let searches = split(&call)?;
 
     let one = |(header, body): (Header, String)| {
-        let (node, call) = (&node, &call);
+        let node = &node;
+        let call = &call;
         async move {
             let searching = async {
                 let mut body = parse(node, &body, &call.parameters)?;

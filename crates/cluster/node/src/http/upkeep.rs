@@ -100,7 +100,8 @@ pub async fn set_cleanup(State(node): State<Arc<Node>>, mut call: Call) -> Reply
 pub async fn vouch(State(node): State<Arc<Node>>, call: Call) -> Reply {
     call.expect_no_more()?;
     let network = &node.coordinator.network;
-    let (cluster, report) = (&node.directory.cluster(), Report::default());
+    let cluster = &node.directory.cluster();
+    let report = Report::default();
     let members = members(cluster);
     let (stores, nodes) = tokio::join!(
         network.survey(&cluster.stores, &Describe, PATIENCE),

@@ -40,7 +40,8 @@ impl MapMember {
             ChangeMap::Drop(dropped) => self.edit(|map| drop_generations(map, &dropped)).await,
             ChangeMap::Add { generation, definition, start } => {
                 self.group.confirm().await.map_err(|_| self.not_leader())?;
-                let (nodes, roll_call) = (self.copy.get().nodes(), Report::default());
+                let nodes = self.copy.get().nodes();
+                let roll_call = Report::default();
                 let up = self.network.survey(&nodes, &roll_call, ROLL_CALL).await;
                 let witnesses = up.values().map(|report| report.boot).collect();
                 let layout = Layout { generation, definition, start, shards: vec![], witnesses };

@@ -52,7 +52,8 @@ pub async fn introduced(dir: &Path, cluster: &str, me: &Member, seeds: &[String]
 
 /// Sees to it that the roster has this node, where it now is. It never ends.
 pub async fn stay_enrolled(directory: &Directory, site: &Site) {
-    let (mut maps, me) = (directory.map.subscribe(), site.member.id());
+    let mut maps = directory.map.subscribe();
+    let me = site.member.id();
     let is_amiss = |map: &Arc<ClusterMap>| {
         !map.is_blank() && map.roster.get(&me).is_none_or(|known| known.site != *site)
     };

@@ -111,7 +111,8 @@ impl Keeper {
             self.directory.map.clone(),
             has_peers,
         )?;
-        let (applied, origin) = (applier.subscribe(), group::origin(map, Subject::Map));
+        let applied = applier.subscribe();
+        let origin = group::origin(map, Subject::Map);
         let (group, events) = block_in_place(|| {
             self.consensus.join(
                 group_id(map.founding),

@@ -96,7 +96,8 @@ mod tests {
     fn rests(seconds: u64, is_led: bool, copied_bytes: impl Fn(u64) -> u64) -> Vec<u64> {
         let stage = Stage::Copying { to: NEWCOMER, from: None };
         let moves = [(Subject::Map, Move { stage, since: 1 })].into();
-        let (mut map, mut stalls) = (ClusterMap { moves, ..Default::default() }, Stalls::default());
+        let mut map = ClusterMap { moves, ..Default::default() };
+        let mut stalls = Stalls::default();
         let report = |leading, copied_bytes| NodeReport {
             boot: Boot(0),
             map: Some(GroupReport { leading, ..Default::default() }),

@@ -36,9 +36,11 @@ pub async fn run(member: &MapMember, me: MemberId) {
 }
 
 async fn lead(member: &MapMember) {
-    let (mut survey, mut silences, mut last_round) =
-        (Survey::default(), HashMap::new(), Instant::now());
-    let (mut maps, report) = (member.copy.subscribe(), Report::default());
+    let mut survey = Survey::default();
+    let mut silences = HashMap::new();
+    let mut last_round = Instant::now();
+    let mut maps = member.copy.subscribe();
+    let report = Report::default();
     let mut stalls = Stalls::default();
     loop {
         let before = maps.borrow_and_update().clone();

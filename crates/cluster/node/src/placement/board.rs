@@ -88,7 +88,8 @@ impl Board {
     }
 
     pub fn add_rack(&mut self, copies: usize, rows: Vec<Row>) {
-        let (rack, held) = (self.racks.len(), rows.iter().flat_map(|row| row.holders.clone()));
+        let rack = self.racks.len();
+        let held = rows.iter().flat_map(|row| row.holders.clone());
         let held: Vec<_> = held.collect();
         self.racks.push(Rack { copies, rows, loads: vec![0; self.seats.len()] });
         held.into_iter().for_each(|seat| self.count(rack, seat, 1));

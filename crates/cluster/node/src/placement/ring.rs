@@ -32,7 +32,8 @@ pub fn place_generation(
 ) -> Vec<Vec<MemberId>> {
     let mut board = Board::new(map, survey);
     board.racks.iter_mut().flat_map(|rack| &mut rack.rows).for_each(|row| row.is_free = false);
-    let (rack, wanted) = (board.racks.len(), usize::from(definition.replicas) + 1);
+    let rack = board.racks.len();
+    let wanted = usize::from(definition.replicas) + 1;
     let ring = ring(&board, wanted);
     let copies = wanted.min(ring.len());
     let row = |number: u16| {

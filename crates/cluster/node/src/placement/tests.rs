@@ -43,8 +43,12 @@ impl World {
     }
 
     fn add_index(&mut self, shards: u16, replicas: u16) {
-        let (name, key_column, routing_column) = ("t".into(), "id".into(), "id".into());
-        let (key_type, fields, sort) = (KeyType::Int, vec![], vec![]);
+        let name = "t".into();
+        let key_column = "id".into();
+        let routing_column = "id".into();
+        let key_type = KeyType::Int;
+        let fields = vec![];
+        let sort = vec![];
         let mapping = Mapping { key_column, key_type, fields, source: true, sort };
         let replicas = replicas as _;
         let definition = IndexDefinition {
@@ -112,7 +116,9 @@ impl World {
 
     /// Runs one round, and says whether anything changed.
     fn round(&mut self) -> bool {
-        let (map, groups, survey) = (self.map.clone(), self.groups.clone(), self.survey());
+        let map = self.map.clone();
+        let groups = self.groups.clone();
+        let survey = self.survey();
         let shards = || map.subjects().skip(1);
         let live: Vec<_> = shards().map(|shard| self.live_copies(shard)).collect();
         self.map.version += 1;
@@ -132,7 +138,8 @@ impl World {
 
     /// Adds a node that is up, or else removes one. A live one stays while any that is wanted is not.
     fn step(&mut self, subject: Subject) {
-        let (aim, mut voters) = (self.map.aim(subject), self.groups[&subject].voters.clone());
+        let aim = self.map.aim(subject);
+        let mut voters = self.groups[&subject].voters.clone();
         let is_whole = aim.iter().all(|&node| self.is_up(node));
         let may_go = |&node: &MemberId| !aim.contains(&node) && (is_whole || !self.is_up(node));
         if let Some(&new) = aim.iter().find(|node| !voters.contains(node) && self.is_up(**node)) {
@@ -223,7 +230,8 @@ fn event() -> impl Strategy<Value = Event> {
 fn a_newcomer_that_is_given_up_stays_while_a_change_may_still_add_it() {
     let mut world = World::new(3, 0);
     world.add_node();
-    let (subject, newcomer) = (Subject::Map, world.nodes[3]);
+    let subject = Subject::Map;
+    let newcomer = world.nodes[3];
     let stage = Stage::Retiring(newcomer);
     world.map.moves.insert(subject, snapdex_protocol::map::Move { stage, since: 0 });
     let mut pending = world.survey();

@@ -113,7 +113,8 @@ impl NodeLoads {
     }
 
     pub fn record_latency(&self, took: Duration) {
-        let (took, mut seen) = (took.min(MAX_LATENESS), self.0.lock());
+        let took = took.min(MAX_LATENESS);
+        let mut seen = self.0.lock();
         let blend = |old: Duration, new: Duration| (old * (MEMORY - 1) + new) / MEMORY;
         seen.deviation = blend(seen.deviation, took.abs_diff(seen.usual));
         seen.usual = blend(seen.usual, took);
@@ -181,7 +182,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_node_is_forgiven() {
-        let (loads, node) = (NodeLoads::default(), MemberId(1));
+        let loads = NodeLoads::default();
+        let node = MemberId(1);
         loads.record(node, LoadReport { wait: Duration::from_millis(400), load: 1.0 });
         loads.record_delay(node, Duration::from_millis(800));
         tokio::time::sleep(2 * WAIT_HALF_LIFE).await;

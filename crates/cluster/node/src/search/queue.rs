@@ -322,8 +322,10 @@ mod tests {
     /// `arrivals` gives the costs of the searches that come at each step.
     fn simulate(steps: u32, arrivals: impl Fn(u32) -> Vec<u32>) -> Outcome {
         let start = Instant::now();
-        let (mut queue, mut outcome) = (Queue::new(4, start), Outcome::default());
-        let (mut searches, mut running) = (Vec::new(), Vec::new());
+        let mut queue = Queue::new(4, start);
+        let mut outcome = Outcome::default();
+        let mut searches = Vec::new();
+        let mut running = Vec::new();
         for step in 0..steps {
             let now = start + STEP * step;
             for cost in arrivals(step) {
@@ -367,8 +369,10 @@ mod tests {
 
     #[test]
     fn an_old_search_goes_first_until_it_proves_heavy() {
-        let (now, millis) = (Instant::now() + BURST, Duration::from_millis);
-        let (mut queue, mut old) = (Queue::new(1, now), Account::aged(millis(900), now));
+        let now = Instant::now() + BURST;
+        let millis = Duration::from_millis;
+        let mut queue = Queue::new(1, now);
+        let mut old = Account::aged(millis(900), now);
         queue.join(Account::aged(millis(800), now).due(), "newer", now);
         queue.join(old.due(), "old", now);
         assert_eq!(queue.next(), Some("old"));

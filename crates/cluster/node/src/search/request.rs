@@ -64,8 +64,10 @@ impl BoundRequest {
     }
 
     pub fn print(&self, answer: &Answer) -> Response {
-        let (index, shards) = (&self.layout.definition.name, self.layout.definition.shards);
-        let (took, pit_id) = (self.deadline.age(), self.pit_id.as_deref());
+        let index = &self.layout.definition.name;
+        let shards = self.layout.definition.shards;
+        let took = self.deadline.age();
+        let pit_id = self.pit_id.as_deref();
         let envelope = Envelope { index, shards, took, pit_id };
         let json = answer.to_json(&self.parsed, self.mapping(), &envelope);
         Response { total: answer.total(), shards, json }

@@ -129,7 +129,8 @@ impl Scheduler {
 
     /// How busy the cores are.
     pub fn load_report(&self) -> LoadReport {
-        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        let mut state = self.0.state.lock();
+        let now = Instant::now();
         LoadReport { wait: state.queue.expected_wait(now), load: state.queue.load(now) }
     }
 
@@ -310,7 +311,8 @@ impl Pace for CorePermit {
 
 impl Meter {
     fn end_slice(&self) -> Result<()> {
-        let (now, mut account) = (Instant::now(), self.account.get());
+        let now = Instant::now();
+        let mut account = self.account.get();
         let mut state = self.scheduler.0.state.lock();
         let may_wait = state.asleep < self.scheduler.0.max_asleep;
         let waiter = || Waiter::Asleep(self.worker.clone());

@@ -198,7 +198,8 @@ pub mod tests {
     /// Chooses for node 7, and checks that every shard is answered for once, by a holder.
     fn cover(holders: &[Vec<MemberId>], query: u64, costs: &impl CostModel) -> Vec<Selected> {
         let all: Vec<_> = (0..holders.len() as u16).collect();
-        let (cover, mut covered) = (choose(holders, &all, MemberId(7), query, costs), vec![]);
+        let cover = choose(holders, &all, MemberId(7), query, costs);
+        let mut covered = vec![];
         for Selected { node, shards } in &cover {
             assert!(shards.iter().all(|&shard| holders[usize::from(shard)].contains(node)));
             covered.extend_from_slice(shards);
@@ -227,7 +228,8 @@ pub mod tests {
         let loads = holders.iter().flatten().map(|&node| (node, 0.8)).collect();
         let mut given = Given(loads, |node, _| 1000 * u64::from(down == Some(MemberId(node))));
         let mean = holders.len() as f32 / given.0.len() as f32;
-        let (mut asked, mut loyal) = (0, 0);
+        let mut asked = 0;
+        let mut loyal = 0;
         let (mut work, mut went) = (HashMap::<_, f32>::default(), HashMap::default());
         for search in 0..3 * SEARCHES {
             given.0.values_mut().for_each(|load| *load -= *load / memory);

@@ -130,7 +130,8 @@ impl Driver {
         let mut reading: Option<BoxFuture<FeedReply>> = None;
         let mut cleanup_wanted = self.cleanup_wanted.subscribe();
         cleanup_wanted.mark_changed();
-        let (mut disk, mut scrubbing) = (self.disk.subscribe(), self.scrub());
+        let mut disk = self.disk.subscribe();
+        let mut scrubbing = self.scrub();
         disk.mark_changed();
         let mut lull = inbox.lull.clone();
         let mut rest = Rest::new(self.bell.clone());
@@ -197,7 +198,8 @@ impl Driver {
     ) -> Result<bool> {
         rest.begin();
         self.replica.set_tail_bytes(self.tails.bytes());
-        let (mut next, mut bytes) = (Some(first).filter(|_| self.is_sound()), 0);
+        let mut next = Some(first).filter(|_| self.is_sound());
+        let mut bytes = 0;
         while let Some(input) = next {
             match input {
                 Input::Log(Some(Event::Committed(entries))) => bytes += self.apply(entries),
@@ -209,7 +211,8 @@ impl Driver {
                 self.bell.ring();
             }
             let takes_log = bytes < TURN_BYTES && !self.replica.is_backlogged();
-            let (events, received) = (takes_log.then_some(&mut *events), self.replica.received());
+            let events = takes_log.then_some(&mut *events);
+            let received = self.replica.received();
             next = next_input(events, inbox.as_deref_mut(), received).now_or_never();
         }
         Ok(true)
@@ -301,7 +304,8 @@ impl Driver {
     /// does the peer if it is trying to copy this one.
     async fn copy_a_peer(&mut self, trimmed: Position, events: &mut Events) -> Result<()> {
         let Some(peer) = self.any_peer() else { return Ok(()) };
-        let (shard, group) = (self.shard, self.group.clone());
+        let shard = self.shard;
+        let group = self.group.clone();
         tracing::warn!("shard {shard} needs feed that is no longer kept, so it copies a peer");
         let mut fetching = pin!(group.fetch(peer));
         while self.replica.received() < trimmed && self.is_sound() {
@@ -331,7 +335,8 @@ impl Driver {
         while let Some(done) = self.jobs.join_next().await {
             self.take_in(done)?;
         }
-        let (shard, mapping) = (self.shard, self.mapping.clone());
+        let shard = self.shard;
+        let mapping = self.mapping.clone();
         self.lull.doubt();
         match block_in_place(|| Replica::install(&self.dir, fetched, shard, mapping)) {
             Ok(replica) => self.replica = replica,
@@ -348,8 +353,9 @@ impl Driver {
 
     /// Reads the feed for this replica alone, after a pause.
     fn read_feed(&self, pause: Duration) -> BoxFuture<'static, FeedReply> {
-        let (database, received, shard) =
-            (self.database.clone(), self.replica.received(), self.shard);
+        let database = self.database.clone();
+        let received = self.replica.received();
+        let shard = self.shard;
         Box::pin(async move {
             if !pause.is_zero() {
                 sleep(pause).await;

@@ -238,7 +238,8 @@ mod tests {
     }
 
     fn batch(position: u64, to: Option<u16>) -> FeedBatch {
-        let (after, through) = (Position(position - 1), Position(position));
+        let after = Position(position - 1);
+        let through = Position(position);
         FeedBatch { after, through, records: vec![record(position, to)] }
     }
 
@@ -253,7 +254,8 @@ mod tests {
 
     #[test]
     fn a_replica_whose_inbox_overflowed_has_no_lull_and_reads_by_itself() {
-        let (feed, last) = (Feed::default(), INBOX_BATCHES as u64 + 1);
+        let feed = Feed::default();
+        let last = INBOX_BATCHES as u64 + 1;
         let mut inbox = feed.subscribe(shard(0));
         (1..=last).for_each(|position| _ = feed.deal(&batch(position, Some(0)), None));
         feed.deal(&batch(last + 1, Some(1)), None);
@@ -289,7 +291,9 @@ mod tests {
                 1..100,
             ),
         ) {
-            let (feed, mut ours, mut lulls) = (Feed::default(), Vec::new(), Vec::new());
+            let feed = Feed::default();
+            let mut ours = Vec::new();
+            let mut lulls = Vec::new();
             let mut inbox = feed.subscribe(shard(0));
             for ((to, is_missed, is_reopened, is_for_others), position) in steps.into_iter().zip(1..) {
                 ours.extend(to.is_none_or(|number| number == 0).then_some(Position(position)));

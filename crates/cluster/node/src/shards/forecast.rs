@@ -93,7 +93,8 @@ mod tests {
 
     #[test]
     fn it_runs_ahead_of_the_replica_but_not_far() {
-        let (mut forecast, last) = (Forecast::default(), MAX_ENTRIES_AHEAD);
+        let mut forecast = Forecast::default();
+        let last = MAX_ENTRIES_AHEAD;
         for index in 1..=last + 1 {
             forecast.add(index, outline(&batch(1, index, 1)), (0, applied(Default::default())));
         }

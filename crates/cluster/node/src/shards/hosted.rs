@@ -58,7 +58,8 @@ impl Hosted {
         batch: Bytes,
     ) -> impl Future<Output = Result<Appended, NotLeader>> + use<> {
         let proposed = Stage::Replicate.time(group::propose(&self.group, batch.clone()));
-        let (mut published, forecast) = (self.published.clone(), self.forecast.clone());
+        let mut published = self.published.clone();
+        let forecast = self.forecast.clone();
         let bell = self.bell.clone();
         Stage::Append.time(async move {
             let outline = Outline::of(&batch);
@@ -110,7 +111,8 @@ impl Hosted {
 
     /// The first state that `will_do`, or the latest when the time is up.
     async fn state(&self, until: Instant, will_do: impl Fn(&State) -> bool) -> State {
-        let (mut published, mut lull) = (self.published.clone(), self.lull.clone());
+        let mut published = self.published.clone();
+        let mut lull = self.lull.clone();
         loop {
             let mut state = published.borrow_and_update().state.clone();
             state.pass(lull.stretch());
@@ -161,7 +163,8 @@ impl Hosted {
         let position = expected.map_or(Position(0), |snapshot| snapshot.position);
         let state = self.state(until, |state| state.position() >= position).await;
         let Published { durable_position, stream, .. } = *self.published.borrow();
-        let (stats, proof) = (state.stats(), expected.map(|snapshot| state.proves(snapshot)));
+        let stats = state.stats();
+        let proof = expected.map(|snapshot| state.proves(snapshot));
         ReplicaReport {
             shard: self.shard,
             group: self.group.report().await,

@@ -66,7 +66,8 @@ impl Driver {
 
     /// One round of the scrubber over the replica's checkpoint.
     pub(super) fn scrub(&self) -> BoxFuture<'static, Vec<Damage>> {
-        let (disk, files) = (self.disk.clone(), self.replica.checkpoint().files);
+        let disk = self.disk.clone();
+        let files = self.replica.checkpoint().files;
         async move { disk.scrub(files).await }.boxed()
     }
 
@@ -97,7 +98,8 @@ impl Driver {
 
     /// The group's events are dropped meanwhile, which refuses a peer that wants our files.
     async fn try_a_peer(&mut self, pause: Duration, events: &mut Events) -> Result<bool> {
-        let (group, peer) = (self.group.clone(), self.any_peer());
+        let group = self.group.clone();
+        let peer = self.any_peer();
         let peer = peer.filter(|_| self.disk.state() == DiskState::Sound);
         let mut fetching = pin!(async {
             sleep(pause).await;

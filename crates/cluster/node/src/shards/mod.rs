@@ -71,9 +71,12 @@ impl Shards {
         database: Database,
         cores: usize,
     ) -> Self {
-        let (slots, cleanup) = (JobSlots::new(cores), watch::Sender::default());
-        let (boot, feed, open, opened) =
-            (Boot(rand::random()), Feed::default(), RwLock::default(), watch::Sender::new(()));
+        let slots = JobSlots::new(cores);
+        let cleanup = watch::Sender::default();
+        let boot = Boot(rand::random());
+        let feed = Feed::default();
+        let open = RwLock::default();
+        let opened = watch::Sender::new(());
         let (demand, tails) = Default::default();
         Shards {
             dir,
@@ -135,7 +138,8 @@ impl Shards {
         mut maps: watch::Receiver<Arc<ClusterMap>>,
         runtime: &Handle,
     ) -> Result<()> {
-        let (mut running, mut tasks) = (HashSet::default(), JoinSet::new());
+        let mut running = HashSet::default();
+        let mut tasks = JoinSet::new();
         let mut stored = self.stored();
         loop {
             let map = maps.borrow_and_update().clone();
@@ -169,10 +173,12 @@ impl Shards {
         map: Arc<ClusterMap>,
         maps: watch::Receiver<Arc<ClusterMap>>,
     ) -> Result<()> {
-        let (layout, subject) = (&map.layouts[&shard.generation], Subject::Shard(shard));
+        let layout = &map.layouts[&shard.generation];
+        let subject = Subject::Shard(shard);
         let dir = self.dir.join(shard.to_string());
         let mapping = Arc::new(layout.definition.mapping.clone());
-        let (members, has_peers) = (map.aim(subject), map.holders(subject) != [self.me]);
+        let members = map.aim(subject);
+        let has_peers = map.holders(subject) != [self.me];
         let open = || mend::open(&self.disk, &dir, shard, &mapping, layout.start, has_peers);
         let Some(replica) = block_in_place(open)? else {
             return self.leave_shut(shard, maps).await;
@@ -192,7 +198,8 @@ impl Shards {
         let durable_position = replica.checkpoint().position;
         let published = watch::Sender::new(Published::of(&replica, durable_position, Errand::None));
         let inbox = self.feed.subscribe(shard);
-        let (lull, bell) = (inbox.lull.clone(), Bell::new(self.demand.clone()));
+        let lull = inbox.lull.clone();
+        let bell = Bell::new(self.demand.clone());
         let hosted =
             Hosted::new(shard, group.clone(), published.subscribe(), lull.clone(), bell.clone());
         let cleanup_wanted = hosted.cleanup_wanted.clone();
@@ -248,7 +255,8 @@ impl Shards {
     /// A process that was running before the generation existed has forgotten nothing of it, unless
     /// it has since been left out and deleted its replica. So it is new only to an unchanged group.
     fn origin(&self, map: &ClusterMap, shard: ShardId) -> Origin {
-        let (subject, layout) = (Subject::Shard(shard), &map.layouts[&shard.generation]);
+        let subject = Subject::Shard(shard);
+        let layout = &map.layouts[&shard.generation];
         let is_unchanged = map.memberships.get(&subject).is_some_and(|known| {
             known.index == 0 && known.includes(self.me) && known.voters == map.aim(subject)
         });

@@ -100,7 +100,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_rest_ends_early_only_for_somebody_who_needs_the_replica() {
         let demand = Arc::new(Demand::default());
-        let (own, other) = (Bell::new(demand.clone()), Bell::new(demand));
+        let own = Bell::new(demand.clone());
+        let other = Bell::new(demand);
         let rest = &mut Rest::new(own.clone());
         assert_eq!(length(rest, false, || own.ring()).await, Duration::ZERO);
         assert_eq!(length(rest, true, || other.foretell(Position(2))).await, Duration::ZERO);

@@ -185,7 +185,8 @@ impl Network {
     ) -> io::Result<R::Reply> {
         let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         frame::greet(&mut stream, cluster, None, Channel::Control).await?;
-        let (outbox, mut reply) = (Outbox::default(), None);
+        let outbox = Outbox::default();
+        let mut reply = None;
         outbox.push(&frame::encode(Kind::Request, R::METHOD, 0, request).unwrap_or_default());
         let receive = |frame: Frame| {
             reply = postcard::from_bytes(&frame.body).ok().filter(|_| frame.kind == Kind::Reply);
@@ -267,7 +268,8 @@ impl Drop for Call<'_> {
 /// Runs a peer's connection until the peer is dropped.
 fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
     let weak = Arc::downgrade(&peer.0);
-    let (outbox, epoch) = (peer.0.outbox.clone(), peer.0.epoch);
+    let outbox = peer.0.outbox.clone();
+    let epoch = peer.0.epoch;
     async move {
         loop {
             let connected = weak.upgrade()?.connect().await;

@@ -83,7 +83,8 @@ pub fn encode(kind: Kind, method: u16, call: u64, body: &impl Serialize) -> Opti
 /// Takes the first frame off `buffer`, if it is all there.
 fn decode(buffer: &mut BytesMut) -> io::Result<Option<Frame>> {
     let Some(mut prefix) = buffer.get(..PREFIX_BYTES) else { return Ok(None) };
-    let (length, checksum) = (prefix.get_u32_le() as usize, prefix.get_u32_le());
+    let length = prefix.get_u32_le() as usize;
+    let checksum = prefix.get_u32_le();
     if !(HEADER_BYTES..=MAX_FRAME_BYTES).contains(&length) {
         return Err(io::Error::other(format!("a frame claims to have {length} bytes")));
     }
@@ -160,7 +161,9 @@ async fn read_frames(
     mut receive: impl FnMut(Frame) -> io::Result<()>,
 ) -> Ended {
     let beat = encode(Kind::Beat, 0, 0, &()).unwrap_or_default();
-    let (mut ticks, mut buffer, mut is_used) = (pulse.ticks(), BytesMut::new(), false);
+    let mut ticks = pulse.ticks();
+    let mut buffer = BytesMut::new();
+    let mut is_used = false;
     loop {
         // The buffer grows with what arrives, not with what a frame claims.
         if buffer.capacity() - buffer.len() < READ_BYTES / 4 {

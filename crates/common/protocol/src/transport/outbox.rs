@@ -135,7 +135,8 @@ mod tests {
     async fn frames_keep_their_order_whichever_way_they_go() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (outbox, mut peer) = (Outbox::default(), listener.accept().await.unwrap().0);
+        let outbox = Outbox::default();
+        let mut peer = listener.accept().await.unwrap().0;
         let sent: Vec<u8> = (0..8_000_000_u32).flat_map(u32::to_le_bytes).collect();
         let mut received = vec![0; sent.len()];
         let exchange = async {

@@ -126,7 +126,8 @@ mod tests {
 
     /// The ticks at which a caller beats, in a hundred, and the one at which it gives up.
     fn story(has_calls: bool, has_sent: bool, is_answered: bool) -> (Vec<u32>, Option<u32>) {
-        let (outbox, mut beats) = (Outbox::default(), Vec::new());
+        let outbox = Outbox::default();
+        let mut beats = Vec::new();
         let mut caller = Caller::new(Instant::now(), &outbox, || has_calls);
         if has_sent {
             outbox.push(b"message");

@@ -96,7 +96,8 @@ impl Router {
         F: Future<Output = R::Reply> + Send + 'static,
     {
         self.route(R::METHOD, move |frame| {
-            let (reply, call) = (answer(postcard::from_bytes(&frame.body)?), frame.call);
+            let reply = answer(postcard::from_bytes(&frame.body)?);
+            let call = frame.call;
             let encode = move |reply| frame::encode(Kind::Reply, R::METHOD, call, &reply);
             Ok(Some(reply.map(encode).boxed()))
         })
@@ -140,7 +141,8 @@ impl Router {
         listener: TcpListener,
         cluster: &Cluster,
     ) -> impl Future<Output = ()> + Send + use<> {
-        let (router, cluster) = (Arc::new(self), cluster.name.clone());
+        let router = Arc::new(self);
+        let cluster = cluster.name.clone();
         async move {
             let mut connections = JoinSet::new();
             // For each recent connection, the end of its grace, and a channel that closes when it has
@@ -155,7 +157,8 @@ impl Router {
                 }
                 match listener.accept().await {
                     Ok((stream, from)) => {
-                        let (router, cluster) = (router.clone(), cluster.clone());
+                        let router = router.clone();
+                        let cluster = cluster.clone();
                         let (ungreeted, greeted) = oneshot::channel();
                         recent.push_back((Instant::now() + GREETING_GRACE, greeted));
                         connections.spawn(async move {
@@ -214,7 +217,9 @@ impl Router {
     }
 
     fn dispatch(&self, frame: &Frame, replies: &Arc<Replies>, slots: &Arc<Semaphore>) {
-        let (kind, method, call) = (frame.kind, frame.method, frame.call);
+        let kind = frame.kind;
+        let method = frame.method;
+        let call = frame.call;
         let refuse = |reason| {
             if kind == Kind::Request {
                 replies.refuse(method, call, reason);

@@ -47,7 +47,8 @@ impl NumberFormat {
         let sign = if number.starts_with('-') { "-" } else { "" };
         let tenths = Units::read(&number[sign.len()..], self.most_decimals as u8 + 1)
             .filter(|tenths| tenths.floor < 10_i128.pow(38))?;
-        let (units, rest) = (tenths.floor / 10, tenths.floor % 10);
+        let units = tenths.floor / 10;
+        let rest = tenths.floor % 10;
         let up = rest > 5 || (rest == 5 && (!tenths.exact || units % 2 == 1));
         let width = self.least_digits + self.most_decimals;
         let digits = format!("{:0width$}", units + i128::from(up));

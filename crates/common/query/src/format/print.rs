@@ -129,7 +129,9 @@ impl Local {
     fn write_offset(&self, out: &mut String, letter: char, width: usize) -> fmt::Result {
         let sign = if self.offset_seconds < 0 { '-' } else { '+' };
         let size = self.offset_seconds.abs();
-        let (hours, minutes, seconds) = (size / 3600, size / 60 % 60, size % 60);
+        let hours = size / 3600;
+        let minutes = size / 60 % 60;
+        let seconds = size % 60;
         match (letter, width) {
             ('X', _) if size == 0 => out.write_char('Z'),
             ('X' | 'x', 1) if minutes == 0 => write!(out, "{sign}{hours:02}"),

@@ -124,7 +124,8 @@ pub fn source(context: &Context, source: Option<&Value>) -> Result<Option<Vec<Fi
         }
         return Ok(None);
     }
-    let (includes, excludes) = (patterns(includes)?, patterns(excludes)?);
+    let includes = patterns(includes)?;
+    let excludes = patterns(excludes)?;
     excludes.iter().try_for_each(|pattern| check_pattern(pattern))?;
     for pattern in &includes {
         context.fitting(pattern)?;

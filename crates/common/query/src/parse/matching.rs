@@ -58,7 +58,8 @@ pub fn in_many_fields(context: &Context, body: &Value, boost: f32) -> Result<Que
     if !(0.0..=1.0).contains(&tie_breaker) {
         refuse!("[tie_breaker] must be from 0 to 1, not {tie_breaker}");
     }
-    let (search, boost) = (Search::new(options, phrase)?, boosted(options, boost)?);
+    let search = Search::new(options, phrase)?;
+    let boost = boosted(options, boost)?;
 
     let mut queries = Vec::new();
     for target in targets(context, options.list("fields"))? {
@@ -215,7 +216,8 @@ fn minimum_of(optional: usize, rule: Option<&str>) -> Result<usize> {
         let rule = rule.split('<').map(str::trim).collect::<Vec<_>>().join("<");
         rule.split_whitespace().try_fold(optional, |minimum, condition| {
             let (above, then) = condition.split_once('<')?;
-            let (above, then) = (above.parse::<i64>().ok()?, plain(then)?);
+            let above = above.parse::<i64>().ok()?;
+            let then = plain(then)?;
             Some(if optional > above { then } else { minimum })
         })
     } else {

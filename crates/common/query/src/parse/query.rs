@@ -88,7 +88,8 @@ fn term_or_prefix(context: &Context, kind: &str, body: &Value, boost: f32) -> Re
     let body = field_options(body, "value");
     let options = Options::new(kind, &body, "value boost case_insensitive")?;
     options.only("case_insensitive", "false")?;
-    let (value, boost) = (options.require("value")?, boosted(options, boost)?);
+    let value = options.require("value")?;
+    let boost = boosted(options, boost)?;
     if (kind, name) == ("term", "_id") {
         return Ok(constant(ids(context, list(value))?, boost));
     }
@@ -138,7 +139,8 @@ fn terms(context: &Context, body: &Value, boost: f32) -> Result<Query> {
 
 /// A date may stand for a whole day or second, and is then a clause of its own.
 fn any_date(context: &Context, field: &Field, dates: &[Value]) -> Result<Query> {
-    let (mut instants, mut should) = (Vec::new(), Vec::new());
+    let mut instants = Vec::new();
+    let mut should = Vec::new();
     for date in dates {
         match matching::equal(field, date)? {
             Query::Terms { values, .. } => instants.extend(values),
@@ -170,12 +172,16 @@ fn range(context: &Context, body: &Value, boost: f32) -> Result<Query> {
     let (name, body) = single("range", body)?;
     let known = "gt gte lt lte from to include_lower include_upper format time_zone boost";
     let options = Options::new("range", body, known)?;
-    let (field, boost) = (context.formatted(name, options)?, boosted(options, boost)?);
+    let field = context.formatted(name, options)?;
+    let boost = boosted(options, boost)?;
     let (gte, gt) = bounds(options, ["gte", "gt", "from", "include_lower"])?;
     let (lte, lt) = bounds(options, ["lte", "lt", "to", "include_upper"])?;
     let at_least = |bound: Bound| bound.map(|value| field.at_least(value)).transpose();
     let above = |bound: Bound| bound.map(|value| field.above(value)).transpose();
-    let (gte, gt, lt, lte) = (at_least(gte)?, above(gt)?, at_least(lt)?, above(lte)?);
+    let gte = at_least(gte)?;
+    let gt = above(gt)?;
+    let lt = at_least(lt)?;
+    let lte = above(lte)?;
     if gt == Some(None) {
         return Ok(Query::None);
     }

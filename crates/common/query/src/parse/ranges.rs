@@ -24,7 +24,8 @@ pub fn parse(context: &Context, kind: &str, body: &Value) -> Result<Ranges> {
     let mut buckets =
         ranges.iter().map(|range| bucket(&field, range)).collect::<Result<Vec<_>>>()?;
     buckets.sort_by(|a, b| {
-        let (a, b) = (&a.range, &b.range);
+        let a = &a.range;
+        let b = &b.range;
         (&a.from, a.to.is_none(), &a.to).cmp(&(&b.from, b.to.is_none(), &b.to))
     });
     Ok(Ranges { values, buckets, keyed: options.flag("keyed")? })

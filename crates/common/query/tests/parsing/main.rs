@@ -42,7 +42,8 @@ fn request(body: &str) -> Result<Request> {
     );
     let mapping = definition.unwrap().mapping;
     let read = |body: Result<Body>| Request::parse(&body?, &mapping, NOW_MICROS);
-    let (plain, memo) = (read(Body::parse(body)), Memo::default());
+    let plain = read(Body::parse(body));
+    let memo = Memo::default();
     // It first meets the body at another time.
     let _ = memo.parse(body).and_then(|body| Request::parse(&body, &mapping, 0));
     let passed_on = memo.parse(body).and_then(|body| memo.parse(&body.to_text()));

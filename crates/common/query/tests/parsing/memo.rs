@@ -39,7 +39,8 @@ proptest! {
         let memo = Memo::default();
         for ((fields, aggs, other), now_micros) in bodies.into_iter().zip((NOW_MICROS..).step_by(1 << 30)) {
             let index = define(&format!(r#"{{"mappings": {{"properties": {{{fields}}}}}}}"#));
-            let (mapping, text) = (index.unwrap().mapping, format!("{{{aggs}, {other}}}"));
+            let mapping = index.unwrap().mapping;
+            let text = format!("{{{aggs}, {other}}}");
             let read = |body| Request::parse(&body, &mapping, now_micros);
             let [plain, other] = [Body::parse(&text), memo.parse(&text)].map(|b| b.and_then(read));
             prop_assert_eq!(format!("{other:?}"), format!("{plain:?}"));

@@ -108,7 +108,8 @@ fn on_each_worker(runtime: &Handle, work: impl Fn() + Clone + Send + 'static, pa
     let roll = Arc::new((Mutex::new(workers), Condvar::new()));
     let until = std::time::Instant::now() + patience;
     for _ in 0..workers {
-        let (roll, work) = (roll.clone(), work.clone());
+        let roll = roll.clone();
+        let work = work.clone();
         runtime.spawn(async move {
             let mut absent = roll.0.lock();
             *absent -= 1;

@@ -234,7 +234,8 @@ fn with_juniors(segments: &[Holding], place: usize, segment_docs: u32) -> Vec<us
         return vec![place];
     }
     let size = |at: usize| segments[at].1.count(kind);
-    let (mut total, most) = (0, u64::min(size(place) * 3 / 2, segment_docs.into()));
+    let mut total = 0;
+    let most = u64::min(size(place) * 3 / 2, segment_docs.into());
     let run = places(segments, |(_, census)| census.kind() == kind).into_iter();
     let fits = |&at: &usize| {
         total += size(at);

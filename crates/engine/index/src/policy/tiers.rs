@@ -64,7 +64,10 @@ mod tests {
     /// Seals segments of these sizes, merging after each. Returns the most segments that there were
     /// at rest, and how often the average version was rewritten.
     fn simulate(seals: impl Iterator<Item = u32>, patience: Patience) -> (usize, f64) {
-        let (mut sizes, mut most, mut sealed, mut rewritten) = (Vec::new(), 0, 0.0, 0.0);
+        let mut sizes = Vec::new();
+        let mut most = 0;
+        let mut sealed = 0.0;
+        let mut rewritten = 0.0;
         for docs in seals {
             sizes.push(docs);
             sealed += f64::from(docs);

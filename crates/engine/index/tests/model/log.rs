@@ -69,7 +69,8 @@ impl Log {
             stream.durable = stream.durable.max(skip + changes.len());
             self.fence = number;
         }
-        let (incarnation, first) = (Incarnation(number as u32 + 1), Serial(skip as u64 + 1));
+        let incarnation = Incarnation(number as u32 + 1);
+        let first = Serial(skip as u64 + 1);
         self.entries.push(Some(Batch { incarnation, first, changes }));
     }
 }

@@ -159,7 +159,8 @@ fn run(seed: u64, workload: Workload, tally: &mut Tally) {
     let mut database = Database::new(keys, workload);
     (0..rng.random_range(0..300)).for_each(|_| database.step(rng));
     database.build = Build::Capturing;
-    let (mut node, mut peer) = (Node::new(database.position), Node::new(database.position));
+    let mut node = Node::new(database.position);
+    let mut peer = Node::new(database.position);
 
     let mut questions: Vec<Question> = Vec::new();
     let closing = rng.random_range(0..6);

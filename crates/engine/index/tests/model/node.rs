@@ -150,7 +150,8 @@ impl Node {
     }
 
     fn feed(&mut self, database: &Database, after: Position, through: Position) {
-        let (after, through) = (after.min(database.position), through.min(database.position));
+        let after = after.min(database.position);
+        let through = through.min(database.position);
         let within = |position| after < position && position <= through;
         let records =
             database.feed.iter().filter(|record| within(record.position)).cloned().collect();

@@ -261,7 +261,8 @@ impl Stage {
             }
             for number in 0..self.streams.len() {
                 let (changes, sent) = &mut self.streams[number];
-                let (after, through) = (std::mem::replace(sent, changes.len()), changes.len());
+                let after = std::mem::replace(sent, changes.len());
+                let through = changes.len();
                 if after < through {
                     self.send(Incarnation(number as u32 + 1), after, through);
                 }

@@ -134,7 +134,8 @@ fn main() {
     let cache = caches.of_index(0, !options.no_cache);
     let mut runner =
         Runner { options: &options, mapping: &mapping, cache, digest: DefaultHasher::new() };
-    let (mut random, mut writes) = (Random::new(options.seed), Random::new(options.seed + 1));
+    let mut random = Random::new(options.seed);
+    let mut writes = Random::new(options.seed + 1);
 
     let mix = std::iter::repeat_with(|| catalogue.search(&mut random));
     let mix = mix.map(|search| (format!("{:?}", search.kind), search.body));

@@ -142,7 +142,8 @@ impl DenseCounts {
         let mut near = Vec::new();
         map_into(keys, &mut near, move |key| if is_near(key) { key } else { old_first });
         let (least, most) = bounds_of(&near).expect("there are keys");
-        let (least, most) = (least.min(old_first), most.max(old_last));
+        let least = least.min(old_first);
+        let most = most.max(old_last);
         let needed = most.abs_diff(least) + 1;
         if needed == span || needed > max_span {
             return;

@@ -102,9 +102,11 @@ impl Kept {
                 return Kept::Bits(before).difference(now, most);
             }
             (Kept::Bits(before), DocSet::Bits(now)) => {
-                let (ours, theirs) = (before.span(), now.span());
+                let ours = before.span();
+                let theirs = now.span();
                 for at in ours.start.min(theirs.start)..ours.end.max(theirs.end) {
-                    let (before, now) = (before.word(at), now.word(at));
+                    let before = before.word(at);
+                    let now = now.word(at);
                     if before != now {
                         push_bits(&mut difference.added, Doc(64 * at as u32), &[now & !before]);
                         push_bits(&mut difference.removed, Doc(64 * at as u32), &[before & !now]);
@@ -131,7 +133,8 @@ fn each_run(
 ) -> Option<()> {
     let (packer, mut run) = (BitPacker4x::new(), [Doc(0); RUN_DOCS]);
     while let Some((&width_bits, gaps)) = runs.split_first() {
-        let (before, docs) = (run[RUN_DOCS - 1].0, cast_slice_mut(&mut run));
+        let before = run[RUN_DOCS - 1].0;
+        let docs = cast_slice_mut(&mut run);
         runs = &gaps[packer.decompress_sorted(before, gaps, docs, width_bits)..];
         each(&run)?;
     }
@@ -199,7 +202,8 @@ mod tests {
             let now = &before ^ &flipped;
             let only = |ours: &BTreeSet<_>, theirs| ours.difference(theirs).copied().map(Doc).collect();
             let plain = Difference { added: only(&now, &before), removed: only(&before, &now) };
-            let (kept, now) = (Kept::new(&set(&before, then_docs)), set(&now, now_docs));
+            let kept = Kept::new(&set(&before, then_docs));
+            let now = set(&now, now_docs);
             prop_assert_eq!(kept.difference(&now, flipped.len()), Some(plain));
             if let Some(fewer) = flipped.len().checked_sub(1) {
                 prop_assert_eq!(kept.difference(&now, fewer), None);

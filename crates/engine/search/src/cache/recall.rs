@@ -86,7 +86,8 @@ impl<'a> Recall<'a> {
     }
 
     fn list(&self, part: Compiler, view: &View) -> Result<LazyDocSet> {
-        let (address, docs) = (view.part().address(), u64::from(part.reader.len()));
+        let address = view.part().address();
+        let docs = u64::from(part.reader.len());
         // Where most docs are hidden, it is cheaper not to test them.
         let is_fit = matches!(view.part(), Part::Segment(_)) && 2 * view.count() >= docs;
         let spelling = self.spelling.as_ref().filter(|_| is_fit);

@@ -22,7 +22,8 @@ pub(super) fn write_sources(
 ) -> Result<()> {
     let columns: Vec<_> = fields.iter().map(|&id| (mapping.field(id), reader.cells(id))).collect();
     let are_names_plain = columns.iter().all(|(field, _)| is_plain(&field.name));
-    let (mut buffer, mut size_bytes) = (Vec::new(), 32 * fields.len());
+    let mut buffer = Vec::new();
+    let mut size_bytes = 32 * fields.len();
     for (docs, hits) in docs.chunks(AT_ONCE).zip(hits.chunks_mut(AT_ONCE)) {
         deadline.spend(64 * docs.len())?;
         for link in 0..Cells::LINKS {

@@ -145,7 +145,8 @@ impl Writer<'_> {
         let both = |key: String| (key.clone(), histogram.format.as_ref().map(|it| it.print(&key)));
         let name = |_: usize, bucket: &Bucket| histogram.bucket_name(&key(step(bucket)));
         self.buckets(json, histogram.keyed.then_some(name), |json, _, bucket| {
-            let (mut keys, step) = (self.keys.borrow_mut(), step(bucket));
+            let mut keys = self.keys.borrow_mut();
+            let step = step(bucket);
             let (number, string) = keys.entry((histogram, step)).or_insert_with(|| both(key(step)));
             if let Some(string) = string {
                 json.name("key_as_string").string(string);

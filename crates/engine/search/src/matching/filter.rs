@@ -276,7 +276,8 @@ fn retain_at_least(
         clause.each_place(&undecided, |at| tallies[at].1 += 1, deadline)?;
         let mut kept = 0;
         for at in 0..undecided.len() {
-            let (place, matched) = (tallies[at].0 as usize, tallies[at].1 as usize);
+            let place = tallies[at].0 as usize;
+            let matched = tallies[at].1 as usize;
             is_accepted[place] = matched >= least;
             undecided[kept] = undecided[at];
             tallies[kept] = tallies[at];

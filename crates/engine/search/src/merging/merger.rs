@@ -337,7 +337,8 @@ impl Context<'_> {
         found: Vec<Bucket>,
         of: &Aggregation,
     ) -> Result<()> {
-        let (wanted, before) = (Wanted::of(of), best.len());
+        let wanted = Wanted::of(of);
+        let before = best.len();
         if best.is_empty() {
             *best = found
         } else {
@@ -354,7 +355,8 @@ impl Context<'_> {
 
     /// Makes buckets of the best groups, with their sub-aggregations still to be asked about.
     fn close(&mut self, choice: &mut Choice, of: &Aggregation) -> Result<Tally> {
-        let (mut buckets, values) = (mem::take(&mut choice.best), Wanted::of(of).values);
+        let mut buckets = mem::take(&mut choice.best);
+        let values = Wanted::of(of).values;
         if !buckets.iter().all(|bucket| bucket.label.has_values(values)) {
             return Err(malformed());
         }

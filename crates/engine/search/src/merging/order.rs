@@ -111,7 +111,8 @@ fn follow(
     mapping: &Mapping,
 ) -> Option<Figure> {
     let Some((&first, rest)) = path.split_first() else { return Some(Figure::Count(bucket.count)) };
-    let (tally, sub) = (bucket.subs.get(first)?, &of.subs[first]);
+    let tally = bucket.subs.get(first)?;
+    let sub = &of.subs[first];
     match tally.buckets() {
         [filtered] => follow(filtered, rest, figure, sub, mapping),
         _ => tally.figure(figure?, sub, mapping),

@@ -37,9 +37,11 @@ pub(crate) struct Bm25 {
 impl Bm25 {
     /// For a word, or for the words of a phrase, which are all in one field.
     pub fn new(boost: f32, words: impl Iterator<Item = WordStatistics>) -> Self {
-        let (mut idfs, mut mean_length) = (0.0, 0.0);
+        let mut idfs = 0.0;
+        let mut mean_length = 0.0;
         for word in words {
-            let (all, with_word) = (word.field_docs as f64, word.word_docs as f64);
+            let all = word.field_docs as f64;
+            let with_word = word.word_docs as f64;
             idfs += f64::from((1.0 + (all - with_word + 0.5) / (with_word + 0.5)).ln() as f32);
             // If no visible doc has the field, no score matters, but none should be NaN.
             mean_length = if all > 0.0 { (word.field_length as f64 / all) as f32 } else { 1.0 };
@@ -112,7 +114,8 @@ impl<'a> Formula<'a> {
     /// Appends the scores of docs with these frequencies.
     pub fn apply(&mut self, docs: &[Doc], frequencies: &[u32], scores: &mut Vec<f32>) {
         self.column.gather(docs, &mut self.lengths);
-        let (bm25, inputs) = (self.bm25, frequencies.iter().zip(&self.lengths));
+        let bm25 = self.bm25;
+        let inputs = frequencies.iter().zip(&self.lengths);
         let start = scores.len();
         scores.resize(start + docs.len(), 0.0);
         vectorised(

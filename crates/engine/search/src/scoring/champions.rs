@@ -132,8 +132,10 @@ impl Champions {
         let Some(mut postings) = part.postings(contest.field, contest.word) else {
             return Ok(champions);
         };
-        let (column, mut lengths) = (part.reader.lengths(contest.field), Vec::new());
-        let (mut bar, mut room) = (0.0, 4 * depth);
+        let column = part.reader.lengths(contest.field);
+        let mut lengths = Vec::new();
+        let mut bar = 0.0;
+        let mut room = 4 * depth;
         while postings.next_block_with(|impact| formula.ceiling_of(impact) >= bar) {
             let (docs, frequencies) = postings.docs_and_frequencies();
             part.deadline.spend(docs.len())?;
@@ -174,7 +176,8 @@ impl Champions {
 
     /// Puts the docs in order, and leaves out those that are behind n of their own kind.
     fn settle_ties(&mut self, part: Compiler) {
-        let (keys, mut all) = (part.reader.keys(), std::mem::take(&mut self.docs));
+        let keys = part.reader.keys();
+        let mut all = std::mem::take(&mut self.docs);
         let kind = |it: &Champion| (it.frequency, it.length);
         all.sort_unstable_by(|a, b| b.score.total_cmp(&a.score).then(kind(a).cmp(&kind(b))));
         self.guards.clear();

@@ -90,8 +90,11 @@ fn filter(depth: u32, random: &mut Random) -> Json {
 
 pub fn body(random: &mut Random) -> Json {
     let count = random.within(1..=6);
-    let (one, two, some) = (words(1, random), words(2, random), words(count, random));
-    let (from, width) = (skewed(random, 3000), pick(random, &[0, 1, 40, 400, 4000]));
+    let one = words(1, random);
+    let two = words(2, random);
+    let some = words(count, random);
+    let from = skewed(random, 3000);
+    let width = pick(random, &[0, 1, 40, 400, 4000]);
     let range = json!({"range": {"count": {"gte": from, "lte": from + width}}});
     let name = json!({"term": {"name": pick(random, &NAMES)}});
     let word = json!({"match": {"title": one}});

@@ -72,7 +72,8 @@ proptest! {
     #[test]
     fn snapshots_in_any_order_get_the_plain_answer(seed: u64) {
         let random = &mut Random::new(seed);
-        let (null_percent, extreme_percent) = (pick(random, &[0, 15]), pick(random, &[0, 0, 0, 1]));
+        let null_percent = pick(random, &[0, 15]);
+        let extreme_percent = pick(random, &[0, 0, 0, 1]);
         let table = Table { null_percent, extreme_percent, ..TAME };
         let mut layout = layout(&table, pick(random, &[200, 1500, 5000]), random);
         layout.caches = Caches::new(CacheLimits {
@@ -190,8 +191,8 @@ fn counts_outlive_writes_and_are_shared_by_queries_that_match_alike() {
     let random = &mut Random::new(1);
     let mut layout = sealed(3000, random);
     layout.caches = Caches::new(CacheLimits { spare_groups: 40, ..EAGER });
-    let (word, small) =
-        (json!({"match": {"title": "red"}}), json!({"range": {"small": {"lt": 4}}}));
+    let word = json!({"match": {"title": "red"}});
+    let small = json!({"range": {"small": {"lt": 4}}});
     let mut search = |mut body: Value| {
         body["aggs"] = kept_shapes();
         layout.shares = changed(&layout.shares, &TAME, 10, random);

@@ -119,10 +119,12 @@ impl Layout {
         mut carry: impl FnMut(usize, Partial) -> Option<Partial>,
     ) -> Result<Outcome> {
         let (mut gather, mut round) = Gather::new(request, &self.mapping, self.shares.len());
-        let (mut findings, mut asked) = (HashMap::new(), Vec::new());
+        let mut findings = HashMap::new();
+        let mut asked = Vec::new();
         let mut shares = self.shares.clone();
         for rounds in 1..1000 {
-            let (sent, mut partials) = (over_the_wire(&round), Vec::new());
+            let sent = over_the_wire(&round);
+            let mut partials = Vec::new();
             // Now and then a share is divided, as it is when no one node can take it over.
             let at = gather.asked()[0];
             if shares.len() > 1 && shares[at].len() > 1 && (rounds + shares.len()).is_multiple_of(2)
@@ -133,7 +135,8 @@ impl Layout {
                 gather.add_share();
             }
             for &at in gather.asked() {
-                let (views, cache) = (&shares[at], self.caches.of_index(0, true));
+                let views = &shares[at];
+                let cache = self.caches.of_index(0, true);
                 let mut share = Share::new(request, &self.mapping, views, cache, far_off());
                 // Every third share loses what it had found.
                 if let Some(findings) = findings.remove(&at).filter(|_| at % 3 != 1) {

@@ -36,7 +36,8 @@ fn buckets(layout: &Layout, aggregation: Json) -> Result<usize, ErrorKind> {
 #[test]
 fn the_limit_counts_the_response_s_buckets_and_no_others() {
     let most = MAX_BUCKETS as i64;
-    let (full, over) = (layout(&counts(0..most), &counts([-1])), layout(&counts(-1..most), &[]));
+    let full = layout(&counts(0..most), &counts([-1]));
+    let over = layout(&counts(-1..most), &[]);
     let terms = |size: usize| json!({"terms": {"field": "count", "size": size}});
     let histogram = json!({"histogram": {"field": "count", "interval": 1}});
     for all in [terms(1 << 30), histogram] {
@@ -94,7 +95,8 @@ fn buckets_that_hold_millions_of_rows_between_them_are_entered_a_few_at_a_time()
 #[test]
 fn a_search_past_its_deadline_is_unavailable() {
     let layout = layout(&counts(0..10), &[]);
-    let (request, views) = (layout.request("{}").unwrap(), layout.shares.concat());
+    let request = layout.request("{}").unwrap();
+    let views = layout.shares.concat();
     let late = snapdex_search::answer(
         &request,
         &layout.mapping,

@@ -30,8 +30,10 @@ impl Requests {
     }
 
     fn query(&mut self, depth: u32) -> Value {
-        let (field, text) = (self.pick(&SORTABLE), self.pick(&["title", "body"]));
-        let (phrase, boost) = (words(&mut self.0, 3), self.pick(&[1.0, 1.0, 0.3, 7.0]));
+        let field = self.pick(&SORTABLE);
+        let text = self.pick(&["title", "body"]);
+        let phrase = words(&mut self.0, 3);
+        let boost = self.pick(&[1.0, 1.0, 0.3, 7.0]);
         match self.0.below(if depth == 0 { 11 } else { 18 }) {
             0 => json!({"match_all": {"boost": boost}}),
             1 => json!({"match": {text: {"query": phrase, "boost": boost}}}),
@@ -46,7 +48,8 @@ impl Requests {
             5 => json!({"term": {field: self.value(field)}}),
             6 => json!({"terms": {field: self.some(4, |it| it.value(field))}}),
             7 => {
-                let (mut range, ends) = (json!({}), [["gt", "gte"], ["lt", "lte"]]);
+                let mut range = json!({});
+                let ends = [["gt", "gte"], ["lt", "lte"]];
                 for name in ends.map(|names| self.pick(&names)) {
                     self.maybe(&mut range, 70, name, |it| it.value(field));
                 }
@@ -173,10 +176,12 @@ impl Requests {
 
     fn steps(&mut self) -> (&'static str, Value) {
         if self.0.percent(50) {
-            let (field, interval) = (self.pick(&NUMBERS), self.pick(&[0.7, 3.0, 10.0]));
+            let field = self.pick(&NUMBERS);
+            let interval = self.pick(&[0.7, 3.0, 10.0]);
             return ("histogram", json!({"field": field, "interval": interval}));
         }
-        let (calendar, fixed) = ("calendar_interval", "fixed_interval");
+        let calendar = "calendar_interval";
+        let fixed = "fixed_interval";
         let (name, interval) =
             self.pick(&[(calendar, "week"), (calendar, "month"), (fixed, "50h")]);
         let mut steps = json!({"field": "at", name: interval});
@@ -186,7 +191,8 @@ impl Requests {
     }
 
     fn composite(&mut self) -> Value {
-        let (mut sources, mut after) = (Vec::new(), json!({}));
+        let mut sources = Vec::new();
+        let mut after = json!({});
         for name in ["x", "y", "z"].into_iter().take(self.0.within(1..=3) as usize) {
             let terms = ("terms", json!({"field": self.pick(&SORTABLE)}));
             let (kind, mut source) = if self.0.percent(70) { terms } else { self.steps() };

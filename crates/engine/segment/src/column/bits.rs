@@ -23,7 +23,9 @@ impl Coding {
     /// in whole pounds, pay nothing for their unit.
     pub fn fitting(mut values: impl Iterator<Item = i64>) -> Self {
         let first = values.next().unwrap_or(0);
-        let (mut least, mut most, mut step) = (first, first, 0);
+        let mut least = first;
+        let mut most = first;
+        let mut step = 0;
         values.for_each(|value| {
             (least, most) = (least.min(value), most.max(value));
             if step != 1 && value != first {

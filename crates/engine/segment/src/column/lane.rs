@@ -36,7 +36,8 @@ impl<'a> Lane<'a> {
     pub fn new(bytes: &'a [u8], coding: Coding) -> Self {
         let Coding { width_bits, stride_bits, offset_bits, base, step } = coding;
         let mask = u64::MAX.unbounded_shr(64u32.saturating_sub(width_bits.into()));
-        let (stride_bits, offset_bits) = (stride_bits.into(), offset_bits.into());
+        let stride_bits = stride_bits.into();
+        let offset_bits = offset_bits.into();
         Lane { bytes, stride_bits, offset_bits, mask, base, step, copy_start: 0 }
     }
 

@@ -233,7 +233,8 @@ mod tests {
         ) {
             let stride_bits = u16::from(width_bits) + gap_bits;
             let lane = Lane::new(&bytes, Coding { width_bits, stride_bits, offset_bits, base, step });
-            let (mut fast, mut plain) = (words.clone(), words);
+            let mut fast = words.clone();
+            let mut plain = words;
             lane.mask(first, &mut fast, least..=most);
             lane.mask_plainly(first, &mut plain, &(least..=most));
             prop_assert_eq!(fast, plain);

@@ -150,7 +150,8 @@ impl Segment {
 
     fn key_table(&self) -> KeyTable<'_> {
         let layout = &self.layout.key_table;
-        let (heads, docs) = (self.lane(layout.heads), self.lane(layout.docs));
+        let heads = self.lane(layout.heads);
+        let docs = self.lane(layout.docs);
         KeyTable { buckets: layout.buckets, heads, docs }
     }
 
@@ -188,7 +189,8 @@ impl Segment {
         let FieldLayout::Keyword { codes, bases, spans, .. } = *self.field(field) else {
             return Keywords::none();
         };
-        let (spans, bases) = (spans.map(|it| self.spans(it)), bases.map(|it| self.lane(it)));
+        let spans = spans.map(|it| self.spans(it));
+        let bases = bases.map(|it| self.lane(it));
         Keywords { spans, codes: self.lane(codes), bases }
     }
 
@@ -209,7 +211,8 @@ impl Segment {
 
     pub(crate) fn terms(&self, field: FieldId) -> Terms<'_> {
         self.terms_layout(field).map_or(Terms::none(), |TermsLayout { dictionary, .. }| {
-            let (texts, lists) = (self.strings(dictionary.texts), self.strings(dictionary.lists));
+            let texts = self.strings(dictionary.texts);
+            let lists = self.strings(dictionary.lists);
             let table = self.tables.get().and_then(|tables| tables[field.index()].as_ref());
             Terms::sealed(dictionary.len, texts, self.lane(dictionary.guide), lists, table)
         })

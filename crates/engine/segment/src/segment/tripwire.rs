@@ -153,7 +153,8 @@ mod tests {
             [|file| file.write_all_at(b"!", 2), |file| file.set_len(1)];
         for harm in harms {
             let dir = tempfile::tempdir().unwrap();
-            let (path, moved) = (dir.path().join("old"), dir.path().join("new"));
+            let path = dir.path().join("old");
+            let moved = dir.path().join("new");
             std::fs::write(&path, "sound").unwrap();
             let open = || File::open(&path).unwrap();
             open().set_modified(SystemTime::UNIX_EPOCH).unwrap();

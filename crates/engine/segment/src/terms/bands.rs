@@ -36,7 +36,8 @@ impl<'a> Bands<'a> {
     pub(crate) fn cuts(sample: &[i64], weight: usize, segment_docs: usize) -> Vec<i64> {
         // A band ends with the value that brings it to so many docs.
         let band_docs = (segment_docs / Self::TARGET_BANDS).clamp(Self::MIN_DOCS, Self::MAX_DOCS);
-        let (mut cuts, mut docs) = (Vec::new(), 0);
+        let mut cuts = Vec::new();
+        let mut docs = 0;
         for run in sample.chunk_by(|a, b| a == b) {
             let is_common = run.len() * weight >= band_docs / 2;
             if is_common || docs >= band_docs {

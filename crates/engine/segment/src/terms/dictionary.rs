@@ -195,7 +195,8 @@ impl<'a> Terms<'a> {
     /// If the terms are sorted, how many come before a point at or just after `near`.
     fn rank(&self, near: &[u8], is_before: impl Fn(&[u8]) -> bool) -> Option<u32> {
         let Index::Sealed { guide, .. } = self.index else { return None };
-        let (len, entry) = (self.len as usize, Self::guide_entry(near));
+        let len = self.len as usize;
+        let entry = Self::guide_entry(near);
         let entries = len.div_ceil(Self::GUIDE_STEP);
         let below = partition_point(0..entries, |at| guide.get(at) < entry);
         let is_tied = below < entries && guide.get(below) == entry;

@@ -61,7 +61,8 @@ impl Gaps {
         if docs.len() == BLOCK_DOCS && widest > 0 && words <= MOST_WORDS.min(2 * (widest + 3)) {
             return Gaps::Bitmap;
         }
-        let (mut best, mut wider) = ((docs.len() * widest.saturating_sub(2), None), 0);
+        let mut best = (docs.len() * widest.saturating_sub(2), None);
+        let mut wider = 0;
         for low in (0..widest).rev() {
             wider += counts[low + 1];
             // The width's byte, and another for the ends of three runs.
@@ -170,7 +171,8 @@ pub(super) fn read_bitmap(bytes: &[u8], after: Option<u32>) -> Option<(Doc, &[Wo
 fn patch<'a>(bytes: &'a [u8], low_bits: u8, gaps: &mut [u32]) -> Option<&'a [u8]> {
     let (&high_bits, bytes) = bytes.split_first()?;
     let (marks, bytes) = bytes.split_at_checked(run_bytes(gaps.len(), 1))?;
-    let (highs, mut taken) = (Lane::packed(bytes, high_bits), 0);
+    let highs = Lane::packed(bytes, high_bits);
+    let mut taken = 0;
     for (marks, gaps) in marks.chunks(8).zip(gaps.chunks_mut(64)) {
         let mut marks = marks.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
         while marks != 0 {
@@ -253,7 +255,8 @@ mod tests {
                 *last
             });
             let docs: Vec<_> = docs.collect();
-            let (coding, mut out) = (Gaps::choose(&docs, after), BitWriter::default());
+            let coding = Gaps::choose(&docs, after);
+            let mut out = BitWriter::default();
             coding.write(&mut out, &docs, after);
             out.push_bytes(b"next");
             let mut read = vec![0; docs.len()];

@@ -548,7 +548,8 @@ impl<'a> Source<'a> {
             }
         };
         let len = list.read_block(&mut decoder.docs);
-        let (docs, frequencies) = (&decoder.docs[..len], &mut decoder.frequencies[..len]);
+        let docs = &decoder.docs[..len];
+        let frequencies = &mut decoder.frequencies[..len];
         let occurrence =
             |(at, doc)| Occurrence { doc: Doc(doc), position: list.positions.get(at) as u32 };
         if list.repeats.1 == 0 {

@@ -118,7 +118,8 @@ impl<'a> Postings<'a> {
         match &mut self.source {
             Source::Sealed(list) => self.block_len = list.read_block(&mut self.docs),
             Source::Growing { block, rest, .. } => {
-                let (mut len, mut taken) = (0, 0);
+                let mut len = 0;
+                let mut taken = 0;
                 for run in by_doc(rest).take(BLOCK_DOCS) {
                     (self.docs[len], self.frequencies[len]) = (run[0].doc.0, run.len() as u32);
                     (len, taken) = (len + 1, taken + run.len());

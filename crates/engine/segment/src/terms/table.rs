@@ -21,8 +21,8 @@ pub(crate) struct TermTable {
 impl TermTable {
     /// A table of the first `len` texts, which are distinct.
     pub fn of(texts: Strings<'_>, len: u32) -> Self {
-        let (mut ordinals, hasher) =
-            (HashTable::with_capacity(len as usize), RandomState::default());
+        let mut ordinals = HashTable::with_capacity(len as usize);
+        let hasher = RandomState::default();
         let hash = |ordinal: &Ordinal| hasher.hash_one(texts.get(ordinal.index()));
         for ordinal in (0..len).map(Ordinal) {
             ordinals.insert_unique(hash(&ordinal), ordinal, hash);

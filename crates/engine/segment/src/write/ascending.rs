@@ -32,7 +32,8 @@ impl Ascending {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = usize> + Clone {
-        let (mut bytes, mut number) = (self.steps.iter(), 0);
+        let mut bytes = self.steps.iter();
+        let mut number = 0;
         std::iter::from_fn(move || {
             for shift in (0..).step_by(7) {
                 let byte = *bytes.next()?;
@@ -55,7 +56,8 @@ mod tests {
     proptest! {
         #[test]
         fn numbers_read_back(steps in prop::collection::vec((0..200_usize, 0..40), 0..300)) {
-            let (mut numbers, mut plain) = (Ascending::default(), Vec::new());
+            let mut numbers = Ascending::default();
+            let mut plain = Vec::new();
             for (step, shift) in steps {
                 plain.push(plain.last().unwrap_or(&0) + (step << shift));
                 numbers.push(plain[plain.len() - 1]);

@@ -64,7 +64,8 @@ impl<'a> Plan<'a> {
             return Ok(None);
         }
 
-        let (cuts, empty) = (self.cuts(columns), Ascending::default());
+        let cuts = self.cuts(columns);
+        let empty = Ascending::default();
         let mut bands = vec![Band { docs: empty, least: i64::MAX, most: i64::MIN }; cuts.len() + 1];
         let number = |numbers: &Numbers, doc| numbers.has(doc).then(|| numbers.narrow(doc));
         for window in self.order.windows() {
@@ -78,7 +79,9 @@ impl<'a> Plan<'a> {
         }
         bands.retain(|band| band.docs.len() > 0);
 
-        let (mut lists, mut writer, mut starts) = (sink.strings(), ListWriter::default(), vec![0]);
+        let mut lists = sink.strings();
+        let mut writer = ListWriter::default();
+        let mut starts = vec![0];
         for band in &bands {
             let mut batch = Vec::new();
             for doc in band.docs.iter() {

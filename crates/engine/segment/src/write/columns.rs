@@ -73,9 +73,11 @@ impl<'a> Plan<'a> {
         let columns = self.each(|part| part.numbers(field));
         let lanes =
             |lane: fn(&Numbers<'a>) -> Lane<'a>| columns.iter().map(lane).collect::<Vec<_>>();
-        let (present, lows) = (lanes(|it| it.present), lanes(|it| it.low));
+        let present = lanes(|it| it.present);
+        let lows = lanes(|it| it.low);
         let is_plain = columns.iter().all(|numbers| numbers.is_full() && numbers.is_narrow());
-        let (mut zones, mut first) = (GrowingBounds::new(), None);
+        let mut zones = GrowingBounds::new();
+        let mut first = None;
         for window in self.order.windows() {
             if is_plain {
                 zones.extend(&window.values(&lows), |&number| Some(number.into()));

@@ -75,10 +75,14 @@ impl<'a> Plan<'a> {
             |terms: &Terms| vec![Ordinal::NULL; if is_text { 0 } else { terms.len() as usize }];
         let mut ordinals: OrdinalMap = terms.iter().map(unmapped).collect();
         let writer = ListWriter::new(is_text.then(|| self.norms(field)));
-        let (sources, decoder, batch) = (Vec::new(), Decoder::new(), Vec::new());
+        let sources = Vec::new();
+        let decoder = Decoder::new();
+        let batch = Vec::new();
         let mut maker = Lists { plan: self, sources, decoder, batch, writer };
 
-        let (mut lists, mut holders, mut kept) = (sink.strings(), Vec::new(), Vec::new());
+        let mut lists = sink.strings();
+        let mut holders = Vec::new();
+        let mut kept = Vec::new();
         while union.next(&mut holders) {
             let Some(list) = maker.make(&terms, &holders) else { continue };
             lists.push(&list)?;
@@ -133,7 +137,8 @@ impl<'a> Lists<'a> {
         // Read and renumbered, but for a later stretch.
         let mut ahead = vec![Vec::<Occurrence>::new(); self.sources.len()];
         for first in (0..order.docs).step_by(STRETCH_DOCS) {
-            let (end, start) = (Doc((first + STRETCH_DOCS) as u32), self.batch.len());
+            let end = Doc((first + STRETCH_DOCS) as u32);
+            let start = self.batch.len();
             for ((input, source), ahead) in self.sources.iter_mut().zip(&mut ahead) {
                 while let read = ahead.len()
                     && ahead.last().is_none_or(|last| last.doc < end)

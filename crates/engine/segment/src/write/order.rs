@@ -45,7 +45,8 @@ impl DocMap {
     /// Renumbers the occurrences from `start` on, and leaves out those of docs that were not kept.
     /// No branch depends on a lookup, so their cache misses overlap.
     pub(super) fn renumber(&self, input: usize, occurrences: &mut Vec<Occurrence>, start: usize) {
-        let (places, mut kept) = (&self.0[input], start);
+        let places = &self.0[input];
+        let mut kept = start;
         for at in start..occurrences.len() {
             let Occurrence { doc, position } = occurrences[at];
             let doc = places.get(doc.index()).copied().unwrap_or(DROPPED);
@@ -89,8 +90,8 @@ impl Order {
             doc.map(|doc| std::cmp::Reverse(ranking.of(input, doc)))
         };
         let mut map: Vec<_> = inputs.iter().map(|it| vec![DROPPED; it.len() as usize]).collect();
-        let (mut heads, mut docs) =
-            (BinaryHeap::from_iter((0..inputs.len()).filter_map(&mut next)), 0);
+        let mut heads = BinaryHeap::from_iter((0..inputs.len()).filter_map(&mut next));
+        let mut docs = 0;
         while let Some(mut head) = heads.peek_mut() {
             let Ranked { input, doc, .. } = head.0;
             map[input as usize][doc.index()] = Doc(docs as u32);

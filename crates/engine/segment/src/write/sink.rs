@@ -63,7 +63,8 @@ impl<'a> Sink<'a> {
     ) -> io::Result<LaneId> {
         // A multiple of eight values ends on a whole byte.
         const BATCH: usize = 4096;
-        let (id, mut bits) = (self.name_lane(coding), BitWriter::default());
+        let id = self.name_lane(coding);
+        let mut bits = BitWriter::default();
         self.lanes[id.0 as usize].start = self.position();
         for (value, count) in values.zip(1_usize..) {
             bits.push(coding.code(value), coding.width_bits);
@@ -152,7 +153,8 @@ impl<'a> Sink<'a> {
     fn records(&mut self, lanes: &[(LaneId, Values<'_>)]) -> io::Result<()> {
         let codings: Vec<Coding> = lanes.iter().map(|&(id, _)| self.coding(id)).collect();
         let stride_bits = codings.iter().map(|coding| u16::from(coding.width_bits)).sum();
-        let (start, mut offset_bits) = (self.position(), 0);
+        let start = self.position();
+        let mut offset_bits = 0;
         for ((id, _), &coding) in lanes.iter().zip(&codings) {
             let coding = Coding { stride_bits, offset_bits, ..coding };
             self.lanes[id.0 as usize] = LaneLayout { start, coding, copy_offset: 0 };
@@ -166,7 +168,8 @@ impl<'a> Sink<'a> {
         for window in self.order.windows() {
             let mut records = Vec::new();
             for ((id, values), copy) in lanes.iter().zip(&mut copies) {
-                let (values, coding) = (values(&window), self.coding(*id));
+                let values = values(&window);
+                let coding = self.coding(*id);
                 records.resize(values.len(), 0_u128);
                 for (record, value) in records.iter_mut().zip(values) {
                     let code = coding.code(value);

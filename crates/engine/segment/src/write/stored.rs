@@ -41,7 +41,8 @@ impl<'a> Plan<'a> {
         let compressor = self.compressor(field, &columns);
         let symbols = compressor.as_deref().map(Symbol::table_of).unwrap_or_default();
         let is_ready: Vec<bool> = columns.iter().map(|stored| stored.symbols == symbols).collect();
-        let (mut texts, mut buffer) = (sink.strings(), Vec::new());
+        let mut texts = sink.strings();
+        let mut buffer = Vec::new();
         for (input, doc) in self.order.windows().flat_map(|window| window.origins()) {
             let stored = &columns[input];
             match &compressor {
@@ -79,7 +80,8 @@ impl<'a> Plan<'a> {
     }
 
     fn sample(self, columns: &[Stored]) -> Vec<Vec<u8>> {
-        let (step, mut buffer) = (self.order.docs.div_ceil(SAMPLE_DOCS).max(1), Vec::new());
+        let step = self.order.docs.div_ceil(SAMPLE_DOCS).max(1);
+        let mut buffer = Vec::new();
         let docs = self.inputs.iter().enumerate().flat_map(|(input, part)| {
             let docs = (0..part.len()).step_by(step).map(move |doc| (input, Doc(doc)));
             docs.filter(|&(input, doc)| self.order.map.get(input, doc).is_some())

@@ -65,7 +65,8 @@ impl<'a> Union<'a> {
     /// For each input, where each of its ordinals comes in the union.
     pub fn ranks(mut self) -> Vec<Vec<u32>> {
         let mut ranks: Vec<_> = self.terms.iter().map(|all| vec![0; all.len() as usize]).collect();
-        let (mut holders, mut rank) = (Vec::new(), 0);
+        let mut holders = Vec::new();
+        let mut rank = 0;
         while self.next(&mut holders) {
             holders.iter().for_each(|holder| ranks[holder.input()][holder.ordinal.index()] = rank);
             rank += 1;

@@ -41,7 +41,8 @@ impl Order {
 
     /// `passed` says how far each input has been walked.
     fn window(&self, first: usize, passed: &mut [usize]) -> Window {
-        let (docs, places) = (Vec::with_capacity(WINDOW_DOCS), Vec::with_capacity(WINDOW_DOCS));
+        let docs = Vec::with_capacity(WINDOW_DOCS);
+        let places = Vec::with_capacity(WINDOW_DOCS);
         let mut window = Window { first, docs, places, ends: Vec::with_capacity(passed.len()) };
         for ((map, sorted), passed) in self.map.0.iter().zip(&self.sorted).zip(passed) {
             *passed += match sorted {

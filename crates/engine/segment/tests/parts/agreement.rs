@@ -20,7 +20,8 @@ fn tail(mapping: &Arc<Mapping>, rows: Vec<Row>) -> Modelled {
 }
 
 fn merge(inputs: &[Modelled], keep: impl Fn(usize, Doc) -> bool) -> Modelled {
-    let (mapping, dir) = (inputs[0].0.mapping(), tempfile::tempdir().unwrap());
+    let mapping = inputs[0].0.mapping();
+    let dir = tempfile::tempdir().unwrap();
     let parts: Vec<_> = inputs.iter().map(|(part, _)| part.clone()).collect();
     let (segment, map) = write(&dir.path().join("segment"), mapping, &parts, &keep).unwrap();
 
@@ -102,19 +103,22 @@ fn lists_too_long_to_merge_at_once_agree_with_their_rows() {
 fn a_scribe_keeps_its_table_of_symbols_until_the_text_changes() {
     let mapping = plain_mapping();
     let mapping = Arc::new(Mapping { fields: mapping.fields[..1].to_vec(), ..mapping });
-    let (scribe, dir) = (Scribe::new(mapping.clone()), tempfile::tempdir().unwrap());
+    let scribe = Scribe::new(mapping.clone());
+    let dir = tempfile::tempdir().unwrap();
     let row = |id, text: &str| Row { key: Key::Int(id), values: vec![Value::Text(text.repeat(9))] };
     let write = |scribe: &Scribe, inputs: &[Part]| {
         Arc::new(scribe.write(&dir.path().join("segment"), inputs, |_, _| true).unwrap().0)
     };
-    let (mut sealed, mut rows) = (Vec::new(), Vec::new());
+    let mut sealed = Vec::new();
+    let mut rows = Vec::new();
     for (ids, text) in
         [(0..900, "brass lamp "), (900..1800, "brass lamp "), (1800..36_000, "WOOL!")]
     {
         let first = rows.len();
         rows.extend(ids.map(|id| row(id, text)));
         let tail = [tail_of(&mapping, &rows[first..])];
-        let (kept, afresh) = (write(&scribe, &tail), write(&Scribe::new(mapping.clone()), &tail));
+        let kept = write(&scribe, &tail);
+        let afresh = write(&Scribe::new(mapping.clone()), &tail);
         assert!(kept.size_bytes() <= afresh.size_bytes() * 11 / 10);
         sealed.push(Part::Segment(kept));
         let merged = Part::Segment(write(&scribe, &sealed));

@@ -59,7 +59,8 @@ fn a_foreign_file_is_told_from_a_damaged_one() {
 #[test]
 fn a_segment_that_was_damaged_after_opening_is_not_merged() {
     let dir = tempfile::tempdir().unwrap();
-    let (path, merged) = (dir.path().join("segment"), dir.path().join("merged"));
+    let path = dir.path().join("segment");
+    let merged = dir.path().join("merged");
     let inputs = [Part::Segment(Arc::new(seal(&path, 500).unwrap()))];
     let merge = || snapdex_segment::write(&merged, inputs[0].mapping(), &inputs, |_, _| true);
     assert!(merge().is_ok());

@@ -14,7 +14,8 @@ use crate::rows::edges;
 type List = BTreeMap<Doc, Vec<u32>>;
 
 pub fn check(part: &Part, rows: &[Row]) {
-    let (mapping, reader) = (part.mapping(), part.reader());
+    let mapping = part.mapping();
+    let reader = part.reader();
     assert_eq!((part.len() as usize, reader.len() as usize), (rows.len(), rows.len()));
     check_rows(part, rows);
     for (field, _) in mapping.iter() {
@@ -101,7 +102,8 @@ fn check_rows(part: &Part, rows: &[Row]) {
 }
 
 fn check_numbers(numbers: Numbers<'_>, bands: Option<Bands<'_>>, values: &[&Value]) {
-    let (docs, mut gathered) = (docs(values.len()), Vec::new());
+    let docs = docs(values.len());
+    let mut gathered = Vec::new();
     let expected: Vec<_> = values.iter().map(|value| number(value)).collect();
     numbers.gather(&docs, &mut gathered);
     for (&doc, &expected) in docs.iter().zip(&expected) {
@@ -130,14 +132,16 @@ fn check_numbers(numbers: Numbers<'_>, bands: Option<Bands<'_>>, values: &[&Valu
     }
     let ends: Vec<_> = expected.iter().flatten().copied().take(3).chain(edges()).collect();
     for range in ends.iter().flat_map(|&from| ends.iter().map(move |&to| from..=to)) {
-        let (mut fast, mut plain) = (docs.clone(), docs.clone());
+        let mut fast = docs.clone();
+        let mut plain = docs.clone();
         numbers.retain(&mut fast, &range);
         plain.retain(|doc| expected[doc.index()].is_some_and(|number| range.contains(&number)));
         assert_eq!(fast, plain, "docs in {range:?}");
         if let Some(bands) = bands {
             let mut found = Vec::new();
             for band in bands.meeting(&range) {
-                let (mut postings, start) = (bands.postings(band), found.len());
+                let mut postings = bands.postings(band);
+                let start = found.len();
                 while postings.next_block() {
                     found.extend_from_slice(postings.docs());
                 }
@@ -153,8 +157,10 @@ fn check_numbers(numbers: Numbers<'_>, bands: Option<Bands<'_>>, values: &[&Valu
 }
 
 fn check_keywords(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&Value]) {
-    let (keywords, terms) = (reader.keywords(field), reader.terms(field));
-    let (docs, mut gathered) = (docs(values.len()), Vec::new());
+    let keywords = reader.keywords(field);
+    let terms = reader.terms(field);
+    let docs = docs(values.len());
+    let mut gathered = Vec::new();
     let mut all = Vec::new();
     docs.iter().for_each(|&doc| keywords.each(doc, |ordinal| all.push((doc.0, ordinal))));
     let mut owners = Vec::new();
@@ -174,7 +180,8 @@ fn check_keywords(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: 
 }
 
 fn check_terms(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&Value]) {
-    let (terms, lengths) = (reader.terms(field), reader.lengths(field));
+    let terms = reader.terms(field);
+    let lengths = reader.lengths(field);
     let mut lists = BTreeMap::<String, List>::new();
     for (doc, value) in docs(values.len()).into_iter().zip(values) {
         let words = terms_of(kind, value);

@@ -22,7 +22,8 @@ const KINDS: [FieldType; 9] = [
 
 pub fn plain_mapping() -> Mapping {
     let fields = KINDS.iter().zip('a'..).map(|(&kind, name)| Field { name: name.into(), kind });
-    let (key_column, key_type) = ("id".into(), KeyType::Int);
+    let key_column = "id".into();
+    let key_type = KeyType::Int;
     Mapping { key_column, key_type, fields: fields.collect(), source: true, sort: Vec::new() }
 }
 

@@ -32,7 +32,8 @@ fn check(view: &View, rows: &[Row], visible: &BTreeSet<Doc>) {
 
 /// Shows and hides docs, keeping every tenth view on the way, and checks them all at the end.
 fn follow(part: Part, rows: &[Row], changes: &[(bool, u32)]) {
-    let (mut view, mut visible) = (View::none(part.clone()), BTreeSet::new());
+    let mut view = View::none(part.clone());
+    let mut visible = BTreeSet::new();
     let mut kept = Vec::new();
     for changes in changes.chunks(10) {
         for &(show, doc) in changes {
@@ -63,7 +64,8 @@ proptest! {
         (mapping, rows) in mapping().prop_flat_map(|m| (Just(m.clone()), rows(m.key_type, 100))),
         changes in vec((prop::bool::weighted(0.7), 0..100u32), 0..100),
     ) {
-        let (tail, dir) = (tail_of(&mapping, &rows), tempfile::tempdir().unwrap());
+        let tail = tail_of(&mapping, &rows);
+        let dir = tempfile::tempdir().unwrap();
         follow(tail.clone(), &rows, &changes);
 
         let (segment, map) = write(&dir.path().join("s"), &mapping, &[tail], |_, _| true).unwrap();

@@ -160,7 +160,8 @@ impl Transaction {
         first_slot: Slot,
         since: Position,
     ) -> Result<Option<Version>> {
-        let (database, isolation) = (self.database.clone(), self.isolation);
+        let database = self.database.clone();
+        let isolation = self.isolation;
         let newest = || {
             let newest = table.heap.read().follow(first_slot, since, database.position());
             let is_unchanged =
@@ -219,7 +220,8 @@ impl Transaction {
 
 fn duplicate(table: &Table, key: &Key) -> Error {
     let schema = table.schema();
-    let (table, column) = (&schema.name, &schema.columns[schema.key].name);
+    let table = &schema.name;
+    let column = &schema.columns[schema.key].name;
     SqlState::UNIQUE_VIOLATION
         .because(format!("duplicate key value violates unique constraint \"{table}_pkey\""))
         .with_detail(format!("Key ({column})=({key}) already exists."))

@@ -23,7 +23,8 @@ impl Base for Tens {
 
 fn computed() -> Database {
     install_base(&Tens);
-    let (database, mut schema) = (Database::new(), schema());
+    let database = Database::new();
+    let mut schema = schema();
     schema.columns[1].name = "computed".into();
     let mut setup = begin(&database);
     now(setup.create_table(schema)).unwrap();
@@ -38,7 +39,8 @@ fn readings(database: &Database, open: &[Snapshot]) -> Vec<Vec<(i64, i64)>> {
     let table = database.table("t").unwrap();
     let read = |snapshot: &Snapshot| {
         let view = View::committed(&table, &database.snapshot_at(snapshot.position(), "a test"));
-        let (low, high) = (Bound::Excluded(Key::Int(1)), Bound::Included(Key::Int(ROWS + 1)));
+        let low = Bound::Excluded(Key::Int(1));
+        let high = Bound::Included(Key::Int(ROWS + 1));
         let valued =
             view.rows(Selection::Values { column: 1, low: Some(Datum::Int(30)), high: None });
         [
@@ -53,7 +55,8 @@ fn readings(database: &Database, open: &[Snapshot]) -> Vec<Vec<(i64, i64)>> {
 
 /// Plays `steps`, and returns what was read after each, and then from a checkpoint.
 fn play(database: &Database, steps: &[(u8, i64, i64)]) -> (Vec<Vec<(i64, i64)>>, u64) {
-    let (mut open, mut read) = (Vec::new(), Vec::new());
+    let mut open = Vec::new();
+    let mut read = Vec::new();
     for &(kind, id, other) in steps {
         let mut writer = begin(database);
         let outcome = match kind {

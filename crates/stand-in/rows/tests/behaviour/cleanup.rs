@@ -62,7 +62,8 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 fn commit(database: &Database, model: &mut Entities, edits: &[Edit]) {
-    let (mut transaction, since) = (begin(database), Position(database.position().0 + 1));
+    let mut transaction = begin(database);
+    let since = Position(database.position().0 + 1);
     for (identity, edit) in (since.0 * 10..).zip(edits) {
         match *edit {
             Edit::Insert(id, value) => {
@@ -147,7 +148,9 @@ proptest! {
     fn cleanup_takes_all_that_nobody_needs_and_nothing_else(
         steps in prop::collection::vec(step(), 1..80),
     ) {
-        let (database, mut model, mut readers) = (database(&[]), Entities::new(), Vec::new());
+        let database = database(&[]);
+        let mut model = Entities::new();
+        let mut readers = Vec::new();
         let table = database.table("t").unwrap();
         for step in steps {
             match step {
@@ -188,7 +191,8 @@ fn a_checkpoint_is_of_its_moment_though_slots_are_reused_while_it_is_written() {
         transaction.commit().unwrap();
     };
     replace(0..20);
-    let (checkpoint, expected) = (Checkpoint::begin(&database), select(&mut begin(&database)));
+    let checkpoint = Checkpoint::begin(&database);
+    let expected = select(&mut begin(&database));
     for first in [20, 40, 1020] {
         database.clean(|| {});
         replace(first..first + 20);

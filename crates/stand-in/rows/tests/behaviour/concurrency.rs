@@ -23,7 +23,9 @@ async fn transfer(database: &Database, accounts: u64, tasks: u64, each: u64) -> 
     let log = apply_on_one_thread(database.clone());
     let mut workers = tokio::task::JoinSet::new();
     for seed in 0..tasks {
-        let (database, log, mut random) = (database.clone(), log.clone(), Random::new(seed));
+        let database = database.clone();
+        let log = log.clone();
+        let mut random = Random::new(seed);
         workers.spawn(async move {
             let mut deadlocks = 0;
             for _ in 0..each {

@@ -101,7 +101,8 @@ async fn insert(
 
 /// Finds the rows with key `id`, and locks their newest versions.
 async fn lock(transaction: &mut Transaction, id: i64) -> Result<(Table, Vec<Version>)> {
-    let (table, mut locked) = (statement(transaction).await?, Vec::new());
+    let table = statement(transaction).await?;
+    let mut locked = Vec::new();
     for version in transaction.view(&table).get(&Key::Int(id)) {
         locked.extend(match transaction.lock(&table, &version).await? {
             Locked::Unchanged => Some(version),

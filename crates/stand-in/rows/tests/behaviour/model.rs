@@ -44,14 +44,16 @@ pub fn check(view: &View, model: &Model, (low, high): (i64, i64)) {
     assert_eq!(sorted(view.split().into_iter().flatten()), those(&|_, _| true));
     assert_eq!(sorted(view.get(&Key::Int(low))), those(&|id, _| id == low));
 
-    let (from, to) = (Some(Datum::Int(low)), Some(Datum::Int(low + 3)));
+    let from = Some(Datum::Int(low));
+    let to = Some(Datum::Int(low + 3));
     let mut hinted = sorted(view.rows(Selection::Values { column: 1, low: from, high: to }));
     hinted.retain(|(_, value)| (low..=low + 3).contains(value));
     assert_eq!(hinted, those(&|_, value| (low..=low + 3).contains(&value)));
 
     let mut expected = those(&|id, _| low < id && id <= high);
     for descending in [false, true] {
-        let (low, high) = (Bound::Excluded(Key::Int(low)), Bound::Included(Key::Int(high)));
+        let low = Bound::Excluded(Key::Int(low));
+        let high = Bound::Included(Key::Int(high));
         let rows = view.rows(Selection::Keys { low, high, descending });
         assert_eq!(rows.map(pair).collect::<Vec<_>>(), expected);
         expected.reverse();
@@ -98,7 +100,8 @@ proptest! {
     ) {
         let rows: Vec<_> = (0..KEYS).map(|id| (id, id % 5)).collect();
         let database = database(&rows);
-        let (mut transaction, mut model) = (begin(&database), Model::from_iter(rows));
+        let mut transaction = begin(&database);
+        let mut model = Model::from_iter(rows);
         let mut saved = (transaction.savepoint(), model.clone());
         let mut past = vec![(database.position(), model.clone())];
         for step in &steps {

@@ -133,7 +133,8 @@ impl Binder<'_> {
     fn null_if(&mut self, value: Expr, unwanted: Expr) -> Result<Expr> {
         let value = self.settle(value, unwanted.kind)?;
         let value = self.settle(value, Type::Text)?;
-        let (copy, kind) = (self.copy(&value)?, value.kind);
+        let copy = self.copy(&value)?;
+        let kind = value.kind;
         let test = self.compare(Op::Compare(Comparison::Equal), copy, unwanted)?;
         Ok(self.node(Op::Case, vec![test, Expr::constant(Value::Null, kind), value], kind))
     }

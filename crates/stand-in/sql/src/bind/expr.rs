@@ -72,7 +72,8 @@ impl Binder<'_> {
                 self.connective(expr, scope)
             }
             Sql::BinaryOp { left, op, right } => {
-                let (left, right) = (self.expr(left, scope)?, self.expr(right, scope)?);
+                let left = self.expr(left, scope)?;
+                let right = self.expr(right, scope)?;
                 self.binary(op, left, right)
             }
             Sql::Cast { expr, data_type, format: None, .. } => self.typed(expr, data_type, scope),
@@ -102,7 +103,8 @@ impl Binder<'_> {
             Sql::IsFalse(operand) => return is(operand, Some(false), false),
             Sql::IsNotFalse(operand) => return is(operand, Some(false), true),
             Sql::IsDistinctFrom(left, right) | Sql::IsNotDistinctFrom(left, right) => {
-                let (left, right) = (self.expr(left, scope)?, self.expr(right, scope)?);
+                let left = self.expr(left, scope)?;
+                let right = self.expr(right, scope)?;
                 (self.compare(Op::Same, left, right), matches!(expr, Sql::IsDistinctFrom(..)))
             }
             Sql::In { expr, target, negated, .. } => {
@@ -110,7 +112,8 @@ impl Binder<'_> {
             }
             Sql::Between { expr, negated, low, high } => {
                 let value = self.expr(expr, scope)?;
-                let (low, high) = (self.expr(low, scope)?, self.expr(high, scope)?);
+                let low = self.expr(low, scope)?;
+                let high = self.expr(high, scope)?;
                 (self.between(value, low, high), *negated)
             }
             Sql::Like { negated, any: false, expr: text, pattern, escape_char }
@@ -259,7 +262,8 @@ impl Binder<'_> {
         let operand = operand.map(|operand| self.expr(operand, scope)).transpose()?;
         let results = self.exprs(arms.iter().map(|arm| &arm.result).chain(otherwise), scope)?;
         let (results, kind) = self.unify(results, "CASE")?;
-        let (mut results, mut args) = (results.into_iter(), Vec::new());
+        let mut results = results.into_iter();
+        let mut args = Vec::new();
         for arm in arms {
             let mut test = self.expr(&arm.condition, scope)?;
             if let Some(operand) = &operand {

@@ -32,7 +32,8 @@ fn rewrite(expr: &mut Expr, grouping: &mut Grouping, scope: &Scope) -> Result<()
         (_, Op::Constant(_)) => return Ok(()),
         (Some(place), _) => place,
         (None, &Op::Aggregate(aggregate)) => {
-            let (argument, filter) = (expr.args.remove(0), expr.args.remove(0));
+            let argument = expr.args.remove(0);
+            let filter = expr.args.remove(0);
             grouping.aggregates.push(Aggregation { aggregate, argument, filter, kind: expr.kind });
             grouping.keys.len() + grouping.aggregates.len() - 1
         }

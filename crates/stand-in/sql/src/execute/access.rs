@@ -67,7 +67,8 @@ impl Access {
                 Constraint { low: None, high: None, .. } => {}
                 Constraint { low, high, .. } => {
                     let datum = |end: Value| end.into_datum(table.schema().columns[column].kind);
-                    let (low, high) = (low.map(datum), high.map(datum));
+                    let low = low.map(datum);
+                    let high = high.map(datum);
                     index_range.get_or_insert(Selection::Values { column, low, high });
                 }
             }

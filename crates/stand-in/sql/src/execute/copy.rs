@@ -98,7 +98,8 @@ impl Loader {
 
     /// Starts on the present batch, and inserts earlier ones until only `ahead` are left.
     async fn hand_over(&mut self, execution: &mut Execution<'_>, ahead: usize) -> Result<()> {
-        let (reader, batch) = (self.reader.clone(), std::mem::take(&mut self.batch));
+        let reader = self.reader.clone();
+        let batch = std::mem::take(&mut self.batch);
         self.ahead.push_back(tokio::task::spawn_blocking(move || reader.rows(&batch)));
         while self.ahead.len() > ahead
             && let Some(rows) = self.ahead.pop_front()
@@ -125,7 +126,8 @@ impl Reader {
     }
 
     fn row(&self, line: &[u8]) -> Result<Row> {
-        let (mut rest, mut values) = (Some(line), Vec::with_capacity(self.plan.fields.len()));
+        let mut rest = Some(line);
+        let mut values = Vec::with_capacity(self.plan.fields.len());
         for field in &self.plan.fields {
             if rest.is_none() {
                 return Err(bad_format(format!("missing data for column \"{}\"", field.name)));

@@ -9,7 +9,8 @@ use crate::plan::Definition;
 
 impl Execution<'_> {
     pub(super) async fn define(&mut self, definition: &Definition, tables: &[Table]) -> Result<()> {
-        let (transaction, timeout) = (&mut self.work.transaction, self.settings.lock_timeout);
+        let transaction = &mut self.work.transaction;
+        let timeout = self.settings.lock_timeout;
         let excuse = |result: Result<()>, state: SqlState, is_optional: bool| match result {
             Err(error) if is_optional && error.state == state => {
                 let is_missing = state == SqlState::UNDEFINED_TABLE;

@@ -84,7 +84,8 @@ async fn reduce(
     reduction: Reduction,
     env: &Env,
 ) -> Result<Value> {
-    let (mut items, mut memory) = (Vec::new(), Memory::default());
+    let mut items = Vec::new();
+    let mut memory = Memory::default();
     while let Some(row) = cursor.next(query, env).await? {
         match reduction {
             Reduction::Exists => return Ok(true.into()),

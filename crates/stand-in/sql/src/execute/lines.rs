@@ -56,7 +56,8 @@ impl Lines {
                 self.examined = self.pending.len();
                 return None;
             };
-            let (at, byte) = (self.examined + found, rest[found]);
+            let at = self.examined + found;
+            let byte = rest[found];
             let escapes =
                 byte == escape && (csv.is_none() || (self.is_in_quotes && escape != quote));
             self.examined = at + 1 + usize::from(escapes);
@@ -92,7 +93,8 @@ pub(super) fn take_field<'a>(
 
 /// A field of the text format, and where it ends.
 fn unescape(bytes: &[u8], delimiter: u8) -> (Vec<u8>, usize) {
-    let (mut field, mut rest) = (Vec::new(), bytes);
+    let mut field = Vec::new();
+    let mut rest = bytes;
     while rest.first().is_some_and(|byte| *byte != delimiter) {
         let (byte, length) = match *rest {
             [b'\\', b'0'..=b'7', ..] => code(rest, 1, 3, 8),
@@ -122,7 +124,9 @@ fn code(bytes: &[u8], start: usize, most: usize, radix: u32) -> (u8, usize) {
 
 /// A field of CSV, and where it ends. Quotes may open and close anywhere within it.
 fn unquote(bytes: &[u8], delimiter: u8, Csv { quote, escape }: Csv) -> Result<(Vec<u8>, usize)> {
-    let (mut field, mut rest, mut is_in_quotes) = (Vec::new(), bytes, false);
+    let mut field = Vec::new();
+    let mut rest = bytes;
+    let mut is_in_quotes = false;
     loop {
         match *rest {
             [] if is_in_quotes => return Err(bad_format("unterminated CSV quoted field")),

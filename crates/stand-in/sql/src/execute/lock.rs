@@ -101,8 +101,10 @@ impl Execution<'_> {
             }
             sorted = Some(sorter.finish().await?.map(|(_, found)| found));
         }
-        let (mut window, mut rows) = (Window::of(query, env)?, Vec::new());
-        let (mut memory, mut pace) = (Memory::default(), Pace::default());
+        let mut window = Window::of(query, env)?;
+        let mut rows = Vec::new();
+        let mut memory = Memory::default();
+        let mut pace = Pace::default();
         while window.is_open() {
             pace.step().await;
             let found = match &mut sorted {

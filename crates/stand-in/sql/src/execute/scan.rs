@@ -111,7 +111,8 @@ impl Scan {
         match &mut self.access {
             Access::Keys(keys) => Some(Candidates::Keyed(self.view.get(&keys.pop()?).collect())),
             Access::Values(column, values) => {
-                let (column, value) = (*column, values.pop()?);
+                let column = *column;
+                let value = values.pop()?;
                 let end = Some(value.clone().into_datum(self.table.schema().columns[column].kind));
                 let rows =
                     self.view.rows(Selection::Values { column, low: end.clone(), high: end });

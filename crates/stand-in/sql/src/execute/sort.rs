@@ -49,8 +49,9 @@ impl<T: Send + 'static> Sorter<T> {
     }
 
     async fn sort(&mut self) -> Result<()> {
-        let (mut rows, order, wanted) =
-            (std::mem::take(&mut self.rows), self.order.clone(), self.wanted);
+        let mut rows = std::mem::take(&mut self.rows);
+        let order = self.order.clone();
+        let wanted = self.wanted;
         let is_short = rows.len() <= INLINE_ROWS;
         let sort = move || {
             rows.sort_by(|a, b| compare(&order, &a.0, &b.0));
@@ -70,7 +71,8 @@ impl<T: Send + 'static> Sorter<T> {
 
 fn compare(order: &[SortKey], a: &[Value], b: &[Value]) -> Ordering {
     let by = |key: &SortKey| {
-        let (a, b) = (&a[key.output], &b[key.output]);
+        let a = &a[key.output];
+        let b = &b[key.output];
         // Values themselves put NULL last.
         let is_reversed =
             if a.is_null() || b.is_null() { key.nulls_first } else { key.is_descending };

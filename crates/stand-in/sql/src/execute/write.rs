@@ -32,7 +32,8 @@ impl Execution<'_> {
         tables: &[Table],
         env: &Env,
     ) -> Result<Outcome> {
-        let (table, returning) = (&tables[write.table], &write.returning[..]);
+        let table = &tables[write.table];
+        let returning = &write.returning[..];
         let mut tally = Tally::default();
         match &write.change {
             Change::Insert { query, row, conflict } => {
@@ -66,7 +67,8 @@ impl Execution<'_> {
         conflict: &Conflict,
         env: &Env,
     ) -> Result<Option<Row>> {
-        let (transaction, timeout) = (&mut self.work.transaction, self.settings.lock_timeout);
+        let transaction = &mut self.work.transaction;
+        let timeout = self.settings.lock_timeout;
         let on_conflict = match conflict {
             Conflict::Fail => OnConflict::Fail,
             Conflict::Skip => OnConflict::Skip,
@@ -100,8 +102,8 @@ impl Execution<'_> {
         let used = Columns::of(assigned.map(|(_, value)| value));
         let access = Access::choose(table, filter, None, env)?;
         let scan = Scan::new(table, self.work.transaction.view(table), access, filter, used);
-        let (mut search, timeout) =
-            (Search { table, scan, filter, env }, self.settings.lock_timeout);
+        let mut search = Search { table, scan, filter, env };
+        let timeout = self.settings.lock_timeout;
         while let Some(found) = search.next().await? {
             let Some((old, values)) = self.lock(&search, found, Contention::Wait).await? else {
                 continue;

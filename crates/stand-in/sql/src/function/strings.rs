@@ -52,7 +52,9 @@ pub(super) static FUNCTIONS: &[Function] = &[
         Ok(x[0].text().repeat(times).into())
     }),
     function("replace", &[Text, Text, Text], Text, |x, _| {
-        let (text, from, to) = (x[0].text(), x[1].text(), x[2].text());
+        let text = x[0].text();
+        let from = x[1].text();
+        let to = x[2].text();
         if from.is_empty() {
             return Ok(x[0].clone());
         }
@@ -91,7 +93,9 @@ fn like(text: &str, pattern: &str, escape: &str) -> Result<Value> {
         return Err(invalid("invalid escape string: it must be empty or one character"));
     }
     let escape = escape.chars().next();
-    let (mut text, mut pattern, mut retry) = (text.chars(), pattern.chars(), None);
+    let mut text = text.chars();
+    let mut pattern = pattern.chars();
+    let mut retry = None;
     // The number of steps can be the product of the two lengths.
     let mut steps: usize = 0;
     loop {

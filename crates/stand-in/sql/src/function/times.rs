@@ -71,11 +71,13 @@ fn difference(x: &[Value]) -> Result<Value> {
 }
 
 fn truncate(x: &[Value], zone: &TimeZone) -> Result<Value> {
-    let (unit, instant) = (x[0].text().to_ascii_lowercase(), x[1].int());
+    let unit = x[0].text().to_ascii_lowercase();
+    let instant = x[1].int();
     let local = time::to_local(instant, zone);
     // Within a day the offset stays, so that an hour which the clocks repeat is two buckets.
     let keeping_offset = |micros: i64| Ok((instant - local.rem_euclid(micros)).into());
-    let (date, midnight) = (time::to_civil(local).date(), local - local.rem_euclid(DAY));
+    let date = time::to_civil(local).date();
+    let midnight = local - local.rem_euclid(DAY);
     let first_of = |month| time::from_civil(jiff::civil::date(date.year(), month, 1).into());
     let start = match unit.trim_end_matches('s') {
         "microsecond" => return keeping_offset(1),
@@ -94,7 +96,8 @@ fn truncate(x: &[Value], zone: &TimeZone) -> Result<Value> {
 }
 
 fn extract(x: &[Value], zone: &TimeZone) -> Result<Value> {
-    let (unit, instant) = (x[0].text().to_ascii_lowercase(), x[1].int());
+    let unit = x[0].text().to_ascii_lowercase();
+    let instant = x[1].int();
     let local = time::to_local(instant, zone);
     let civil = time::to_civil(local);
     let (units, scale): (i64, _) = match unit.trim_end_matches('s') {

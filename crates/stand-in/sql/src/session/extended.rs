@@ -52,7 +52,8 @@ impl Session<'_> {
 
     pub(super) fn bind(&mut self, bind: Bind) -> Result<()> {
         let prepared = self.statement(bind.statement_name.as_deref().unwrap_or_default())?.clone();
-        let (given, needed) = (bind.parameters.len(), prepared.parameters.len());
+        let given = bind.parameters.len();
+        let needed = prepared.parameters.len();
         if given != needed {
             return Err(SqlState::PROTOCOL_VIOLATION.because(format!(
                 "bind message supplies {given} parameters, but the statement requires {needed}"
@@ -66,8 +67,8 @@ impl Session<'_> {
             );
         }
         check_room(self.portals.len(), "portals")?;
-        let (sent, zone) =
-            (formats(&bind.parameter_format_codes, needed)?, &self.block.settings.now().zone);
+        let sent = formats(&bind.parameter_format_codes, needed)?;
+        let zone = &self.block.settings.now().zone;
         let mut parameters = Vec::with_capacity(needed);
         for (place, (bytes, kind)) in bind.parameters.iter().zip(&prepared.parameters).enumerate() {
             let decode = |bytes| Value::decode(bytes, *kind, Format::at(&sent, place), zone);

@@ -114,7 +114,8 @@ impl<'a> Session<'a> {
                 let zone = &settings.now().zone;
                 let plan =
                     memory.hold_result(|| bind(&statement, parameters, &work.transaction, zone))?;
-                let (parameters, fields) = (plan.parameters.clone(), plan.fields().map(Vec::from));
+                let parameters = plan.parameters.clone();
+                let fields = plan.fields().map(Vec::from);
                 let body = Body::Planned(statement, Mutex::new(Arc::new(plan)));
                 return Ok(Prepared { parameters, fields, body, _memory: memory });
             }
@@ -218,7 +219,8 @@ impl<'a> Session<'a> {
     async fn give(&mut self, results: &mut Results, portal: &Portal, limit: u64) -> Result<u64> {
         let fields = portal.prepared.fields.as_deref().unwrap_or_default();
         let zone = &self.block.settings.now().zone;
-        let (mut batch, mut count) = (BytesMut::with_capacity(256), 0);
+        let mut batch = BytesMut::with_capacity(256);
+        let mut count = 0;
         loop {
             let filling = async {
                 while batch.len() < BATCH_BYTES

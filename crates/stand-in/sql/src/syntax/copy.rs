@@ -112,7 +112,8 @@ impl Options {
 
     fn format(&self) -> Result<CopyFormat> {
         let invalid = |message: &str| Err(SqlState::INVALID_PARAMETER_VALUE.because(message));
-        let (quote, escape) = (self.byte("quote")?, self.byte("escape")?);
+        let quote = self.byte("quote")?;
+        let escape = self.byte("escape")?;
         let csv = match self.get("format")?.unwrap_or("text") {
             "csv" => {
                 let quote = quote.unwrap_or(b'"');

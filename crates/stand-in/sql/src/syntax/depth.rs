@@ -99,7 +99,8 @@ impl Level {
 
 /// A bound on the depth of any tree of these tokens, if it is within the limits.
 fn greatest_depth(tokens: &[TokenWithSpan]) -> Option<usize> {
-    let (mut level, mut outer) = (Level::default(), Vec::new());
+    let mut level = Level::default();
+    let mut outer = Vec::new();
     for token in tokens {
         level.tokens += 1;
         match &token.token {

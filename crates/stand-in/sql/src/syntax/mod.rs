@@ -98,7 +98,8 @@ fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         let mut push = |token| respelt.push(TokenWithSpan { token, span });
         match &token {
             Token::Word(Word { keyword: Keyword::TOP | Keyword::DIRECTORY, value, .. }) => {
-                let (value, keyword) = (value.clone(), Keyword::NoKeyword);
+                let value = value.clone();
+                let keyword = Keyword::NoKeyword;
                 push(Token::Word(Word { value, quote_style: None, keyword }));
             }
             Token::Word(Word { value, quote_style: None, .. })

@@ -116,7 +116,8 @@ impl Interval {
 impl fmt::Display for Interval {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let counts = [(self.months / 12, "year"), (self.months % 12, "mon"), (self.days, "day")];
-        let (mut space, mut plus) = ("", "");
+        let mut space = "";
+        let mut plus = "";
         for (count, unit) in counts.into_iter().filter(|(count, _)| *count != 0) {
             let sign = if count > 0 { plus } else { "" };
             write!(f, "{space}{sign}{count} {unit}{}", if count == 1 { "" } else { "s" })?;

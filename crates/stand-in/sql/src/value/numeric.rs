@@ -147,8 +147,8 @@ pub(crate) fn write_binary(number: &BigDecimal, out: &mut BytesMut) {
 }
 
 pub(crate) fn read_binary(bytes: &mut &[u8]) -> Result<BigDecimal> {
-    let (count, weight) =
-        (i64::from(u16::from_be_bytes(take(bytes)?)), i64::from(i16::from_be_bytes(take(bytes)?)));
+    let count = i64::from(u16::from_be_bytes(take(bytes)?));
+    let weight = i64::from(i16::from_be_bytes(take(bytes)?));
     let sign = match u16::from_be_bytes(take(bytes)?) {
         0 => Sign::Plus,
         NEGATIVE => Sign::Minus,

@@ -202,12 +202,14 @@ pub(crate) fn write(micros: i64, kind: Type, zone: &TimeZone, out: &mut impl Wri
 
 /// Writes `04:05:06.7`.
 pub(super) fn write_clock(micros: u64, out: &mut impl Write) -> fmt::Result {
-    let (seconds, mut fraction, mut width) = (micros / 1_000_000, micros % 1_000_000, 6);
+    let seconds = micros / 1_000_000;
+    let mut fraction = micros % 1_000_000;
+    let mut width = 6;
     write!(out, "{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)?;
     if fraction == 0 {
         return Ok(());
     }
-    while fraction % 10 == 0 {
+    while fraction.is_multiple_of(10) {
         (fraction, width) = (fraction / 10, width - 1);
     }
     write!(out, ".{fraction:0width$}")

@@ -24,7 +24,8 @@ impl Greeting {
     pub async fn read(connection: &mut Connection) -> Result<Greeting> {
         loop {
             let mut header = &connection.input[..];
-            let (size, code) = (header.try_get_u32(), header.try_get_u32());
+            let size = header.try_get_u32();
+            let code = header.try_get_u32();
             match (size.map(|size| size as usize), code) {
                 (Ok(..8 | MAX_GREETING_BYTES..), _) => {
                     return Err(malformed("this port speaks PostgreSQL's protocol"));

@@ -61,7 +61,8 @@ impl Connection {
     pub fn describe(&mut self, fields: Option<&[Field]>, formats: &[Format]) {
         let describe = |(place, Field { name, kind, modifier }): (usize, &Field)| {
             let format = Format::at(formats, place) as i16;
-            let (oid, size) = (kind.oid(), kind.size_bytes());
+            let oid = kind.oid();
+            let size = kind.size_bytes();
             FieldDescription::new(name.clone(), 0, 0, oid, size, modifier.encode(), format)
         };
         match fields {

@@ -75,7 +75,8 @@ async fn an_error_rolls_back_at_once() {
 #[tokio::test]
 async fn the_calls_in_a_statement_share_its_snapshot() {
     let server = Server::start().await;
-    let (session, other) = (server.session().await, server.session().await);
+    let session = server.session().await;
+    let other = server.session().await;
     server.is_flowing.send_replace(false);
     let both = "SELECT snapdex.search('t', '{}')::text, snapdex.scan('t', '{}') ->> 0";
     let (answer, ()) = tokio::join!(session.run(both), async {

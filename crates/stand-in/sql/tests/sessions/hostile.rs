@@ -15,7 +15,8 @@ const STARTUP: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0a\0\0";
 
 /// Sends bytes, and returns all that comes back before the server hangs up.
 async fn exchange(server: &Server, bytes: &[u8]) -> String {
-    let (mut stream, mut reply) = (TcpStream::connect(server.address).await.unwrap(), Vec::new());
+    let mut stream = TcpStream::connect(server.address).await.unwrap();
+    let mut reply = Vec::new();
     stream.write_all(bytes).await.unwrap();
     stream.shutdown().await.unwrap();
     stream.read_to_end(&mut reply).await.unwrap();
@@ -242,7 +243,8 @@ async fn encryption_is_declined_and_other_protocols_are_turned_away() {
 
 #[tokio::test]
 async fn damaged_messages_never_end_a_session() {
-    let (server, mut random) = (Server::start().await, StdRng::seed_from_u64(1));
+    let server = Server::start().await;
+    let mut random = StdRng::seed_from_u64(1);
     let oids = [16_u32, 20, 700, 1009, 1016, 1082, 1184, 1186, 1231, 1700, 3802];
     let mut bytes = STARTUP.to_vec();
     for _ in 0..20_000 {
@@ -280,7 +282,8 @@ async fn damaged_messages_never_end_a_session() {
 
 #[tokio::test]
 async fn jumbled_statements_never_end_a_session() {
-    let (server, mut random) = (Server::start().await, StdRng::seed_from_u64(2));
+    let server = Server::start().await;
+    let mut random = StdRng::seed_from_u64(2);
     let session = server.session().await;
     let values = "id v NULL 0 -1 2147483647 -2147483648 -9223372036854775808 1e999 1e-999 0.5 '' 'é' \
         'year' '{a,NULL}' 'NaN'::float8 1e308::float8 '0001-01-01Z'::timestamptz '9999-12-31'::date \

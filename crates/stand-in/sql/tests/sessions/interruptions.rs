@@ -11,7 +11,8 @@ const ENDLESS: &str = "SELECT count(*) FROM generate_series(1, 90000000000000000
 #[tokio::test]
 async fn a_long_statement_gives_way_and_can_be_cancelled() {
     let server = Server::start().await;
-    let (session, other) = (server.session().await, server.session().await);
+    let session = server.session().await;
+    let other = server.session().await;
     let sql = format!("BEGIN; DELETE FROM t; SELECT snapdex.snapshot(), ({ENDLESS})");
     let (outcome, ()) = tokio::join!(session.run(&sql), async {
         server.wait_for_event("Snapshot").await;
@@ -46,7 +47,8 @@ async fn pipelined_statements_are_answered_while_a_later_one_waits_for_a_lock() 
 #[tokio::test]
 async fn timeouts_are_honoured() {
     let server = Server::start().await;
-    let (holder, session) = (server.session().await, server.session().await);
+    let holder = server.session().await;
+    let session = server.session().await;
     holder.run("BEGIN; DELETE FROM t WHERE id = 2").await;
     assert_eq!(session.run(&format!("SET statement_timeout = 5; {ENDLESS}")).await, "57014");
     for sql in ["DELETE FROM t", "INSERT INTO t VALUES (2)", "UPDATE t SET id = 2", "DROP TABLE t"]

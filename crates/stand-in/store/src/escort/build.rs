@@ -71,7 +71,8 @@ impl Build {
 
         // A large commit that is logged and not yet visible has sent us nothing, so the base needs it.
         leader.queue.push(Operation::Publish(snapdex_mvcc::Position(u64::MAX))).await?;
-        let (writer, last_piece) = (leader.new_writer(), Default::default());
+        let writer = leader.new_writer();
+        let last_piece = Default::default();
         leader.queue.push(Operation::Commit { writer, last_piece, for_feed: None }).await?;
         let base = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
         let same_since = table.last_written().min(base.position());
@@ -96,7 +97,9 @@ impl Claim {
         let sent = Arc::new(AtomicUsize::new(0));
         let mut senders = JoinSet::new();
         for _ in 0..cores() {
-            let (capture, pieces, sent) = (self.capture.clone(), pieces.clone(), sent.clone());
+            let capture = self.capture.clone();
+            let pieces = pieces.clone();
+            let sent = sent.clone();
             senders.spawn(async move {
                 let next_piece = || pieces.lock().next();
                 let mut sender = capture.index.base();

@@ -66,7 +66,8 @@ pub async fn commit(leader: &Arc<Leader>, relay: Relay, transaction: Transaction
     let is_large = change_count(&transaction) > MAX_INLINE_CHANGES;
     let mut pieces = labour(is_large, || transaction.record()).pieces;
     let last_piece = pieces.pop().unwrap_or_default();
-    let (writer, is_staged) = (relay.writer(), !pieces.is_empty());
+    let writer = relay.writer();
+    let is_staged = !pieces.is_empty();
 
     let stage = |piece| leader.queue.push(Operation::Stage { writer, piece });
     let staged = futures::stream::iter(pieces).map(stage).buffered(PIECES_IN_FLIGHT);

@@ -36,7 +36,8 @@ pub struct Escort {
 
 impl Escort {
     pub fn new(leader: Arc<Leader>, memory: Share) -> Escort {
-        let (exports, relay) = (Exports::new(leader.clone()), Relay::new(&leader));
+        let exports = Exports::new(leader.clone());
+        let relay = Relay::new(&leader);
         Escort { exports, relay, builds: Vec::new(), memory, leader, is_unconfirmed: false }
     }
 }

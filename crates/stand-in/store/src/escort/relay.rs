@@ -88,7 +88,8 @@ impl Relay {
 
     async fn send(&mut self, capture: &Capture, change: Change) -> Result<()> {
         let (Capture { index, projection, .. }, Change { command, kind, row }) = (capture, change);
-        let (command, routing) = (Command(command.0), projection.routing(&row));
+        let command = Command(command.0);
+        let routing = projection.routing(&row);
         match kind {
             ChangeKind::Made => {
                 self.link.version(index, command, &routing, projection.row(&row)).await?;

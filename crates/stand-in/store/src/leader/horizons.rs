@@ -84,7 +84,8 @@ impl Horizons<'_> {
 
     async fn advance(&self) -> Result<(), Deposed> {
         let _advancing = self.holders.advancing.lock().await;
-        let (last, lease) = (self.state.cleanup(), self.holders.leases.oldest(Instant::now()));
+        let last = self.state.cleanup();
+        let lease = self.holders.leases.oldest(Instant::now());
         let horizon = next(&last, &self.state.database().kept(), lease.map(|lease| lease.oldest));
         if horizon != *last.horizon {
             self.queue.push(Operation::Horizon(horizon.into())).await?;

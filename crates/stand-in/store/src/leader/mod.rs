@@ -108,7 +108,8 @@ impl Leader {
 
     /// Logs what is queued, expires pins and moves the horizon, until the incarnation ends.
     pub async fn run(&self) {
-        let (pins, horizons) = (self.pins(), self.horizons());
+        let pins = self.pins();
+        let horizons = self.horizons();
         tokio::select! {
             Deposed = self.queue.drain(&self.replica, self.term) => {}
             Deposed = pins.expire() => {}

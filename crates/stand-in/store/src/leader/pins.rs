@@ -40,7 +40,8 @@ impl Pins<'_> {
     /// Pins the present.
     pub async fn pin(&self, index: &str, keep_alive: Duration) -> Result<Token, Refusal> {
         let token = self.deadlines.reserve(keep_alive)?;
-        let (index, created) = (index.into(), SystemTime::now());
+        let index = index.into();
+        let created = SystemTime::now();
         self.queue.push(Operation::Pin { token, index, keep_alive, created }).await?;
         self.deadlines.start(token, keep_alive);
         Ok(token)

@@ -148,7 +148,8 @@ impl Checkpoints {
         let logged_bytes = std::mem::take(&mut self.logged_since_bytes);
         let items = std::mem::replace(&mut self.items, items);
         let draft = Draft { path: self.dir.join(DRAFT), log_index: frozen.log_index() };
-        let (disk, expected_bytes) = (self.disk.clone(), self.size_bytes);
+        let disk = self.disk.clone();
+        let expected_bytes = self.size_bytes;
         let applied = frozen.applied();
         move || {
             let began = Instant::now();

@@ -58,7 +58,8 @@ impl Cleaner {
 
     /// It rests for as long as it works, which leaves the tables' locks free half of the time.
     async fn clean(&self) {
-        let (turn, database) = (self.turn.clone().lock_owned().await, self.state.database());
+        let turn = self.turn.clone().lock_owned().await;
+        let database = self.state.database();
         let _ = spawn_blocking(move || {
             let (_turn, mut working_since) = (turn, Instant::now());
             database.clean(|| {

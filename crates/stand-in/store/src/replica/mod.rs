@@ -83,7 +83,8 @@ impl Replica {
         group.checkpointed(state.log_index());
 
         let (shrinking, askers) = mpsc::channel(1);
-        let (consensus, is_cramped) = (consensus.clone(), Arc::default());
+        let consensus = consensus.clone();
+        let is_cramped = Arc::default();
         let replica = Replica { group, state, is_cramped, consensus, shrinking };
         let applier = Applier {
             replica: replica.clone(),
@@ -124,7 +125,8 @@ impl Applier {
         mut askers: mpsc::Receiver<oneshot::Sender<()>>,
     ) -> Result<()> {
         let mut period_end = std::pin::pin!(sleep(REST_PERIOD));
-        let (disk, path) = (self.disk.clone(), self.checkpoints.path());
+        let disk = self.disk.clone();
+        let path = self.checkpoints.path();
         let mut scrubbing = std::pin::pin!(disk.scrub(vec![path.clone()]));
         loop {
             tokio::select! {

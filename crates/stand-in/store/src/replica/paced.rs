@@ -37,7 +37,8 @@ impl PacedFile {
         expected_bytes: u64,
         applied: watch::Receiver<u64>,
     ) -> PacedFile {
-        let (sum, spell_began) = (Default::default(), Instant::now());
+        let sum = Default::default();
+        let spell_began = Instant::now();
         PacedFile { file, disk, expected_bytes, unsynced_bytes: 0, sum, applied, spell_began }
     }
 

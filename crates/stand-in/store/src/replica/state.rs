@@ -392,7 +392,8 @@ impl State {
 
     /// Fixes the present for a checkpoint. Only the thread that applies entries may call it.
     pub fn freeze(&self) -> Frozen {
-        let (staged, pins) = (self.staged.lock(), self.pins.lock());
+        let staged = self.staged.lock();
+        let pins = self.pins.lock();
         let pieces =
             staged.iter().flat_map(|(writer, all)| all.iter().map(|p| (*writer, p.clone())));
         let (writers_of_pieces, pieces) = pieces.unzip();
@@ -408,7 +409,8 @@ impl State {
             writers_of_pieces,
             reservations: self.reservations.lock().clone(),
         };
-        let (database, owner) = (self.database(), Arc::<str>::from("checkpoint"));
+        let database = self.database();
+        let owner = Arc::<str>::from("checkpoint");
         let hold = |pin: &Pin| database.snapshot_at(pin.snapshot.position(), owner.clone());
         let _pinned = pins.values().map(hold).collect();
         let applied = self.applied.subscribe();

@@ -9,7 +9,8 @@ const SEARCH: &str = "SELECT snapdex.search('t', '{}')";
 #[tokio::test]
 async fn a_build_waits_for_no_writer_and_misses_none() {
     let (rig, builder) = Rig::with_rows().await;
-    let (searching, silent) = (rig.connect().await, rig.connect().await);
+    let searching = rig.connect().await;
+    let silent = rig.connect().await;
     searching.run("BEGIN; UPDATE t SET n = 11 WHERE id = 1; SAVEPOINT s").await;
     searching.run("INSERT INTO t VALUES (3, 30)").await;
     silent.run("BEGIN; UPDATE t SET id = 4 WHERE id = 2").await;
@@ -26,7 +27,8 @@ async fn a_build_waits_for_no_writer_and_misses_none() {
 #[tokio::test]
 async fn an_index_is_its_builders_alone_until_the_commit() {
     let (rig, builder) = Rig::with_rows().await;
-    let (other, early) = (rig.connect().await, rig.connect().await);
+    let other = rig.connect().await;
+    let early = rig.connect().await;
     early.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
     builder.run("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM t WHERE id = 1").await;
     other.run("CREATE TABLE unrelated (id bigint PRIMARY KEY)").await;
@@ -71,11 +73,13 @@ async fn builds_that_race_with_commits_lose_none() {
     builder.run(&INDEX.replace("'t'", "'u'")).await;
     let is_building = Cell::new(true);
     let write = async |writer: i64| {
-        let (session, mut step) = (rig.connect().await, 0);
+        let session = rig.connect().await;
+        let mut step = 0;
         while is_building.get() {
             // Keys are revisited slowly, so that a lost change is not mended before it is seen.
             step += 1;
-            let (id, gone) = (writer * 1000 + step % 1000, writer * 1000 + (step + 500) % 1000);
+            let id = writer * 1000 + step % 1000;
+            let gone = writer * 1000 + (step + 500) % 1000;
             let changes = format!(
                 "INSERT INTO t VALUES ({id}, {step}); DELETE FROM t WHERE id = {gone};
                  INSERT INTO u VALUES ({id}, {step}); DELETE FROM u WHERE id = {gone}"

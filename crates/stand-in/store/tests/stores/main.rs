@@ -159,8 +159,8 @@ impl Rig {
 
     /// Waits until every store is caught up and voting.
     async fn whole(&self) {
-        let (network, describe) =
-            (Network::new(&self.cluster), snapdex_protocol::to_database::Describe);
+        let network = Network::new(&self.cluster);
+        let describe = snapdex_protocol::to_database::Describe;
         eventually("all stores voting", async || {
             let reports = network.survey(&self.cluster.stores, &describe, PATIENCE).await;
             let voters = reports.values().filter(|report| report.group.voting).count();
@@ -171,7 +171,8 @@ impl Rig {
 
     /// Asks the leader as a node would. An error is its SQLSTATE.
     async fn ask<T>(&self, request: impl Request<Reply = Result<T, Refusal>>) -> Result<T, &str> {
-        let (network, leader) = (Network::new(&self.cluster), self.leader().await.0);
+        let network = Network::new(&self.cluster);
+        let leader = self.leader().await.0;
         match network.call(self.cluster.stores[leader].id(), &request).await.unwrap() {
             Ok(reply) => Ok(reply),
             Err(Refusal::Failed(error)) => Err(error.kind.sqlstate()),

@@ -35,7 +35,8 @@ async fn a_new_leader_has_every_commit_and_no_open_transaction() {
 async fn a_leader_without_a_majority_neither_reads_nor_acknowledges() {
     let (mut rig, reader) = Rig::with_rows().await;
     let (leader, writer) = rig.leader().await;
-    let (empty, clashing) = (rig.connect().await, rig.connect().await);
+    let empty = rig.connect().await;
+    let clashing = rig.connect().await;
     for follower in (0..STORES).filter(|at| *at != leader) {
         rig.stores[follower] = None;
     }

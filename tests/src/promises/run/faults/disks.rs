@@ -61,10 +61,13 @@ impl Saboteur<'_> {
     /// The last commits are on two members of three. One of those forgets them and the other is cut
     /// off, so if the first votes, the member that never had them can be elected.
     pub(super) fn amnesia(&mut self, all: &[&str]) -> Result<()> {
-        let (one, empty) = (self.aim_at_a_disk()?, self.dice.random_bool(0.3));
+        let one = self.aim_at_a_disk()?;
+        let empty = self.dice.random_bool(0.3);
         let mut peers = self.peers_of(one);
         peers.shuffle(&mut self.dice);
-        let (laggard, forgetter, keepers) = (peers[0], peers[1], &peers[2..]);
+        let laggard = peers[0];
+        let forgetter = peers[1];
+        let keepers = &peers[2..];
         let copy = (!empty).then(|| self.older_copy(forgetter)).transpose()?;
         self.note(Fault::Amnesia, &["lagging", laggard]);
         self.cut([ways(&[laggard], all), ways(all, &[laggard])].concat());
@@ -83,7 +86,8 @@ impl Saboteur<'_> {
         copy: Option<PathBuf>,
         all: &[&str],
     ) -> Result<()> {
-        let (witness, rest) = (self.witness(), without(all, keepers));
+        let witness = self.witness();
+        let rest = without(all, keepers);
         self.note(Fault::Amnesia, &[if copy.is_none() { "empty" } else { "older" }, forgetter]);
         let apart = [ways(keepers, &rest), ways(&rest, keepers)].concat();
         self.cut(apart.clone());
@@ -131,8 +135,9 @@ impl Saboteur<'_> {
     }
 
     pub(super) fn bad_disk(&mut self) -> Result<()> {
-        let (name, disk, power_cut) =
-            (self.aim_at_a_disk()?, self.pick(&BAD_DISKS), self.dice.random_bool(0.3));
+        let name = self.aim_at_a_disk()?;
+        let disk = self.pick(&BAD_DISKS);
+        let power_cut = self.dice.random_bool(0.3);
         self.note(Fault::BadDisk, &[&format!("{disk:?}"), name]);
         if power_cut {
             self.machines.watch(name)?;
@@ -150,12 +155,14 @@ impl Saboteur<'_> {
     }
 
     pub(super) fn bad_disks(&mut self, nodes: &[&str]) -> Result<()> {
-        let (of_stores, disk, witness) =
-            (self.dice.random(), self.pick(&BAD_DISKS), self.witness());
+        let of_stores = self.dice.random();
+        let disk = self.pick(&BAD_DISKS);
+        let witness = self.witness();
         let of_stores = of_stores && !self.shared.plan.postgres;
         let mut group = if of_stores { names(self.cluster.stores()) } else { nodes.to_vec() };
         group.shuffle(&mut self.dice);
-        let (victims, from) = (&group[self.dice.random_range(0..2)..], self.shared.now());
+        let victims = &group[self.dice.random_range(0..2)..];
+        let from = self.shared.now();
         self.note(Fault::BadDisks, &[&[format!("{disk:?}").as_str()], victims].concat());
         victims.iter().try_for_each(|name| self.set_disk(name, disk))?;
         let undo =
@@ -183,7 +190,8 @@ impl Saboteur<'_> {
             false => (vec![stores[0], nodes[0]], self.pick(&[stores[1], nodes[1]])),
         };
         let disk = self.pick(&BAD_DISKS);
-        let (from, mut cut) = (self.shared.now(), ways(all, all));
+        let from = self.shared.now();
+        let mut cut = ways(all, all);
         cut.retain(|_| self.dice.random_bool(0.15));
         for &name in &losers {
             self.kill(name)?;
@@ -229,8 +237,10 @@ impl Saboteur<'_> {
     /// Damages a few files of a process that is not running just now.
     fn damage(&mut self, fault: Fault, name: &str) -> Result<()> {
         // Which files there are depends on timing, so they get dice of their own.
-        let (process, mut dice) = (self.cluster.process(name)?, StdRng::from_rng(&mut self.dice));
-        let (wanted, mut done) = (self.pick(&[1, 1, 2, 8]), vec![name.to_string()]);
+        let process = self.cluster.process(name)?;
+        let mut dice = StdRng::from_rng(&mut self.dice);
+        let wanted = self.pick(&[1, 1, 2, 8]);
+        let mut done = vec![name.to_string()];
         for _ in 0..100 {
             let kind = DAMAGED[dice.random_range(0..DAMAGED.len())];
             let files = process.files();
@@ -254,7 +264,8 @@ pub(super) fn spoil(path: &Path, dice: &mut StdRng) -> Result<Option<String>> {
     let bytes = fs::read(path)?;
     // A log's file may end in a long run of zeros, which is room and not data.
     let Some(last) = bytes.iter().rposition(|byte| *byte != 0) else { return Ok(None) };
-    let (file, at) = (File::options().write(true).open(path)?, dice.random_range(0..=last));
+    let file = File::options().write(true).open(path)?;
+    let at = dice.random_range(0..=last);
     let how = match dice.random_range(0..5) {
         0 => fs::remove_file(path).map(|()| "deleted"),
         1 => file.set_len(at as u64).map(|()| "cut"),

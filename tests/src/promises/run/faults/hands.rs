@@ -18,7 +18,8 @@ use crate::{Disk, wait_for};
 impl<'a> Saboteur<'a> {
     /// Every process but the spare node.
     pub(super) fn members(&self) -> Vec<&'a str> {
-        let (mut all, spare) = (names(self.cluster.processes()), self.shared.spare());
+        let mut all = names(self.cluster.processes());
+        let spare = self.shared.spare();
         all.retain(|name| Some(*name) != spare.as_deref());
         all
     }
@@ -169,9 +170,12 @@ impl<'a> Saboteur<'a> {
 
     pub(super) fn note(&self, fault: Fault, details: &[&str]) {
         let clock = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() % 86_400.0;
-        let (hours, minutes) = (clock as u64 / 3600, clock as u64 / 60 % 60);
+        let hours = clock as u64 / 3600;
+        let minutes = clock as u64 / 60 % 60;
         let clock = format!("{hours:02}:{minutes:02}:{:06.3}", clock % 60.0);
-        let (at, fault, details) = (self.shared.now(), format!("{fault:?}"), details.join(" "));
+        let at = self.shared.now();
+        let fault = format!("{fault:?}");
+        let details = details.join(" ");
         self.shared.record().faults.push(Blow { at, clock, fault, details });
     }
 

@@ -32,7 +32,8 @@ impl<'a> Saboteur<'a> {
     }
 
     pub(super) fn slow_member(&mut self, all: &[&str]) -> Result<()> {
-        let (victim, is_disk) = (self.some_leader()?, self.dice.random());
+        let victim = self.some_leader()?;
+        let is_disk = self.dice.random();
         self.note(Fault::SlowMember, &[if is_disk { "disk" } else { "links" }, victim]);
         if is_disk {
             self.set_disk(victim, Disk::Slow)?;
@@ -82,7 +83,8 @@ impl<'a> Saboteur<'a> {
         let holders = holders.map(|replica| self.member(&replica["node"]));
         let mut holders = holders.collect::<Result<Vec<_>>>()?;
         holders.shuffle(&mut self.dice);
-        let (survivor, losers) = (holders[0], &holders[1..]);
+        let survivor = holders[0];
+        let losers = &holders[1..];
         self.note(Fault::TwoLostDisks, &["lagging", survivor]);
         self.cut([ways(&[survivor], all), ways(all, &[survivor])].concat());
         self.progress(&[survivor])?;

@@ -20,7 +20,8 @@ const WAITING_SEARCHES: u64 = 8;
 
 impl Saboteur<'_> {
     pub(super) fn strike_map_leader(&mut self, store_leader: &str, all: &[&str]) -> Result<()> {
-        let (fault, leader) = (Fault::MapLeader, self.map_leader()?);
+        let fault = Fault::MapLeader;
+        let leader = self.map_leader()?;
         match self.dice.random_range(0..4) {
             0 => self.kill_one(fault, leader),
             1 => self.pause_one(fault, leader),
@@ -32,9 +33,11 @@ impl Saboteur<'_> {
     /// A leader that is only cut off steps down before another has committed anything. One that
     /// slept meanwhile is asked for snapshots while it still believes that it leads.
     pub(super) fn usurp(&mut self, leader: &str, node: &str, all: &[&str]) -> Result<()> {
-        let (shared, side) = (self.shared, [leader, node]);
+        let shared = self.shared;
+        let side = [leader, node];
         let number = shared.serving().into_iter().find(|(_, it)| it.name == node);
-        let (via, rest) = (Via::Http(number.context("no such node")?.0), without(all, &side));
+        let via = Via::Http(number.context("no such node")?.0);
+        let rest = without(all, &side);
         self.note(Fault::Usurp, &side);
         self.cut([ways(&side, &rest), ways(&rest, &side)].concat());
         self.pause(node).and_then(|()| self.pause(leader))?;

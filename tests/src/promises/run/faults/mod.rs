@@ -43,8 +43,8 @@ pub struct Saboteur<'a> {
 
 impl<'a> Saboteur<'a> {
     pub fn new(shared: &'a Shared<'a>, network: &'a Network, machines: &'a Machines) -> Self {
-        let (dice, probe) =
-            (StdRng::seed_from_u64(shared.plan.seed), Client::new(shared, 0, HASTY));
+        let dice = StdRng::seed_from_u64(shared.plan.seed);
+        let probe = Client::new(shared, 0, HASTY);
         let saboteur = Saboteur { shared, cluster: shared.cluster, network, machines, dice, probe };
         for process in shared.cluster.processes() {
             let condition = if process.is_alive() { Condition::Sound } else { Condition::Down };
@@ -54,9 +54,11 @@ impl<'a> Saboteur<'a> {
     }
 
     pub fn inject(&mut self, fault: Fault) -> Result<()> {
-        let (cluster, mut all) = (self.cluster, self.members());
+        let cluster = self.cluster;
+        let mut all = self.members();
         all.shuffle(&mut self.dice);
-        let (one, leader) = (all[0], self.store_leader()?);
+        let one = all[0];
+        let leader = self.store_leader()?;
         let mut nodes = self.nodes();
         nodes.shuffle(&mut self.dice);
         // PostgreSQL has no peer to give it back what it has lost.
@@ -226,7 +228,8 @@ impl<'a> Saboteur<'a> {
 
     /// Stops processes without which nothing may commit, and tries to commit.
     fn outage(&mut self, fault: Fault, names: &[&str]) -> Result<()> {
-        let (kill, witness) = (self.dice.random_bool(0.6), self.witness());
+        let kill = self.dice.random_bool(0.6);
+        let witness = self.witness();
         self.note(fault, &[&[if kill { "kill" } else { "pause" }], names].concat());
         names.iter().try_for_each(|it| if kill { self.kill(it) } else { self.pause(it) })?;
         self.hold_outage(witness, |this| {
@@ -247,7 +250,8 @@ impl<'a> Saboteur<'a> {
         mut witness: Client,
         undo: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        let (shared, from) = (self.shared, self.shared.now());
+        let shared = self.shared;
+        let from = self.shared.now();
         thread::scope(|scope| {
             scope.spawn(move || witness.write(&[PROBE_LANE], PROBE));
             thread::sleep(HASTY);
@@ -279,7 +283,9 @@ impl<'a> Saboteur<'a> {
     }
 
     fn rebuild(&mut self, victim: &str) -> Result<()> {
-        let (plan, shared, from) = (self.shared.plan, self.shared, self.shared.now());
+        let plan = self.shared.plan;
+        let shared = self.shared;
+        let from = self.shared.now();
         let mut builder = Client::new(shared, self.dice.random(), PATIENCE);
         self.note(Fault::Rebuild, &[victim]);
         shared.unindexed.store(true, Ordering::SeqCst);

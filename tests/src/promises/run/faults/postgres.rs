@@ -36,7 +36,8 @@ impl<'a> Saboteur<'a> {
             }),
             Fault::PauseRelay => self.pause_relay(),
             Fault::StopBackends => (0..12).try_for_each(|_| {
-                let (committing, ending) = (self.dice.random_bool(0.7), self.dice.random());
+                let committing = self.dice.random_bool(0.7);
+                let ending = self.dice.random();
                 let backend = self.freeze(server, committing)?;
                 signal(backend, if ending { Signal::SIGTERM } else { Signal::SIGINT });
                 signal(backend, Signal::SIGCONT);
@@ -119,7 +120,8 @@ impl<'a> Saboteur<'a> {
     }
 
     fn pause_relay(&mut self) -> Result<()> {
-        let (relay, witness) = (self.cluster.relay_pid()?, self.witness());
+        let relay = self.cluster.relay_pid()?;
+        let witness = self.witness();
         signal(relay, Signal::SIGSTOP);
         wait_until_stopped(relay)?;
         let resume = move || signal(relay, Signal::SIGCONT);
@@ -136,7 +138,8 @@ impl<'a> Saboteur<'a> {
     /// The shards forget the sleeper when the next relay begins, so it must commit first or never.
     fn fence(&mut self, server: &Process) -> Result<()> {
         self.cluster.relay_pid()?;
-        let (backend, nap) = (self.freeze(server, true)?, self.pick(&[HASTY, 2 * HASTY]));
+        let backend = self.freeze(server, true)?;
+        let nap = self.pick(&[HASTY, 2 * HASTY]);
         self.stop_relay(|| {
             thread::sleep(nap);
             signal(backend, Signal::SIGCONT);
@@ -160,7 +163,8 @@ impl<'a> Saboteur<'a> {
 
     fn in_doubt(&mut self) -> Result<()> {
         use Fault::*;
-        let (shared, prepared) = (self.shared, self.sow_doubt());
+        let shared = self.shared;
+        let prepared = self.sow_doubt();
         let first =
             self.pick(&[KillRelay, StopRelay, KillLeader, DatabasePower, Blackout, Shutdown]);
         let second = self.pick(&[KillRelay, StopRelay, KillAll, DatabasePower, EmptyDisk, Storm]);
@@ -197,8 +201,11 @@ impl<'a> Saboteur<'a> {
 
     /// PostgreSQL gives up on such a disk, and has to be started again.
     fn spoil_disk(&mut self, server: &Process) -> Result<()> {
-        let (shared, name, witness) = (self.shared, server.name.as_str(), self.witness());
-        let (disk, from) = (self.pick(&[Disk::Full, Disk::SyncFails]), shared.now());
+        let shared = self.shared;
+        let name = server.name.as_str();
+        let witness = self.witness();
+        let disk = self.pick(&[Disk::Full, Disk::SyncFails]);
+        let from = shared.now();
         self.note(Fault::DatabaseDisk, &[&format!("{disk:?}")]);
         let ended = ending_the_relay(shared, || {
             self.set_disk(name, disk)?;
@@ -226,7 +233,8 @@ impl<'a> Saboteur<'a> {
     /// The relay may mend the damage or call the index stale, but must not overlook it. It may have to
     /// start again to do so, as late as the last prepared transaction's commit.
     fn damage_relay(&mut self, server: &Process) -> Result<()> {
-        let (shared, name) = (self.shared, server.name.as_str());
+        let shared = self.shared;
+        let name = server.name.as_str();
         let folder = format!("data/snapdex/{}", self.pick(&["feed", "prepared/"]));
         let mut dice = StdRng::from_rng(&mut self.dice);
         self.sow_doubt()?;

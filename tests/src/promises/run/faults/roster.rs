@@ -44,8 +44,9 @@ impl<'a> Saboteur<'a> {
 
     /// Loses what no peer can give back. Until the rebuild, an answer must be exact or refused.
     pub(super) fn lose_every_copy(&mut self, fault: Fault, nodes: &[&str]) -> Result<()> {
-        let (everything, which, witness) =
-            (fault == Fault::LoseNodes, self.dice.random::<u32>(), self.witness());
+        let everything = fault == Fault::LoseNodes;
+        let which = self.dice.random::<u32>();
+        let witness = self.witness();
         let index = wait_for("the status", || self.status())?["indexes"][0].take();
         let shards = index["shards"].as_array().context("the index has no shards")?.len();
         let folder = format!("shards/{}-{}", index["generation"], which as usize % shards);
@@ -74,10 +75,13 @@ impl<'a> Saboteur<'a> {
     }
 
     pub(super) fn reshard(&mut self) -> Result<()> {
-        let (shared, shards, victim) = (self.shared, self.pick(&[1, 2, 3, 5]), self.aim()?);
+        let shared = self.shared;
+        let shards = self.pick(&[1, 2, 3, 5]);
+        let victim = self.aim()?;
         let call =
             format!("SELECT snapdex.rebuild_index('items', '{}')", shared.plan.index_body(shards));
-        let (mut builder, from) = (Client::new(shared, self.dice.random(), PATIENCE), shared.now());
+        let mut builder = Client::new(shared, self.dice.random(), PATIENCE);
+        let from = shared.now();
         self.note(Fault::Reshard, &[&format!("to {shards} shards")]);
         let rebuilt = thread::scope(|scope| {
             let rebuilt = scope.spawn(move || {
@@ -159,7 +163,8 @@ impl<'a> Saboteur<'a> {
         }
         let all = without(&self.members(), dead.as_slice());
         for _ in 0..self.dice.random_range(1..=3) {
-            let (aimed, anyone) = (self.aim()?, self.pick(&all));
+            let aimed = self.aim()?;
+            let anyone = self.pick(&all);
             let name = self.pick(&[movers, &[aimed, anyone]].concat());
             let name = if Some(name) == dead { anyone } else { name };
             let spared = dead.is_some() && self.nodes().contains(&name);

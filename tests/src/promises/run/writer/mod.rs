@@ -61,7 +61,8 @@ impl Client<'_> {
         self.transact(&[lane], PROBE, |writer| {
             (0..keys / FILL_ROWS).try_for_each(|part| {
                 let first = head_key(lane) + 1 + part * FILL_ROWS;
-                let (zone, title) = ((part % u64::from(ZONES)) as u8, part as usize % TITLES.len());
+                let zone = (part % u64::from(ZONES)) as u8;
+                let title = part as usize % TITLES.len();
                 let change = Change::Put(1000 * part, Some(zone), title as u8);
                 writer.apply(Edit { keys: first..=first + FILL_ROWS - 1, change })
             })
@@ -77,7 +78,8 @@ impl Client<'_> {
         if !self.connect() {
             return Outcome::Aborted;
         }
-        let (transaction, indexed) = (self.begin(), self.shared.indexed.load(Ordering::SeqCst));
+        let transaction = self.begin();
+        let indexed = self.shared.indexed.load(Ordering::SeqCst);
         let ventures = habit.ventures && self.shared.plan.postgres;
         let serialisable = ventures && self.dice.random_bool(0.12);
         let habit = Habit {
@@ -108,7 +110,8 @@ impl Client<'_> {
         };
         let Some(parent) = answer.lanes.get(&lane).map(|sums| sums.head) else { return };
         let mut transaction = self.begin();
-        let (stamp, key) = (transaction.stamp, head_key(lane));
+        let stamp = transaction.stamp;
+        let key = head_key(lane);
         let update =
             format!("UPDATE items SET stamp = {stamp} WHERE id = {key} AND stamp = {parent}");
         transaction.outcome = match self.sql(Request::Commit, &update) {
@@ -132,9 +135,11 @@ impl Client<'_> {
     }
 
     fn begin(&self) -> Transaction {
-        let (stamp, began) = (self.shared.number(), self.shared.now());
-        let (parents, steps, end) =
-            (BTreeMap::new(), Vec::new(), Span { from: began, until: began });
+        let stamp = self.shared.number();
+        let began = self.shared.now();
+        let parents = BTreeMap::new();
+        let steps = Vec::new();
+        let end = Span { from: began, until: began };
         Transaction {
             stamp,
             session: self.session_number,
@@ -156,7 +161,8 @@ impl Writer<'_, '_> {
             _ => "BEGIN",
         })?;
         for &lane in lanes {
-            let (stamp, key) = (self.transaction.stamp, head_key(lane));
+            let stamp = self.transaction.stamp;
+            let key = head_key(lane);
             let reply = self.run(&format!(
                 "UPDATE items SET parent = stamp, stamp = {stamp} WHERE id = {key} RETURNING parent"
             ))?;
@@ -252,7 +258,8 @@ impl Writer<'_, '_> {
     }
 
     fn search(&mut self) -> Result<(), Refusal> {
-        let (shared, repeatable) = (self.client.shared, self.repeatable);
+        let shared = self.client.shared;
+        let repeatable = self.repeatable;
         let steps = self.transaction.steps.len();
         let own = Some((self.transaction.stamp, steps));
         let at = |from| Snapshot { own, ..repeatable.unwrap_or(shared.snapshot_since(from)) };
@@ -277,7 +284,8 @@ impl Writer<'_, '_> {
 
     /// PostgreSQL may refuse a token as it would a search at the same snapshot.
     fn take_token(&mut self, at: impl Fn(Micros) -> Snapshot) -> Result<String, Refusal> {
-        let (shared, sent) = (self.client.shared, self.client.shared.now());
+        let shared = self.client.shared;
+        let sent = self.client.shared.now();
         let reply = self.client.try_sql("SELECT snapdex.snapshot()");
         match &reply {
             Ok(_) => self.open_until = sent,

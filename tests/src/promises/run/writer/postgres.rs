@@ -21,7 +21,8 @@ use crate::wait_for;
 impl Writer<'_, '_> {
     /// Commits in one of those ways. `sent` becomes the time before which it cannot have committed.
     pub(super) fn venture(&mut self, sent: &mut Micros) -> (Outcome, bool) {
-        let (shared, dice) = (self.client.shared, &mut self.client.dice);
+        let shared = self.client.shared;
+        let dice = &mut self.client.dice;
         let doomed = self.serialisable && dice.random_bool(0.6);
         let two_phase = shared.doubting.load(Ordering::SeqCst) || dice.random_bool(0.15);
         let Ok(note) = self.arrange(doomed, two_phase) else {
@@ -49,7 +50,8 @@ impl Writer<'_, '_> {
 
     /// Sets the scene. Of a transaction that is doomed, it returns a query that counts its notes.
     fn arrange(&mut self, doomed: bool, two_phase: bool) -> Result<Option<String>, Refusal> {
-        let (shared, stamp) = (self.client.shared, self.transaction.stamp);
+        let shared = self.client.shared;
+        let stamp = self.transaction.stamp;
         match self.client.dice.random_range(0..20) {
             // It has locked the table, so an index that is there now stays until it ends.
             0..8 if !shared.unindexed.load(Ordering::SeqCst) => {
@@ -99,7 +101,8 @@ impl Writer<'_, '_> {
     /// Commits or rolls back what was prepared, by any session, however many tries it takes. Nobody
     /// else touches it, so once it is gone it has done as it was told.
     fn resolve(&mut self, sent: &mut Micros) -> (Outcome, bool) {
-        let (shared, stamp) = (self.client.shared, self.transaction.stamp);
+        let shared = self.client.shared;
+        let stamp = self.transaction.stamp;
         let prepared = shared.now();
         shared.postgres(|it| it.prepared.insert(stamp, prepared));
         self.client.think(self.habit.think_ms + 20);

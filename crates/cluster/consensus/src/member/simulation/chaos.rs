@@ -136,10 +136,11 @@ impl Chaos {
 
     /// Cuts off one machine, or some links in one direction each. Packets are lost or pile up.
     fn break_links(&mut self) {
-        let (size, random) = (self.world.size(), &mut self.world.random);
+        let size = self.world.size();
+        let random = &mut self.world.random;
         let fate = *[Fate::Lost, Fate::Waits].choose(random).unwrap();
-        let (alone, broken) =
-            (random.random_range(0..size), random.random::<u64>() & random.random::<u64>());
+        let alone = random.random_range(0..size);
+        let broken = random.random::<u64>() & random.random::<u64>();
         let isolates = random.random_bool(0.5);
         self.world.network = Box::new(move |packet| {
             let is_cut = match isolates {
@@ -254,7 +255,8 @@ fn nonsense_from_a_peer_causes_no_panic() {
         for _ in 0..5 {
             world.commit();
         }
-        let (victim, liar) = (seed as usize % 3, (seed as usize + 1) % 3);
+        let victim = seed as usize % 3;
+        let liar = (seed as usize + 1) % 3;
         world.aim = vec![liar, victim];
         if seed % 2 == 0 {
             world.restart_with(victim, world.disk(victim));
@@ -297,18 +299,21 @@ fn nonsense_from_a_peer_causes_no_panic() {
 
 /// Any message at all, with numbers that are mostly close enough to the truth to get far.
 fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> Body {
-    let (kind, flag, length) =
-        (random.random_range(0..20), random.random::<bool>(), random.random_range(0..4));
+    let kind = random.random_range(0..20);
+    let flag = random.random::<bool>();
+    let length = random.random_range(0..4);
     let mut some =
         |most| (0..random.random_range(0..=most)).map(|_| id(random.random_range(0..5))).collect();
-    let (voters, learners) = (some(3), some(1));
+    let voters = some(3);
+    let learners = some(1);
     let mut near = |truth: u64| match random.random_range(0..20) {
         0 => 0,
         1 => u64::MAX,
         2..12 => truth,
         _ => (truth + 2).saturating_sub(random.random_range(0..6)),
     };
-    let (point, index) = (Point { term: near(term), index: near(last) }, near(last));
+    let point = Point { term: near(term), index: near(last) };
+    let index = near(last);
     let entries = (0..length).map(|_| (near(term), Bytes::new())).collect();
     let membership = Membership { index: near(last), term: near(term), voters, learners };
     let term = near(term);

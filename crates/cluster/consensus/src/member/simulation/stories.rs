@@ -73,7 +73,8 @@ fn a_follower_takes_the_proposers_word_for_a_commit_only_if_it_has_the_entry() {
     let mut world = settled(3);
     let commit_at = |world: &mut World, at| world.member(at).unwrap().progress().commit;
     world.run(1);
-    let (term, before) = (world.member(A).unwrap().status().term, commit_at(&mut world, A));
+    let term = world.member(A).unwrap().status().term;
+    let before = commit_at(&mut world, A);
     split(&mut world, &[&[A, B]]);
     world.propose(A);
     world.run_until(|world| world.member(B).unwrap().progress().last > before);
@@ -240,7 +241,8 @@ fn a_member_that_forgot_its_term_does_not_help_a_deposed_leader() {
 #[test]
 fn a_late_acknowledgement_from_an_earlier_boot_is_not_counted() {
     let mut world = settled(3);
-    let (yesterday, acknowledged) = (world.disk(B), world.judge.acknowledged);
+    let yesterday = world.disk(B);
+    let acknowledged = world.judge.acknowledged;
     world.network = Box::new(|packet| match raft_message(packet) {
         Some(RaftMessage::Appended { .. }) => Fate::Waits,
         _ => Fate::Arrives,

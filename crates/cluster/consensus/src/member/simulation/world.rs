@@ -141,7 +141,8 @@ impl World {
     }
 
     fn start_as(&mut self, at: usize, origin: Origin) {
-        let (members, boot) = ((0..self.founders).map(id).collect(), self.random.random());
+        let members = (0..self.founders).map(id).collect();
+        let boot = self.random.random();
         self.machines[at].start(Setup {
             me: id(at),
             members,
@@ -255,9 +256,12 @@ impl World {
 
     fn describe(&self) -> String {
         let line = |Process { member, state, .. }: &Process| {
-            let (status, progress, last) =
-                (member.status(), member.progress(), member.point(member.progress().last));
-            let (me, pending, applied) = (member.me(), member.outlook().pending, state.len());
+            let status = member.status();
+            let progress = member.progress();
+            let last = member.point(member.progress().last);
+            let me = member.me();
+            let pending = member.outlook().pending;
+            let applied = state.len();
             format!(
                 "{me:?} {status:?} {progress:?} then {pending:?}, ends at {last:?}, applied {applied}\n"
             )
@@ -300,7 +304,8 @@ impl World {
     fn import(&mut self, at: usize) {
         let Some(process) = &mut self.machines[at].process else { return };
         let Some(need) = process.need.take_if(|_| self.random.random_bool(0.05)) else { return };
-        let (have, peer) = (process.state.len(), &self.machines[place(need.from)]);
+        let have = process.state.len();
+        let peer = &self.machines[place(need.from)];
         let checkpoint = peer.disk.lock().checkpoint.clone();
         let index =
             Some(checkpoint.len() as u64).filter(|&i| i >= need.at_least && peer.process.is_some());

@@ -10,7 +10,8 @@ fn apply(state: &State, operations: Vec<Operation>) {
 }
 
 fn restarted(state: &State) -> State {
-    let (mut file, restored) = (Vec::new(), State::default());
+    let mut file = Vec::new();
+    let restored = State::default();
     state.freeze().write(&mut file).unwrap();
     restored.restore(Thawed::read(&mut &file[..]).unwrap());
     restored
@@ -38,7 +39,8 @@ fn large_commit(writer: u64) -> (Vec<Operation>, Operation) {
 }
 
 fn pin(token: Token) -> Operation {
-    let (keep_alive, created) = (Duration::ZERO, SystemTime::now());
+    let keep_alive = Duration::ZERO;
+    let created = SystemTime::now();
     Operation::Pin { token, index: "t".into(), keep_alive, created }
 }
 
@@ -49,7 +51,8 @@ fn count(state: &State, snapshot: &Snapshot) -> usize {
 
 #[test]
 fn a_checkpoint_in_the_midst_of_a_commit_keeps_its_pieces_and_the_pins() {
-    let (state, token) = (State::default(), Token::random().unwrap());
+    let state = State::default();
+    let token = Token::random().unwrap();
     let (stages, commit) = large_commit(1);
     apply(&state, vec![Operation::Incarnation { random: 0 }, pin(token)]);
     apply(&state, stages);
@@ -66,7 +69,8 @@ fn a_checkpoint_in_the_midst_of_a_commit_keeps_its_pieces_and_the_pins() {
 
 #[test]
 fn a_checkpoint_keeps_the_rows_of_a_pin_that_is_released_while_it_is_written() {
-    let (state, token) = (State::default(), Token::random().unwrap());
+    let state = State::default();
+    let token = Token::random().unwrap();
     let (stages, commit) = large_commit(1);
     apply(&state, stages);
     apply(&state, vec![commit, pin(token)]);
@@ -77,7 +81,9 @@ fn a_checkpoint_keeps_the_rows_of_a_pin_that_is_released_while_it_is_written() {
     let last_piece = transaction.record().pieces.remove(0);
     apply(&state, vec![Operation::Commit { writer: 2, last_piece, for_feed: None }]);
 
-    let (frozen, mut file, restored) = (state.freeze(), Vec::new(), State::default());
+    let frozen = state.freeze();
+    let mut file = Vec::new();
+    let restored = State::default();
     apply(&state, vec![Operation::Unpin(vec![token])]);
     state.database().clean(|| {});
     frozen.write(&mut file).unwrap();
