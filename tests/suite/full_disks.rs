@@ -20,7 +20,7 @@ fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> 
     wait_for_disk(&cluster, "node-1", "failed")?;
     expect_prices(&cluster.http(0), 1)?;
     let health = cluster.http(0).get("/_cluster/health")?.ok()?;
-    ensure!(health["status"] != "green" && health["disk_troubles"][0].is_string(), "{health}");
+    ensure!(health["status"] != "green" && health["disk_problems"][0].is_string(), "{health}");
     ensure!(cluster.http(0).get("/metrics")?.text.contains("snapdex_disk_failed 1"));
 
     // What this one writes is there to be read back, and is still not durable.

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use snapdex_protocol::directory::Directory;
+use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
 use crate::shop::{self, ROWS, expect_broken, expect_error, expect_state, total};
@@ -158,7 +158,7 @@ fn remove_first_of_four(cluster: &Cluster) -> Result<()> {
     ensure!(cluster.command(&["drain", "node-1"])?.status.success());
     cluster.kill("node-1")?;
     ensure!(cluster.command(&["remove", "node-1"])?.status.success());
-    let known_map = || Directory::known_map(&cluster.process("store-1").unwrap().dir);
+    let known_map = || NodeDiscovery::known_map(&cluster.process("store-1").unwrap().dir);
     wait_for("the store to hear of it", || {
         ensure!(known_map().roster.len() == 3);
         Ok(())

@@ -194,7 +194,7 @@ impl Fallible {
                     }
                 };
                 ensure!(
-                    groups.iter().all(|it| it.is_null() || it["holds_pledge"] == true),
+                    groups.iter().all(|it| it.is_null() || it["holds_promise"] == true),
                     "{status}"
                 );
                 Ok(())

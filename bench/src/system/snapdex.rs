@@ -277,7 +277,7 @@ pub async fn read_counters(http: &Http) -> Result<Counters> {
         peer_messages: sum("snapdex_peer_messages_total")?,
         peer_bytes: sum("snapdex_peer_bytes_total")?,
         rounds: sum("snapdex_search_rounds_total")?,
-        shares: sum("snapdex_search_shares_total")?,
+        shares: sum("snapdex_search_leaf_requests_total")?,
         hedges: sum("snapdex_search_hedges_total")?,
         cache_hits: sum("snapdex_cache_hits_total")?,
         cache_misses: sum("snapdex_cache_misses_total")?,

@@ -93,7 +93,7 @@ fn main() -> Result<()> {
     builder.worker_threads(snapdex_store::workers()).enable_all();
     let runtime = snapdex_runtime::memory::runtime(
         &mut builder,
-        snapdex_runtime::priority::Priority::Prompt,
+        snapdex_runtime::priority::Priority::Urgent,
     )?;
     let outcome = runtime.block_on(snapdex_store::run(config));
     runtime.shutdown_background();

@@ -27,14 +27,14 @@ use snapdex_protocol::{Cluster, Member};
 #[serde(deny_unknown_fields)]
 pub struct Config {
     cluster: String,
-    pub nodes: BTreeMap<String, Entry>,
-    pub stores: BTreeMap<String, Entry>,
+    pub nodes: BTreeMap<String, MemberEntry>,
+    pub stores: BTreeMap<String, MemberEntry>,
 }
 
 /// One member. Its own command line can add to this, or overrule it.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Entry {
+pub struct MemberEntry {
     /// Where the other members reach it.
     address: String,
     /// What it binds for them, if not `address`.
@@ -60,7 +60,7 @@ impl Config {
     }
 
     pub fn cluster(&self) -> Cluster {
-        let members = |entries: &BTreeMap<String, Entry>| {
+        let members = |entries: &BTreeMap<String, MemberEntry>| {
             let entries = entries.clone().into_iter();
             entries.map(|(name, entry)| Member { name, address: entry.address }).collect()
         };

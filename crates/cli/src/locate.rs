@@ -7,12 +7,12 @@ use anyhow::Result;
 use clap::Args;
 
 use crate::client::Client;
-use crate::config::{Config, Entry};
+use crate::config::{Config, MemberEntry};
 use crate::manifest::{DEFAULT_DIR, Manifest};
 
 #[derive(Args)]
 #[command(next_help_heading = "Finding the cluster")]
-pub struct Location {
+pub struct ClusterLocation {
     /// The folder of a cluster that `snapdex dev` runs
     #[arg(long, value_name = "PATH", default_value = DEFAULT_DIR)]
     #[arg(conflicts_with_all = ["config", "http", "sql"])]
@@ -28,11 +28,11 @@ pub struct Location {
     sql: Vec<String>,
 }
 
-impl Location {
+impl ClusterLocation {
     pub fn client(self) -> Result<Client> {
         let client = if let Some(path) = self.config {
             let config = Config::read(&path)?;
-            let addresses = |entries: BTreeMap<String, Entry>| {
+            let addresses = |entries: BTreeMap<String, MemberEntry>| {
                 entries.into_values().filter_map(|entry| entry.clients).collect()
             };
             Client::new(addresses(config.nodes), addresses(config.stores))

@@ -7,6 +7,7 @@ mod client;
 mod config;
 mod dev;
 mod locate;
+mod maintenance;
 mod manifest;
 mod nodes;
 mod postgres;
@@ -15,7 +16,6 @@ mod retry;
 mod serve;
 mod status;
 mod terminal;
-mod upkeep;
 mod verify;
 
 use std::io::{self, IsTerminal};
@@ -34,7 +34,7 @@ static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::
 const LOG_FILTER: &str = "info,raft_engine=error,tokio_postgres=warn";
 
 /// The exit code of a command that could not do its work. `verify` keeps 1 for a difference.
-const TROUBLE: u8 = 2;
+const ERROR_EXIT_CODE: u8 = 2;
 
 /// Search and aggregation beside a transactional database, answered exactly as the database would
 /// answer at your transaction's snapshot.
@@ -50,9 +50,9 @@ enum Command {
     Drain(nodes::DrainArguments),
     Remove(nodes::RemoveArguments),
     Settings(nodes::SettingsArguments),
-    Cleanup(upkeep::CleanupArguments),
-    Pins(upkeep::PinsArguments),
-    Vouch(upkeep::VouchArguments),
+    Cleanup(maintenance::CleanupArguments),
+    Pins(maintenance::PinsArguments),
+    Vouch(maintenance::VouchArguments),
 }
 
 fn main() -> ExitCode {
@@ -65,7 +65,7 @@ fn main() -> ExitCode {
         .init();
     run(command).unwrap_or_else(|error| {
         terminal::warn(format_args!("error: {error:#}"));
-        ExitCode::from(TROUBLE)
+        ExitCode::from(ERROR_EXIT_CODE)
     })
 }
 
@@ -94,7 +94,7 @@ fn run(command: Command) -> Result<ExitCode> {
     };
     let runtime = match workers {
         Some(workers) => {
-            snapdex_runtime::memory::runtime(builder.worker_threads(workers), Priority::Prompt)
+            snapdex_runtime::memory::runtime(builder.worker_threads(workers), Priority::Urgent)
         }
         None => builder.build(),
     }?;
@@ -110,9 +110,9 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Drain(arguments) => nodes::drain(arguments).await.map(done),
             Command::Remove(arguments) => nodes::remove(arguments).await.map(done),
             Command::Settings(arguments) => nodes::settings(arguments).await.map(done),
-            Command::Cleanup(arguments) => upkeep::cleanup(arguments).await.map(done),
-            Command::Pins(arguments) => upkeep::pins(arguments).await.map(done),
-            Command::Vouch(arguments) => upkeep::vouch(arguments).await.map(done),
+            Command::Cleanup(arguments) => maintenance::cleanup(arguments).await.map(done),
+            Command::Pins(arguments) => maintenance::pins(arguments).await.map(done),
+            Command::Vouch(arguments) => maintenance::vouch(arguments).await.map(done),
         }
     });
     // A server that has failed must say so and end, whatever its other threads are stuck in.

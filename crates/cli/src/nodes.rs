@@ -8,14 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{BinaryBytes, HumanDuration};
 use serde_json::{Value, json};
-use snapdex_protocol::map::Settings;
+use snapdex_protocol::map::PlacementSettings;
 use snapdex_protocol::status::{ClusterStatus, NodeState};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Client;
-use crate::locate::Location;
+use crate::locate::ClusterLocation;
+use crate::maintenance::read;
 use crate::terminal::{count, say, spinner, warn};
-use crate::upkeep::read;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Where no spinner can be drawn, progress is printed this often.
@@ -35,7 +35,7 @@ pub struct DrainArguments {
     #[arg(long, conflicts_with = "undo")]
     no_wait: bool,
     #[command(flatten)]
-    location: Location,
+    location: ClusterLocation,
 }
 
 /// Take a node that is switched off, or dead, out of the cluster
@@ -50,7 +50,7 @@ pub struct RemoveArguments {
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
-    location: Location,
+    location: ClusterLocation,
 }
 
 /// Show or change when a silent node is replaced, and how fast replicas are copied
@@ -63,7 +63,7 @@ pub struct SettingsArguments {
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_size::parse_size(text))]
     copy_rate: Option<u64>,
     #[command(flatten)]
-    location: Location,
+    location: ClusterLocation,
 }
 
 pub async fn drain(DrainArguments { node, undo, no_wait, location }: DrainArguments) -> Result<()> {
@@ -101,7 +101,7 @@ pub async fn settings(arguments: SettingsArguments) -> Result<()> {
     let SettingsArguments { replace_after, copy_rate, location } = arguments;
     let wanted =
         json!({"replace_after_seconds": replace_after, "copy_bytes_per_second": copy_rate});
-    let settings: Settings = read(location.client()?.put("/_placement", &wanted).await?)?;
+    let settings: PlacementSettings = read(location.client()?.put("/_placement", &wanted).await?)?;
     say(format_args!(
         "A node is replaced once it has been silent for {}.\nEach node copies at most {} a second.",
         HumanDuration(Duration::from_secs(settings.replace_after_seconds)),
@@ -122,7 +122,7 @@ async fn wait_until_empty(
     let mut next_progress = Instant::now() + PROGRESS_INTERVAL;
     loop {
         let status = client.get("/_status").await.and_then(read::<ClusterStatus>);
-        let progress = match status.and_then(|status| standing(status, name)) {
+        let progress = match status.and_then(|status| roster_state(status, name)) {
             Ok((state, _)) if state == goal => return Ok(()),
             Ok((state, left)) if state == Some(busy) => format!("{} to go", count(left, "replica")),
             Ok(_) => bail!("{name} has been given another duty meanwhile; see `snapdex status`"),
@@ -138,7 +138,7 @@ async fn wait_until_empty(
 }
 
 /// The node's state, if it is in the roster, and how many replicas it has.
-fn standing(status: ClusterStatus, name: &str) -> Result<(Option<NodeState>, u64)> {
+fn roster_state(status: ClusterStatus, name: &str) -> Result<(Option<NodeState>, u64)> {
     ensure!(status.nodes.iter().any(|node| node.state.is_some()), "the roster is not known");
     let node = status.nodes.into_iter().find(|node| node.name == name);
     Ok(node.map_or((None, 0), |node| (node.state, node.replicas.unwrap_or(0))))

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 
-use crate::locate::Location;
+use crate::locate::ClusterLocation;
 use crate::terminal::{say, spinner};
 
 /// Build an index again from its table
@@ -22,7 +22,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     body: Option<PathBuf>,
     #[command(flatten)]
-    location: Location,
+    location: ClusterLocation,
 }
 
 pub async fn run(Arguments { table, body, location }: Arguments) -> Result<()> {

@@ -6,12 +6,12 @@ use tokio::time::{Instant, sleep};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-/// Repeats `attempt` until it succeeds, or returns its last error once `patience` is spent.
+/// Repeats `attempt` until it succeeds, or returns its last error once `time_limit` is spent.
 pub async fn retry<T, E>(
-    patience: Duration,
+    time_limit: Duration,
     mut attempt: impl FnMut() -> Result<T, E>,
 ) -> Result<T, E> {
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + time_limit;
     loop {
         match attempt() {
             Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,

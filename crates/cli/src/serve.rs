@@ -5,10 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
-use snapdex_disk::Restart;
+use snapdex_disk::ProcessRestart;
 use snapdex_protocol::{Cluster, Member};
 
-use crate::config::{Config, Entry};
+use crate::config::{Config, MemberEntry};
 use crate::postgres;
 
 /// Run one search node
@@ -111,7 +111,7 @@ struct MemberArguments {
 
 /// All that a member needs in order to start.
 #[derive(Debug)]
-struct Settings {
+struct MemberSettings {
     cluster: Cluster,
     name: String,
     dir: PathBuf,
@@ -136,9 +136,9 @@ impl NodeArguments {
     /// More cores serve more searches, and nodes that share a machine have fewer each.
     fn cache_bytes(&self) -> usize {
         const BYTES_PER_CORE: u64 = 512 << 20;
-        const MEMORY_SHARE: u64 = 8;
+        const MEMORY_DIVISOR: u64 = 8;
         let by_cores = BYTES_PER_CORE.saturating_mul(self.cores() as u64);
-        let usual = by_cores.min(snapdex_runtime::memory::machine_bytes() / MEMORY_SHARE);
+        let usual = by_cores.min(snapdex_runtime::memory::machine_bytes() / MEMORY_DIVISOR);
         self.cache.map_or(usual, |mebibytes| u64::from(mebibytes) << 20) as usize
     }
 
@@ -163,8 +163,8 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
     if let Role::Joiner = role {
         member.nodes.push(Member { name: member.name.clone(), address: String::new() });
     }
-    let Settings { mut cluster, name, dir, clients: http, listen, zone: filed_zone } =
-        member.settle(role, http)?;
+    let MemberSettings { mut cluster, name, dir, clients: http, listen, zone: filed_zone } =
+        member.resolve(role, http)?;
     if let Some((address, me)) = address.zip(cluster.nodes.iter_mut().find(|n| n.name == name)) {
         me.address = address;
     }
@@ -186,8 +186,8 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
 }
 
 pub async fn store(arguments: StoreArguments) -> Result<()> {
-    let Settings { cluster, name, dir, clients: sql, listen, .. } =
-        arguments.member.settle(Role::Store, arguments.sql)?;
+    let MemberSettings { cluster, name, dir, clients: sql, listen, .. } =
+        arguments.member.resolve(Role::Store, arguments.sql)?;
     if arguments.postgres {
         match postgres::run(postgres::Config { cluster, dir, sql, listen }).await? {}
     }
@@ -209,23 +209,24 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
 /// Runs a member, which ends without an error only in order to be started again.
 async fn serve(member: impl Future<Output = Result<()>>) -> Result<()> {
     raise_open_file_limit();
-    let restart = Restart::arm()?;
+    let restart = ProcessRestart::arm()?;
     member.await?;
     Err(restart.run()).context("cannot start again")
 }
 
 impl MemberArguments {
     /// Lays the flags over the file, if there is one.
-    fn settle(self, role: Role, clients: Option<String>) -> Result<Settings> {
+    fn resolve(self, role: Role, clients: Option<String>) -> Result<MemberSettings> {
         let MemberArguments { name, dir, listen, config, cluster, nodes, stores } = self;
         let (cluster, entry) = match config.as_deref().map(Config::read).transpose()? {
             Some(config) => {
                 let entry = config.nodes.get(&name).or(config.stores.get(&name));
                 (config.cluster(), entry.cloned().unwrap_or_default())
             }
-            None => {
-                (Cluster { name: cluster.unwrap_or_default(), nodes, stores }, Entry::default())
-            }
+            None => (
+                Cluster { name: cluster.unwrap_or_default(), nodes, stores },
+                MemberEntry::default(),
+            ),
         };
         if !matches!(role, Role::Joiner) {
             cluster.check().map_err(|reason| anyhow!(reason))?;
@@ -242,7 +243,7 @@ impl MemberArguments {
         let missing = |key| format!("{name} has no `{key}` in the file; add it, or give --{key}");
         let dir = dir.or(entry.dir).with_context(|| missing("dir"))?;
         let clients = clients.or(entry.clients).with_context(|| missing(protocol))?;
-        Ok(Settings {
+        Ok(MemberSettings {
             cluster,
             name,
             dir,
@@ -283,13 +284,13 @@ mod tests {
         nodes.b = { address = "b:1" }
         stores.s = { address = "s:1", sql = "s:2" }"#;
 
-    fn settle_node(flags: &str) -> Result<Settings> {
+    fn settle_node(flags: &str) -> Result<MemberSettings> {
         let dir = tempfile::tempdir()?;
         let file = dir.path().join("snapdex.toml");
         std::fs::write(&file, FILE)?;
         let line = format!("snapdex node --config {} {flags}", file.display());
         let Command::Node(node) = Command::try_parse_from(line.split(' '))? else { unreachable!() };
-        node.member.settle(Role::Node, node.http)
+        node.member.resolve(Role::Node, node.http)
     }
 
     #[test]

@@ -11,7 +11,7 @@ use snapdex_protocol::status::{
     NodeState, OpenSnapshot, ProblemKind, ReplicaStatus, ShardStatus,
 };
 
-use crate::locate::Location;
+use crate::locate::ClusterLocation;
 use crate::terminal::{count, say};
 
 /// Show nodes, shards, leaders, lag, open snapshots, and live and dead versions
@@ -25,7 +25,7 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    location: Location,
+    location: ClusterLocation,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -84,7 +84,7 @@ fn members(status: &ClusterStatus) -> String {
 }
 
 fn state(status: &ClusterStatus, member: &MemberStatus) -> String {
-    let standing = match member.state {
+    let roster_state = match member.state {
         None | Some(NodeState::Serving) => "",
         Some(NodeState::Draining) => ", draining",
         Some(NodeState::Drained) => ", drained",
@@ -101,7 +101,7 @@ fn state(status: &ClusterStatus, member: &MemberStatus) -> String {
         true => "up",
         false => "down",
     };
-    format!("{condition}{standing}")
+    format!("{condition}{roster_state}")
 }
 
 fn moves(status: &ClusterStatus) -> Option<String> {

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use snapdex_link::Link;
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::status::OpenSnapshot;
-use snapdex_protocol::to_database::Grant;
+use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_schema::{ErrorKind, Result};
 
 use super::Relay;
@@ -143,14 +143,14 @@ impl Clerk {
     }
 
     /// Leave to search at the present.
-    pub fn fresh(&self) -> Result<Grant> {
+    pub fn fresh(&self) -> Result<SearchSnapshot> {
         let snapshot = self.place(&self.present)?;
         let indexes = Arc::new(self.generations.entries(&self.present).collect());
-        Ok(Grant { snapshot, indexes, pinned_index: None })
+        Ok(SearchSnapshot { snapshot, indexes, pinned_index: None })
     }
 
     /// Leave to search at a token's snapshot.
-    pub fn resolve(&self, token: &str, keep_alive: Duration) -> Result<Grant> {
+    pub fn resolve(&self, token: &str, keep_alive: Duration) -> Result<SearchSnapshot> {
         let Hold { seen, placed, holder, .. } = self.holds.find(token, keep_alive)?;
         let committed = self.generations.entries(seen);
         let (indexes, pinned_index) = match holder {
@@ -161,7 +161,7 @@ impl Clerk {
                 (own_indexes.iter().cloned().chain(kept).collect(), None)
             }
         };
-        Ok(Grant { snapshot: placed.clone(), indexes: Arc::new(indexes), pinned_index })
+        Ok(SearchSnapshot { snapshot: placed.clone(), indexes: Arc::new(indexes), pinned_index })
     }
 
     /// Has the next round read the catalogue. A dump's rows come into it by `COPY`, unannounced.

@@ -7,9 +7,9 @@ use async_trait::async_trait;
 use snapdex_link::{Database, Feed, Token, Trim};
 use snapdex_mvcc::Position;
 use snapdex_protocol::Membership;
-use snapdex_protocol::status::{GroupReport, PinStatus, StoreReport, Versions};
-use snapdex_protocol::to_database::{Grant, Lease, Refusal, Terms};
-use snapdex_protocol::upkeep::Cleaned;
+use snapdex_protocol::maintenance::CleanupProgress;
+use snapdex_protocol::status::{GroupReport, PinStatus, StoreReport, TableVersionCounts};
+use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
 
 use super::Relay;
 use crate::note::Note;
@@ -27,16 +27,20 @@ impl Database for Relay {
         &self.feed
     }
 
-    async fn fresh(&self) -> Result<Grant, Refusal> {
+    async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {
         Ok(self.grant(|clerk| clerk.fresh()).await?)
     }
 
-    async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant, Refusal> {
+    async fn resolve(
+        &self,
+        token: &str,
+        keep_alive: Option<Duration>,
+    ) -> Result<SearchSnapshot, DatabaseError> {
         let token = token.to_owned();
         Ok(self.grant(move |clerk| clerk.resolve(&token, keep_alive.unwrap_or_default())).await?)
     }
 
-    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, Refusal> {
+    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, DatabaseError> {
         let index = index.to_owned();
         let pin = self.grant(move |clerk| {
             let grant = clerk.fresh()?;
@@ -50,42 +54,42 @@ impl Database for Relay {
         Ok(pin.await?)
     }
 
-    async fn unpin(&self, tokens: &[String]) -> Result<(), Refusal> {
+    async fn unpin(&self, tokens: &[String]) -> Result<(), DatabaseError> {
         let tokens: HashSet<_> = tokens.iter().filter_map(|text| Token::parse(text)).collect();
         self.ask(move |clerk| clerk.holds.unpin(|token, _| tokens.contains(&token))).await;
         Ok(())
     }
 
-    async fn list_pins(&self) -> Result<Vec<PinStatus>, Refusal> {
+    async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {
         Ok(self.ask(|clerk| clerk.holds.pins()).await)
     }
 
-    async fn release_pin(&self, id: u64) -> Result<(), Refusal> {
+    async fn release_pin(&self, id: u64) -> Result<(), DatabaseError> {
         self.ask(move |clerk| clerk.holds.unpin(|_, pin| pin == id)).await;
         Ok(())
     }
 
-    async fn renew(&self, lease: Lease) -> Result<Terms, Refusal> {
+    async fn renew(&self, lease: HorizonLease) -> Result<LeaseReply, DatabaseError> {
         self.leases.renew(lease, Instant::now());
         Ok(self
-            .ask(|clerk| Terms { present: clerk.settled(), cleanup: clerk.cleanup_status() })
+            .ask(|clerk| LeaseReply { present: clerk.settled(), cleanup: clerk.cleanup_status() })
             .await)
     }
 
-    async fn settle_horizon(&self) -> Result<Position, Refusal> {
+    async fn settle_horizon(&self) -> Result<Position, DatabaseError> {
         self.leases.reach(self.ask(|clerk| clerk.log.chronicle.last_change).await).await;
         self.ask(|clerk| clerk.advance_horizon()).await;
         Ok(self.feed.head())
     }
 
-    async fn set_cleanup(&self, automatic: bool) -> Result<(), Refusal> {
+    async fn set_cleanup(&self, automatic: bool) -> Result<(), DatabaseError> {
         self.ask(move |clerk| clerk.note(&Note::SetCleanup { automatic })).await;
         Ok(())
     }
 
     /// PostgreSQL's own rows are `VACUUM`'s business.
-    async fn clean_up(&self, _: Position) -> Cleaned {
-        Cleaned { done: true, removable_versions: 0 }
+    async fn clean_up(&self, _: Position) -> CleanupProgress {
+        CleanupProgress { done: true, removable_versions: 0 }
     }
 
     /// The next checkpoint makes it durable.
@@ -98,11 +102,11 @@ impl Database for Relay {
             term: self.succession.incarnation.0.into(),
             leading: true,
             voting: true,
-            whole: true,
+            all_in_sync: true,
             settled: true,
             paired: false,
-            holds_pledge: false,
-            membership: Membership::founding(&[self.network.cluster().stores[0].id()]),
+            holds_promise: false,
+            membership: Membership::initial(&[self.network.cluster().stores[0].id()]),
         };
         let lost_generations = self.link.get().map_or(Vec::new(), |link| link.lost_generations());
         self.ask(|clerk| {
@@ -116,7 +120,7 @@ impl Database for Relay {
                 snapshots,
                 cleanup: Some(clerk.cleanup_status()),
                 lost_generations,
-                versions: Versions { live: 0, pinned: 0, removable: 0 },
+                versions: TableVersionCounts { live: 0, pinned: 0, removable: 0 },
                 lock_waits: processes.iter().filter(|process| process.waits_for_lock).count()
                     as u64,
             }

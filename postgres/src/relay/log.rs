@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use snapdex_link::Feed;
 use snapdex_mvcc::{Event, FeedRecord, Incarnation};
-use snapdex_protocol::record;
+use snapdex_protocol::state_file;
 use tokio::runtime::Handle;
 
 use super::chronicle::{Checkpoint, Chronicle, Standing};
@@ -50,7 +50,7 @@ impl Log {
             (recovered, slot) => {
                 let used = if is_new { Incarnation(0) } else { last_incarnation() };
                 // The old checkpoint must not be found beside the new slot.
-                record::write(Path::new(FILE), &())?;
+                state_file::write(Path::new(FILE), &())?;
                 let loss = recovered.err().filter(|_| !is_new);
                 if let Some(reason) = &loss {
                     pgrx::warning!("every Snapdex index must be rebuilt, because {reason}");
@@ -65,7 +65,7 @@ impl Log {
         let mut log = Log { chronicle, feed, slot, reader, checkpointed, writing: None };
         wal::flush(wal::write(&Note::Incarnation { random: random()? }));
         log.read(|_, _| {});
-        record::write(Path::new(FILE), &log.checkpoint())?;
+        state_file::write(Path::new(FILE), &log.checkpoint())?;
         Ok(log)
     }
 
@@ -92,7 +92,7 @@ impl Log {
         if began.elapsed() >= CHECKPOINT_INTERVAL && self.reader.position() > lsn {
             let (checkpoint, (done, writing)) = (self.checkpoint(), mpsc::channel());
             (self.checkpointed, self.writing) = ((checkpoint.lsn, Instant::now()), Some(writing));
-            let write = move || done.send(record::write(Path::new(FILE), &checkpoint));
+            let write = move || done.send(state_file::write(Path::new(FILE), &checkpoint));
             // A thread that this one started would take PostgreSQL's signals.
             runtime.spawn(async { tokio::task::spawn_blocking(write).await });
         }
@@ -108,7 +108,7 @@ impl Log {
 /// The last incarnation of a feed that is lost: each writes a checkpoint before it serves. With no
 /// checkpoint there is only the clock, which must first leave the second in which that feed began.
 fn last_incarnation() -> Incarnation {
-    if let Ok(Some(checkpoint)) = record::read::<Checkpoint>(Path::new(FILE)) {
+    if let Ok(Some(checkpoint)) = state_file::read::<Checkpoint>(Path::new(FILE)) {
         return checkpoint.chronicle.succession.incarnation;
     }
     std::thread::sleep(Duration::from_secs(1));
@@ -117,7 +117,7 @@ fn last_incarnation() -> Incarnation {
 
 /// The state at the end of the WAL, or why it is lost. The outer error may pass.
 fn recover(slot: Option<&Slot>, feed: &Feed) -> io::Result<Result<(Chronicle, Reader), String>> {
-    let checkpoint = match record::read::<Checkpoint>(Path::new(FILE)) {
+    let checkpoint = match state_file::read::<Checkpoint>(Path::new(FILE)) {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
         read => read?,
     };

@@ -34,9 +34,9 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
 use snapdex_link::{Feed, Leases, Link, Transaction};
 use snapdex_mvcc::Succession;
-use snapdex_protocol::directory::Directory;
-use snapdex_protocol::monitor::Monitor;
-use snapdex_protocol::upkeep::{CheckDisk, Vouch};
+use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_protocol::failure_detector::FailureDetector;
+use snapdex_protocol::maintenance::{CheckDisk, VouchForSurvivors};
 use snapdex_protocol::{Cluster, Network, Router, bind};
 use snapdex_runtime::priority::Priority;
 use snapdex_schema::ErrorKind;
@@ -126,7 +126,7 @@ pub fn run() {
 
 fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> {
     // Every commit waits for these few threads, which compete with hundreds of backends.
-    Priority::Prompt.adopt();
+    Priority::Urgent.adopt();
     let threads = std::thread::available_parallelism()
         .map_or(1, |cores| (cores.get() / 2).clamp(1, MAX_THREADS));
     // They are never shut down, as that could wait for the clerk.
@@ -165,7 +165,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
 
     let (network, (jobs, queue)) =
         (Network::with_search_runtime(cluster, search_runtime.handle().clone()), mpsc::channel());
-    let directory = Directory::open(Path::new("snapdex"), network.clone());
+    let directory = NodeDiscovery::open(Path::new("snapdex"), network.clone());
     let relay = Arc::new(Relay {
         succession: log.chronicle.succession,
         shared,
@@ -181,10 +181,10 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     });
     let clerk = Clerk::new(relay.clone(), log);
     let router = snapdex_link::routes(directory.routes(Router::of(me.id()), None), relay.clone());
-    let monitor = Monitor::new(me.id(), directory.clone());
+    let monitor = FailureDetector::new(me.id(), directory.clone());
     let router = monitor.routes(router, || true).request(async |CheckDisk| disk::report().await);
     runtime.spawn(monitor.run(()));
-    runtime.spawn(router.request(async |Vouch| ()).serve(peers, cluster));
+    runtime.spawn(router.request(async |VouchForSurvivors| ()).serve(peers, cluster));
     runtime.spawn(directory.run());
     runtime.spawn(accept(relay.clone(), backends));
     shared.set_incarnation(Some(relay.succession.incarnation));

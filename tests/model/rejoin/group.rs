@@ -1,6 +1,6 @@
 //! The steps that a group can take, and what an observer knows that no member does.
 
-use snapdex_consensus::rule::{Pledge, Point};
+use snapdex_consensus::rejoin_rule::{LogId, PairingPromise};
 
 use super::member::{Entry, HeldPledge, Log, MAX_MEMBERS, Member, Part, Set, changes};
 use super::rule::Rule;
@@ -30,7 +30,7 @@ struct Used {
     restarts: u8,
     losses: u8,
     deletions: u8,
-    pledges: u8,
+    promises: u8,
 }
 
 /// The first number is the member that acts, and the second its peer, or the entries that it keeps.
@@ -126,7 +126,7 @@ impl Group {
             (self.used, &self.committed);
         [changes, restarts, losses, deletions, *term]
             == [scope.changes, scope.restarts, scope.losses, scope.deletions, scope.terms]
-            && log[log.len() - 1].voters.iter().all(|at| self.members[at].rejoin.is_whole())
+            && log[log.len() - 1].voters.iter().all(|at| self.members[at].rejoin.is_recovered())
     }
 
     pub fn actions(&self, scope: &Scope, actions: &mut Vec<Action>) {
@@ -140,12 +140,12 @@ impl Group {
                 Part::Candidate { granted, counted } => {
                     self.standing(scope, member, granted, counted, actions)
                 }
-                Part::Follower if member.rejoin.is_whole() => {}
+                Part::Follower if member.rejoin.is_recovered() => {}
                 Part::Follower => {
                     actions.extend(self.peers(member).map(|peer| Action::AskReport(at, peer.me)))
                 }
             }
-            let may_stand = member.rejoin.is_whole() && member.newest().voters.has(at);
+            let may_stand = member.rejoin.is_recovered() && member.newest().voters.has(at);
             if may_stand && member.term < scope.terms && !matches!(member.part, Part::Leader { .. })
             {
                 actions.push(Action::Stand(at));
@@ -173,7 +173,7 @@ impl Group {
     /// the member is bound while its partner holds nothing, which only rules histories out.
     fn pairing(&self, scope: &Scope, member: &Member, actions: &mut Vec<Action>) {
         actions.extend(member.held.map(|_| Action::DropPledge(member.me)));
-        if self.used.pledges < scope.pledges && member.partner.is_none() && member.may_pair() {
+        if self.used.promises < scope.promises && member.partner.is_none() && member.may_pair() {
             let agrees = |peer: &&Member| {
                 peer.may_pair() && peer.held.is_none() && peer.membership() == member.membership()
             };
@@ -199,7 +199,7 @@ impl Group {
             if !granted.has(peer.me) && peer.may_vote(scope, member) {
                 actions.push(Action::AskVote(at, peer.me));
             }
-            let answers = peer.term == member.term && peer.rejoin.floor().is_some();
+            let answers = peer.term == member.term && peer.rejoin.min_term().is_some();
             if granted.has(peer.me) && granted.is_majority_of(voters) && answers {
                 actions.push(Action::Recount(at, peer.me));
             }
@@ -211,7 +211,7 @@ impl Group {
         let newest = leader.newest();
         actions.push(Action::Commit(at));
         let follows = |peer: &&Member| {
-            newest.includes(peer.me) && peer.rejoin.floor().is_some() && peer.term <= leader.term
+            newest.includes(peer.me) && peer.rejoin.min_term().is_some() && peer.term <= leader.term
         };
         actions.extend(
             self.raft_peers(scope, leader)
@@ -328,15 +328,15 @@ impl Group {
                 self.members[at].ask(scope, &witness);
             }
             Action::PledgeTo(at, peer) => {
-                self.used.pledges += 1;
+                self.used.promises += 1;
                 let member = &mut self.members[at];
                 member.partner = Some(peer as u8);
-                let pledge = match scope.has(Guard::PledgedBounds) {
-                    true => Pledge { id: 0, term: member.term.into(), last: member.last() },
-                    false => Pledge { id: 0, term: 0, last: Point::default() },
+                let promise = match scope.has(Guard::PledgedBounds) {
+                    true => PairingPromise { id: 0, term: member.term.into(), last: member.last() },
+                    false => PairingPromise { id: 0, term: 0, last: LogId::default() },
                 };
                 let membership = member.membership();
-                self.members[peer].held = Some(HeldPledge { from: at, pledge, membership });
+                self.members[peer].held = Some(HeldPledge { from: at, promise, membership });
             }
             Action::DropPledge(at) => self.members[at].held = None,
         }
@@ -368,7 +368,7 @@ impl Group {
                 self.members[at].partner = None;
             }
         }
-        if self.damaged.iter().all(|at| self.members[at].rejoin.is_whole()) {
+        if self.damaged.iter().all(|at| self.members[at].rejoin.is_recovered()) {
             self.damaged = Set::default();
         }
     }

@@ -1,6 +1,8 @@
 //! One member of the model: its disk, its part in Raft, and the real rule.
 
-use snapdex_consensus::rule::{self, Outlook, Pledge, Point, Rejoin, Report, Role};
+use snapdex_consensus::rejoin_rule::{
+    self, KnownMembership, LogId, PairingPromise, RejoinReport, RejoinRole, RejoinState,
+};
 use snapdex_protocol::{MemberId, Membership};
 
 use tinyvec::ArrayVec;
@@ -47,7 +49,7 @@ pub struct Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct HeldPledge {
     pub from: usize,
-    pub pledge: Pledge,
+    pub promise: PairingPromise,
     /// The membership that it was given under, and the index of its entry.
     pub membership: (Entry, usize),
 }
@@ -116,8 +118,8 @@ impl Member {
         self.log.last().copied().unwrap_or_default()
     }
 
-    pub fn last(&self) -> Point {
-        Point { term: self.newest().term.into(), index: self.log.len() as u64 }
+    pub fn last(&self) -> LogId {
+        LogId { term: self.newest().term.into(), index: self.log.len() as u64 }
     }
 
     pub fn append(&mut self, entry: Entry) {
@@ -170,7 +172,7 @@ impl Member {
     /// Whether it is whole, and in a group of three voters that is not changing.
     pub fn may_pair(&self) -> bool {
         let voters = self.newest().voters;
-        self.rejoin.is_whole()
+        self.rejoin.is_recovered()
             && voters.has(self.me)
             && voters.len() == 3
             && changes(&self.log).all(|index| index <= self.commit)
@@ -179,32 +181,35 @@ impl Member {
     pub fn may_vote(&self, scope: &Scope, candidate: &Member) -> bool {
         let term = if scope.has(Guard::Floor) { candidate.term.into() } else { u64::MAX };
         let last =
-            if scope.has(Guard::Bar) { candidate.last() } else { Point { term, index: u64::MAX } };
+            if scope.has(Guard::Bar) { candidate.last() } else { LogId { term, index: u64::MAX } };
         candidate.term >= self.term && self.rejoin.may_vote(term, last)
     }
 
-    pub fn outlook(&self, scope: &Scope) -> Outlook {
+    pub fn known_membership(&self, scope: &Scope) -> KnownMembership {
         let logged = changes(&self.log).map(|index| membership((self.log[index - 1], index)));
-        let mut outlook =
-            rule::outlook(&Vec::from_iter(logged), self.commit as u64, &membership(self.given));
+        let mut known_membership = rejoin_rule::known_membership(
+            &Vec::from_iter(logged),
+            self.commit as u64,
+            &membership(self.given),
+        );
         if !scope.has(Guard::AskingLearners) {
-            outlook
+            known_membership
                 .pending
                 .iter_mut()
-                .chain([&mut outlook.settled])
+                .chain([&mut known_membership.settled])
                 .for_each(|m| m.learners.clear());
         }
         if !scope.has(Guard::FollowingPending) && !matches!(self.part, Part::Leader { .. }) {
-            outlook.pending = None;
+            known_membership.pending = None;
         }
-        outlook
+        known_membership
     }
 
-    fn role(&self) -> Role {
-        match (self.part, self.rejoin.floor()) {
-            (Part::Leader { .. }, _) => Role::Leader,
-            (_, Some(_)) => Role::Follower,
-            (_, None) => Role::Suspect,
+    fn role(&self) -> RejoinRole {
+        match (self.part, self.rejoin.min_term()) {
+            (Part::Leader { .. }, _) => RejoinRole::Leader,
+            (_, Some(_)) => RejoinRole::Follower,
+            (_, None) => RejoinRole::Recovering,
         }
     }
 
@@ -213,8 +218,8 @@ impl Member {
         self.partner = None;
         self.held = None;
         self.rejoin = Rule::of(match scope.has(Guard::Suspicion) {
-            true => Rejoin::suspect(id(self.me), self.outlook(scope)),
-            false => Rejoin::whole(),
+            true => RejoinState::recovering(id(self.me), self.known_membership(scope)),
+            false => RejoinState::recovered(),
         });
     }
 
@@ -227,19 +232,19 @@ impl Member {
         let last = witness.last();
         let role = witness.role();
         let is_voter = witness.newest().voters.has(witness.me);
-        let pledge = witness.held.filter(|held| held.from == self.me).map(|held| held.pledge);
-        if pledge.is_some() && scope.has(Guard::InheritingPledge) {
+        let promise = witness.held.filter(|held| held.from == self.me).map(|held| held.promise);
+        if promise.is_some() && scope.has(Guard::InheritingPledge) {
             self.partner.get_or_insert(witness.me as u8);
         }
         let source = if scope.has(Guard::FollowingReports) { witness } else { &*self };
         let news =
             (witness.me, term, last, role, is_voter, source.log, source.commit, source.given);
-        self.rejoin = self.rejoin.after((news, pledge), |rejoin| {
+        self.rejoin = self.rejoin.after((news, promise), |rejoin| {
             let round = rejoin.round().unwrap_or(0);
-            let outlook = source.outlook(scope);
+            let known_membership = source.known_membership(scope);
             rejoin.reported(
                 id(witness.me),
-                Report { round, term, last, role, is_voter, outlook, pledge },
+                RejoinReport { round, term, last, role, is_voter, known_membership, promise },
             );
         });
         self.obey(scope);
@@ -247,10 +252,12 @@ impl Member {
 
     /// Does what follows from the rule.
     pub fn obey(&mut self, scope: &Scope) {
-        let Some(floor) = self.rejoin.floor().filter(|_| !self.rejoin.is_whole()) else { return };
+        let Some(min_term) = self.rejoin.min_term().filter(|_| !self.rejoin.is_recovered()) else {
+            return;
+        };
         if scope.has(Guard::Floor) {
-            self.reach_term(floor as u8);
-            self.has_voted |= u64::from(self.term) == floor;
+            self.reach_term(min_term as u8);
+            self.has_voted |= u64::from(self.term) == min_term;
         }
         self.rejoin = self.rejoin.after(self.last(), |rejoin| rejoin.synced(self.last()));
     }

@@ -1,6 +1,6 @@
 //! Raft with changes of membership, where disks are rolled back or emptied.
 //!
-//! Each member holds the real [`Rejoin`](snapdex_consensus::rule::Rejoin), and works out its
+//! Each member holds the real [`RejoinState`](snapdex_consensus::rejoin_rule::Rejoin), and works out its
 //! membership with the real functions. Raft around them is modelled, with each exchange of messages
 //! as one step. What a delay can do is kept: a candidate or a leader acts on its votes and
 //! acknowledgements in a later step, and goes on counting them until it hears of the restart.
@@ -38,7 +38,7 @@ pub struct Scope {
     losses: u8,
     deletions: u8,
     /// Any of three voters may pledge itself to another, whether or not the third is down.
-    pledges: u8,
+    promises: u8,
     /// The steps with which every history begins.
     opening: &'static [Action],
     without: Option<Guard>,

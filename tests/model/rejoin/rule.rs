@@ -9,7 +9,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use snapdex_consensus::rule::Rejoin;
+use snapdex_consensus::rejoin_rule::RejoinState;
 
 const REMEMBERED: usize = 1 << 16;
 
@@ -21,15 +21,15 @@ thread_local! {
 pub struct Rule {
     hash: u64,
     /// None for a member that is whole.
-    rejoin: Option<Arc<Rejoin>>,
+    rejoin: Option<Arc<RejoinState>>,
 }
 
 impl Rule {
     /// A member whose term has reached its floor has no more use for that, so all are alike.
     pub const WHOLE: Rule = Rule { hash: 0, rejoin: None };
 
-    pub fn of(rejoin: Rejoin) -> Rule {
-        if rejoin.is_whole() {
+    pub fn of(rejoin: RejoinState) -> Rule {
+        if rejoin.is_recovered() {
             Rule::WHOLE
         } else {
             Rule { hash: hash(&rejoin), rejoin: Some(rejoin.into()) }
@@ -37,14 +37,14 @@ impl Rule {
     }
 
     /// The rule after `update`, which must depend on nothing but `news`.
-    pub fn after(&self, news: impl Hash, update: impl FnOnce(&mut Rejoin)) -> Rule {
+    pub fn after(&self, news: impl Hash, update: impl FnOnce(&mut RejoinState)) -> Rule {
         let Some(rejoin) = &self.rejoin else { return Rule::WHOLE };
         OUTCOMES.with_borrow_mut(|outcomes| {
             if outcomes.len() == REMEMBERED {
                 outcomes.clear();
             }
             let work_out = || {
-                let mut rejoin = Rejoin::clone(rejoin);
+                let mut rejoin = RejoinState::clone(rejoin);
                 update(&mut rejoin);
                 Rule::of(rejoin)
             };
@@ -58,10 +58,10 @@ fn hash(value: impl Hash) -> u64 {
 }
 
 impl Deref for Rule {
-    type Target = Rejoin;
+    type Target = RejoinState;
 
-    fn deref(&self) -> &Rejoin {
-        static WHOLE: Rejoin = Rejoin::whole();
+    fn deref(&self) -> &RejoinState {
+        static WHOLE: RejoinState = RejoinState::recovered();
         self.rejoin.as_deref().unwrap_or(&WHOLE)
     }
 }

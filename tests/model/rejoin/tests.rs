@@ -100,7 +100,7 @@ fn a_learner_leads() -> Scope {
 }
 
 fn three_that_pair() -> Scope {
-    Scope { pledges: 1, ..three() }
+    Scope { promises: 1, ..three() }
 }
 
 /// 1 pledges itself to 0, restarts, and rejoins on the word of 0 alone.
@@ -111,7 +111,7 @@ fn a_pledge_outlives_a_boot() -> Scope {
 
 /// 0 pledges itself to 1, and goes on leading them and the learner 3.
 fn a_pledged_leader_with_a_learner(terms: u8, changes: u8) -> Scope {
-    Scope { terms, changes, pledges: 1, opening: &[PledgeTo(0, 1)], ..three_and_a_learner() }
+    Scope { terms, changes, promises: 1, opening: &[PledgeTo(0, 1)], ..three_and_a_learner() }
 }
 
 fn four_that_shrink() -> Scope {
@@ -132,7 +132,7 @@ fn nor_does_a_group_that_changes() {
 
 #[test]
 fn nor_do_two_members_that_pair_up() {
-    holds(Scope { pledges: 2, ..three() });
+    holds(Scope { promises: 2, ..three() });
     holds(a_pledge_outlives_a_boot());
 }
 
@@ -184,12 +184,12 @@ fn larger_groups_and_longer_histories_lose_nothing() {
 #[ignore = "takes minutes, and gigabytes"]
 fn longer_histories_with_pledges_lose_nothing() {
     holds(Scope { terms: 3, ..three_that_pair() });
-    holds(Scope { restarts: 1, pledges: 2, ..three() });
-    holds(Scope { pledges: 1, ..three_and_a_spare(2, 2, &[]) });
+    holds(Scope { restarts: 1, promises: 2, ..three() });
+    holds(Scope { promises: 1, ..three_and_a_spare(2, 2, &[]) });
     holds(a_pledged_leader_with_a_learner(2, 1));
-    holds(Scope { pledges: 1, ..three_and_a_learner() });
+    holds(Scope { promises: 1, ..three_and_a_learner() });
     holds(a_pledged_leader_with_a_learner(2, 2));
     holds(a_pledged_leader_with_a_learner(3, 1));
     holds(Scope { terms: 3, losses: 2, ..three_that_pair() });
-    holds(Scope { terms: 3, pledges: 2, ..three() });
+    holds(Scope { terms: 3, promises: 2, ..three() });
 }

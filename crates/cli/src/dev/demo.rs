@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use snapdex_larkspur::{Catalogue, Rows, table};
 
-use super::home::{Demo, Home};
+use super::dev_folder::{DemoState, DevFolder};
 use crate::client::Client;
 use crate::terminal::{count, row_bar, warn};
 
@@ -17,17 +17,17 @@ const REPLICAS: u16 = 2;
 const SESSIONS: usize = 6;
 
 /// Loads the demo if it is asked for or unfinished, and says whether it did.
-pub async fn load(home: &mut Home, client: &Client, asked: Option<u64>) -> Result<bool> {
-    let rows = match (home.shape().demo, asked) {
+pub async fn load(home: &mut DevFolder, client: &Client, asked: Option<u64>) -> Result<bool> {
+    let rows = match (home.topology().demo, asked) {
         (None, None) => return Ok(false),
-        (Some(Demo::Loaded { rows }), _) => {
+        (Some(DemoState::Loaded { rows }), _) => {
             if asked.is_some_and(|asked| asked != rows) {
                 let rows = count(rows, "row");
                 warn(format_args!("Keeping the demo of {rows}. For another, give another --dir."));
             }
             return Ok(false);
         }
-        (Some(Demo::Loading { rows }), _) => asked.unwrap_or(rows),
+        (Some(DemoState::Loading { rows }), _) => asked.unwrap_or(rows),
         (None, Some(rows)) => {
             let probe = format!("SELECT 1 FROM {} LIMIT 1", table::NAME);
             ensure!(
@@ -38,9 +38,9 @@ pub async fn load(home: &mut Home, client: &Client, asked: Option<u64>) -> Resul
             rows
         }
     };
-    home.save_demo(Demo::Loading { rows })?;
+    home.save_demo(DemoState::Loading { rows })?;
     fill(client, rows).await.context("cannot load the demo; run this again to start it afresh")?;
-    home.save_demo(Demo::Loaded { rows })?;
+    home.save_demo(DemoState::Loaded { rows })?;
     Ok(true)
 }
 

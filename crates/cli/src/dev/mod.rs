@@ -11,8 +11,8 @@
 //! kill, pause or restart them to see what happens.
 
 mod demo;
-mod home;
-mod layout;
+mod dev_folder;
+mod process_plan;
 mod processes;
 mod welcome;
 
@@ -24,16 +24,16 @@ use clap::{Args, value_parser};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
-use self::home::{Database, Demo, Home};
-use self::processes::Children;
+use self::dev_folder::{Database, DemoState, DevFolder};
+use self::processes::ChildProcesses;
 use crate::client::Client;
+use crate::maintenance::set_cleanup;
 use crate::manifest::{DEFAULT_DIR, Manifest};
 use crate::postgres::Installation;
 use crate::retry::POLL_INTERVAL;
 use crate::terminal::{say, spinner, warn};
-use crate::upkeep::set_cleanup;
 
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Run a local cluster, until Ctrl-C
 ///
@@ -46,16 +46,16 @@ pub struct Arguments {
     #[arg(long, value_name = "PATH", default_value = DEFAULT_DIR)]
     dir: PathBuf,
     /// Search nodes. More than before adds to the cluster [default: 3, or as before]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(layout::NODES))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::NODES))]
     nodes: Option<u16>,
     /// Replicas of the database [default: 3, or as before]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(layout::STORES))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::STORES))]
     stores: Option<u16>,
     /// Deal the nodes in turn to this many zones [default: none, or as before]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(layout::NODES))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::NODES))]
     zones: Option<u16>,
     /// Every listener takes a loopback port from P to P+499 [default: 9200, or as before]
-    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(layout::FIRST_PORTS))]
+    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(process_plan::FIRST_PORTS))]
     port: Option<u16>,
     /// Load and index a catalogue of this many listings, unless one was loaded before
     #[arg(long, value_name = "ROWS", value_parser = value_parser!(u64).range(..=1 << 40))]
@@ -72,8 +72,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    let mut home = Home::open(&arguments).await?;
-    let mut children = Children::new(&home);
+    let mut home = DevFolder::open(&arguments).await?;
+    let mut children = ChildProcesses::new(&home);
 
     Manifest::remove(home.path());
     let outcome = tokio::select! {
@@ -89,14 +89,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// Brings the cluster up, and then watches it for ever.
-async fn serve(home: &mut Home, children: &mut Children, arguments: &Arguments) -> Result<()> {
-    let mut manifest = layout::plan(home)?;
-    if home.shape().database == Database::Postgres {
+async fn serve(
+    home: &mut DevFolder,
+    children: &mut ChildProcesses,
+    arguments: &Arguments,
+) -> Result<()> {
+    let mut manifest = process_plan::plan(home)?;
+    if home.topology().database == Database::Postgres {
         Installation::find()?;
     }
     // An earlier run that was killed may have left its processes behind.
     children.stop_all().await?;
-    layout::expect_free_ports(home.shape()).await?;
+    process_plan::expect_free_ports(home.topology()).await?;
     home.save()?;
     for process in &mut manifest.processes {
         process.pid = children.start(process)?;
@@ -115,26 +119,30 @@ async fn serve(home: &mut Home, children: &mut Children, arguments: &Arguments) 
     };
     tokio::select! {
         biased;
-        death = children.next_death() => bail!("{}", death.with_last_words()),
+        exit = children.next_exit() => bail!("{}", exit.with_log_tail()),
         prepared = prepare => prepared?,
     }
 
     manifest.write(home.path())?;
-    say(welcome::text(home, &client, matches!(home.shape().demo, Some(Demo::Loaded { .. }))));
+    say(welcome::text(
+        home,
+        &client,
+        matches!(home.topology().demo, Some(DemoState::Loaded { .. })),
+    ));
     loop {
-        let death = children.next_death().await;
-        warn(format_args!("{death}. Its command in cluster.json starts it again."));
+        let exit = children.next_exit().await;
+        warn(format_args!("{exit}. Its command in cluster.json starts it again."));
     }
 }
 
 /// Waits until health is green and the database takes sessions, saying now and then why not.
 async fn wait_until_ready(client: &Client) {
     let spinner = spinner("Waiting for the cluster");
-    let mut next_complaint = Instant::now() + COMPLAINT_INTERVAL;
+    let mut next_warning = Instant::now() + WARNING_INTERVAL;
     while let Err(error) = check_ready(client).await {
-        if Instant::now() >= next_complaint {
+        if Instant::now() >= next_warning {
             spinner.suspend(|| warn(format_args!("Still waiting: {error:#}")));
-            next_complaint += COMPLAINT_INTERVAL;
+            next_warning += WARNING_INTERVAL;
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -16,33 +16,33 @@ use anyhow::{Context, Result, anyhow, ensure};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, Signal, System, UpdateKind};
 use tokio::time::sleep;
 
-use super::home::Home;
+use super::dev_folder::DevFolder;
 use crate::manifest::Process;
 use crate::postgres;
 use crate::retry::{POLL_INTERVAL, retry};
 
-const TERMINATE_PATIENCE: Duration = Duration::from_secs(3);
-const KILL_PATIENCE: Duration = Duration::from_secs(60);
-const LAST_WORDS_LINES: usize = 5;
+const TERMINATE_TIMEOUT: Duration = Duration::from_secs(3);
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
+const LOG_TAIL_LINES: usize = 5;
 
 /// The processes of one dev cluster.
-pub struct Children {
+pub struct ChildProcesses {
     home: PathBuf,
     cluster: String,
     started: Vec<(String, Child)>,
 }
 
 /// The end of a process that `dev` started.
-pub struct Death {
+pub struct ProcessExit {
     name: String,
     status: ExitStatus,
     log: PathBuf,
 }
 
-impl Children {
-    pub fn new(home: &Home) -> Self {
-        let cluster = home.shape().cluster.clone();
-        Children { home: home.path().into(), cluster, started: Vec::new() }
+impl ChildProcesses {
+    pub fn new(home: &DevFolder) -> Self {
+        let cluster = home.topology().cluster.clone();
+        ChildProcesses { home: home.path().into(), cluster, started: Vec::new() }
     }
 
     /// Starts `process`, and returns its pid.
@@ -61,12 +61,12 @@ impl Children {
     }
 
     /// Waits for a child to end, and reaps it.
-    pub async fn next_death(&mut self) -> Death {
+    pub async fn next_exit(&mut self) -> ProcessExit {
         loop {
             // Sleeping first lets a Ctrl-C, which reaches the children too, be noticed as one.
             sleep(POLL_INTERVAL).await;
-            if let Some(death) = self.reap() {
-                return death;
+            if let Some(exit) = self.reap() {
+                return exit;
             }
         }
     }
@@ -74,15 +74,15 @@ impl Children {
     /// Stops every process of the cluster, whoever started it, and waits until all have gone.
     pub async fn stop_all(&mut self) -> Result<()> {
         // A paused process must be woken to hear that it is to end.
-        let politely = retry(TERMINATE_PATIENCE, || self.signal(&[Signal::Term, Signal::Continue]));
+        let politely = retry(TERMINATE_TIMEOUT, || self.signal(&[Signal::Term, Signal::Continue]));
         if politely.await.is_err() {
-            retry(KILL_PATIENCE, || self.signal(&[Signal::Kill])).await?;
+            retry(KILL_TIMEOUT, || self.signal(&[Signal::Kill])).await?;
         }
         // A dying process loses its command line before it lets go of its folder.
         for entry in fs::read_dir(&self.home).into_iter().flatten().flatten() {
             let dir = entry.path();
             if let (true, Ok(folder)) = (dir.join("pid").exists(), File::open(&dir)) {
-                retry(TERMINATE_PATIENCE, || folder.try_lock_shared()).await.map_err(|_| {
+                retry(TERMINATE_TIMEOUT, || folder.try_lock_shared()).await.map_err(|_| {
                     anyhow!("{} is still in use; stop the process in its pid file", dir.display())
                 })?;
             }
@@ -124,12 +124,12 @@ impl Children {
         matches!(command, [_, label] if *label == postgres::label(&self.cluster, &self.home.join("store-1")))
     }
 
-    fn reap(&mut self) -> Option<Death> {
+    fn reap(&mut self) -> Option<ProcessExit> {
         let mut children = self.started.iter_mut().enumerate();
         let (at, status) =
             children.find_map(|(at, (_, child))| Some((at, child.try_wait().ok()??)))?;
         let (name, _) = self.started.remove(at);
-        Some(Death { log: self.log(&name), name, status })
+        Some(ProcessExit { log: self.log(&name), name, status })
     }
 
     fn log(&self, name: &str) -> PathBuf {
@@ -146,18 +146,18 @@ fn for_postmaster(signal: Signal) -> Signal {
     }
 }
 
-impl Death {
+impl ProcessExit {
     /// What happened, and the end of the log, which usually says why.
-    pub fn with_last_words(&self) -> String {
+    pub fn with_log_tail(&self) -> String {
         let log = fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<_> = log.lines().collect();
-        let last = lines[lines.len().saturating_sub(LAST_WORDS_LINES)..].join("\n  ");
+        let last = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n  ");
         format!("{self}, which ends:\n  {last}")
     }
 }
 
-impl fmt::Display for Death {
+impl fmt::Display for ProcessExit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} has ended ({}); see {}", self.name, self.status, self.log.display())
     }
@@ -169,7 +169,8 @@ mod tests {
 
     #[test]
     fn only_this_cluster_in_this_folder_is_ours() {
-        let children = Children { home: "/data".into(), cluster: "dev-1".into(), started: vec![] };
+        let children =
+            ChildProcesses { home: "/data".into(), cluster: "dev-1".into(), started: vec![] };
         let owns = |line: &str| children.owns(&line.split(' ').map(Into::into).collect::<Vec<_>>());
         assert!(owns("snapdex node --dir /data/node-1 --cluster dev-1"));
         assert!(!owns("snapdex node --dir /copy/node-1 --cluster dev-1"));

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use super::home::{Database, Home};
+use super::dev_folder::{Database, DevFolder};
 use crate::client::{Client, split_address};
 use crate::terminal::count;
 
@@ -12,13 +12,13 @@ const FACETED_SEARCH: &str = r#"{"size": 2,
 
 const FIND_UNICORN: &str = r#"{"query": {"match": {"title": "unicorn"}}}"#;
 
-pub fn text(home: &Home, client: &Client, has_demo: bool) -> String {
-    let shape = home.shape();
+pub fn text(home: &DevFolder, client: &Client, has_demo: bool) -> String {
+    let topology = home.topology();
     let dir = home.path().display();
     let node = &client.nodes[0];
-    let nodes = count(shape.nodes, "search node");
-    let (stores, psql) = match shape.database {
-        Database::StandIn => (count(shape.stores, "store"), psql(&client.stores)),
+    let nodes = count(topology.nodes, "search node");
+    let (stores, psql) = match topology.database {
+        Database::StandIn => (count(topology.stores, "store"), psql(&client.stores)),
         Database::Postgres => ("PostgreSQL".into(), psql(&client.stores) + " -U postgres"),
     };
     let (first_steps, verify) = match has_demo {

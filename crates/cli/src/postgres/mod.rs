@@ -38,8 +38,8 @@ use crate::client::split_address;
 use crate::retry::retry;
 
 /// The backends of a postmaster that was killed end when they next have to wait.
-const LOCK_PATIENCE: Duration = Duration::from_secs(30);
-const SYNCS_AT_ONCE: usize = 64;
+const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_CONCURRENT_SYNCS: usize = 64;
 
 const SETTINGS: [(&str, &str); 8] = [
     ("shared_preload_libraries", "snapdex"),
@@ -82,7 +82,7 @@ pub async fn run(config: Config) -> Result<Infallible> {
     if !server.dir.join("data/PG_VERSION").exists() {
         server.initialise()?;
     }
-    server.hand_over("data")?;
+    server.chown_to_server("data")?;
     // We hold the lock, so this is stale, even if its pid is now a zombie's or a stranger's.
     _ = fs::remove_file(server.dir.join("data/postmaster.pid"));
     let mut postmaster = server.command("postgres", "data");
@@ -103,7 +103,7 @@ impl Server {
         umask(Mode::from_bits_truncate(0o022));
         fs::create_dir_all(dir)?;
         let handle = File::open(dir)?;
-        retry(LOCK_PATIENCE, || handle.try_lock()).await.map_err(|_| {
+        retry(LOCK_TIMEOUT, || handle.try_lock()).await.map_err(|_| {
             anyhow!("another process is using it; stop that one, or give another --dir")
         })?;
         ensure!(!dir.join("identity.json").exists(), "it is not PostgreSQL's; give another --dir");
@@ -161,7 +161,7 @@ impl Server {
         let draft = self.dir.join("data.new");
         _ = fs::remove_dir_all(&draft);
         fs::create_dir(&draft)?;
-        self.hand_over("data.new")?;
+        self.chown_to_server("data.new")?;
         let options = ["--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C"];
         finish(self.command("initdb", "data.new").args(options).arg("--no-sync"))?;
         let mut settings = File::options().append(true).open(draft.join("postgresql.conf"))?;
@@ -181,7 +181,7 @@ impl Server {
     }
 
     /// Gives a folder to the server's user. One that was put back from a copy may be root's.
-    fn hand_over(&self, folder: &str) -> Result<()> {
+    fn chown_to_server(&self, folder: &str) -> Result<()> {
         let Some(User { uid, gid, .. }) = &self.user else { return Ok(()) };
         finish(
             Command::new("chown").arg("-hR").arg(format!("{uid}:{gid}")).arg(self.dir.join(folder)),
@@ -229,7 +229,7 @@ fn sync_everything(folder: &Path) -> io::Result<()> {
     }
     let sync = |some: &[PathBuf]| some.iter().try_for_each(|path| File::open(path)?.sync_all());
     thread::scope(|scope| {
-        let shares = paths.chunks(paths.len().div_ceil(SYNCS_AT_ONCE));
+        let shares = paths.chunks(paths.len().div_ceil(MAX_CONCURRENT_SYNCS));
         let threads: Vec<_> = shares.map(|some| scope.spawn(move || sync(some))).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
     })

@@ -4,8 +4,8 @@
 //! token, so writes may go on meanwhile. Both sides are read in the order of keys, a page at a
 //! time, and merged.
 
-mod cell;
-mod sides;
+mod readers;
+mod table_value;
 
 use std::collections::VecDeque;
 use std::process::ExitCode;
@@ -15,8 +15,8 @@ use clap::Args;
 use serde_json::Value;
 use snapdex_protocol::status::ClusterStatus;
 
-use self::sides::{Hit, Sides, TableRow};
-use crate::locate::Location;
+use self::readers::{Hit, TableAndIndex, TableRow};
+use crate::locate::ClusterLocation;
 use crate::terminal::{count, row_bar, say, warn};
 
 const DIFFERENCES_SHOWN: usize = 20;
@@ -31,12 +31,12 @@ pub struct Arguments {
     /// The table, whose name the index shares
     table: String,
     #[command(flatten)]
-    location: Location,
+    location: ClusterLocation,
 }
 
 /// What has been found so far.
 #[derive(Default)]
-struct Findings {
+struct Differences {
     table_rows: u64,
     differences: u64,
     first_differences: Vec<String>,
@@ -45,7 +45,7 @@ struct Findings {
 pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
     let client = location.client()?;
     let compared = async {
-        let mut findings = compare(&Sides::open(&client, &table).await?).await?;
+        let mut findings = compare(&TableAndIndex::open(&client, &table).await?).await?;
         findings.note_orphans(&serde_json::from_value(client.get("/_status").await?)?, &table);
         anyhow::Ok(findings)
     };
@@ -63,13 +63,13 @@ pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::FAILURE)
 }
 
-async fn compare(sides: &Sides<'_>) -> Result<Findings> {
+async fn compare(sides: &TableAndIndex<'_>) -> Result<Differences> {
     if !sides.has_source() {
         warn("The index keeps no _source, so only its keys can be compared.");
     }
     let index_rows = sides.count_index().await?;
     let bar = row_bar("Comparing", index_rows);
-    let mut findings = Findings::default();
+    let mut findings = Differences::default();
     let mut after = None;
     let mut rows = Vec::new();
     loop {
@@ -98,7 +98,7 @@ async fn compare(sides: &Sides<'_>) -> Result<Findings> {
     Ok(findings)
 }
 
-impl Findings {
+impl Differences {
     /// Compares the same stretch of keys on both sides.
     fn merge(
         &mut self,
@@ -160,21 +160,21 @@ mod tests {
     use serde_json::json;
     use snapdex_schema::Key;
 
-    use super::cell::Cell;
+    use super::table_value::TableValue;
     use super::*;
 
     #[test]
     fn each_kind_of_difference_is_found() {
         let row = |(key, price): (i64, i64)| TableRow {
             key: Key::Int(key),
-            cells: vec![Cell::Plain(price.into())],
+            cells: vec![TableValue::Plain(price.into())],
         };
         let hit =
             |(key, price): (i64, i64)| Hit { key: Key::Int(key), source: json!({"price": price}) };
         let rows = [(1, 10), (2, 20), (4, 40), (5, 50)].map(row);
         let hits = [(1, 10), (3, 30), (4, 41), (5, 50), (5, 50)].map(hit);
 
-        let mut findings = Findings::default();
+        let mut findings = Differences::default();
         findings.merge(&["price".into()], rows.into_iter(), hits.into());
         let expected = [
             "key 2: the index lacks this row",

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use snapdex_consensus::{Consensus, Event, Events, Group, GroupId, Origin};
+use snapdex_consensus::{Consensus, Event, Events, Group, GroupId, StartMode};
 use snapdex_protocol::{Cluster, Member, Network, Router};
 use tokio::net::TcpListener;
 
@@ -47,11 +47,11 @@ async fn measure(dir: &Path) -> anyhow::Result<()> {
         tokio::spawn(repeat(end, move || group.propose(data.clone(), None)))
     });
     let writing = futures::future::try_join_all(writing);
-    let confirmations =
-        if writers > 0 { repeat(end, || leaders[0].confirm()).await } else { Vec::new() };
+    let read_indexes =
+        if writers > 0 { repeat(end, || leaders[0].read_index()).await } else { Vec::new() };
     tokio::time::sleep_until(end.into()).await;
     report("commits", writing.await?.concat(), seconds);
-    report("confirmations", confirmations, seconds);
+    report("confirmations", read_indexes, seconds);
     println!("{} elections", terms() - first_terms);
     Ok(())
 }
@@ -75,13 +75,13 @@ async fn start(dir: &Path, groups: usize) -> anyhow::Result<Vec<Group>> {
             let mut members: Vec<_> = cluster.nodes.iter().map(Member::id).collect();
             members.rotate_left(number % 3);
             let (group, events) =
-                consensus.join(GroupId(number as u64), &members, 0, Origin::New)?;
+                consensus.join(GroupId(number as u64), &members, 0, StartMode::New)?;
             tokio::spawn(apply(group.clone(), events));
             leaders.extend((members[0] == node.id()).then_some(group));
         }
     }
     for leader in &leaders {
-        while leader.confirm().await.is_err() {
+        while leader.read_index().await.is_err() {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     }

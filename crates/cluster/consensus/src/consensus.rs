@@ -13,42 +13,42 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_protocol::monitor::{Monitored, Observation};
+use snapdex_protocol::failure_detector::{HealthObservation, MonitoredProcess};
 use snapdex_protocol::{MemberId, Network, Router};
 use snapdex_runtime::priority::Priority;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
-use crate::disk::{Disk, Failure};
-use crate::driver::{self, Hosted, Inbox, Input, Seat, Surroundings};
+use crate::checkpoint_transfer::{self, CheckpointExporter, CheckpointFetcher, TransferTimeouts};
+use crate::driver::{self, DriverContext, DriverInbox, DriverInput, JoinId, RunningMember};
 use crate::events;
 use crate::group::{Events, Group};
-use crate::member::{Member, Setup, Stored, TICK_MS};
-use crate::transfer::{self, Exporter, Fetcher, Patience};
-use crate::types::{Error, GroupId, Options, Origin};
+use crate::log_store::{LogFailure, LogStore};
+use crate::member::{Member, MemberConfig, StoredLog, TICK_MS};
+use crate::types::{Error, GroupId, Options, StartMode};
 
 /// Time for a heartbeat to say what every member has, and for the cuts that follow to be written.
-const CUTTING: Duration = Duration::from_millis(6 * TICK_MS);
+const TRUNCATION_DELAY: Duration = Duration::from_millis(6 * TICK_MS);
 
 /// Runs this process's members of Raft groups. It stops when its clones and all the handles on its
 /// groups have been dropped.
 #[derive(Clone)]
-pub struct Consensus(Arc<Shared>);
+pub struct Consensus(Arc<ConsensusShared>);
 
-struct Shared {
+struct ConsensusShared {
     me: MemberId,
     options: Options,
     dir: PathBuf,
-    disk: Disk,
-    groups: Mutex<BTreeMap<GroupId, Presence>>,
-    inbox: Inbox,
-    fetcher: Arc<Fetcher>,
-    exporter: Arc<Exporter>,
+    disk: LogStore,
+    groups: Mutex<BTreeMap<GroupId, GroupState>>,
+    inbox: DriverInbox,
+    fetcher: Arc<CheckpointFetcher>,
+    exporter: Arc<CheckpointExporter>,
     threads: Vec<JoinHandle<()>>,
 }
 
 #[derive(Clone, Copy)]
-enum Presence {
+enum GroupState {
     /// An earlier run left it in the log.
     Stored,
     Joined,
@@ -71,16 +71,19 @@ impl Consensus {
         let failed = |source| Error::Log { dir: dir.into(), source };
         let runtime = Handle::current();
         make_durably(&dir.join("log")).map_err(failed)?;
-        let disk = Disk::open(&dir.join("log"))?;
-        let (fetcher, exporter) =
-            transfer::open(&dir.join("transfer"), network.clone(), Patience::default())
-                .map_err(failed)?;
-        fetcher.throttle.set(options.copy_bytes_a_second);
-        exporter.throttle.set(options.copy_bytes_a_second);
-        let (inbox, inputs) = Inbox::new();
+        let disk = LogStore::open(&dir.join("log"))?;
+        let (fetcher, exporter) = checkpoint_transfer::open(
+            &dir.join("transfer"),
+            network.clone(),
+            TransferTimeouts::default(),
+        )
+        .map_err(failed)?;
+        fetcher.throttle.set(options.copy_bytes_per_second);
+        exporter.throttle.set(options.copy_bytes_per_second);
+        let (inbox, inputs) = DriverInbox::new();
         let (writer, changes) = mpsc::channel();
         let (writing, writer_ended) = mpsc::channel::<()>();
-        let around = Surroundings {
+        let context = DriverContext {
             me,
             network,
             runtime,
@@ -94,17 +97,18 @@ impl Consensus {
         let synced = inbox.clone();
         // Each thread ends when the one before it has.
         let threads = [
-            spawn("raft", &disk, move || driver::run(&around, &inputs)),
+            spawn("raft", &disk, move || driver::run(&context, &inputs)),
             spawn("raft-writer", &disk, move || {
-                written.keep_writing(&changes, |seats| synced.send(Input::Synced(seats)));
+                written
+                    .keep_writing(&changes, |join_ids| synced.send(DriverInput::Synced(join_ids)));
                 drop(writing);
             }),
             spawn("raft-purger", &disk, move || purged.keep_purging(&writer_ended)),
         ];
-        let groups = Mutex::new(disk.groups().map(|group| (group, Presence::Stored)).collect());
+        let groups = Mutex::new(disk.groups().map(|group| (group, GroupState::Stored)).collect());
         let dir = dir.into();
         let threads = threads.into();
-        Ok(Consensus(Arc::new(Shared {
+        Ok(Consensus(Arc::new(ConsensusShared {
             me,
             options,
             dir,
@@ -119,12 +123,12 @@ impl Consensus {
 
     /// Adds the handlers for what peers send.
     pub fn routes(&self, router: Router) -> Router {
-        let bundles = self.0.inbox.clone();
+        let batches = self.0.inbox.clone();
         let exports = self.0.inbox.clone();
-        let router = router.message(move |bundle| bundles.take_bundle(bundle));
+        let router = router.message(move |batch| batches.take_batch(batch));
         self.0
             .exporter
-            .routes(router, move |group, export| exports.send(Input::Export(group, export)))
+            .routes(router, move |group, export| exports.send(DriverInput::Export(group, export)))
     }
 
     /// Starts this process's member of `group`. Of `members`, the first is the preferred
@@ -136,47 +140,52 @@ impl Consensus {
         group: GroupId,
         members: &[MemberId],
         applied: u64,
-        origin: Origin,
+        origin: StartMode,
     ) -> Result<(Group, Events), Error> {
-        let Shared { me, options, dir, disk, inbox, fetcher, .. } = &*self.0;
+        let ConsensusShared { me, options, dir, disk, inbox, fetcher, .. } = &*self.0;
         let refused = |reason: String| Error::Join { group, reason };
         let mut groups = self.0.groups.lock();
         let stored = match groups.get(&group) {
-            None => Stored::default(),
-            Some(Presence::Stored) => {
+            None => StoredLog::default(),
+            Some(GroupState::Stored) => {
                 disk.load(group).map_err(|reason| Error::Damaged { dir: dir.clone(), reason })?
             }
-            Some(Presence::Joined) => return Err(refused("it has been joined already".into())),
+            Some(GroupState::Joined) => return Err(refused("it has been joined already".into())),
         };
-        let seat = Seat { group, boot: rand::random() };
-        let setup = Setup {
+        let join_id = JoinId { group, boot: rand::random() };
+        let setup = MemberConfig {
             me: *me,
             members: members.into(),
-            boot: seat.boot,
+            boot: join_id.boot,
             applied,
             origin,
             options: *options,
         };
-        let member = Member::new(setup, stored, disk.archive(group)).map_err(refused)?;
+        let member = Member::new(setup, stored, disk.log_reader(group)).map_err(refused)?;
         let (publisher, status) = watch::channel(member.status());
-        let (outlet, inlet) = events::queue();
-        groups.insert(group, Presence::Joined);
-        inbox.send(Input::Join(Box::new(Hosted::new(seat, member, outlet, publisher))));
+        let (event_sender, event_receiver) = events::queue();
+        groups.insert(group, GroupState::Joined);
+        inbox.send(DriverInput::Join(Box::new(RunningMember::new(
+            join_id,
+            member,
+            event_sender,
+            publisher,
+        ))));
         let group = Group {
-            seat,
+            join_id,
             inbox: inbox.clone(),
             status,
             fetcher: fetcher.clone(),
             _threads: self.0.clone(),
         };
-        Ok((group.clone(), Events { group, inlet }))
+        Ok((group.clone(), Events { group, event_receiver }))
     }
 
     /// Stops this process's member of `group`, if it runs, and deletes its log.
     pub fn remove(&self, group: GroupId) {
         let mut groups = self.0.groups.lock();
         if groups.remove(&group).is_some() {
-            self.0.inbox.send(Input::Remove(group));
+            self.0.inbox.send(DriverInput::Remove(group));
         }
     }
 
@@ -188,7 +197,7 @@ impl Consensus {
     /// Gives back the space of entries that are checkpointed and that every member has, unless the
     /// log is being written to. Left alone, the log does this a few seconds after its last write.
     pub async fn shrink_log(&self) {
-        tokio::time::sleep(CUTTING).await;
+        tokio::time::sleep(TRUNCATION_DELAY).await;
         let (disk, (done, ended)) = (self.0.disk.clone(), oneshot::channel::<()>());
         spawn("raft-shrinker", &self.0.disk, move || {
             disk.shrink();
@@ -197,10 +206,10 @@ impl Consensus {
         let _ = ended.await;
     }
 
-    /// Changes [`Options::copy_bytes_a_second`], also for the copies that are under way.
-    pub fn limit_copying(&self, bytes_a_second: u64) {
-        self.0.fetcher.throttle.set(bytes_a_second);
-        self.0.exporter.throttle.set(bytes_a_second);
+    /// Changes [`Options::copy_bytes_per_second`], also for the copies that are under way.
+    pub fn limit_copying(&self, bytes_per_second: u64) {
+        self.0.fetcher.throttle.set(bytes_per_second);
+        self.0.exporter.throttle.set(bytes_per_second);
     }
 
     /// How much this process has received of its peers' checkpoints.
@@ -209,7 +218,7 @@ impl Consensus {
     }
 
     /// The way to hear that the log has failed, or to make it.
-    pub fn failure(&self) -> Failure {
+    pub fn failure(&self) -> LogFailure {
         self.0.disk.failure()
     }
 
@@ -217,23 +226,23 @@ impl Consensus {
     /// process stops waiting for silent ones before it votes. It holds until the process ends. If
     /// the word is wrong, committed entries may be lost.
     pub fn vouch(&self) {
-        self.0.inbox.send(Input::Vouch);
+        self.0.inbox.send(DriverInput::Vouch);
     }
 }
 
-impl Monitored for Consensus {
+impl MonitoredProcess for Consensus {
     fn take_write_latency(&self) -> Option<Duration> {
         self.0.disk.take_write_latency()
     }
 
-    fn observe(&self, observation: Observation) {
-        self.0.inbox.send(Input::Observed(observation));
+    fn observe(&self, observation: HealthObservation) {
+        self.0.inbox.send(DriverInput::Observed(observation));
     }
 }
 
-impl Drop for Shared {
+impl Drop for ConsensusShared {
     fn drop(&mut self) {
-        self.inbox.send(Input::Stop);
+        self.inbox.send(DriverInput::Stop);
         for thread in self.threads.drain(..) {
             let _ = thread.join();
         }
@@ -248,10 +257,14 @@ fn make_durably(dir: &Path) -> std::io::Result<()> {
 }
 
 /// Starts a thread that the process cannot do without, for as long as its disk works.
-fn spawn(name: &'static str, disk: &Disk, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+fn spawn(
+    name: &'static str,
+    disk: &LogStore,
+    work: impl FnOnce() + Send + 'static,
+) -> JoinHandle<()> {
     let disk = disk.clone();
     let guarded = move || {
-        Priority::Prompt.adopt();
+        Priority::Urgent.adopt();
         if std::panic::catch_unwind(AssertUnwindSafe(work)).is_err() && !disk.failure().is_set() {
             halt(&format!("the thread {name} failed as shown above"));
         }

@@ -18,113 +18,113 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use snapdex_protocol::fitness::{Fitness, Handicap};
-use snapdex_protocol::monitor::Observation;
+use snapdex_protocol::failure_detector::HealthObservation;
+use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Message, Network};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
 
-use crate::disk::{Change, Failure};
-use crate::events::{Event, Import, Outlet};
-use crate::member::{Confirmation, Envelope, Member, Need, Proposal, TICK_MS};
-use crate::transfer::{Export, Fetched, Fetcher};
+use crate::checkpoint_transfer::{CheckpointExport, CheckpointFetcher, FetchedCheckpoint};
+use crate::events::{CheckpointImport, Event, EventSender};
+use crate::log_store::{LogChange, LogFailure};
+use crate::member::{CheckpointRequest, Envelope, Member, Proposal, ReadIndexWaiter, TICK_MS};
 use crate::types::{GroupId, Progress, Status};
 
 const TICK: Duration = Duration::from_millis(TICK_MS);
-const INPUTS_A_TURN: usize = 4096;
+const MAX_INPUTS_PER_TURN: usize = 4096;
 /// A turn is crowded if it has this many calls and messages.
-const CROWDED_TURN: usize = 4;
+const BUSY_TURN_INPUTS: usize = 4;
 const PAUSE: Duration = Duration::from_micros(250);
 /// With so many proposals, another bundle is likely to leave before the longest hold is over.
 const FREQUENT_PROPOSALS_PER_TICK: usize = 25;
-const LONGEST_HOLD: Duration = Duration::from_millis(5);
-const BUNDLE_BYTES: usize = 1 << 20;
+const MAX_HOLD: Duration = Duration::from_millis(5);
+const BATCH_BYTES: usize = 1 << 20;
 /// Peers' messages are dropped while this much of them waits. Callers bound their own requests.
 const INBOX_BYTES: usize = 256 << 20;
-const RELEASE_TICKS: u64 = snapdex_runtime::memory::PERIOD.as_millis() as u64 / TICK_MS;
-const COMPLAIN_TICKS: u64 = 10_000 / TICK_MS;
+const CACHE_FLUSH_TICKS: u64 = snapdex_runtime::memory::FLUSH_INTERVAL.as_millis() as u64 / TICK_MS;
+const WARNING_TICKS: u64 = 10_000 / TICK_MS;
 
 /// Messages of any groups, from one process to another.
 #[derive(Serialize, Deserialize)]
-pub struct Bundle {
+pub struct MessageBatch {
     from: MemberId,
     envelopes: Vec<(GroupId, Envelope)>,
 }
 
-impl Message for Bundle {
+impl Message for MessageBatch {
     const METHOD: u16 = 100;
 }
 
 /// One joining of a group, so that what is meant for it never reaches a later one.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Seat {
+pub struct JoinId {
     pub group: GroupId,
     pub boot: u64,
 }
 
-pub enum Input {
-    Join(Box<Hosted>),
+pub enum DriverInput {
+    Join(Box<RunningMember>),
     Remove(GroupId),
-    Call(Seat, Call),
-    Bundle(Bundle, usize),
-    Export(GroupId, Export),
-    Synced(Vec<Option<Seat>>),
-    Observed(Observation),
+    Call(JoinId, GroupCall),
+    Messages(MessageBatch, usize),
+    Export(GroupId, CheckpointExport),
+    Synced(Vec<Option<JoinId>>),
+    Observed(HealthObservation),
     Vouch,
     Stop,
 }
 
-pub enum Call {
+pub enum GroupCall {
     Propose(Proposal),
-    Confirm(Confirmation),
-    HearOfCommit { term: u64, index: u64 },
+    ReadIndex(ReadIndexWaiter),
+    CommitNotice { term: u64, index: u64 },
     Checkpointed(u64),
-    AimFor(Vec<MemberId>),
+    SetTargetMembers(Vec<MemberId>),
     Progress(oneshot::Sender<Progress>),
     RestartAfter { index: u64, epoch: u64 },
     Abstain(bool),
     MadeRoom,
-    Fetched(Fetched),
+    Fetched(FetchedCheckpoint),
     Imported(Option<u64>),
     Synced,
 }
 
 /// The way to the driver. What is sent after it has stopped is dropped, which fails its reply.
 #[derive(Clone)]
-pub struct Inbox {
-    inputs: Sender<Input>,
-    bundled_bytes: Arc<AtomicUsize>,
+pub struct DriverInbox {
+    inputs: Sender<DriverInput>,
+    queued_bytes: Arc<AtomicUsize>,
 }
 
-impl Inbox {
-    pub fn new() -> (Inbox, Receiver<Input>) {
+impl DriverInbox {
+    pub fn new() -> (DriverInbox, Receiver<DriverInput>) {
         let (inputs, receiver) = std::sync::mpsc::channel();
-        (Inbox { inputs, bundled_bytes: Arc::default() }, receiver)
+        (DriverInbox { inputs, queued_bytes: Arc::default() }, receiver)
     }
 
-    pub fn send(&self, input: Input) {
+    pub fn send(&self, input: DriverInput) {
         let _ = self.inputs.send(input);
     }
 
-    pub fn call(&self, seat: Seat, call: Call) {
-        self.send(Input::Call(seat, call));
+    pub fn call(&self, join_id: JoinId, call: GroupCall) {
+        self.send(DriverInput::Call(join_id, call));
     }
 
-    pub fn take_bundle(&self, bundle: Bundle) {
-        if self.bundled_bytes.load(Relaxed) < INBOX_BYTES {
-            let bytes = bundle.envelopes.iter().map(|(_, envelope)| envelope.size_bytes()).sum();
-            self.bundled_bytes.fetch_add(bytes, Relaxed);
-            self.send(Input::Bundle(bundle, bytes));
+    pub fn take_batch(&self, batch: MessageBatch) {
+        if self.queued_bytes.load(Relaxed) < INBOX_BYTES {
+            let bytes = batch.envelopes.iter().map(|(_, envelope)| envelope.size_bytes()).sum();
+            self.queued_bytes.fetch_add(bytes, Relaxed);
+            self.send(DriverInput::Messages(batch, bytes));
         }
     }
 }
 
 /// A member, and its ties to the caller.
-pub struct Hosted {
-    seat: Seat,
+pub struct RunningMember {
+    join_id: JoinId,
     member: Member,
-    outlet: Outlet,
+    event_sender: EventSender,
     status: watch::Sender<Status>,
     fetching: Option<AbortHandle>,
     /// While the caller installs a checkpoint, it is handed no entries.
@@ -132,54 +132,67 @@ pub struct Hosted {
     touched: bool,
 }
 
-impl Hosted {
-    pub fn new(seat: Seat, member: Member, outlet: Outlet, status: watch::Sender<Status>) -> Self {
-        Hosted { seat, member, outlet, status, fetching: None, installing: false, touched: false }
+impl RunningMember {
+    pub fn new(
+        join_id: JoinId,
+        member: Member,
+        event_sender: EventSender,
+        status: watch::Sender<Status>,
+    ) -> Self {
+        RunningMember {
+            join_id,
+            member,
+            event_sender,
+            status,
+            fetching: None,
+            installing: false,
+            touched: false,
+        }
     }
 
-    fn call(&mut self, call: Call, inbox: &Inbox) {
+    fn call(&mut self, call: GroupCall, inbox: &DriverInbox) {
         match call {
-            Call::Propose(proposal) => self.member.propose(proposal),
-            Call::Confirm(reply) => self.member.confirm(reply),
-            Call::HearOfCommit { term, index } => self.member.hear_of_commit(term, index),
-            Call::Checkpointed(index) => self.member.checkpointed(index),
-            Call::AimFor(members) => self.member.aim_for(members),
-            Call::Progress(reply) => drop(reply.send(self.member.progress())),
-            Call::RestartAfter { index, epoch } => {
+            GroupCall::Propose(proposal) => self.member.propose(proposal),
+            GroupCall::ReadIndex(reply) => self.member.read_index(reply),
+            GroupCall::CommitNotice { term, index } => self.member.hear_of_commit(term, index),
+            GroupCall::Checkpointed(index) => self.member.checkpointed(index),
+            GroupCall::SetTargetMembers(members) => self.member.set_target_members(members),
+            GroupCall::Progress(reply) => drop(reply.send(self.member.progress())),
+            GroupCall::RestartAfter { index, epoch } => {
                 self.member.restart_after(index);
-                self.outlet.epoch = epoch;
+                self.event_sender.epoch = epoch;
                 // If the new state still needs an import, the member will ask again.
                 if let Some(import) = self.fetching.take_if(|_| !self.installing) {
                     import.abort();
                     self.member.imported(Some(index));
                 }
             }
-            Call::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
-            Call::MadeRoom => {}
-            Call::Fetched(files) => {
+            GroupCall::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
+            GroupCall::MadeRoom => {}
+            GroupCall::Fetched(files) => {
                 let inbox = inbox.clone();
-                let seat = self.seat;
-                let report = move |index| inbox.call(seat, Call::Imported(index));
-                self.outlet.push(Event::Import(Import::new(files, report)));
+                let join_id = self.join_id;
+                let report = move |index| inbox.call(join_id, GroupCall::Imported(index));
+                self.event_sender.push(Event::Import(CheckpointImport::new(files, report)));
                 self.installing = true;
             }
-            Call::Imported(index) => {
+            GroupCall::Imported(index) => {
                 self.member.imported(index);
                 (self.fetching, self.installing) = (None, false);
             }
-            Call::Synced => self.member.synced(),
+            GroupCall::Synced => self.member.synced(),
         }
     }
 
     /// Hands the caller one batch, if it can take one, and says whether another could follow.
     fn deliver(&mut self) -> bool {
-        let can_deliver = |hosted: &Hosted| {
-            !hosted.installing
-                && hosted.member.has_committed()
-                && hosted.outlet.has_room_for_entries()
+        let can_deliver = |running: &RunningMember| {
+            !running.installing
+                && running.member.has_committed()
+                && running.event_sender.has_room_for_entries()
         };
         if can_deliver(self) {
-            self.outlet.push(Event::Committed(self.member.take_committed()));
+            self.event_sender.push(Event::Committed(self.member.take_committed()));
         }
         can_deliver(self)
     }
@@ -191,13 +204,13 @@ impl Hosted {
             self.status.send_replace(status);
             if (status.leader == Some(me)) != (old.leader == Some(me)) {
                 let verb = if status.leader == Some(me) { "leading" } else { "no longer leading" };
-                tracing::debug!("{verb} group {} in term {}", self.seat.group, status.term);
+                tracing::debug!("{verb} group {} in term {}", self.join_id.group, status.term);
             }
         }
     }
 }
 
-impl Drop for Hosted {
+impl Drop for RunningMember {
     fn drop(&mut self) {
         self.fetching.iter().for_each(AbortHandle::abort);
         self.status.send_modify(|status| (status.leader, status.voting) = (None, false));
@@ -205,40 +218,40 @@ impl Drop for Hosted {
 }
 
 /// What the driver works with.
-pub struct Surroundings {
+pub struct DriverContext {
     pub me: MemberId,
     pub network: Network,
     pub runtime: Handle,
-    pub fetcher: Arc<Fetcher>,
-    pub inbox: Inbox,
-    pub failure: Failure,
-    pub writer: Sender<Vec<(GroupId, Change, Option<Seat>)>>,
+    pub fetcher: Arc<CheckpointFetcher>,
+    pub inbox: DriverInbox,
+    pub failure: LogFailure,
+    pub writer: Sender<Vec<(GroupId, LogChange, Option<JoinId>)>>,
 }
 
 /// What waits to be sent to one peer.
-struct Outgoing {
+struct PeerSendQueue {
     since: Instant,
     envelopes: Vec<(GroupId, Envelope)>,
 }
 
 #[derive(Default)]
-struct Driver {
-    groups: HashMap<GroupId, Box<Hosted>>,
+struct RaftDriver {
+    groups: HashMap<GroupId, Box<RunningMember>>,
     touched: Vec<GroupId>,
-    changes: Vec<(GroupId, Change, Option<Seat>)>,
-    outgoing: HashMap<MemberId, Outgoing>,
+    changes: Vec<(GroupId, LogChange, Option<JoinId>)>,
+    outgoing: HashMap<MemberId, PeerSendQueue>,
     /// When what was left in `outgoing` must go.
     held_until: Option<Instant>,
     proposals_this_tick: usize,
     are_proposals_frequent: bool,
     vouched: bool,
-    fitness: Fitness,
+    fitness: LeaderFitness,
     ticks: u64,
 }
 
 /// Runs turns until told to stop.
-pub fn run(around: &Surroundings, inputs: &Receiver<Input>) {
-    let mut driver = Driver::default();
+pub fn run(context: &DriverContext, inputs: &Receiver<DriverInput>) {
+    let mut driver = RaftDriver::default();
     let mut next_tick = Instant::now() + TICK;
     loop {
         let idle = driver.touched.is_empty();
@@ -247,116 +260,121 @@ pub fn run(around: &Surroundings, inputs: &Receiver<Input>) {
             if idle { until.saturating_duration_since(Instant::now()) } else { Duration::ZERO };
         let first = inputs.recv_timeout(wait).ok();
         let mut crowd = 0;
-        for input in first.into_iter().chain(inputs.try_iter().take(INPUTS_A_TURN)) {
-            if let Input::Stop = input {
-                return driver.write(around);
+        for input in first.into_iter().chain(inputs.try_iter().take(MAX_INPUTS_PER_TURN)) {
+            if let DriverInput::Stop = input {
+                return driver.write(context);
             }
             crowd += match &input {
-                Input::Bundle(bundle, _) => bundle.envelopes.len(),
+                DriverInput::Messages(batch, _) => batch.envelopes.len(),
                 _ => 1,
             };
-            driver.take(input, around);
+            driver.take(input, context);
         }
         if Instant::now() >= next_tick {
-            driver.tick(around);
+            driver.tick(context);
             next_tick = Instant::now() + TICK;
         }
-        driver.flush(around);
-        if crowd >= CROWDED_TURN && driver.touched.is_empty() {
+        driver.flush(context);
+        if crowd >= BUSY_TURN_INPUTS && driver.touched.is_empty() {
             std::thread::sleep(PAUSE);
         }
     }
 }
 
-impl Driver {
-    fn take(&mut self, input: Input, around: &Surroundings) {
+impl RaftDriver {
+    fn take(&mut self, input: DriverInput, context: &DriverContext) {
         match input {
-            Input::Join(mut hosted) => {
-                let group = hosted.seat.group;
+            DriverInput::Join(mut running) => {
+                let group = running.join_id.group;
                 if self.vouched {
-                    hosted.member.vouch();
+                    running.member.vouch();
                 }
-                hosted.member.set_fitness(self.fitness);
-                self.groups.insert(group, hosted);
+                running.member.set_fitness(self.fitness);
+                self.groups.insert(group, running);
                 self.touch(group);
             }
-            Input::Remove(group) => {
+            DriverInput::Remove(group) => {
                 self.groups.remove(&group);
-                self.changes.push((group, Change::Remove, None));
+                self.changes.push((group, LogChange::Remove, None));
             }
-            Input::Call(seat, call) => self.call(seat, call, around),
-            Input::Bundle(Bundle { from, envelopes }, bytes) => {
-                around.inbox.bundled_bytes.fetch_sub(bytes, Relaxed);
+            DriverInput::Call(join_id, call) => self.call(join_id, call, context),
+            DriverInput::Messages(MessageBatch { from, envelopes }, bytes) => {
+                context.inbox.queued_bytes.fetch_sub(bytes, Relaxed);
                 for (group, envelope) in envelopes {
-                    if let Some(hosted) = self.touch(group) {
-                        hosted.member.receive(from, envelope);
+                    if let Some(running) = self.touch(group) {
+                        running.member.receive(from, envelope);
                     }
                 }
             }
-            Input::Export(group, export) => {
-                if let Some(hosted) = self.groups.get(&group) {
-                    hosted.outlet.push(Event::Export(export));
+            DriverInput::Export(group, export) => {
+                if let Some(running) = self.groups.get(&group) {
+                    running.event_sender.push(Event::Export(export));
                 }
             }
-            Input::Synced(seats) => {
-                seats.into_iter().flatten().for_each(|seat| self.call(seat, Call::Synced, around));
+            DriverInput::Synced(join_ids) => {
+                join_ids
+                    .into_iter()
+                    .flatten()
+                    .for_each(|join_id| self.call(join_id, GroupCall::Synced, context));
             }
-            Input::Observed(Observation { fitness, down }) => {
+            DriverInput::Observed(HealthObservation { fitness, down }) => {
                 self.fitness = fitness;
-                for hosted in self.groups.values_mut() {
-                    hosted.member.set_fitness(fitness);
-                    hosted.member.set_down(&down);
+                for running in self.groups.values_mut() {
+                    running.member.set_fitness(fitness);
+                    running.member.set_down(&down);
                 }
             }
-            Input::Vouch => {
+            DriverInput::Vouch => {
                 self.vouched = true;
-                self.groups.values_mut().for_each(|hosted| hosted.member.vouch());
+                self.groups.values_mut().for_each(|running| running.member.vouch());
             }
-            Input::Stop => {}
+            DriverInput::Stop => {}
         }
     }
 
-    fn call(&mut self, seat: Seat, call: Call, around: &Surroundings) {
-        self.proposals_this_tick += usize::from(matches!(call, Call::Propose(_)));
-        if let Some(hosted) = self.touch(seat.group).filter(|hosted| hosted.seat == seat) {
-            hosted.call(call, &around.inbox);
+    fn call(&mut self, join_id: JoinId, call: GroupCall, context: &DriverContext) {
+        self.proposals_this_tick += usize::from(matches!(call, GroupCall::Propose(_)));
+        if let Some(running) =
+            self.touch(join_id.group).filter(|running| running.join_id == join_id)
+        {
+            running.call(call, &context.inbox);
         }
     }
 
     /// The group, if it is joined. It will be flushed at the end of the turn.
-    fn touch(&mut self, group: GroupId) -> Option<&mut Hosted> {
-        let hosted = self.groups.get_mut(&group)?;
-        if !std::mem::replace(&mut hosted.touched, true) {
+    fn touch(&mut self, group: GroupId) -> Option<&mut RunningMember> {
+        let running = self.groups.get_mut(&group)?;
+        if !std::mem::replace(&mut running.touched, true) {
             self.touched.push(group);
         }
-        Some(hosted)
+        Some(running)
     }
 
-    fn tick(&mut self, around: &Surroundings) {
+    fn tick(&mut self, context: &DriverContext) {
         for group in self.groups.keys().copied().collect::<Vec<_>>() {
-            if let Some(hosted) = self.touch(group) {
-                if around.failure.is_set() {
-                    hosted.member.abstain(true);
+            if let Some(running) = self.touch(group) {
+                if context.failure.is_set() {
+                    running.member.abstain(true);
                 }
-                hosted.member.tick();
+                running.member.tick();
             }
         }
         self.are_proposals_frequent =
             std::mem::take(&mut self.proposals_this_tick) >= FREQUENT_PROPOSALS_PER_TICK;
         self.ticks += 1;
-        if self.ticks.is_multiple_of(RELEASE_TICKS) {
-            snapdex_runtime::memory::release();
+        if self.ticks.is_multiple_of(CACHE_FLUSH_TICKS) {
+            snapdex_runtime::memory::flush_thread_cache();
         }
-        if self.ticks.is_multiple_of(COMPLAIN_TICKS) {
-            self.complain(around);
+        if self.ticks.is_multiple_of(WARNING_TICKS) {
+            self.warn_about_silent_peers(context);
         }
     }
 
     /// Waiting is by design, but an operator must be able to find out why.
-    fn complain(&self, around: &Surroundings) {
+    fn warn_about_silent_peers(&self, context: &DriverContext) {
         let mut groups_by_peer = std::collections::BTreeMap::<_, usize>::new();
-        for peer in self.groups.values().flat_map(|hosted| hosted.member.awaited()) {
-            *groups_by_peer.entry(around.network.name_of(peer)).or_default() += 1;
+        for peer in self.groups.values().flat_map(|running| running.member.awaited()) {
+            *groups_by_peer.entry(context.network.name_of(peer)).or_default() += 1;
         }
         for (peer, groups) in groups_by_peer {
             tracing::warn!(
@@ -366,85 +384,93 @@ impl Driver {
         }
     }
 
-    fn flush(&mut self, around: &Surroundings) {
+    fn flush(&mut self, context: &DriverContext) {
         let touched = std::mem::take(&mut self.touched);
         for &group in &touched {
-            let Some(hosted) = self.groups.get_mut(&group) else { continue };
-            hosted.touched = false;
+            let Some(running) = self.groups.get_mut(&group) else { continue };
+            running.touched = false;
             // First, so that whoever a flush answers finds a status at least as new.
-            hosted.publish_status(around.me);
-            let effects = hosted.member.flush();
+            running.publish_status(context.me);
+            let effects = running.member.flush();
             for (to, envelope) in effects.messages {
-                let begin = || Outgoing { since: Instant::now(), envelopes: Vec::new() };
+                let begin = || PeerSendQueue { since: Instant::now(), envelopes: Vec::new() };
                 self.outgoing.entry(to).or_insert_with(begin).envelopes.push((group, envelope));
             }
             self.changes
-                .extend(effects.write.map(|w| (group, Change::Write(w), Some(hosted.seat))));
-            if let Some((successor, handicap)) = effects.demotion {
-                let why = match handicap {
-                    Handicap::CutOff => "is cut off from those it must serve",
-                    Handicap::Degraded => "is slower, or reaches fewer nodes",
+                .extend(effects.write.map(|w| (group, LogChange::Write(w), Some(running.join_id))));
+            if let Some((successor, unfit_reason)) = effects.demotion {
+                let why = match unfit_reason {
+                    UnfitReason::CutOff => "is cut off from those it must serve",
+                    UnfitReason::Degraded => "is slower, or reaches fewer nodes",
                 };
                 tracing::warn!(
                     "transferring leadership of group {group} to {}, because this process {why}: {:?}",
-                    around.network.name_of(successor),
+                    context.network.name_of(successor),
                     self.fitness
                 );
             }
-            if let Some(need) = effects.need {
-                hosted.fetching = Some(start_import(hosted.seat, need, around));
+            if let Some(checkpoint_request) = effects.checkpoint_request {
+                running.fetching = Some(start_import(running.join_id, checkpoint_request, context));
             }
         }
-        self.write(around);
-        self.send(around);
+        self.write(context);
+        self.send(context);
         for group in touched {
-            if self.groups.get_mut(&group).is_some_and(|hosted| hosted.deliver()) {
+            if self.groups.get_mut(&group).is_some_and(|running| running.deliver()) {
                 self.touch(group);
             }
         }
     }
 
-    fn write(&mut self, around: &Surroundings) {
+    fn write(&mut self, context: &DriverContext) {
         if !self.changes.is_empty() {
-            let _ = around.writer.send(std::mem::take(&mut self.changes));
+            let _ = context.writer.send(std::mem::take(&mut self.changes));
         }
     }
 
-    fn send(&mut self, around: &Surroundings) {
+    fn send(&mut self, context: &DriverContext) {
         let now = Instant::now();
-        let may_wait = |Outgoing { since, envelopes }: &Outgoing| {
+        let may_wait = |PeerSendQueue { since, envelopes }: &PeerSendQueue| {
             self.are_proposals_frequent
-                && now < *since + LONGEST_HOLD
-                && envelopes.iter().all(|(_, envelope)| envelope.is_news())
+                && now < *since + MAX_HOLD
+                && envelopes.iter().all(|(_, envelope)| envelope.is_commit_notice())
         };
-        for (to, Outgoing { envelopes, .. }) in self.outgoing.extract_if(|_, it| !may_wait(it)) {
-            let Some(peer) = around.network.peer(to) else { continue };
+        for (to, PeerSendQueue { envelopes, .. }) in self.outgoing.extract_if(|_, it| !may_wait(it))
+        {
+            let Some(peer) = context.network.peer(to) else { continue };
             let mut envelopes = envelopes.into_iter().peekable();
             while envelopes.peek().is_some() {
-                let mut bundle = Bundle { from: around.me, envelopes: Vec::new() };
+                let mut batch = MessageBatch { from: context.me, envelopes: Vec::new() };
                 let mut bytes = 0;
-                while let Some(next) = envelopes.next_if(|_| bytes < BUNDLE_BYTES) {
+                while let Some(next) = envelopes.next_if(|_| bytes < BATCH_BYTES) {
                     bytes += next.1.size_bytes();
-                    bundle.envelopes.push(next);
+                    batch.envelopes.push(next);
                 }
-                peer.send(&bundle);
+                peer.send(&batch);
             }
         }
-        self.held_until = self.outgoing.values().map(|held| held.since + LONGEST_HOLD).min();
+        self.held_until = self.outgoing.values().map(|held| held.since + MAX_HOLD).min();
     }
 }
 
-fn start_import(seat: Seat, need: Need, around: &Surroundings) -> AbortHandle {
-    let fetcher = around.fetcher.clone();
-    let inbox = around.inbox.clone();
+fn start_import(
+    join_id: JoinId,
+    checkpoint_request: CheckpointRequest,
+    context: &DriverContext,
+) -> AbortHandle {
+    let fetcher = context.fetcher.clone();
+    let inbox = context.inbox.clone();
     let import = async move {
-        match fetcher.fetch(need.from, seat.group, need.at_least).await {
-            Ok(files) => inbox.call(seat, Call::Fetched(files)),
+        match fetcher
+            .fetch(checkpoint_request.from, join_id.group, checkpoint_request.at_least)
+            .await
+        {
+            Ok(files) => inbox.call(join_id, GroupCall::Fetched(files)),
             Err(error) => {
-                tracing::warn!("group {} is behind, and will try again: {error}", seat.group);
-                inbox.call(seat, Call::Imported(None));
+                tracing::warn!("group {} is behind, and will try again: {error}", join_id.group);
+                inbox.call(join_id, GroupCall::Imported(None));
             }
         }
     };
-    around.runtime.spawn(import).abort_handle()
+    context.runtime.spawn(import).abort_handle()
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use tokio::sync::mpsc;
 
-use crate::transfer::{Export, Fetched};
+use crate::checkpoint_transfer::{CheckpointExport, FetchedCheckpoint};
 use crate::types::Entry;
 
 const QUEUED_BATCHES: usize = 4;
@@ -20,31 +20,31 @@ pub enum Event {
     /// The next entries, in order and without gaps.
     Committed(Vec<Entry>),
     /// A peer wants our checkpoint.
-    Export(Export),
+    Export(CheckpointExport),
     /// The log cannot bring us up to date, so here is a peer's checkpoint.
-    Import(Import),
+    Import(CheckpointImport),
 }
 
 /// A peer's checkpoint, to be installed. Dropping it instead means that it is fetched again later.
-pub struct Import {
+pub struct CheckpointImport {
     /// Holds its files, already synced. They may be moved; what is left is deleted.
     pub dir: PathBuf,
     /// The last entry that it includes.
     pub index: u64,
-    _files: Fetched,
-    outcome: Outcome,
+    _files: FetchedCheckpoint,
+    outcome: ImportReporter,
 }
 
 /// Reports how an import ended, exactly once.
-struct Outcome(Option<Box<dyn FnOnce(Option<u64>) + Send + Sync>>);
+struct ImportReporter(Option<Box<dyn FnOnce(Option<u64>) + Send + Sync>>);
 
-impl Import {
+impl CheckpointImport {
     pub(crate) fn new(
-        files: Fetched,
+        files: FetchedCheckpoint,
         report: impl FnOnce(Option<u64>) + Send + Sync + 'static,
     ) -> Self {
-        let outcome = Outcome(Some(Box::new(report)));
-        Import { dir: files.dir.clone(), index: files.index, _files: files, outcome }
+        let outcome = ImportReporter(Some(Box::new(report)));
+        CheckpointImport { dir: files.dir.clone(), index: files.index, _files: files, outcome }
     }
 
     /// Says that the checkpoint is durably installed, or that the state was already past it.
@@ -54,7 +54,7 @@ impl Import {
     }
 }
 
-impl Outcome {
+impl ImportReporter {
     fn report(&mut self, index: Option<u64>) {
         if let Some(report) = self.0.take() {
             report(index);
@@ -62,7 +62,7 @@ impl Outcome {
     }
 }
 
-impl Drop for Outcome {
+impl Drop for ImportReporter {
     fn drop(&mut self) {
         self.report(None);
     }
@@ -70,27 +70,27 @@ impl Drop for Outcome {
 
 /// The driver's end of the queue. An *epoch* ends when the caller asks for entries from another
 /// place, and the entries of earlier epochs are thrown away.
-pub struct Outlet {
+pub struct EventSender {
     queue: mpsc::Sender<(u64, Event)>,
     wants_room: Arc<AtomicBool>,
     pub epoch: u64,
 }
 
 /// The caller's end.
-pub struct Inlet {
+pub struct EventReceiver {
     queue: mpsc::Receiver<(u64, Event)>,
     wants_room: Arc<AtomicBool>,
     pub epoch: u64,
 }
 
-pub fn queue() -> (Outlet, Inlet) {
+pub fn queue() -> (EventSender, EventReceiver) {
     let (sender, receiver) = mpsc::channel(QUEUED_EVENTS);
     let wants_room = Arc::new(AtomicBool::new(false));
-    let outlet = Outlet { queue: sender, wants_room: wants_room.clone(), epoch: 0 };
-    (outlet, Inlet { queue: receiver, wants_room, epoch: 0 })
+    let event_sender = EventSender { queue: sender, wants_room: wants_room.clone(), epoch: 0 };
+    (event_sender, EventReceiver { queue: receiver, wants_room, epoch: 0 })
 }
 
-impl Outlet {
+impl EventSender {
     /// Whether a batch may be pushed. If not, the caller will say when it has taken one.
     pub fn has_room_for_entries(&self) -> bool {
         let has_room = || QUEUED_EVENTS - self.queue.capacity() < QUEUED_BATCHES;
@@ -106,7 +106,7 @@ impl Outlet {
     }
 }
 
-impl Inlet {
+impl EventReceiver {
     /// The next event. Calls `made_room` if the driver is waiting to push more.
     pub async fn next(&mut self, made_room: impl Fn()) -> Option<Event> {
         loop {

@@ -7,19 +7,19 @@ use snapdex_protocol::MemberId;
 use snapdex_protocol::status::GroupReport;
 use tokio::sync::{oneshot, watch};
 
-use crate::driver::{Call, Inbox, Seat};
-use crate::events::{Event, Inlet};
+use crate::checkpoint_transfer::{CheckpointFetcher, FetchedCheckpoint};
+use crate::driver::{DriverInbox, GroupCall, JoinId};
+use crate::events::{Event, EventReceiver};
 use crate::member::Proposal;
-use crate::transfer::{Fetched, Fetcher};
-use crate::types::{Confirmed, Error, GroupId, NotLeader, Progress, ProposeError, Status};
+use crate::types::{Error, GroupId, NotLeader, Progress, ProposeError, ReadIndex, Status};
 
 /// This process's member of a group.
 #[derive(Clone)]
 pub struct Group {
-    pub(crate) seat: Seat,
-    pub(crate) inbox: Inbox,
+    pub(crate) join_id: JoinId,
+    pub(crate) inbox: DriverInbox,
     pub(crate) status: watch::Receiver<Status>,
-    pub(crate) fetcher: Arc<Fetcher>,
+    pub(crate) fetcher: Arc<CheckpointFetcher>,
     /// The threads run for as long as any handle is held.
     pub(crate) _threads: Arc<dyn Send + Sync>,
 }
@@ -27,13 +27,13 @@ pub struct Group {
 /// What a group has for the owner of its state.
 pub struct Events {
     pub(crate) group: Group,
-    pub(crate) inlet: Inlet,
+    pub(crate) event_receiver: EventReceiver,
 }
 
 impl Group {
     /// Which group this is.
     pub fn id(&self) -> GroupId {
-        self.seat.group
+        self.join_id.group
     }
 
     /// Logs `data` if this member leads (in `in_term`, if that is given), and resolves to its index
@@ -47,29 +47,29 @@ impl Group {
         in_term: Option<u64>,
     ) -> impl Future<Output = Result<u64, ProposeError>> + Send + 'static + use<> {
         let (reply, outcome) = oneshot::channel();
-        self.inbox.call(self.seat, Call::Propose(Proposal { data, in_term, reply }));
+        self.inbox.call(self.join_id, GroupCall::Propose(Proposal { data, in_term, reply }));
         async { outcome.await.unwrap_or(Err(ProposeError::Unknown)) }
     }
 
     /// Asks a majority whether this member still leads. A read that waits until the index in the
     /// answer has been applied is linearizable. No clock and no disk is involved.
-    pub fn confirm(
+    pub fn read_index(
         &self,
-    ) -> impl Future<Output = Result<Confirmed, NotLeader>> + Send + 'static + use<> {
+    ) -> impl Future<Output = Result<ReadIndex, NotLeader>> + Send + 'static + use<> {
         let (reply, outcome) = oneshot::channel();
-        self.inbox.call(self.seat, Call::Confirm(reply));
+        self.inbox.call(self.join_id, GroupCall::ReadIndex(reply));
         async { outcome.await.unwrap_or(Err(NotLeader { hint: None })) }
     }
 
     /// Passes on word, from whoever proposed it, that the entry logged at `index` in `term` is
     /// committed. A follower that has it need not then wait to hear that from a leader.
     pub fn hear_of_commit(&self, term: u64, index: u64) {
-        self.inbox.call(self.seat, Call::HearOfCommit { term, index });
+        self.inbox.call(self.join_id, GroupCall::CommitNotice { term, index });
     }
 
     /// Says that the caller's state is durable up to `index`, so that the log may be cut.
     pub fn checkpointed(&self, index: u64) {
-        self.inbox.call(self.seat, Call::Checkpointed(index));
+        self.inbox.call(self.join_id, GroupCall::Checkpointed(index));
     }
 
     /// Names the members that the group should come to have, the preferred leader first.
@@ -77,14 +77,14 @@ impl Group {
     /// Every member may be told, again and again, and forgets when it stops. Whichever leads takes
     /// one safe step at a time, and [`Progress::membership`] shows how far it has got. A list that
     /// is empty or names somebody twice is ignored.
-    pub fn aim_for(&self, members: &[MemberId]) {
-        self.inbox.call(self.seat, Call::AimFor(members.into()));
+    pub fn set_target_members(&self, members: &[MemberId]) {
+        self.inbox.call(self.join_id, GroupCall::SetTargetMembers(members.into()));
     }
 
     /// Has this member stop leading, voting and taking entries, or start again. It forgets nothing
     /// meanwhile, so it is no suspect afterwards.
     pub fn abstain(&self, is_abstaining: bool) {
-        self.inbox.call(self.seat, Call::Abstain(is_abstaining));
+        self.inbox.call(self.join_id, GroupCall::Abstain(is_abstaining));
     }
 
     /// The member's place in the group, which changes rarely.
@@ -95,7 +95,7 @@ impl Group {
     /// How far the log has got; nowhere, if the group has been removed.
     pub async fn progress(&self) -> Progress {
         let (reply, progress) = oneshot::channel();
-        self.inbox.call(self.seat, Call::Progress(reply));
+        self.inbox.call(self.join_id, GroupCall::Progress(reply));
         progress.await.unwrap_or_default()
     }
 
@@ -106,35 +106,44 @@ impl Group {
             membership,
             is_settled: settled,
             is_paired: paired,
-            holds_pledge,
+            holds_promise,
             ..
         } = self.progress().await;
         let Status { term, voting, .. } = *self.status.borrow();
         let leading = !members.is_empty();
-        let whole = leading && members.iter().all(|member| member.caught_up && member.voting);
-        GroupReport { term, leading, voting, whole, settled, paired, holds_pledge, membership }
+        let all_in_sync = leading && members.iter().all(|member| member.caught_up && member.voting);
+        GroupReport {
+            term,
+            leading,
+            voting,
+            all_in_sync,
+            settled,
+            paired,
+            holds_promise,
+            membership,
+        }
     }
 
     /// Copies the checkpoint of the member `from`. A caller that installs it then calls
     /// [`Events::restart_after`]. No other copy of the group begins until the result is dropped,
     /// because installing this one will probably make the other needless.
-    pub async fn fetch(&self, from: MemberId) -> Result<Fetched, Error> {
-        self.fetcher.fetch_exclusively(from, self.seat.group, 0).await
+    pub async fn fetch(&self, from: MemberId) -> Result<FetchedCheckpoint, Error> {
+        self.fetcher.fetch_exclusively(from, self.join_id.group, 0).await
     }
 }
 
 impl Events {
     /// The next event, or `None` once the group is removed. It is safe to cancel.
     pub async fn next(&mut self) -> Option<Event> {
-        let Group { inbox, seat, .. } = &self.group;
-        self.inlet.next(|| inbox.call(*seat, Call::MadeRoom)).await
+        let Group { inbox, join_id, .. } = &self.group;
+        self.event_receiver.next(|| inbox.call(*join_id, GroupCall::MadeRoom)).await
     }
 
     /// Says that the caller has durably replaced its state with one at `index`, earlier or later.
     /// The next entry follows that. If the log was cut beyond it, an import comes first.
     pub fn restart_after(&mut self, index: u64) {
-        self.inlet.epoch += 1;
-        let call = Call::RestartAfter { index, epoch: self.inlet.epoch };
-        self.group.inbox.call(self.group.seat, call);
+        self.event_receiver.epoch += 1;
+        let call = GroupCall::RestartAfter { index, epoch: self.event_receiver.epoch };
+        self.group.inbox.call(self.group.join_id, call);
     }
 }

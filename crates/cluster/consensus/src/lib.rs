@@ -17,28 +17,31 @@
 //! the log can be cut, and a member that the log can no longer help pulls a peer's checkpoint.
 //!
 //! The caller also names the members that a group should have, and its leader gets there one safe
-//! step at a time (`member/steering.rs`).
+//! step at a time (`member/conf_change.rs`).
 
+mod checkpoint_transfer;
 mod consensus;
-mod disk;
 mod driver;
 mod events;
 mod group;
+mod log_store;
 mod member;
-mod transfer;
 mod types;
 
+pub use checkpoint_transfer::{CheckpointExport, FetchedCheckpoint};
 pub use consensus::Consensus;
-pub use disk::Failure;
-pub use events::{Event, Import};
+pub use events::{CheckpointImport, Event};
 pub use group::{Events, Group};
-pub use transfer::{Export, Fetched};
+pub use log_store::LogFailure;
 pub use types::{
-    Confirmed, Entry, Error, GroupId, MemberProgress, NotLeader, Options, Origin, Progress,
-    ProposeError, Status,
+    Entry, Error, GroupId, MemberProgress, NotLeader, Options, Progress, ProposeError, ReadIndex,
+    StartMode, Status,
 };
 
 /// The rejoin rule by itself, so that a model checker can run the real thing.
-pub mod rule {
-    pub use crate::member::{Outlook, Pledge, Point, Rejoin, Report, Role, outlook};
+pub mod rejoin_rule {
+    pub use crate::member::{
+        KnownMembership, LogId, PairingPromise, RejoinReport, RejoinRole, RejoinState,
+        known_membership,
+    };
 }

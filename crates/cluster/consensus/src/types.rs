@@ -36,18 +36,18 @@ pub struct Options {
     pub slack_bytes: u64,
     /// How fast checkpoints may be copied to this process, and how fast from it. 0 is no limit,
     /// and less than 64 KiB counts as that.
-    pub copy_bytes_a_second: u64,
+    pub copy_bytes_per_second: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Options { return_to_preferred: true, slack_bytes: 16 << 20, copy_bytes_a_second: 0 }
+        Options { return_to_preferred: true, slack_bytes: 16 << 20, copy_bytes_per_second: 0 }
     }
 }
 
 /// What the caller knows of this member's past in a group.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Origin {
+pub enum StartMode {
     /// It is one of the founders and surely never took part, so it has no promises to keep.
     New,
     /// It may have taken part, and its disk may not say so. It starts as a suspect.
@@ -73,7 +73,7 @@ pub struct Entry {
 
 /// Proof that this member still led at some moment after it was asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Confirmed {
+pub struct ReadIndex {
     /// The term in which it led.
     pub term: u64,
     /// Everything committed before it was asked is at or before this index.
@@ -107,7 +107,7 @@ pub struct Progress {
     /// Whether this member has pledged to work with one other only, because the third was down.
     pub is_paired: bool,
     /// Whether it holds its partner's pledge, so that the partner could rejoin after a restart.
-    pub holds_pledge: bool,
+    pub holds_promise: bool,
     /// On a leader, every member, itself included. Elsewhere it is empty.
     pub members: Vec<MemberProgress>,
 }

@@ -15,22 +15,22 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use snapdex_consensus::{Consensus, Error, Options};
+use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::status::DiskState;
-use snapdex_protocol::upkeep::CheckDisk;
 use snapdex_protocol::{Member, Network, write_atomically};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use crate::Disk;
-use crate::space::try_out;
+use crate::DiskMonitor;
+use crate::space::test_write;
 
 const LOG: &str = "log";
 const SET_ASIDE: &str = "damaged";
 /// Present from when a store sets its log aside until it has caught up.
 const REFILLING: &str = "refilling";
-const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-impl Disk {
+impl DiskMonitor {
     /// Opens the process's log. One that is damaged is set aside for an empty one, if that is safe.
     pub async fn open_log(&self, network: &Network, options: Options) -> Result<Consensus> {
         let me = self.0.me;
@@ -39,9 +39,9 @@ impl Disk {
         let consensus = match open() {
             Err(damage @ Error::Damaged { .. }) => {
                 // A disk that fails can make a sound log look damaged.
-                block_in_place(|| try_out(&self.0.dir))?;
+                block_in_place(|| test_write(&self.0.dir))?;
                 self.note_damage(&damage.to_string());
-                self.wait_until_log_may_go(network, &damage).await?;
+                self.wait_until_log_is_redundant(network, &damage).await?;
                 self.set_aside(&dir)?;
                 open()?
             }
@@ -88,7 +88,7 @@ impl Disk {
         [&folder, &self.0.dir].into_iter().try_for_each(|dir| fs::File::open(dir)?.sync_all())
     }
 
-    async fn wait_until_log_may_go(&self, network: &Network, damage: &Error) -> Result<()> {
+    async fn wait_until_log_is_redundant(&self, network: &Network, damage: &Error) -> Result<()> {
         let cluster = &self.0.cluster;
         let is_store = cluster.stores.iter().any(|store| store.id() == self.0.me);
         match (is_store, cluster.stores.len(), network.nodes().len()) {
@@ -114,10 +114,10 @@ impl Disk {
 async fn others_have_logs(network: &Network, stores: &[Member]) {
     let outside_a_majority = (stores.len() - 1) / 2;
     loop {
-        let reports = network.survey(stores, &CheckDisk, 4 * SURVEY_INTERVAL).await;
+        let reports = network.call_all(stores, &CheckDisk, 4 * POLL_INTERVAL).await;
         if reports.values().filter(|report| report.has_log).count() > outside_a_majority {
             return;
         }
-        sleep(SURVEY_INTERVAL).await;
+        sleep(POLL_INTERVAL).await;
     }
 }

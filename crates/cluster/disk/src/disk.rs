@@ -9,28 +9,28 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
 use snapdex_consensus::Consensus;
+use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::status::{DiskReport, DiskState};
-use snapdex_protocol::upkeep::CheckDisk;
-use snapdex_protocol::{Cluster, Folder, MemberId, Router};
+use snapdex_protocol::{Cluster, DataFolder, MemberId, Router};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::space::{Space, try_out};
+use crate::space::{FreeSpace, test_write};
 
 const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A fault that the trial does not show must not make the process spin.
-const SHORTEST_LIFE: Duration = Duration::from_secs(5);
+const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(5);
 /// A part may end because the log has failed a moment before we hear of that.
 const GRACE: Duration = Duration::from_millis(200);
 
 /// The disk under a process's folder.
 #[derive(Clone)]
-pub struct Disk(pub(crate) Arc<Shared>);
+pub struct DiskMonitor(pub(crate) Arc<DiskShared>);
 
-pub(crate) struct Shared {
+pub(crate) struct DiskShared {
     pub dir: PathBuf,
     pub me: MemberId,
     pub cluster: Cluster,
@@ -45,15 +45,15 @@ pub(crate) struct Shared {
     pub scrubbing: Mutex<()>,
 }
 
-impl Disk {
+impl DiskMonitor {
     /// The disk of the member `me`, whose peers reach it at `listener`.
     pub fn new(
-        folder: &Folder,
+        folder: &DataFolder,
         cluster: &Cluster,
         me: MemberId,
         listener: &TcpListener,
-    ) -> io::Result<Disk> {
-        let disk = Disk(Arc::new(Shared {
+    ) -> io::Result<DiskMonitor> {
+        let disk = DiskMonitor(Arc::new(DiskShared {
             dir: folder.path().into(),
             me,
             cluster: cluster.clone(),
@@ -72,21 +72,21 @@ impl Disk {
         let listener = self.0.listener.lock().await.take().context("it is supervised already")?;
         let living = async {
             if let Err(error) = process.await {
-                self.absorb(error).await?;
+                self.ignore_if_disk_failed(error).await?;
             }
-            self.stand_by(&listener).await
+            self.serve_disk_status(&listener).await
         };
         tokio::select! {
             ended = living => ended,
-            ended = self.stand_by_while_damaged(&listener) => ended,
+            ended = self.serve_status_while_damaged(&listener) => ended,
             () = self.recovery() => Ok(()),
         }
     }
 
     /// Runs one part of the process. If the disk is its undoing, the other parts go on without it.
-    pub async fn outlive(self, part: impl Future<Output = Result<()>>) -> Result<()> {
+    pub async fn run_component(self, part: impl Future<Output = Result<()>>) -> Result<()> {
         let Err(error) = part.await else { return Ok(()) };
-        self.absorb(error).await?;
+        self.ignore_if_disk_failed(error).await?;
         std::future::pending().await
     }
 
@@ -119,8 +119,8 @@ impl Disk {
 
     /// How much a merge or a checkpoint may write.
     pub fn room_bytes(&self) -> u64 {
-        let space = Space::of(&self.0.dir).ok().filter(|_| self.state() != DiskState::Failed);
-        space.map_or(0, Space::room_bytes)
+        let space = FreeSpace::of(&self.0.dir).ok().filter(|_| self.state() != DiskState::Failed);
+        space.map_or(0, FreeSpace::room_bytes)
     }
 
     /// Adds to the reserve what the process must write before it can free anything.
@@ -148,24 +148,24 @@ impl Disk {
     }
 
     /// Answers for the disk alone, for as long as the future lives.
-    async fn stand_by(&self, listener: &OwnedFd) -> Result<()> {
+    async fn serve_disk_status(&self, listener: &OwnedFd) -> Result<()> {
         let listener = TcpListener::from_std(listener.try_clone()?.into())?;
         self.routes(Router::of(self.0.me)).serve(listener, &self.0.cluster).await;
         Ok(())
     }
 
-    async fn stand_by_while_damaged(&self, listener: &OwnedFd) -> Result<()> {
+    async fn serve_status_while_damaged(&self, listener: &OwnedFd) -> Result<()> {
         let mut report = self.subscribe();
         report.wait_for(|now| now.state == DiskState::Damaged).await?;
         tokio::select! {
-            ended = self.stand_by(listener) => ended?,
+            ended = self.serve_disk_status(listener) => ended?,
             _ = report.wait_for(|now| now.state != DiskState::Damaged) => {}
         }
         std::future::pending().await
     }
 
     /// Gives the error back, unless the disk is to blame for it.
-    async fn absorb(&self, error: Error) -> Result<()> {
+    async fn ignore_if_disk_failed(&self, error: Error) -> Result<()> {
         if error
             .chain()
             .any(|cause| cause.downcast_ref().and_then(io::Error::raw_os_error).is_some())
@@ -179,7 +179,7 @@ impl Disk {
 
     /// Watches the disk until it has failed, and works again.
     async fn recovery(&self) {
-        let earliest = Instant::now() + SHORTEST_LIFE;
+        let earliest = Instant::now() + MIN_RESTART_INTERVAL;
         while self.state() != DiskState::Failed {
             sleep(MEASURE_INTERVAL).await;
             let disk = self.clone();
@@ -190,7 +190,7 @@ impl Disk {
             let disk = self.clone();
             let trial = spawn_blocking(move || {
                 disk.measure();
-                try_out(&disk.0.dir)
+                test_write(&disk.0.dir)
             });
             if let Ok(Ok(())) = trial.await {
                 return tracing::warn!("the disk works again, so the process starts again");
@@ -199,7 +199,7 @@ impl Disk {
     }
 
     fn measure(&self) {
-        let space = match Space::of(&self.0.dir) {
+        let space = match FreeSpace::of(&self.0.dir) {
             Ok(space) => space,
             Err(error) => {
                 return self.fail(format!("cannot use {}: {error}", self.0.dir.display()));
@@ -210,14 +210,14 @@ impl Disk {
             report.free_bytes = space.free_bytes;
             report.reserve_bytes = space.reserve_bytes + kept_bytes;
             (report.state, report.reason) = match report.state {
-                DiskState::Sound if space.is_low(kept_bytes, false) => {
+                DiskState::Healthy if space.is_low(kept_bytes, false) => {
                     let reason = format!("less than {} MiB is free", report.reserve_bytes >> 20);
                     tracing::error!("taking no more data until the disk has room: {reason}");
                     (DiskState::Low, Some(reason))
                 }
                 DiskState::Low if !space.is_low(kept_bytes, true) => {
                     tracing::info!("the disk has room again");
-                    (DiskState::Sound, None)
+                    (DiskState::Healthy, None)
                 }
                 _ => return false,
             };

@@ -20,6 +20,6 @@ mod restart;
 mod scrub;
 mod space;
 
-pub use disk::Disk;
-pub use restart::Restart;
-pub use scrub::Damage;
+pub use disk::DiskMonitor;
+pub use restart::ProcessRestart;
+pub use scrub::DamagedFile;

@@ -12,18 +12,18 @@ use std::sync::OnceLock;
 use nix::libc;
 use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
 
-static ARMED: OnceLock<Restart> = OnceLock::new();
+static ARMED: OnceLock<ProcessRestart> = OnceLock::new();
 
 /// The command that this process was started by, ready for a signal handler to run.
-pub struct Restart {
+pub struct ProcessRestart {
     program: CString,
     /// Ends with a null.
     arguments: Vec<Option<&'static c_char>>,
 }
 
-impl Restart {
+impl ProcessRestart {
     /// Notes the command, and has it run on SIGBUS.
-    pub fn arm() -> io::Result<&'static Restart> {
+    pub fn arm() -> io::Result<&'static ProcessRestart> {
         let text = |text: OsString| CString::new(text.into_vec());
         let mut arguments = Vec::new();
         for argument in std::env::args_os() {
@@ -33,7 +33,7 @@ impl Restart {
         }
         arguments.push(None);
         let program = text(std::env::current_exe()?.into())?;
-        let restart = ARMED.get_or_init(|| Restart { program, arguments });
+        let restart = ARMED.get_or_init(|| ProcessRestart { program, arguments });
         // A signal that is blocked while it is handled would stay so in the next life.
         let handler = SigHandler::Handler(on_bus_error);
         let action = SigAction::new(handler, SaFlags::SA_NODEFER, SigSet::empty());
@@ -54,6 +54,6 @@ extern "C" fn on_bus_error(_: c_int) {
     let said = b"error: a mapped file was cut short or cannot be read; starting again\n";
     // SAFETY: the bytes are there to be read.
     unsafe { libc::write(libc::STDERR_FILENO, said.as_ptr().cast(), said.len()) };
-    ARMED.get().map(Restart::run);
+    ARMED.get().map(ProcessRestart::run);
     std::process::abort();
 }

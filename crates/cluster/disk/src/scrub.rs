@@ -13,19 +13,19 @@ use std::time::Duration;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::Disk;
+use crate::DiskMonitor;
 
 /// For the whole process: about 28 GB an hour.
-const BYTES_A_SECOND: f64 = 8e6;
+const BYTES_PER_SECOND: f64 = 8e6;
 const CHUNK_BYTES: usize = 512 << 10;
 /// What reading around the cache needs of a buffer.
 const ALIGNMENT_BYTES: usize = 4096;
 const SUM_BYTES: u64 = 4;
-const REST: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_secs(5);
 
 /// A file that is not what was written.
 #[derive(Debug)]
-pub struct Damage {
+pub struct DamagedFile {
     /// The file.
     pub path: PathBuf,
     /// A sentence that names it, and says what is wrong.
@@ -33,7 +33,7 @@ pub struct Damage {
 }
 
 /// One file, part of the way through.
-struct Reading {
+struct ChecksumReader {
     file: File,
     size_bytes: u64,
     offset_bytes: u64,
@@ -41,16 +41,16 @@ struct Reading {
     found_sum: Vec<u8>,
 }
 
-impl Disk {
+impl DiskMonitor {
     /// Rests, and then checks `files`. A file that is deleted in the
     /// meantime counts as damaged, so the caller must see whether it still wants it.
-    pub async fn scrub(&self, files: Vec<PathBuf>) -> Vec<Damage> {
-        sleep(REST).await;
+    pub async fn scrub(&self, files: Vec<PathBuf>) -> Vec<DamagedFile> {
+        sleep(PAUSE).await;
         let (_turn, mut found) = (self.0.scrubbing.lock().await, Vec::new());
         for path in files {
             if let Some(error) = verify(&path).await.err().filter(is_damage) {
                 let description = format!("{} is damaged: {error}", path.display());
-                found.push(Damage { path, description });
+                found.push(DamagedFile { path, description });
             }
         }
         found
@@ -59,12 +59,12 @@ impl Disk {
 
 async fn verify(path: &Path) -> io::Result<()> {
     let path = path.to_owned();
-    let mut reading = spawn_blocking(move || Reading::open(&path)).await??;
+    let mut reading = spawn_blocking(move || ChecksumReader::open(&path)).await??;
     while reading.offset_bytes < reading.size_bytes {
         let before_bytes = reading.offset_bytes;
         reading = spawn_blocking(|| reading.advance()).await??;
         let read_bytes = reading.offset_bytes - before_bytes;
-        sleep(Duration::from_secs_f64(read_bytes as f64 / BYTES_A_SECOND)).await;
+        sleep(Duration::from_secs_f64(read_bytes as f64 / BYTES_PER_SECOND)).await;
     }
     match reading.found_sum == reading.sum.finalize().to_le_bytes() {
         true => Ok(()),
@@ -72,15 +72,15 @@ async fn verify(path: &Path) -> io::Result<()> {
     }
 }
 
-impl Reading {
-    fn open(path: &Path) -> io::Result<Reading> {
+impl ChecksumReader {
+    fn open(path: &Path) -> io::Result<ChecksumReader> {
         let uncached = File::options().read(true).custom_flags(nix::libc::O_DIRECT).open(path);
         let file = uncached.or_else(|_| File::open(path))?;
         let (size_bytes, (sum, found_sum)) = (file.metadata()?.len(), Default::default());
-        Ok(Reading { file, size_bytes, offset_bytes: 0, sum, found_sum })
+        Ok(ChecksumReader { file, size_bytes, offset_bytes: 0, sum, found_sum })
     }
 
-    fn advance(mut self) -> io::Result<Reading> {
+    fn advance(mut self) -> io::Result<ChecksumReader> {
         let mut buffer = vec![0; CHUNK_BYTES + ALIGNMENT_BYTES];
         let start = buffer.as_ptr().align_offset(ALIGNMENT_BYTES);
         let chunk = &mut buffer[start..][..CHUNK_BYTES];
@@ -105,7 +105,7 @@ fn is_damage(error: &io::Error) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use snapdex_protocol::write_summed;
+    use snapdex_protocol::write_checksummed;
 
     use super::*;
 
@@ -114,7 +114,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("file");
         for size in [1, CHUNK_BYTES - 4, CHUNK_BYTES - 2, CHUNK_BYTES + 1] {
-            write_summed(&path, &vec![7; size]).unwrap();
+            write_checksummed(&path, &vec![7; size]).unwrap();
             verify(&path).await.unwrap();
             let sound = std::fs::read(&path).unwrap();
             let flipped = |at: usize| [&sound[..at], &[!sound[at]], &sound[at + 1..]].concat();

@@ -5,26 +5,29 @@ use std::io::{self, Write};
 use std::path::Path;
 
 /// The reserve is one part in this many of the file system, within these bounds.
-const RESERVE_SHARE: u64 = 20;
+const RESERVE_DIVISOR: u64 = 20;
 const MIN_RESERVE_BYTES: u64 = 8 << 20;
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 const TRIAL_BYTES: usize = 256 << 10;
 
 /// A file system at one moment.
 #[derive(Clone, Copy)]
-pub struct Space {
+pub struct FreeSpace {
     pub free_bytes: u64,
     pub reserve_bytes: u64,
 }
 
-impl Space {
-    pub fn of(dir: &Path) -> io::Result<Space> {
+impl FreeSpace {
+    pub fn of(dir: &Path) -> io::Result<FreeSpace> {
         let figures = nix::sys::statvfs::statvfs(dir)?;
         let bytes = |blocks: u64| blocks.saturating_mul(figures.fragment_size());
-        let share = bytes(figures.blocks()) / RESERVE_SHARE;
+        let share = bytes(figures.blocks()) / RESERVE_DIVISOR;
         // A file system that gives no size is not thereby full.
         let free_bytes = if share == 0 { u64::MAX } else { bytes(figures.blocks_available()) };
-        Ok(Space { free_bytes, reserve_bytes: share.clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES) })
+        Ok(FreeSpace {
+            free_bytes,
+            reserve_bytes: share.clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES),
+        })
     }
 
     /// A disk that `was_low` must gain a little more than it lost, lest it flicker.
@@ -40,8 +43,8 @@ impl Space {
 }
 
 /// Fails unless `dir` has room to start a process in, and takes a write and an fsync.
-pub fn try_out(dir: &Path) -> io::Result<()> {
-    let space = Space::of(dir)?;
+pub fn test_write(dir: &Path) -> io::Result<()> {
+    let space = FreeSpace::of(dir)?;
     if space.free_bytes < space.reserve_bytes / 4 {
         return Err(nix::Error::ENOSPC.into());
     }

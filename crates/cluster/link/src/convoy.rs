@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_mvcc::Serial;
-use snapdex_protocol::latency::Stage;
+use snapdex_protocol::latency::CommitStage;
 
 use crate::gathering::{Gathering, Presence};
 use crate::stream::Stream;
@@ -22,7 +22,7 @@ pub struct Convoy(Gathering<Vec<(Arc<Stream>, Serial)>>);
 
 impl Convoy {
     pub fn new() -> Convoy {
-        Convoy(Gathering::new(LONGEST_WAIT, Stage::ShardsQueue))
+        Convoy(Gathering::new(LONGEST_WAIT, CommitStage::ShardsQueue))
     }
 
     /// Has each stream sent up to its serial with the next convoy.

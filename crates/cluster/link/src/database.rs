@@ -6,19 +6,20 @@ use std::time::Duration;
 use async_trait::async_trait;
 use snapdex_mvcc::Position;
 use snapdex_protocol::Router;
-use snapdex_protocol::latency::{Latencies, ReadLatencies};
+use snapdex_protocol::latency::{CommitLatencies, ReadLatencies};
+use snapdex_protocol::maintenance::{CleanUp, CleanupProgress};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    Describe, Fresh, Grant, Lease, ListPins, Pin, ReadFeed, Refusal, ReleasePin, Resolve,
-    SetCleanup, SettleHorizon, Terms, Unpin,
+    AdvanceHorizon, DatabaseError, GetFreshSnapshot, GetStoreReport, HorizonLease, LeaseReply,
+    ListPins, PinSnapshot, ReadFeed, ReleasePin, ResolveToken, SearchSnapshot, SetCleanup,
+    UnpinSnapshots,
 };
 use snapdex_protocol::to_node::LONG_POLL;
-use snapdex_protocol::upkeep::{CleanUp, Cleaned};
 
 use crate::{Feed, Trim};
 
 /// One process of a database, leader or not. One that does not lead answers
-/// [`Refusal::NotLeading`].
+/// [`DatabaseError::NotLeading`].
 ///
 /// Whatever concerns snapshots must be answered only after confirming, with a round begun after
 /// the call, that this process still leads: a deposed leader's idea of the present is stale.
@@ -31,34 +32,38 @@ pub trait Database: Send + Sync + 'static {
     fn feed(&self) -> &Feed;
 
     /// A snapshot with every commit that has been acknowledged or seen. The feed has reached it.
-    async fn fresh(&self) -> Result<Grant, Refusal>;
+    async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError>;
 
     /// The snapshot behind an open token. A pin is kept for at least `keep_alive` longer.
-    async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant, Refusal>;
+    async fn resolve(
+        &self,
+        token: &str,
+        keep_alive: Option<Duration>,
+    ) -> Result<SearchSnapshot, DatabaseError>;
 
     /// Durably pins a fresh snapshot, if `index` exists, and returns its token.
-    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, Refusal>;
+    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, DatabaseError>;
 
     /// Durably releases pins, if they are open.
-    async fn unpin(&self, tokens: &[String]) -> Result<(), Refusal>;
+    async fn unpin(&self, tokens: &[String]) -> Result<(), DatabaseError>;
 
     /// The open pins, oldest first.
-    async fn list_pins(&self) -> Result<Vec<PinStatus>, Refusal>;
+    async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError>;
 
     /// Durably releases the pin with this id, if it is open.
-    async fn release_pin(&self, id: u64) -> Result<(), Refusal>;
+    async fn release_pin(&self, id: u64) -> Result<(), DatabaseError>;
 
     /// Notes a node's lease, in its [`Leases`](crate::Leases).
-    async fn renew(&self, lease: Lease) -> Result<Terms, Refusal>;
+    async fn renew(&self, lease: HorizonLease) -> Result<LeaseReply, DatabaseError>;
 
     /// Moves the horizon as far as it can go, and returns a position by which the feed has it.
-    async fn settle_horizon(&self) -> Result<Position, Refusal>;
+    async fn settle_horizon(&self) -> Result<Position, DatabaseError>;
 
     /// Durably turns cleanup on or off.
-    async fn set_cleanup(&self, automatic: bool) -> Result<(), Refusal>;
+    async fn set_cleanup(&self, automatic: bool) -> Result<(), DatabaseError>;
 
     /// Cleans this process's own rows, leader or not, once it has reached `through`.
-    async fn clean_up(&self, through: Position) -> Cleaned;
+    async fn clean_up(&self, through: Position) -> CleanupProgress;
 
     /// Lets every process of the database [`Feed::trim`] its feed. Failing does no harm.
     async fn trim_feed(&self, trim: Trim);
@@ -70,29 +75,29 @@ pub trait Database: Send + Sync + 'static {
 /// Adds the answers to everything that nodes ask of a database.
 pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
     router
-        .request_with(&database, async |db, Fresh| db.fresh().await)
-        .request_with(&database, async |db, Resolve { token, keep_alive }| {
+        .request_with(&database, async |db, GetFreshSnapshot| db.fresh().await)
+        .request_with(&database, async |db, ResolveToken { token, keep_alive }| {
             db.resolve(&token, keep_alive).await
         })
-        .request_with(&database, async |db, Pin { index, keep_alive }| {
+        .request_with(&database, async |db, PinSnapshot { index, keep_alive }| {
             db.pin(&index, keep_alive).await
         })
-        .request_with(&database, async |db, Unpin { tokens }| db.unpin(&tokens).await)
+        .request_with(&database, async |db, UnpinSnapshots { tokens }| db.unpin(&tokens).await)
         .request_with(&database, async |db, ListPins| db.list_pins().await)
         .request_with(&database, async |db, ReleasePin { id }| db.release_pin(id).await)
-        .request_with(&database, async |db, lease: Lease| db.renew(lease).await)
-        .request_with(&database, async |db, SettleHorizon| db.settle_horizon().await)
+        .request_with(&database, async |db, lease: HorizonLease| db.renew(lease).await)
+        .request_with(&database, async |db, AdvanceHorizon| db.settle_horizon().await)
         .request_with(&database, async |db, SetCleanup { automatic }| {
             db.set_cleanup(automatic).await
         })
         .request_with(&database, async |db, CleanUp { through }| {
             db.clean_up(through.unwrap_or_default()).await
         })
-        .request(async |ReadLatencies| Latencies::of_this_process())
-        .request_with(&database, async |db, Describe| db.describe().await)
+        .request(async |ReadLatencies| CommitLatencies::of_this_process())
+        .request_with(&database, async |db, GetStoreReport| db.describe().await)
         .request_with(&database, async |db, ReadFeed { after, shards }| {
             if !db.is_leading() {
-                return Err(Refusal::NotLeading);
+                return Err(DatabaseError::NotLeading);
             }
             let _ = tokio::time::timeout(LONG_POLL, db.feed().passes(after)).await;
             Ok(db.feed().read(after, shards))

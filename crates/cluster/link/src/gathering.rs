@@ -17,7 +17,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_protocol::latency::Stage;
+use snapdex_protocol::latency::CommitStage;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -30,7 +30,7 @@ const MOST_SPACING: Duration = Duration::from_millis(2);
 pub struct Gathering<T> {
     longest_wait: Duration,
     /// Where the wait of each batch's first item is counted.
-    stage: Stage,
+    stage: CommitStage,
     waiting: Mutex<Waiting<T>>,
     stirred: Arc<Notify>,
 }
@@ -59,7 +59,7 @@ struct Waiting<T> {
 
 impl<T> Gathering<T> {
     /// An empty queue, in which no batch is waited for longer than `longest_wait` after it left.
-    pub fn new(longest_wait: Duration, stage: Stage) -> Self {
+    pub fn new(longest_wait: Duration, stage: CommitStage) -> Self {
         let stirred = Arc::new(Notify::new());
         let waiting = Waiting {
             items: VecDeque::new(),
@@ -163,7 +163,7 @@ mod tests {
 
     /// A queue from which a batch of two has just left.
     fn behind_a_batch() -> (Gathering<usize>, [Presence; 2]) {
-        let gathering = Gathering::new(LONGEST_WAIT, Stage::LogQueue);
+        let gathering = Gathering::new(LONGEST_WAIT, CommitStage::LogQueue);
         let present = [0, 1].map(|item| gathering.push(item));
         assert_eq!(at_once(&gathering), Some(vec![0, 1]));
         (gathering, present)
@@ -171,7 +171,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_lone_caller_never_waits() {
-        let gathering = Gathering::new(LONGEST_WAIT, Stage::LogQueue);
+        let gathering = Gathering::new(LONGEST_WAIT, CommitStage::LogQueue);
         for item in 0..3 {
             let _present = gathering.push(item);
             assert_eq!(at_once(&gathering), Some(vec![item]));
@@ -212,7 +212,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn what_does_not_fit_follows_at_once() {
-        let gathering = Gathering::new(LONGEST_WAIT, Stage::LogQueue);
+        let gathering = Gathering::new(LONGEST_WAIT, CommitStage::LogQueue);
         let _present: Vec<_> = (0..5).map(|item| gathering.push(item)).collect();
         assert_eq!(gathering.next(|item| *item == 2).now_or_never(), Some(vec![0, 1, 2]));
         assert_eq!(at_once(&gathering), Some(vec![3, 4]));

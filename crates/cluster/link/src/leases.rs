@@ -13,24 +13,25 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use snapdex_mvcc::Position;
 use snapdex_protocol::status::OpenSnapshot;
-use snapdex_protocol::to_database::{LEASE, Lease};
+use snapdex_protocol::to_database::{HorizonLease, LEASE};
 use snapdex_protocol::{Member, MemberId, Network};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One incarnation's record of the leases, and of when each was renewed.
-pub struct Leases(Mutex<HashMap<MemberId, (Lease, Instant)>>);
+pub struct Leases(Mutex<HashMap<MemberId, (HorizonLease, Instant)>>);
 
 impl Leases {
     /// Waits out the leases of the last incarnation, which left the horizon at `horizon`: every
     /// node is taken to hold it there until the node says otherwise.
     pub fn inherit(nodes: &[Member], horizon: Position, now: Instant) -> Leases {
-        let inherited = |node| (node, (Lease { node, oldest: horizon, searching_for: None }, now));
+        let inherited =
+            |node| (node, (HorizonLease { node, oldest: horizon, searching_for: None }, now));
         Leases(Mutex::new(nodes.iter().map(|node| inherited(node.id())).collect()))
     }
 
     /// Replaces a node's lease. One that has run out is forgotten, since its node may have left.
-    pub fn renew(&self, lease: Lease, now: Instant) {
+    pub fn renew(&self, lease: HorizonLease, now: Instant) {
         let mut leases = self.0.lock();
         leases.retain(|_, (_, renewed)| now.duration_since(*renewed) < LEASE);
         leases.insert(lease.node, (lease, now));
@@ -47,18 +48,18 @@ impl Leases {
 
     /// The oldest fresh search that is known to be running, as an operator sees it.
     pub fn oldest_search(&self, network: &Network) -> Option<OpenSnapshot> {
-        let Lease { node, oldest, searching_for } = self.oldest(Instant::now())?;
+        let HorizonLease { node, oldest, searching_for } = self.oldest(Instant::now())?;
         let holder = format!("a fresh search on {}", network.name_of(node));
         Some(OpenSnapshot { position: oldest, holder, age_seconds: searching_for?.as_secs() })
     }
 
     /// The lease that reaches furthest back, of those that have not run out.
-    pub fn oldest(&self, now: Instant) -> Option<Lease> {
+    pub fn oldest(&self, now: Instant) -> Option<HorizonLease> {
         let leases = self.0.lock();
         let aged = leases.values().map(|(lease, renewed)| (lease, now.duration_since(*renewed)));
         let (lease, age) = aged.filter(|(_, age)| *age < LEASE).min_by_key(|(l, _)| l.oldest)?;
         let searching_for = lease.searching_for.map(|then| Duration::saturating_add(then, age));
-        Some(Lease { searching_for, ..*lease })
+        Some(HorizonLease { searching_for, ..*lease })
     }
 }
 
@@ -75,13 +76,19 @@ mod tests {
         let leases = Leases::inherit(&nodes, Position(5), start);
         let oldest = |after| leases.oldest(start + after).map(|lease| lease.oldest.0);
 
-        leases.renew(Lease { node, oldest: Position(9), searching_for: None }, start + LEASE / 2);
+        leases.renew(
+            HorizonLease { node, oldest: Position(9), searching_for: None },
+            start + LEASE / 2,
+        );
         assert_eq!(oldest(LEASE / 2), Some(5));
         assert_eq!(oldest(LEASE), Some(9));
         assert_eq!(oldest(LEASE * 2), None);
 
-        let joined =
-            Lease { node: MemberId::of("joined"), oldest: Position(11), searching_for: None };
+        let joined = HorizonLease {
+            node: MemberId::of("joined"),
+            oldest: Position(11),
+            searching_for: None,
+        };
         leases.renew(joined, start + LEASE * 2);
         assert_eq!(oldest(LEASE * 2), Some(11));
     }

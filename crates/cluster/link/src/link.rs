@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_mvcc::{Generation, Incarnation, Serial, Snapshot, Writer};
-use snapdex_protocol::map::{ClusterMap, Subject};
+use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{NodeReport, ReplicaReport};
-use snapdex_protocol::to_node::{ChangeMap, Report, Search};
+use snapdex_protocol::to_node::{ChangeMap, GetNodeReport, SearchAtSnapshot};
 use snapdex_protocol::{MemberId, Network};
 use snapdex_schema::{ErrorKind, IndexDefinition, Result};
 use tokio::runtime::Handle;
@@ -119,7 +119,7 @@ impl Link {
         let start = self.0.database.feed().head();
         let add = ChangeMap::Add { generation, definition: definition.clone(), start };
         let map = self.0.nodes.change_map(&add).await?;
-        if map.layouts.get(&generation).is_none_or(|layout| layout.definition != definition) {
+        if map.routings.get(&generation).is_none_or(|layout| layout.definition != definition) {
             return Err(ErrorKind::Unavailable.because(
                 "the search cluster has heard from a later incarnation of the database; if the \
                  database was restored or emptied, empty the nodes' folders too",
@@ -145,7 +145,7 @@ impl Link {
         snapshot: Snapshot,
         body: &str,
     ) -> Result<String> {
-        self.0.nodes.search(&Search { generation, body: body.into(), snapshot }).await
+        self.0.nodes.search(&SearchAtSnapshot { generation, body: body.into(), snapshot }).await
     }
 
     /// The generations to which nothing can commit any more, because a shard has lost changes.
@@ -186,11 +186,11 @@ impl Shared {
         let mut retention = Retention::default();
         let mut trimmed = Trim::default();
         let network = &self.nodes.network;
-        let report = Report::default();
+        let report = GetNodeReport::default();
         loop {
             let _ = timeout(UPKEEP_INTERVAL, self.dropped_one.notified()).await;
             let reports =
-                network.survey(&self.nodes.map.get().nodes(), &report, UPKEEP_INTERVAL).await;
+                network.call_all(&self.nodes.map.get().nodes(), &report, UPKEEP_INTERVAL).await;
 
             // No generation is on its way into the map while we decide.
             let not_adding = self.last_generation.lock().await;
@@ -224,7 +224,7 @@ impl Shared {
             false => Serial(0),
         };
         for stream in self.indexes.lock().values().flat_map(|index| index.streams()) {
-            let hosts = map.hosts(Subject::Shard(stream.shard()));
+            let hosts = map.member_nodes(ReplicaGroup::Shard(stream.shard()));
             let reports = hosts.iter().map(|&node| replicas.get(&(stream.shard(), node)).copied());
             let serials = reports.clone().map(|report| report.map_or(Serial(0), serial));
             stream.note_replicated(Replicated {
@@ -238,7 +238,7 @@ impl Shared {
     fn split_map(&self) -> (ClusterMap, Vec<Generation>) {
         let mut map = Arc::unwrap_or_clone(self.nodes.map.get());
         let wanted = self.indexes.lock();
-        let unwanted = map.layouts.extract_if(.., |generation, _| {
+        let unwanted = map.routings.extract_if(.., |generation, _| {
             self.may_drop(*generation) && !wanted.contains_key(generation)
         });
         let unwanted = unwanted.map(|(generation, _)| generation).collect();

@@ -9,9 +9,9 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use snapdex_mvcc::Generation;
-use snapdex_protocol::map::{ClusterMap, Layout, Subject};
-use snapdex_protocol::to_node::{ChangeMap, NotLeader, Ping, Search};
-use snapdex_protocol::{Canvass, Channel, MapCopy, Member, MemberId, Network, Request};
+use snapdex_protocol::map::{ClusterMap, IndexRouting, ReplicaGroup};
+use snapdex_protocol::to_node::{ChangeMap, NotLeader, Ping, SearchAtSnapshot};
+use snapdex_protocol::{CachedMap, Channel, LeaderLookup, Member, MemberId, Network, Request};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,13 +27,13 @@ pub struct Nodes {
     pub network: Network,
     /// The same peers, on the channel for searches.
     searches: Network,
-    pub map: MapCopy,
+    pub map: CachedMap,
     next_coordinator: AtomicUsize,
 }
 
 /// Finds, and then remembers, the leader of a Raft group, whose members may change.
 pub struct Leader {
-    subject: Subject,
+    subject: ReplicaGroup,
     guess: Mutex<Option<MemberId>>,
 }
 
@@ -42,16 +42,16 @@ impl Nodes {
         Nodes {
             searches: network.on(Channel::Search),
             network,
-            map: MapCopy::default(),
+            map: CachedMap::default(),
             next_coordinator: AtomicUsize::new(0),
         }
     }
 
     /// Waits until the map says where `generation` lives.
-    pub async fn layout(&self, generation: Generation) -> Arc<Layout> {
+    pub async fn layout(&self, generation: Generation) -> Arc<IndexRouting> {
         let mut map = self.map.subscribe();
         loop {
-            if let Some(layout) = map.borrow_and_update().layouts.get(&generation) {
+            if let Some(layout) = map.borrow_and_update().routings.get(&generation) {
                 return layout.clone();
             }
             let _ = map.changed().await;
@@ -60,7 +60,7 @@ impl Nodes {
 
     /// Has the map's leader make a change, and returns a map from after it.
     pub async fn change_map(&self, change: &ChangeMap) -> Result<Arc<ClusterMap>> {
-        let leader = Leader::of(Subject::Map);
+        let leader = Leader::of(ReplicaGroup::Map);
         let map = timeout(PATIENCE, leader.call(self, change)).await.map_err(|_| {
             ErrorKind::Unavailable.because(
                 "the search cluster's map has no leader; run `snapdex status` to see which nodes \
@@ -72,7 +72,7 @@ impl Nodes {
     }
 
     /// Has the next node that is up coordinate a search. If it falls silent, another does too.
-    pub async fn search(&self, search: &Search) -> Result<String> {
+    pub async fn search(&self, search: &SearchAtSnapshot) -> Result<String> {
         let give_up = Instant::now() + PATIENCE;
         let ask = |node| async move { (node, self.searches.call(node, search).await) };
         let mut asked = Vec::new();
@@ -123,7 +123,7 @@ impl Nodes {
 }
 
 impl Leader {
-    pub fn of(subject: Subject) -> Self {
+    pub fn of(subject: ReplicaGroup) -> Self {
         Leader { subject, guess: Mutex::default() }
     }
 
@@ -135,13 +135,14 @@ impl Leader {
         let mut maps = nodes.map.subscribe();
         let subject = self.subject;
         loop {
-            let members = maps.borrow().hosts(subject);
+            let members = maps.borrow().member_nodes(subject);
             let guess = self.guess.lock().filter(|guess| members.contains(guess));
             let canvass = guess.or(members.first().copied()).map(async |guess| {
-                let canvass = Canvass { members: &members, guess, patience: SILENCE };
+                let canvass = LeaderLookup { members: &members, guess, hedge_after: SILENCE };
                 canvass.call(&nodes.network, request, |reply| reply).await
             });
-            let moved = async { maps.wait_for(|map| map.hosts(subject) != members).await.is_ok() };
+            let moved =
+                async { maps.wait_for(|map| map.member_nodes(subject) != members).await.is_ok() };
             tokio::select! {
                 Some((leader, reply)) = OptionFuture::from(canvass) => {
                     *self.guess.lock() = Some(leader);

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::{ClusterMap, Subject};
+use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::NodeReport;
 
 use crate::{Feed, Trim};
@@ -45,7 +45,8 @@ impl Retention {
     /// Takes in the reports of the nodes that answered.
     pub fn update(&mut self, map: &ClusterMap, reports: HashMap<MemberId, NodeReport>) {
         self.durable.retain(|(shard, node), _| {
-            !reports.contains_key(node) && map.hosts(Subject::Shard(*shard)).contains(node)
+            !reports.contains_key(node)
+                && map.member_nodes(ReplicaGroup::Shard(*shard)).contains(node)
         });
         self.answered = reports.keys().copied().collect();
         for (node, report) in reports {
@@ -61,7 +62,7 @@ impl Retention {
         let mut all = feed.head();
         let mut majorities = feed.head();
         let mut spared = BTreeMap::new();
-        for layout in map.layouts.values() {
+        for layout in map.routings.values() {
             for (shard, nodes) in layout.iter() {
                 let durable = |node| *self.durable.get(&(shard, node)).unwrap_or(&layout.start);
                 let mut positions: Vec<Position> = nodes.iter().copied().map(durable).collect();
@@ -77,7 +78,7 @@ impl Retention {
                     all = all.min(waited_for.map_or(majority, |&position| position.min(majority)));
                     majorities = majorities.min(majority);
                 }
-                for node in map.hosts(Subject::Shard(shard)) {
+                for node in map.member_nodes(ReplicaGroup::Shard(shard)) {
                     let is_awaited = match self.answered.contains(&node) {
                         true => feed.records_after(durable(node)) <= newcomer_records,
                         false => nodes.contains(&node) && !is_far_back(durable(node)),
@@ -100,7 +101,7 @@ mod tests {
     use std::sync::Arc;
 
     use snapdex_mvcc::{Event, FeedRecord, Generation, Succession};
-    use snapdex_protocol::map::{Boot, Layout, Move, Stage};
+    use snapdex_protocol::map::{BootId, IndexRouting, MoveStage, ReplicaMove};
     use snapdex_protocol::status::{GroupReport, ReplicaReport};
     use snapdex_schema::{IndexDefinition, KeyType, Mapping};
 
@@ -118,7 +119,7 @@ mod tests {
         let fields = vec![];
         let sort = vec![];
         let mapping = Mapping { key_column, key_type, fields, source: true, sort };
-        let layout = Layout {
+        let layout = IndexRouting {
             generation: GENERATION,
             definition: IndexDefinition {
                 name,
@@ -130,12 +131,12 @@ mod tests {
             },
             start: START,
             shards: vec![(1..=3).map(MemberId).collect()],
-            witnesses: vec![],
+            initial_boots: vec![],
         };
         ClusterMap {
             version: 1,
             latest: GENERATION,
-            layouts: [(GENERATION, Arc::new(layout))].into(),
+            routings: [(GENERATION, Arc::new(layout))].into(),
             ..ClusterMap::default()
         }
     }
@@ -174,7 +175,7 @@ mod tests {
             (
                 MemberId(node),
                 NodeReport {
-                    boot: Boot(0),
+                    boot: BootId(0),
                     map: None,
                     map_version: 1,
                     disk: Default::default(),
@@ -210,9 +211,9 @@ mod tests {
 
     /// The same map, while the shard is being copied to node 4.
     fn moving() -> ClusterMap {
-        let stage = Stage::Copying { to: MemberId(4), from: Some(MemberId(1)) };
-        let shard = Subject::Shard(ShardId { generation: GENERATION, number: 0 });
-        ClusterMap { moves: [(shard, Move { stage, since: 1 })].into(), ..map() }
+        let stage = MoveStage::Copying { to: MemberId(4), from: Some(MemberId(1)) };
+        let shard = ReplicaGroup::Shard(ShardId { generation: GENERATION, number: 0 });
+        ClusterMap { moves: [(shard, ReplicaMove { stage, since: 1 })].into(), ..map() }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use snapdex_mvcc::{
     Change, Command, Commit, Marks, Own, RolledBack, Serial, ShardId, Stamp, Writer,
 };
 use snapdex_planted_bugs::Bug;
-use snapdex_protocol::latency::Stage;
+use snapdex_protocol::latency::CommitStage;
 use snapdex_schema::{Key, Result, Row, Value};
 
 use crate::Index;
@@ -54,7 +54,7 @@ impl Preparation {
         }
         let latch = Latch::new(marks.len(), move || {
             drop(present);
-            Stage::Shards.record(began.elapsed());
+            CommitStage::Shards.record(began.elapsed());
             then(commit);
         });
         for (stream, serial) in &marks {
@@ -124,7 +124,7 @@ impl Transaction {
             return Ok(Some(commit));
         }
         self.durable().await?;
-        Stage::Shards.record(began.elapsed());
+        CommitStage::Shards.record(began.elapsed());
         Ok(Some(commit))
     }
 

@@ -14,18 +14,21 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
-    FeedReply, Fresh, Grant, Lease, ListPins, Pin, ReadFeed, Refusal, ReleasePin, Resolve,
-    SetCleanup, SettleHorizon, TOKEN_BYTES, Terms, Unpin, token_is_not_open,
+    AdvanceHorizon, DatabaseError, FeedReply, GetFreshSnapshot, HorizonLease, LeaseReply, ListPins,
+    PinSnapshot, ReadFeed, ReleasePin, ResolveToken, SearchSnapshot, SetCleanup, TOKEN_BYTES,
+    UnpinSnapshots, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
-use snapdex_protocol::{Canvass, Channel, Member, MemberId, Network, Request, Router, requests};
+use snapdex_protocol::{
+    Channel, LeaderLookup, Member, MemberId, Network, Request, Router, requests,
+};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 /// How long a store may take before the others are asked as well. It may have been paused.
-const PATIENCE: Duration = Duration::from_millis(100);
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a snapshot may take before another node is asked to get it, and how long that node tries.
 const RELAY_INTERVAL: Duration = Duration::from_millis(300);
@@ -36,28 +39,28 @@ const MAX_CLIENT_CALLS: usize = 128;
 /// How many of those the release of many pins may take.
 const MAX_RESOLVING: usize = 8;
 
-type Waiter = oneshot::Sender<Result<Grant>>;
+type SnapshotWaiter = oneshot::Sender<Result<SearchSnapshot>>;
 
 /// Asks for a snapshot, either of the database or of a node that is to relay the request.
 #[derive(Serialize, Deserialize)]
 enum GetSnapshot {
     Fresh,
-    Resolve(Resolve),
+    Resolve(ResolveToken),
 }
 
 requests! {
     // There is no grant if that node gets no answer either.
-    GetSnapshot = 45 => Option<Result<Grant>>;
+    GetSnapshot = 45 => Option<Result<SearchSnapshot>>;
 }
 
 /// A client of the database. Its calls go on until a leader answers, so callers bring a deadline.
 #[derive(Clone)]
-pub struct Database {
-    stores: Arc<Stores>,
-    waiting: mpsc::Sender<Waiter>,
+pub struct DatabaseClient {
+    stores: Arc<StoreClient>,
+    waiting: mpsc::Sender<SnapshotWaiter>,
 }
 
-struct Stores {
+struct StoreClient {
     me: MemberId,
     network: Network,
     members: Vec<MemberId>,
@@ -70,11 +73,11 @@ struct Stores {
     needs_relay: AtomicBool,
 }
 
-impl Database {
+impl DatabaseClient {
     /// Clients' calls run on `requests`, so that a search need not cross to other threads and back.
     pub fn new(me: MemberId, network: Network, requests: &Handle) -> Self {
         let members: Vec<_> = network.cluster().stores.iter().map(Member::id).collect();
-        let stores = Arc::new(Stores {
+        let stores = Arc::new(StoreClient {
             me,
             network,
             guess: watch::Sender::new(members[0]),
@@ -84,8 +87,8 @@ impl Database {
             needs_relay: AtomicBool::new(false),
         });
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
-        requests.spawn(grant_in_rounds(stores.clone(), waiters));
-        Database { stores, waiting }
+        requests.spawn(fetch_snapshots_in_batches(stores.clone(), waiters));
+        DatabaseClient { stores, waiting }
     }
 
     /// Adds the answers to nodes that cannot reach the database themselves.
@@ -97,25 +100,29 @@ impl Database {
     }
 
     /// A snapshot with every commit that anybody could have seen before this call.
-    pub async fn fresh(&self) -> Result<Grant> {
-        let (waiter, grant) = oneshot::channel();
+    pub async fn fresh(&self) -> Result<SearchSnapshot> {
+        let (waiter, search_snapshot) = oneshot::channel();
         let _ = self.waiting.send(waiter).await;
-        grant.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))?
+        search_snapshot.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))?
     }
 
     /// The snapshot behind a token, if it is open.
-    pub async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant> {
+    pub async fn resolve(
+        &self,
+        token: &str,
+        keep_alive: Option<Duration>,
+    ) -> Result<SearchSnapshot> {
         if token.len() != TOKEN_BYTES {
             return Err(token_is_not_open());
         }
         let _permit = self.stores.client_calls.acquire().await;
-        let request = GetSnapshot::Resolve(Resolve { token: token.into(), keep_alive });
+        let request = GetSnapshot::Resolve(ResolveToken { token: token.into(), keep_alive });
         self.stores.snapshot(&request).await
     }
 
     /// Pins a fresh snapshot, and returns its token.
     pub async fn pin(&self, index: String, keep_alive: Duration) -> Result<String> {
-        self.stores.call_for_client(&Pin { index, keep_alive }).await
+        self.stores.call_for_client(&PinSnapshot { index, keep_alive }).await
     }
 
     /// Releases pins, and says of each whether it was open. That is asked first, because a release
@@ -124,11 +131,14 @@ impl Database {
         let _turn = if tokens.len() > 1 { Some(self.stores.bulk_call.lock().await) } else { None };
         let mut were_open = Vec::with_capacity(tokens.len());
         for some in tokens.chunks(MAX_RESOLVING) {
-            let grants = join_all(some.iter().map(|token| self.resolve(token, None))).await;
-            were_open.extend(grants.into_iter().map(|g| g.is_ok_and(|g| g.pinned_index.is_some())));
+            let search_snapshots =
+                join_all(some.iter().map(|token| self.resolve(token, None))).await;
+            were_open.extend(
+                search_snapshots.into_iter().map(|g| g.is_ok_and(|g| g.pinned_index.is_some())),
+            );
         }
         tokens.retain(|token| token.len() == TOKEN_BYTES);
-        self.stores.call_for_client(&Unpin { tokens }).await?;
+        self.stores.call_for_client(&UnpinSnapshots { tokens }).await?;
         Ok(were_open)
     }
 
@@ -146,18 +156,18 @@ impl Database {
     }
 
     /// Renews this node's lease.
-    pub async fn renew(&self, lease: Lease) -> Result<Terms> {
-        self.stores.call(&lease, PATIENCE).await
+    pub async fn renew(&self, lease: HorizonLease) -> Result<LeaseReply> {
+        self.stores.call(&lease, HEDGE_AFTER).await
     }
 
     /// A position by which the feed has a horizon that is as far on as it can be.
     pub async fn settle_horizon(&self) -> Result<Position> {
-        self.stores.call(&SettleHorizon, PATIENCE).await
+        self.stores.call(&AdvanceHorizon, HEDGE_AFTER).await
     }
 
     /// Turns cleanup on or off, for the whole cluster.
     pub async fn set_cleanup(&self, automatic: bool) -> Result<()> {
-        self.stores.call(&SetCleanup { automatic }, PATIENCE).await
+        self.stores.call(&SetCleanup { automatic }, HEDGE_AFTER).await
     }
 
     /// The feed after a position. If there is nothing yet, it waits a while for something.
@@ -179,36 +189,43 @@ impl Database {
 
 /// Serves all who wait with one round trip. Whoever comes while it is under way waits for the next,
 /// since this one's snapshot may be from before they asked.
-async fn grant_in_rounds(stores: Arc<Stores>, mut waiters: mpsc::Receiver<Waiter>) {
+async fn fetch_snapshots_in_batches(
+    stores: Arc<StoreClient>,
+    mut waiters: mpsc::Receiver<SnapshotWaiter>,
+) {
     let mut round = Vec::new();
     while waiters.recv_many(&mut round, MAX_WAITING).await > 0 {
-        let grant = stores.snapshot(&GetSnapshot::Fresh).await;
+        let search_snapshot = stores.snapshot(&GetSnapshot::Fresh).await;
         for waiter in round.drain(..) {
-            let _ = waiter.send(grant.clone());
+            let _ = waiter.send(search_snapshot.clone());
         }
     }
 }
 
-impl Stores {
-    async fn snapshot(&self, request: &GetSnapshot) -> Result<Grant> {
-        let (grant, was_relayed) = tokio::select! {
+impl StoreClient {
+    async fn snapshot(&self, request: &GetSnapshot) -> Result<SearchSnapshot> {
+        let (search_snapshot, was_relayed) = tokio::select! {
             biased;
-            grant = self.snapshot_from_leader(request) => (grant, false),
-            grant = self.snapshot_by_relay(request) => (grant, true),
+            search_snapshot = self.snapshot_from_leader(request) => (search_snapshot, false),
+            search_snapshot = self.snapshot_by_relay(request) => (search_snapshot, true),
         };
         self.needs_relay.store(was_relayed, Relaxed);
-        grant
+        search_snapshot
     }
 
-    async fn snapshot_from_leader(&self, request: &GetSnapshot) -> Result<Grant> {
+    async fn snapshot_from_leader(&self, request: &GetSnapshot) -> Result<SearchSnapshot> {
         match request {
-            GetSnapshot::Fresh => self.call_on(Channel::Search, &Fresh, PATIENCE).await,
-            GetSnapshot::Resolve(resolve) => self.call_on(Channel::Search, resolve, PATIENCE).await,
+            GetSnapshot::Fresh => {
+                self.call_on(Channel::Search, &GetFreshSnapshot, HEDGE_AFTER).await
+            }
+            GetSnapshot::Resolve(resolve) => {
+                self.call_on(Channel::Search, resolve, HEDGE_AFTER).await
+            }
         }
     }
 
     /// Asks nodes at random, until one of them gets an answer from the database.
-    async fn snapshot_by_relay(&self, request: &GetSnapshot) -> Result<Grant> {
+    async fn snapshot_by_relay(&self, request: &GetSnapshot) -> Result<SearchSnapshot> {
         if !self.needs_relay.load(Relaxed) {
             sleep(RELAY_INTERVAL).await;
         }
@@ -218,10 +235,10 @@ impl Stores {
             let others = nodes.filter(|&node| node != self.me && !network.is_down(node));
             let relay = others.choose(&mut rand::rng());
             if let Some(relay) = relay
-                && let Ok(Ok(Some(grant))) =
+                && let Ok(Ok(Some(search_snapshot))) =
                     timeout(2 * RELAY_INTERVAL, network.call(relay, request)).await
             {
-                return grant;
+                return search_snapshot;
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -229,31 +246,31 @@ impl Stores {
 
     async fn call_for_client<R, T>(&self, request: &R) -> Result<T>
     where
-        R: Request<Reply = Result<T, Refusal>>,
+        R: Request<Reply = Result<T, DatabaseError>>,
     {
         let _permit = self.client_calls.acquire().await;
-        self.call_on(Channel::Search, request, PATIENCE).await
+        self.call_on(Channel::Search, request, HEDGE_AFTER).await
     }
 
-    async fn call<R, T>(&self, request: &R, patience: Duration) -> Result<T>
+    async fn call<R, T>(&self, request: &R, hedge_after: Duration) -> Result<T>
     where
-        R: Request<Reply = Result<T, Refusal>>,
+        R: Request<Reply = Result<T, DatabaseError>>,
     {
-        self.call_on(Channel::Control, request, patience).await
+        self.call_on(Channel::Control, request, hedge_after).await
     }
 
-    async fn call_on<R, T>(&self, channel: Channel, request: &R, patience: Duration) -> Result<T>
+    async fn call_on<R, T>(&self, channel: Channel, request: &R, hedge_after: Duration) -> Result<T>
     where
-        R: Request<Reply = Result<T, Refusal>>,
+        R: Request<Reply = Result<T, DatabaseError>>,
     {
         let guess = *self.guess.borrow();
-        let judge = |reply| match reply {
+        let classify = |reply| match reply {
             Ok(reply) => Ok(Ok(reply)),
-            Err(Refusal::Failed(error)) => Ok(Err(error)),
-            Err(Refusal::NotLeading) => Err(NotLeader::default()),
+            Err(DatabaseError::Failed(error)) => Ok(Err(error)),
+            Err(DatabaseError::NotLeading) => Err(NotLeader::default()),
         };
-        let canvass = Canvass { members: &self.members, guess, patience };
-        let (leader, reply) = canvass.call(&self.network.on(channel), request, judge).await;
+        let lookup = LeaderLookup { members: &self.members, guess, hedge_after };
+        let (leader, reply) = lookup.call(&self.network.on(channel), request, classify).await;
         if leader != guess {
             self.guess.send_if_modified(|guess| std::mem::replace(guess, leader) != leader);
         }

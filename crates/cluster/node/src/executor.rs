@@ -35,12 +35,12 @@ const MAX_WAIT: Duration = Duration::from_micros(500);
 pub const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
 
 thread_local! {
-    static POLLER: Cell<Poller> = const { Cell::new(Poller::Other) };
+    static POLLER: Cell<PollerRole> = const { Cell::new(PollerRole::Other) };
 }
 
 /// Who is polling a task on this thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Poller {
+enum PollerRole {
     Runner,
     /// The runner, and the task has asked for a helper.
     RefusedRunner,
@@ -53,11 +53,11 @@ pub fn offload_if<F: Future>(
     mut work: Pin<&mut F>,
 ) -> impl Future<Output = F::Output> {
     poll_fn(move |context| {
-        if POLLER.get() == Poller::Other || !is_large() {
+        if POLLER.get() == PollerRole::Other || !is_large() {
             return work.as_mut().poll(context);
         }
         // A task that wakes itself is scheduled again on this thread, as soon as it has returned.
-        POLLER.set(Poller::RefusedRunner);
+        POLLER.set(PollerRole::RefusedRunner);
         context.waker().wake_by_ref();
         Poll::Pending
     })
@@ -66,15 +66,15 @@ pub fn offload_if<F: Future>(
 /// The threads that read requests, send searches to other nodes and write responses. Clients decide
 /// how much work that is, so it is kept off the threads that carry Raft's messages and commits.
 #[derive(Clone)]
-pub struct Executor(Arc<Shared>);
+pub struct RequestExecutor(Arc<ExecutorShared>);
 
-struct Shared {
+struct ExecutorShared {
     runtime: Handle,
     max_helpers: usize,
-    state: Mutex<State>,
+    state: Mutex<ExecutorState>,
 }
 
-struct State {
+struct ExecutorState {
     /// The tasks that are ready, each with the time at which it became so.
     queue: VecDeque<(Runnable, Instant)>,
     /// It is always true while the queue has tasks, so no task depends on a helper.
@@ -85,21 +85,21 @@ struct State {
     last_helper_start: Instant,
 }
 
-impl Executor {
+impl RequestExecutor {
     /// Starts a runtime that lasts as long as the process.
-    pub fn start(cores: usize) -> std::io::Result<Executor> {
+    pub fn start(cores: usize) -> std::io::Result<RequestExecutor> {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(cores.div_ceil(CORES_PER_WORKER)).thread_name("request");
-        let runtime = snapdex_runtime::memory::runtime(builder.enable_all(), Priority::Prompt)?;
+        let runtime = snapdex_runtime::memory::runtime(builder.enable_all(), Priority::Urgent)?;
         let runtime = Box::leak(Box::new(runtime)).handle().clone();
-        let state = Mutex::new(State {
+        let state = Mutex::new(ExecutorState {
             queue: VecDeque::new(),
             has_runner: false,
             large: VecDeque::new(),
             helpers: 0,
             last_helper_start: Instant::now(),
         });
-        Ok(Executor(Arc::new(Shared { runtime, max_helpers: cores, state })))
+        Ok(RequestExecutor(Arc::new(ExecutorShared { runtime, max_helpers: cores, state })))
     }
 
     /// The runtime whose sockets and timers the tasks use.
@@ -122,7 +122,7 @@ impl Executor {
 
     fn schedule(&self, runnable: Runnable, info: ScheduleInfo) {
         let mut state = self.0.state.lock();
-        if info.woken_while_running && POLLER.get() == Poller::RefusedRunner {
+        if info.woken_while_running && POLLER.get() == PollerRole::RefusedRunner {
             state.large.push_back(runnable);
             return self.start_helper(state);
         }
@@ -131,15 +131,15 @@ impl Executor {
             return self.start_helper_if_late(state);
         }
         drop(state);
-        self.0.runtime.spawn(self.clone().drain(Poller::Runner));
+        self.0.runtime.spawn(self.clone().drain(PollerRole::Runner));
     }
 
     /// Polls tasks as the runner or as a helper, until there are none for it.
-    async fn drain(self, poller: Poller) {
-        while let Some(runnable) = self.take(poller == Poller::Runner) {
+    async fn drain(self, poller: PollerRole) {
+        while let Some(runnable) = self.take(poller == PollerRole::Runner) {
             POLLER.set(poller);
             runnable.run();
-            POLLER.set(Poller::Other);
+            POLLER.set(PollerRole::Other);
             // Now and then this lets the worker poll its sockets.
             tokio::task::coop::consume_budget().await;
         }
@@ -158,7 +158,7 @@ impl Executor {
         next
     }
 
-    fn start_helper_if_late(&self, state: MutexGuard<State>) {
+    fn start_helper_if_late(&self, state: MutexGuard<ExecutorState>) {
         if let Some(&(_, queued)) = state.queue.front()
             && queued.max(state.last_helper_start).elapsed() >= MAX_WAIT
         {
@@ -167,12 +167,12 @@ impl Executor {
     }
 
     /// There are never more helpers than cores, or clients could take the cores from commits.
-    fn start_helper(&self, mut state: MutexGuard<State>) {
+    fn start_helper(&self, mut state: MutexGuard<ExecutorState>) {
         if state.helpers < self.0.max_helpers {
             state.helpers += 1;
             state.last_helper_start = Instant::now();
             drop(state);
-            let helping = self.clone().drain(Poller::Other);
+            let helping = self.clone().drain(PollerRole::Other);
             self.0.runtime.spawn_blocking(|| Handle::current().block_on(helping));
         }
     }
@@ -189,7 +189,7 @@ mod tests {
 
     #[tokio::test]
     async fn tasks_that_wait_behind_a_busy_runner_get_a_helper() {
-        let executor = Executor::start(1).unwrap();
+        let executor = RequestExecutor::start(1).unwrap();
         let (release, released) = mpsc::channel();
         let mut blocked = executor.spawn(async move { released.recv().unwrap() });
         let releasing = executor.spawn(async move { release.send(7).unwrap() });
@@ -207,7 +207,7 @@ mod tests {
 
     #[tokio::test]
     async fn large_work_stops_neither_other_tasks_nor_the_worker() {
-        let executor = Executor::start(1).unwrap();
+        let executor = RequestExecutor::start(1).unwrap();
         let (begin, begun) = oneshot::channel();
         let (release, released) = mpsc::channel();
         let large = executor.spawn(async move {
@@ -226,7 +226,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_task_that_panics_or_is_dropped_does_not_stop_the_others() {
-        let executor = Executor::start(1).unwrap();
+        let executor = RequestExecutor::start(1).unwrap();
         let panicking = executor.spawn(async { panic!("on purpose") });
         assert!(std::panic::AssertUnwindSafe(panicking).catch_unwind().await.is_err());
 

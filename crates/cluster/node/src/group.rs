@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use snapdex_consensus::{Group, Origin};
+use snapdex_consensus::{Group, StartMode};
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::{ClusterMap, Subject};
-use snapdex_protocol::to_node::{Logged, NotLeader};
+use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
+use snapdex_protocol::to_node::{LogEntryId, NotLeader};
 use tokio::sync::watch;
 
 /// Commits an entry and returns its place. Entries here are safe to repeat, so an unknown outcome
@@ -14,11 +14,11 @@ use tokio::sync::watch;
 pub fn propose(
     group: &Group,
     entry: Bytes,
-) -> impl Future<Output = Result<Logged, NotLeader>> + use<> {
+) -> impl Future<Output = Result<LogEntryId, NotLeader>> + use<> {
     let term = group.status().borrow().term;
     let proposed = group.propose(entry, Some(term));
     let group = group.clone();
-    async move { proposed.await.map(|index| Logged { index, term }).map_err(|_| not_leader(&group)) }
+    async move { proposed.await.map(|index| LogEntryId { index, term }).map_err(|_| not_leader(&group)) }
 }
 
 pub fn not_leader(group: &Group) -> NotLeader {
@@ -26,28 +26,28 @@ pub fn not_leader(group: &Group) -> NotLeader {
 }
 
 /// What a member that starts can be told of its group's past.
-pub fn origin(map: &ClusterMap, subject: Subject) -> Origin {
-    map.memberships.get(&subject).cloned().map_or(Origin::Unknown, Origin::Joining)
+pub fn origin(map: &ClusterMap, replica_group: ReplicaGroup) -> StartMode {
+    map.memberships.get(&replica_group).cloned().map_or(StartMode::Unknown, StartMode::Joining)
 }
 
 /// Tells the group which members the map wants it to have, until the map says that `me` has no
 /// replica. That it says only once the group has committed a membership without this one.
-pub async fn aim_while_hosted(
+pub async fn follow_target_members(
     group: &Group,
-    subject: Subject,
+    replica_group: ReplicaGroup,
     me: MemberId,
     mut maps: watch::Receiver<Arc<ClusterMap>>,
 ) {
     let mut told = Vec::new();
     loop {
         let map = maps.borrow_and_update().clone();
-        if !map.hosts(subject).contains(&me) {
+        if !map.member_nodes(replica_group).contains(&me) {
             return;
         }
-        let aim = map.aim(subject);
-        if aim != told {
-            group.aim_for(&aim);
-            told = aim;
+        let target = map.target_members(replica_group);
+        if target != told {
+            group.set_target_members(&target);
+            told = target;
         }
         if maps.changed().await.is_err() {
             return;

@@ -1,6 +1,6 @@
 //! Keeping cleanup behind this node's fresh searches.
 //!
-//! A search takes its [`Hold`] before it asks for a snapshot, at a position that the database is
+//! A search takes its [`LeaseGuard`] before it asks for a snapshot, at a position that the database is
 //! known to have reached, so there is no moment at which it has a snapshot and no hold. The oldest
 //! hold is sent to the database twice a second, whatever the number of searches.
 
@@ -11,20 +11,20 @@ use parking_lot::Mutex;
 use snapdex_mvcc::Position;
 use snapdex_protocol::MemberId;
 use snapdex_protocol::status::CleanupStatus;
-use snapdex_protocol::to_database::Lease;
+use snapdex_protocol::to_database::HorizonLease;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::database::Database;
+use crate::database::DatabaseClient;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The fresh searches in flight.
 #[derive(Default)]
-pub struct InFlight(Mutex<Holds>);
+pub struct SearchLease(Mutex<LeaseState>);
 
 #[derive(Default)]
-struct Holds {
+struct LeaseState {
     /// No fresh snapshot that is asked for from now on precedes this.
     floor: Position,
     last_number: u64,
@@ -33,27 +33,27 @@ struct Holds {
 }
 
 /// One search's place in the lease, until it is dropped.
-pub struct Hold<'a> {
-    in_flight: &'a InFlight,
+pub struct LeaseGuard<'a> {
+    search_lease: &'a SearchLease,
     number: u64,
 }
 
-impl InFlight {
+impl SearchLease {
     /// Covers any fresh snapshot that is asked for after this call.
-    pub fn hold(&self) -> Hold<'_> {
+    pub fn hold(&self) -> LeaseGuard<'_> {
         let mut holds = self.0.lock();
         holds.last_number += 1;
         let number = holds.last_number;
         let floor = holds.floor;
         holds.open.insert(number, (floor, Instant::now()));
-        Hold { in_flight: self, number }
+        LeaseGuard { search_lease: self, number }
     }
 
     /// Renews the lease for ever, and passes on what the database says of cleanup in return.
     pub async fn renew(
         &self,
         node: MemberId,
-        database: &Database,
+        database: &DatabaseClient,
         cleanup: &watch::Sender<CleanupStatus>,
     ) {
         loop {
@@ -70,17 +70,17 @@ impl InFlight {
         holds.floor = holds.floor.max(present);
     }
 
-    fn lease(&self, node: MemberId) -> Lease {
+    fn lease(&self, node: MemberId) -> HorizonLease {
         let holds = self.0.lock();
         let (oldest, began) = holds.open.values().next().copied().unzip();
         let searching_for = began.map(|began| began.elapsed());
-        Lease { node, oldest: oldest.unwrap_or(holds.floor), searching_for }
+        HorizonLease { node, oldest: oldest.unwrap_or(holds.floor), searching_for }
     }
 }
 
-impl Drop for Hold<'_> {
+impl Drop for LeaseGuard<'_> {
     fn drop(&mut self) {
-        self.in_flight.0.lock().open.remove(&self.number);
+        self.search_lease.0.lock().open.remove(&self.number);
     }
 }
 
@@ -90,13 +90,13 @@ mod tests {
 
     #[test]
     fn the_lease_reaches_back_to_the_oldest_search_and_no_further() {
-        let in_flight = InFlight::default();
-        let oldest = || in_flight.lease(MemberId(1)).oldest.0;
-        in_flight.raise_floor(Position(3));
-        let first = in_flight.hold();
-        in_flight.raise_floor(Position(5));
-        let second = in_flight.hold();
-        in_flight.raise_floor(Position(8));
+        let search_lease = SearchLease::default();
+        let oldest = || search_lease.lease(MemberId(1)).oldest.0;
+        search_lease.raise_floor(Position(3));
+        let first = search_lease.hold();
+        search_lease.raise_floor(Position(5));
+        let second = search_lease.hold();
+        search_lease.raise_floor(Position(8));
         assert_eq!(oldest(), 3);
         drop(first);
         assert_eq!(oldest(), 5);

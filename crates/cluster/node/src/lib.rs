@@ -10,6 +10,7 @@
 //! A node decides nothing about transactions. It keeps what the database's link sends, asks the
 //! database what a snapshot is, and answers only from replicas that prove they have reached it.
 
+mod coalesced_poll;
 mod database;
 mod executor;
 mod group;
@@ -22,7 +23,6 @@ mod placement;
 mod problems;
 mod search;
 mod shards;
-mod shared_survey;
 mod status;
 
 use std::path::PathBuf;
@@ -31,23 +31,23 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use snapdex_consensus::Options;
-use snapdex_disk::Disk;
-use snapdex_protocol::directory::Directory;
-use snapdex_protocol::map::Site;
-use snapdex_protocol::monitor::Monitor;
-use snapdex_protocol::upkeep::Vouch;
-use snapdex_protocol::{Cluster, Folder, Network, Router, bind};
+use snapdex_disk::DiskMonitor;
+use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_protocol::failure_detector::FailureDetector;
+use snapdex_protocol::maintenance::VouchForSurvivors;
+use snapdex_protocol::map::NodeInfo;
+use snapdex_protocol::{Cluster, DataFolder, Network, Router, bind};
 use snapdex_runtime::priority::Priority;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
-use crate::database::Database;
-use crate::executor::Executor;
-use crate::map::Keeper;
+use crate::coalesced_poll::CoalescedPoll;
+use crate::database::DatabaseClient;
+use crate::executor::RequestExecutor;
+use crate::map::MapVoter;
 use crate::node::Node;
 use crate::search::{Coordinator, SearchResources};
-use crate::shards::Shards;
-use crate::shared_survey::SharedSurvey;
+use crate::shards::LocalReplicas;
 
 /// What a node needs to start.
 #[derive(Clone, Debug)]
@@ -100,43 +100,44 @@ pub async fn run(config: Config) -> Result<()> {
     } = config;
     let member = cluster.nodes.iter().find(|node| node.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's nodes"))?;
-    let site = Site { member: member.clone(), zone };
+    let info = NodeInfo { member: member.clone(), zone };
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
     let http_listener = bind(&http).await?.into_std()?;
-    let folder = Folder::claim(&dir, &cluster, &name)?;
+    let folder = DataFolder::claim(&dir, &cluster, &name)?;
     if !join.is_empty() {
-        cluster = map::introduced(folder.path(), &cluster.name, &site.member, &join).await;
+        cluster = map::discover_cluster(folder.path(), &cluster.name, &info.member, &join).await;
     }
     cluster.check().map_err(|problem| anyhow!(problem))?;
-    let disk = Disk::new(&folder, &cluster, site.member.id(), &peer_listener)?;
+    let disk = DiskMonitor::new(&folder, &cluster, info.member.id(), &peer_listener)?;
     // The rest of the memory is for the heap, and for the other sections of the segments.
     snapdex_segment::limit_resident_bytes((snapdex_runtime::memory::machine_bytes() / 3) as usize);
     let resources = SearchResources { cores, cache_bytes, request_bytes };
     let http = HttpListener { socket: http_listener, max_connections };
-    disk.supervise(serve(cluster, site, resources, &folder, &disk, peer_listener, http)).await
+    disk.supervise(serve(cluster, info, resources, &folder, &disk, peer_listener, http)).await
 }
 
 async fn serve(
     cluster: Cluster,
-    site: Site,
+    info: NodeInfo,
     resources: SearchResources,
-    folder: &Folder,
-    disk: &Disk,
+    folder: &DataFolder,
+    disk: &DiskMonitor,
     peer_listener: TcpListener,
     http: HttpListener,
 ) -> Result<()> {
-    let me = site.member.id();
-    let name = site.member.name.clone();
-    let executor = Executor::start(resources.cores)?;
+    let me = info.member.id();
+    let name = info.member.name.clone();
+    let executor = RequestExecutor::start(resources.cores)?;
     let requests = &executor.runtime().clone();
     let network = Network::with_search_runtime(&cluster, requests.clone());
-    let database = Database::new(me, network.clone(), requests);
-    let directory = Directory::open(folder.path(), network.clone());
+    let database = DatabaseClient::new(me, network.clone(), requests);
+    let discovery = NodeDiscovery::open(folder.path(), network.clone());
     let consensus = disk.open_log(&network, Options::default()).await?;
-    let keeper = Keeper::new(folder.path(), me, disk.clone(), consensus.clone(), directory.clone());
+    let map_voter =
+        MapVoter::new(folder.path(), me, disk.clone(), consensus.clone(), discovery.clone());
 
     let shards_dir = folder.path().join("shards");
-    let shards = Arc::new(Shards::new(
+    let shards = Arc::new(LocalReplicas::new(
         shards_dir,
         me,
         disk.clone(),
@@ -149,41 +150,42 @@ async fn serve(
         me,
         network.clone(),
         database.clone(),
-        directory.map.subscribe(),
+        discovery.map.subscribe(),
         shards.clone(),
         resources,
         &metrics,
     )?);
-    let surveyed = directory.clone();
-    let status = SharedSurvey::start(move || {
-        let directory = surveyed.clone();
-        async move { status::gather(&directory, me).await }
+    let polled = discovery.clone();
+    let status = CoalescedPoll::start(move || {
+        let discovery = polled.clone();
+        async move { status::gather(&discovery, me).await }
     });
-    let surveyed = network.clone();
-    let store_metrics = SharedSurvey::start(move || metrics::fetch_from_stores(surveyed.clone()));
+    let polled = network.clone();
+    let store_metrics = CoalescedPoll::start(move || metrics::fetch_from_stores(polled.clone()));
     let node = Arc::new(Node {
         name,
-        directory: directory.clone(),
-        keeper,
+        discovery: discovery.clone(),
+        map_voter,
         shards: shards.clone(),
         coordinator,
         executor: executor.clone(),
         metrics,
         status,
         store_metrics,
-        cleanup: http::start_cleanup_rounds(directory.clone(), network.clone()),
+        cleanup: http::start_cleanup_rounds(discovery.clone(), network.clone()),
     });
     tracing::info!("{} serves HTTP on {}", node.name, http.socket.local_addr()?);
 
     let mut parts = tokio::task::JoinSet::<Result<()>>::new();
     let router =
-        node.routes(consensus.routes(directory.routes(Router::of(me), Some(site.clone()))));
-    let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
+        node.routes(consensus.routes(discovery.routes(Router::of(me), Some(info.clone()))));
+    let router =
+        router.request_with(&consensus, async |consensus, VouchForSurvivors| consensus.vouch());
     let router = disk.routes(router).with_search_runtime(requests.clone());
-    let monitor = Monitor::new(me, directory.clone());
-    let router = monitor.routes(router, || false);
+    let detector = FailureDetector::new(me, discovery.clone());
+    let router = detector.routes(router, || false);
     let replicas = replica_runtime(resources.cores)?;
-    let following_map = directory.saved.subscribe();
+    let following_map = discovery.saved.subscribe();
     let following_feed = node.clone();
     let keeping = node.clone();
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
@@ -197,20 +199,20 @@ async fn serve(
         let Node { shards, coordinator, metrics, .. } = &*following_feed;
         tokio::join!(
             shards.feed.follow(&database, metrics),
-            coordinator.in_flight.renew(me, &database, &shards.cleanup),
-            coordinator.keep_house(),
+            coordinator.lease.renew(me, &database, &shards.cleanup),
+            coordinator.run_background_tasks(),
         );
         Ok(())
     });
-    parts.spawn(disk.clone().outlive(async move { keeping.keeper.follow().await }));
-    parts.spawn(directory.clone().run().map(Ok));
+    parts.spawn(disk.clone().run_component(async move { keeping.map_voter.follow().await }));
+    parts.spawn(discovery.clone().run().map(Ok));
     parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
-    parts.spawn(monitor.run(consensus).map(Ok));
+    parts.spawn(detector.run(consensus).map(Ok));
     parts.spawn(async move {
         tokio::join!(
-            directory.announce(&site.member),
-            map::found_if_new(&directory, me),
-            map::stay_enrolled(&directory, &site)
+            discovery.announce(&info.member),
+            map::bootstrap_if_new(&discovery, me),
+            map::stay_registered(&discovery, &info)
         );
         Ok(())
     });

@@ -13,7 +13,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use snapdex_mvcc::FeedBatch;
-use snapdex_protocol::latency::{Latencies, ReadLatencies};
+use snapdex_protocol::latency::{CommitLatencies, ReadLatencies};
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::{CleanupStatus, DiskReport, DiskState, ReplicaReport};
 use snapdex_protocol::{Network, RECEIVED};
@@ -33,7 +33,7 @@ pub struct Metrics {
     pub hedges: Counter,
     pub retries: Counter,
     pub rounds: Counter,
-    pub shares: Counter,
+    pub leaf_requests: Counter,
     feed_batches: Counter,
     feed_records: Counter,
     feed_bytes: Counter,
@@ -107,7 +107,7 @@ impl Metrics {
             hedges: Counter::default(),
             retries: Counter::default(),
             rounds: Counter::default(),
-            shares: Counter::default(),
+            leaf_requests: Counter::default(),
             feed_batches: Counter::default(),
             feed_records: Counter::default(),
             feed_bytes: Counter::default(),
@@ -171,7 +171,11 @@ impl Metrics {
             retries,
         );
         registry.register("search_rounds", "Rounds over several shares", self.rounds.clone());
-        registry.register("search_shares", "Shares asked in those rounds", self.shares.clone());
+        registry.register(
+            "search_leaf_requests",
+            "Shares asked in those rounds",
+            self.leaf_requests.clone(),
+        );
         registry.register("feed_batches", "Batches of the feed", self.feed_batches.clone());
         registry.register("feed_records", "Records in those batches", self.feed_records.clone());
         registry.register("feed_bytes", "Size of those batches", self.feed_bytes.clone());
@@ -183,8 +187,8 @@ impl Metrics {
         let mut each_replica = |name, help, figure: fn(&ReplicaReport) -> u64| {
             let family = Family::<Labels, Gauge>::default();
             for replica in replicas {
-                let Some(layout) = map.layouts.get(&replica.shard.generation) else { continue };
-                let index = label(&layout.definition.name);
+                let Some(routing) = map.routings.get(&replica.shard.generation) else { continue };
+                let index = label(&routing.definition.name);
                 let labels = vec![("index", index), ("shard", replica.shard.to_string())];
                 family.get_or_create(&labels).set(figure(replica) as i64);
             }
@@ -208,7 +212,7 @@ impl Metrics {
         register_caches(&mut registry, caches);
         register_disk(&mut registry, disk);
         register_peers(&mut registry);
-        let stages = CommitStages(vec![(None, Latencies::of_this_process())]);
+        let stages = CommitStages(vec![(None, CommitLatencies::of_this_process())]);
         registry.register_collector(Box::new(stages));
         encode(&registry)
     }
@@ -218,14 +222,14 @@ impl Metrics {
 pub async fn fetch_from_stores(network: Network) -> String {
     const TIMEOUT: Duration = Duration::from_secs(1);
     let stores = &network.cluster().stores;
-    let mut replies = network.survey(stores, &ReadLatencies, TIMEOUT).await;
+    let mut replies = network.call_all(stores, &ReadLatencies, TIMEOUT).await;
     render_stores(
         stores.iter().filter_map(|store| Some((store.name.clone(), replies.remove(&store.id())?))),
     )
 }
 
 /// The stages of commits on each of the named stores, in Prometheus's text format.
-fn render_stores(stores: impl Iterator<Item = (String, Latencies)>) -> String {
+fn render_stores(stores: impl Iterator<Item = (String, CommitLatencies)>) -> String {
     let mut registry = Registry::with_prefix("snapdex");
     let stores = stores.map(|(name, latencies)| (Some(label(&name)), latencies));
     registry.register_collector(Box::new(CommitStages(stores.collect())));
@@ -240,7 +244,7 @@ fn encode(registry: &Registry) -> String {
 
 /// The histograms of some processes. Those of a store come with its name.
 #[derive(Debug)]
-struct CommitStages(Vec<(Option<String>, Latencies)>);
+struct CommitStages(Vec<(Option<String>, CommitLatencies)>);
 
 impl Collector for CommitStages {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {

@@ -7,40 +7,41 @@ use std::time::Duration;
 use futures::future::join_all;
 use snapdex_mvcc::Position;
 use snapdex_protocol::Router;
-use snapdex_protocol::directory::Directory;
+use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_protocol::maintenance::{CLEANUP_ROUND, CleanUp, CleanupProgress};
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::{ClusterStatus, NodeReport};
 use snapdex_protocol::to_node::{
-    Append, Appended, ChangeMap, Committed, LONG_POLL, NotLeader, Ping, Report, Search, WatchMap,
+    AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, LONG_POLL, NotLeader, Ping,
+    SearchAtSnapshot, WatchMap,
 };
-use snapdex_protocol::upkeep::{CLEANUP_ROUND, CleanUp, Cleaned};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::executor::{Executor, MAX_SMALL_BODY_BYTES, offload_if};
+use crate::coalesced_poll::CoalescedPoll;
+use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
 use crate::http::CleanupRound;
-use crate::map::{ChangeRoster, Keeper};
+use crate::map::{ChangeRoster, MapVoter};
 use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline, out_of_memory};
-use crate::shards::Shards;
-use crate::shared_survey::SharedSurvey;
+use crate::shards::LocalReplicas;
 
 /// How long a replica may take to open, or to reach a position, before it is reported as it is.
-const MOMENT: Duration = Duration::from_millis(200);
+const GRACE_PERIOD: Duration = Duration::from_millis(200);
 
 /// The parts of a node.
 pub struct Node {
     pub name: String,
-    pub directory: Directory,
-    pub keeper: Keeper,
-    pub shards: Arc<Shards>,
+    pub discovery: NodeDiscovery,
+    pub map_voter: MapVoter,
+    pub shards: Arc<LocalReplicas>,
     pub coordinator: Arc<Coordinator>,
-    pub executor: Executor,
+    pub executor: RequestExecutor,
     pub metrics: Metrics,
-    pub status: SharedSurvey<ClusterStatus>,
+    pub status: CoalescedPoll<ClusterStatus>,
     /// The stores' metrics, in Prometheus's format.
-    pub store_metrics: SharedSurvey<String>,
-    pub cleanup: SharedSurvey<CleanupRound, Option<Position>>,
+    pub store_metrics: CoalescedPoll<String>,
+    pub cleanup: CoalescedPoll<CleanupRound, Option<Position>>,
 }
 
 impl Node {
@@ -55,8 +56,8 @@ impl Node {
             .request_with(self, Node::watch_map)
             .request_with(self, Node::report)
             .request_with(self, Node::clean_up)
-            .message(move |Committed { shard, logged }| {
-                shards.get(shard).inspect(|hosted| hosted.committed(logged));
+            .message(move |CommitNotice { shard, logged }| {
+                shards.get(shard).inspect(|handle| handle.committed(logged));
             })
             .request(async |Ping| ())
             .request_with(self, |node, search| node.executor.spawn(node.clone().search(search)))
@@ -66,43 +67,43 @@ impl Node {
     /// order: one that overtakes another has to be sent again.
     fn append(
         self: Arc<Self>,
-        append: Append,
-    ) -> impl Future<Output = Result<Appended, NotLeader>> {
+        append: AppendBatch,
+    ) -> impl Future<Output = Result<AppendReply, NotLeader>> {
         let appending = self.shards.get(append.shard).map(|it| it.append(append.batch.clone()));
         async move {
             if let Some(appending) = appending {
                 return appending.await;
             }
-            let hosted = timeout(MOMENT, self.shards.wait_for(append.shard)).await;
-            hosted.map_err(|_| NotLeader::default())?.append(append.batch).await
+            let handle = timeout(GRACE_PERIOD, self.shards.wait_for(append.shard)).await;
+            handle.map_err(|_| NotLeader::default())?.append(append.batch).await
         }
     }
 
     async fn change_map(self: Arc<Self>, change: ChangeMap) -> Result<Arc<ClusterMap>, NotLeader> {
-        self.keeper.member()?.change(change).await
+        self.map_voter.member()?.change(change).await
     }
 
     async fn change_roster(
         self: Arc<Self>,
         change: ChangeRoster,
     ) -> Result<Result<Arc<ClusterMap>>, NotLeader> {
-        self.keeper.member()?.change_roster(change).await
+        self.map_voter.member()?.change_roster(change).await
     }
 
     async fn watch_map(self: Arc<Self>, watch: WatchMap) -> Option<Arc<ClusterMap>> {
         let mut map = self.coordinator.map.clone();
-        let later = timeout(LONG_POLL, map.wait_for(|map| map.rank() > watch.after)).await;
+        let later = timeout(LONG_POLL, map.wait_for(|map| map.full_version() > watch.after)).await;
         Some(later.ok()?.ok()?.clone())
     }
 
-    pub async fn report(self: Arc<Self>, Report { expected }: Report) -> NodeReport {
+    pub async fn report(self: Arc<Self>, GetNodeReport { expected }: GetNodeReport) -> NodeReport {
         let map_version = self.coordinator.map.borrow().version;
-        let hosted = self.shards.all();
-        let until = Instant::now() + MOMENT;
-        let replicas = hosted.iter().map(|hosted| hosted.report(expected.as_ref(), until));
+        let handle = self.shards.all();
+        let until = Instant::now() + GRACE_PERIOD;
+        let replicas = handle.iter().map(|handle| handle.report(expected.as_ref(), until));
         NodeReport {
             boot: self.shards.boot(),
-            map: self.keeper.report().await,
+            map: self.map_voter.report().await,
             map_version,
             disk: self.shards.disk.state(),
             copied_bytes: self.shards.copied_bytes(),
@@ -110,18 +111,18 @@ impl Node {
         }
     }
 
-    async fn clean_up(self: Arc<Self>, CleanUp { through }: CleanUp) -> Cleaned {
-        let hosted = self.shards.all();
+    async fn clean_up(self: Arc<Self>, CleanUp { through }: CleanUp) -> CleanupProgress {
+        let handle = self.shards.all();
         let until = Instant::now() + CLEANUP_ROUND;
-        let each = join_all(hosted.iter().map(|hosted| hosted.clean_up(through, until))).await;
+        let each = join_all(handle.iter().map(|handle| handle.clean_up(through, until))).await;
         let _ = timeout_at(until, self.shards.shrink_log()).await;
-        Cleaned {
+        CleanupProgress {
             done: each.iter().all(|replica| replica.done),
             removable_versions: each.iter().map(|replica| replica.removable_versions).sum(),
         }
     }
 
-    async fn search(self: Arc<Self>, search: Search) -> Result<String> {
+    async fn search(self: Arc<Self>, search: SearchAtSnapshot) -> Result<String> {
         let Coordinator { admission, request_memory, .. } = &*self.coordinator;
         let is_large = search.body.len() > MAX_SMALL_BODY_BYTES;
         let answering = pin!(self.answer_for_sql(search));
@@ -129,8 +130,8 @@ impl Node {
         self.metrics.count_search(async { answering.await.map_err(out_of_memory)? }).await
     }
 
-    async fn answer_for_sql(&self, search: Search) -> Result<String> {
-        let Search { generation, body, snapshot } = search;
+    async fn answer_for_sql(&self, search: SearchAtSnapshot) -> Result<String> {
+        let SearchAtSnapshot { generation, body, snapshot } = search;
         let body = self.coordinator.parse(&body)?;
         if body.pit()?.is_some() {
             return Err(ErrorKind::Invalid.because(

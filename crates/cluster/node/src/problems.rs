@@ -7,12 +7,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use snapdex_protocol::MemberId;
-use snapdex_protocol::fitness::Fitness;
-use snapdex_protocol::monitor::{LinkReport, median};
-use snapdex_protocol::status::{ClusterStatus, Health, MemberStatus, Problem, ProblemKind};
+use snapdex_protocol::failure_detector::{LinkReport, median};
+use snapdex_protocol::fitness::LeaderFitness;
+use snapdex_protocol::status::{ClusterProblem, ClusterStatus, Health, MemberStatus, ProblemKind};
 
 /// The problems that the members' `reports` show, in a cluster whose `status` is otherwise complete.
-pub fn diagnose(status: &ClusterStatus, reports: &HashMap<MemberId, LinkReport>) -> Vec<Problem> {
+pub fn diagnose(
+    status: &ClusterStatus,
+    reports: &HashMap<MemberId, LinkReport>,
+) -> Vec<ClusterProblem> {
     // A node that holds nothing may be switched off, or cut off, without harm.
     let members = status.stores.iter().chain(&status.nodes);
     let members: Vec<_> = members.filter(|member| member.replicas != Some(0)).collect();
@@ -31,7 +34,7 @@ pub fn diagnose(status: &ClusterStatus, reports: &HashMap<MemberId, LinkReport>)
     problems
 }
 
-fn is_down(status: &ClusterStatus, member: &MemberStatus) -> Problem {
+fn is_down(status: &ClusterStatus, member: &MemberStatus) -> ClusterProblem {
     let name = &member.name;
     let mut message = format!("{name} is down, or cut off from all the others. Start it again.");
     if status.nodes.iter().any(|node| node.name == *name) {
@@ -43,13 +46,13 @@ fn is_down(status: &ClusterStatus, member: &MemberStatus) -> Problem {
     }
     // The groups that it belongs to say how bad that is.
     let health = Health::Green;
-    Problem { kind: ProblemKind::Down, members: vec![name.clone()], health, message }
+    ClusterProblem { kind: ProblemKind::Down, members: vec![name.clone()], health, message }
 }
 
-fn bad_disk(member: &MemberStatus) -> Option<Problem> {
+fn bad_disk(member: &MemberStatus) -> Option<ClusterProblem> {
     let name = &member.name;
     let reason = member.disk.as_ref()?.reason.as_ref()?;
-    Some(Problem {
+    Some(ClusterProblem {
         kind: ProblemKind::Disk,
         members: vec![name.clone()],
         health: if member.replicas == Some(0) { Health::Green } else { Health::Yellow },
@@ -62,7 +65,7 @@ fn bad_disk(member: &MemberStatus) -> Option<Problem> {
 fn broken_links(
     running: &[&MemberStatus],
     reports: &HashMap<MemberId, LinkReport>,
-) -> Vec<Problem> {
+) -> Vec<ClusterProblem> {
     // A process whose disk has failed may answer for that disk and nothing else.
     let has_sound_disk = |member: &&&MemberStatus| bad_disk(member).is_none();
     let names: HashMap<_, _> = (running.iter().filter(has_sound_disk))
@@ -88,7 +91,7 @@ fn broken_links(
             theirs.remove(name);
             !theirs.is_empty()
         });
-        problems.push(Problem {
+        problems.push(ClusterProblem {
             kind: ProblemKind::BrokenLink,
             members: [name].iter().chain(&others).map(|name| name.to_string()).collect(),
             health: Health::Yellow,
@@ -107,19 +110,22 @@ fn slow_members(
     status: &ClusterStatus,
     members: &[MemberStatus],
     reports: &HashMap<MemberId, LinkReport>,
-) -> Vec<Problem> {
+) -> Vec<ClusterProblem> {
     let measured = members.iter().filter_map(|member| {
         let fitness = reports.get(&MemberId::of(&member.name))?.fitness;
         (fitness.unreachable_groups == 0).then_some((member, fitness))
     });
     let usual_disk = median(measured.clone().map(|(_, fitness)| fitness.disk_latency));
     let usual_network = median(measured.clone().map(|(_, fitness)| fitness.network_latency));
-    let usual =
-        Fitness { disk_latency: usual_disk, network_latency: usual_network, ..Fitness::default() };
+    let usual = LeaderFitness {
+        disk_latency: usual_disk,
+        network_latency: usual_network,
+        ..LeaderFitness::default()
+    };
     let millis = |latency: Duration| format!("{:.1} ms", latency.as_secs_f64() * 1000.0);
 
     let slow = measured.filter(|(_, fitness)| fitness.is_much_slower_than(&usual));
-    let describe = |(member, fitness): (&MemberStatus, Fitness)| {
+    let describe = |(member, fitness): (&MemberStatus, LeaderFitness)| {
         let name = &member.name;
         let is_disk = fitness.disk_latency.saturating_sub(usual_disk)
             > fitness.network_latency.saturating_sub(usual_network);
@@ -143,7 +149,7 @@ fn slow_members(
             millis(latency),
             millis(usual)
         );
-        Problem { kind: ProblemKind::Slow, members: vec![name.clone()], health, message }
+        ClusterProblem { kind: ProblemKind::Slow, members: vec![name.clone()], health, message }
     };
     slow.map(describe).collect()
 }

@@ -8,30 +8,30 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use snapdex_mvcc::{Position, ShardId};
-use snapdex_protocol::directory::Directory;
-use snapdex_protocol::map::{ClusterMap, Duty, Layout, Stage, Subject};
-use snapdex_protocol::monitor::CheckLinks;
+use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_protocol::failure_detector::CheckLinks;
+use snapdex_protocol::maintenance::CheckDisk;
+use snapdex_protocol::map::{ClusterMap, DesiredState, IndexRouting, MoveStage, ReplicaGroup};
 use snapdex_protocol::status::{
     ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus, NodeReport,
     NodeState, ReplicaStatus, ShardStatus, StoreReport,
 };
-use snapdex_protocol::to_database::{CatalogueEntry, Describe, Grant};
-use snapdex_protocol::to_node::Report;
-use snapdex_protocol::upkeep::CheckDisk;
+use snapdex_protocol::to_database::{CatalogueEntry, GetStoreReport, SearchSnapshot};
+use snapdex_protocol::to_node::GetNodeReport;
 use snapdex_protocol::{Member, MemberId, Network};
 
-use crate::placement::{self, Survey};
+use crate::placement::{self, NodeReports};
 use crate::problems;
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks every store and node how it is.
-pub async fn gather(directory: &Directory, me: MemberId) -> ClusterStatus {
-    let members: Vec<_> = directory.cluster().members().cloned().collect();
+pub async fn gather(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus {
+    let members: Vec<_> = discovery.cluster().members().cloned().collect();
     let (mut status, mut disks, links) = tokio::join!(
-        gather_groups(directory, me),
-        directory.network.survey(&members, &CheckDisk, PATIENCE),
-        directory.network.survey(&members, &CheckLinks, PATIENCE)
+        gather_groups(discovery, me),
+        discovery.network.call_all(&members, &CheckDisk, TIMEOUT),
+        discovery.network.call_all(&members, &CheckLinks, TIMEOUT)
     );
     for member in status.stores.iter_mut().chain(&mut status.nodes) {
         member.disk = disks.remove(&MemberId::of(&member.name));
@@ -42,23 +42,24 @@ pub async fn gather(directory: &Directory, me: MemberId) -> ClusterStatus {
     status
 }
 
-async fn gather_groups(directory: &Directory, me: MemberId) -> ClusterStatus {
-    let network = &directory.network;
-    let cluster = &directory.cluster();
-    let stores = network.survey(&cluster.stores, &Describe, PATIENCE).await;
+async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus {
+    let network = &discovery.network;
+    let cluster = &discovery.cluster();
+    let stores = network.call_all(&cluster.stores, &GetStoreReport, TIMEOUT).await;
     let leader = leader(&stores);
     let present = leader.and_then(|leader| leader.present.as_ref());
     let position = present.map(|present| present.snapshot.position);
-    let report = Report { expected: present.map(|present| present.snapshot.clone()) };
-    let nodes = network.survey(&cluster.nodes, &report, PATIENCE).await;
-    let map = directory.map.get();
+    let report = GetNodeReport { expected: present.map(|present| present.snapshot.clone()) };
+    let nodes = network.call_all(&cluster.nodes, &report, TIMEOUT).await;
+    let map = discovery.map.get();
 
-    let picture = Picture { network, map: &map, nodes: &nodes, position };
-    let indexes: Vec<_> = map.layouts.values().map(|layout| picture.index(layout)).collect();
+    let builder = StatusBuilder { network, map: &map, nodes: &nodes, position };
+    let indexes: Vec<_> = map.routings.values().map(|routing| builder.index(routing)).collect();
     let store_groups =
         cluster.stores.iter().map(|store| Some(stores.get(&store.id())?.group.clone()));
-    let map_groups = map.hosts(Subject::Map).into_iter().map(|id| nodes.get(&id)?.map.clone());
-    let all_know_the_map = map.roster.contains_key(&me) && picture.all_know_the_map();
+    let map_groups =
+        map.member_nodes(ReplicaGroup::Map).into_iter().map(|id| nodes.get(&id)?.map.clone());
+    let all_know_the_map = map.roster.contains_key(&me) && builder.all_know_the_map();
     let mut broken_indexes = failed_indexes(&indexes, leader);
     if let Some(present) = present.filter(|_| all_know_the_map) {
         broken_indexes.extend(lost_indexes(network, present, &map).await);
@@ -66,7 +67,7 @@ async fn gather_groups(directory: &Directory, me: MemberId) -> ClusterStatus {
     let health = [
         group_health(&store_groups.collect::<Vec<_>>()),
         group_health(&map_groups.collect::<Vec<_>>()),
-        picture.placing_health(Subject::Map),
+        builder.placing_health(ReplicaGroup::Map),
         if all_know_the_map { Health::Green } else { Health::Yellow },
         if broken_indexes.is_empty() { Health::Green } else { Health::Red },
     ];
@@ -79,8 +80,8 @@ async fn gather_groups(directory: &Directory, me: MemberId) -> ClusterStatus {
         group: report.flatten(),
         versions: stores.get(&member.id()).map(|report| report.versions),
         disk: None,
-        zone: map.roster.get(&member.id()).and_then(|node| node.site.zone.clone()),
-        state: picture.state(member.id()),
+        zone: map.roster.get(&member.id()).and_then(|node| node.info.zone.clone()),
+        state: builder.state(member.id()),
         replicas: map
             .roster
             .contains_key(&member.id())
@@ -100,10 +101,10 @@ async fn gather_groups(directory: &Directory, me: MemberId) -> ClusterStatus {
         moves: map
             .moves
             .iter()
-            .map(|(&subject, each)| picture.moving(subject, each.stage))
+            .map(|(&replica_group, each)| builder.moving(replica_group, each.stage))
             .collect(),
         settled: all_know_the_map
-            && placement::is_settled(&map, &Survey::new(&nodes, &Survey::default())),
+            && placement::is_settled(&map, &NodeReports::new(&nodes, &NodeReports::default())),
         broken_indexes,
         snapshots: leader.map(|leader| leader.snapshots.clone()).unwrap_or_default(),
         cleanup: leader.and_then(|leader| leader.cleanup.clone()),
@@ -134,55 +135,55 @@ fn failed_indexes(indexes: &[IndexStatus], leader: Option<&StoreReport>) -> Vec<
 }
 
 /// The indexes that the database had `before` the map was read, and still has, but the map lacks.
-async fn lost_indexes(network: &Network, before: &Grant, map: &ClusterMap) -> Vec<String> {
-    let is_missing = |index: &&CatalogueEntry| !map.layouts.contains_key(&index.generation);
+async fn lost_indexes(network: &Network, before: &SearchSnapshot, map: &ClusterMap) -> Vec<String> {
+    let is_missing = |index: &&CatalogueEntry| !map.routings.contains_key(&index.generation);
     let missing: Vec<_> = before.indexes.iter().filter(is_missing).collect();
     if missing.is_empty() {
         return Vec::new();
     }
-    let stores = network.survey(&network.cluster().stores, &Describe, PATIENCE).await;
+    let stores = network.call_all(&network.cluster().stores, &GetStoreReport, TIMEOUT).await;
     let now = leader(&stores).and_then(|leader| leader.present.as_ref());
     let is_wanted = |index: &&CatalogueEntry| now.is_none_or(|now| now.indexes.contains(index));
     missing.into_iter().filter(is_wanted).map(|index| index.name.clone()).collect()
 }
 
-struct Picture<'a> {
+struct StatusBuilder<'a> {
     network: &'a Network,
     map: &'a ClusterMap,
     nodes: &'a HashMap<MemberId, NodeReport>,
     position: Option<Position>,
 }
 
-impl Picture<'_> {
+impl StatusBuilder<'_> {
     /// Whether every node that should be up is, and has this very map.
     fn all_know_the_map(&self) -> bool {
         self.map.roster.iter().all(|(id, node)| match self.nodes.get(id) {
             Some(report) => report.map_version == self.map.version,
-            None => node.is_away || node.duty != Duty::Serving,
+            None => node.is_away || node.desired_state != DesiredState::Serving,
         })
     }
 
     fn state(&self, id: MemberId) -> Option<NodeState> {
         let node = self.map.roster.get(&id)?;
-        Some(match node.duty {
-            Duty::Serving if node.is_away => NodeState::Away,
-            Duty::Serving => NodeState::Serving,
-            Duty::Draining if self.map.replicas_on(id) == 0 => NodeState::Drained,
-            Duty::Draining => NodeState::Draining,
-            Duty::Removing => NodeState::Removing,
+        Some(match node.desired_state {
+            DesiredState::Serving if node.is_away => NodeState::Away,
+            DesiredState::Serving => NodeState::Serving,
+            DesiredState::Draining if self.map.replicas_on(id) == 0 => NodeState::Drained,
+            DesiredState::Draining => NodeState::Draining,
+            DesiredState::Removing => NodeState::Removing,
         })
     }
 
-    fn moving(&self, subject: Subject, stage: Stage) -> MoveStatus {
+    fn moving(&self, replica_group: ReplicaGroup, stage: MoveStage) -> MoveStatus {
         let (stage, from, to) = match stage {
-            Stage::Copying { to, from } => ("copying", from, Some(to)),
-            Stage::Switching(from) => ("switching", Some(from), None),
-            Stage::Retiring(from) => ("retiring", Some(from), None),
+            MoveStage::Copying { to, from } => ("copying", from, Some(to)),
+            MoveStage::Switching(from) => ("switching", Some(from), None),
+            MoveStage::Retiring(from) => ("retiring", Some(from), None),
         };
-        let shard = if let Subject::Shard(shard) = subject { Some(shard) } else { None };
-        let layout = shard.and_then(|shard| self.map.layouts.get(&shard.generation));
+        let shard = if let ReplicaGroup::Shard(shard) = replica_group { Some(shard) } else { None };
+        let routing = shard.and_then(|shard| self.map.routings.get(&shard.generation));
         MoveStatus {
-            index: layout.map(|layout| layout.definition.name.clone()),
+            index: routing.map(|routing| routing.definition.name.clone()),
             shard: shard.map(|shard| shard.number),
             stage: stage.into(),
             from: from.map(|node| self.network.name_of(node)),
@@ -191,23 +192,24 @@ impl Picture<'_> {
     }
 
     /// A replica that is coming, going or yet to be made is not one that is caught up and voting.
-    fn placing_health(&self, subject: Subject) -> Health {
-        let is_placed =
-            self.map.stage(subject).is_none() && !placement::lacks_copies(self.map, subject);
+    fn placing_health(&self, replica_group: ReplicaGroup) -> Health {
+        let is_placed = self.map.stage(replica_group).is_none()
+            && !placement::lacks_copies(self.map, replica_group);
         if is_placed { Health::Green } else { Health::Yellow }
     }
 
-    fn index(&self, layout: &Layout) -> IndexStatus {
+    fn index(&self, routing: &IndexRouting) -> IndexStatus {
         IndexStatus {
-            name: layout.definition.name.clone(),
-            generation: layout.generation,
-            shards: layout.iter().map(|(shard, _)| self.shard(shard)).collect(),
+            name: routing.definition.name.clone(),
+            generation: routing.generation,
+            shards: routing.iter().map(|(shard, _)| self.shard(shard)).collect(),
         }
     }
 
     fn shard(&self, shard: ShardId) -> ShardStatus {
-        let hosts = self.map.hosts(Subject::Shard(shard));
-        let replicas: Vec<_> = hosts.into_iter().map(|node| self.replica(shard, node)).collect();
+        let member_nodes = self.map.member_nodes(ReplicaGroup::Shard(shard));
+        let replicas: Vec<_> =
+            member_nodes.into_iter().map(|node| self.replica(shard, node)).collect();
         let group =
             |replica: &ReplicaStatus| replica.report.as_ref().map(|report| report.group.clone());
         let is_current = |replica: &ReplicaStatus| {
@@ -220,7 +222,7 @@ impl Picture<'_> {
             number: shard.number,
             health: group_health(&replicas.iter().map(group).collect::<Vec<_>>())
                 .min(currency)
-                .min(self.placing_health(Subject::Shard(shard))),
+                .min(self.placing_health(ReplicaGroup::Shard(shard))),
             leader: leader.map(|replica| replica.node.clone()),
             replicas,
         }
@@ -244,5 +246,5 @@ fn group_health(members: &[Option<GroupReport>]) -> Health {
             .as_ref()
             .is_some_and(|member| member.voting && !member.paired && member.term == leader.term)
     };
-    if leader.whole && members.iter().all(follows) { Health::Green } else { Health::Yellow }
+    if leader.all_in_sync && members.iter().all(follows) { Health::Green } else { Health::Yellow }
 }

@@ -3,7 +3,7 @@
 //! Raft elects a leader that a majority of its own group can hear. That leader may still be useless:
 //! a shard's leader must be reached by the database, the database's leader must reach the nodes, and
 //! every commit waits for the leader's links and disk. So each process measures these things (see
-//! [`crate::monitor`]), and each leader compares its own figures with those of its followers.
+//! [`crate::detector`]), and each leader compares its own figures with those of its followers.
 //!
 //! Only differences between members count. When the database is down, or every machine is busy, all
 //! members are equally unfit and nothing moves.
@@ -20,7 +20,7 @@ const SLOW_MARGIN: Duration = Duration::from_millis(20);
 
 /// What a process has measured of its own links and disk. The default is a perfect member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fitness {
+pub struct LeaderFitness {
     /// How many Raft groups a commit may need that this process cannot talk to. For a node that is
     /// the database's leader. For a store it is each group of which it reaches no replica.
     pub unreachable_groups: u32,
@@ -34,14 +34,14 @@ pub struct Fitness {
 
 /// Why one member is a worse leader than another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Handicap {
+pub enum UnfitReason {
     /// Commits stop while it leads.
     CutOff,
     /// Commits go on while it leads, but they are slow, or some nodes cannot search.
     Degraded,
 }
 
-impl Fitness {
+impl LeaderFitness {
     /// Roughly what this member's links and disk add to a commit while it leads.
     pub fn latency(&self) -> Duration {
         self.network_latency.saturating_add(self.disk_latency)
@@ -49,7 +49,7 @@ impl Fitness {
 
     /// Whether this member is far slower than `other`. Network and disk are judged apart, so that a
     /// slow disk is not hidden by a network that is slow for everybody.
-    pub fn is_much_slower_than(&self, other: &Fitness) -> bool {
+    pub fn is_much_slower_than(&self, other: &LeaderFitness) -> bool {
         let limit = |usual: Duration| usual.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN);
         let has_slow_part = self.network_latency > limit(other.network_latency)
             || self.disk_latency > limit(other.disk_latency);
@@ -57,14 +57,14 @@ impl Fitness {
     }
 
     /// Why this member should transfer leadership to `other`, if it should.
-    pub fn handicap_against(&self, other: &Fitness) -> Option<Handicap> {
+    pub fn unfit_compared_to(&self, other: &LeaderFitness) -> Option<UnfitReason> {
         let groups = self.unreachable_groups.cmp(&other.unreachable_groups);
         let nodes = self.unreachable_nodes.cmp(&other.unreachable_nodes);
         match (groups, nodes) {
-            (Ordering::Greater, _) => Some(Handicap::CutOff),
-            (Ordering::Equal, Ordering::Greater) => Some(Handicap::Degraded),
+            (Ordering::Greater, _) => Some(UnfitReason::CutOff),
+            (Ordering::Equal, Ordering::Greater) => Some(UnfitReason::Degraded),
             (Ordering::Equal, Ordering::Equal) => {
-                self.is_much_slower_than(other).then_some(Handicap::Degraded)
+                self.is_much_slower_than(other).then_some(UnfitReason::Degraded)
             }
             (Ordering::Less, _) | (Ordering::Equal, Ordering::Less) => None,
         }
@@ -72,13 +72,13 @@ impl Fitness {
 
     /// Whether this member may take leadership back from `other`. The limit is half of the one at
     /// which it would lose it again, so a member whose latency is near either limit does not flap.
-    pub fn is_about_as_good_as(&self, other: &Fitness) -> bool {
-        let doubled = Fitness {
+    pub fn is_about_as_good_as(&self, other: &LeaderFitness) -> bool {
+        let doubled = LeaderFitness {
             network_latency: self.network_latency.saturating_mul(2),
             disk_latency: self.disk_latency.saturating_mul(2),
             ..*self
         };
-        doubled.handicap_against(other).is_none()
+        doubled.unfit_compared_to(other).is_none()
     }
 }
 
@@ -86,35 +86,36 @@ impl Fitness {
 mod tests {
     use super::*;
 
-    fn slow(millis: u64) -> Fitness {
-        Fitness { disk_latency: Duration::from_millis(millis), ..Fitness::default() }
+    fn slow(millis: u64) -> LeaderFitness {
+        LeaderFitness { disk_latency: Duration::from_millis(millis), ..LeaderFitness::default() }
     }
 
     #[test]
     fn only_a_large_difference_in_latency_counts() {
-        assert_eq!(slow(100).handicap_against(&slow(1)), Some(Handicap::Degraded));
-        assert_eq!(slow(15).handicap_against(&slow(1)), None);
-        assert_eq!(slow(900).handicap_against(&slow(400)), None);
+        assert_eq!(slow(100).unfit_compared_to(&slow(1)), Some(UnfitReason::Degraded));
+        assert_eq!(slow(15).unfit_compared_to(&slow(1)), None);
+        assert_eq!(slow(900).unfit_compared_to(&slow(400)), None);
     }
 
     #[test]
     fn a_slow_disk_shows_on_a_slow_network() {
-        let far = |fitness| Fitness { network_latency: Duration::from_millis(100), ..fitness };
-        assert_eq!(far(slow(50)).handicap_against(&far(slow(1))), Some(Handicap::Degraded));
-        assert_eq!(slow(50).handicap_against(&far(slow(1))), None);
+        let far =
+            |fitness| LeaderFitness { network_latency: Duration::from_millis(100), ..fitness };
+        assert_eq!(far(slow(50)).unfit_compared_to(&far(slow(1))), Some(UnfitReason::Degraded));
+        assert_eq!(slow(50).unfit_compared_to(&far(slow(1))), None);
     }
 
     #[test]
     fn a_member_that_is_cut_off_is_worse_than_any_that_is_slow() {
-        let cut_off = Fitness { unreachable_groups: 1, ..Fitness::default() };
-        assert_eq!(cut_off.handicap_against(&slow(900)), Some(Handicap::CutOff));
-        assert_eq!(slow(900).handicap_against(&cut_off), None);
-        assert_eq!(cut_off.handicap_against(&cut_off), None);
+        let cut_off = LeaderFitness { unreachable_groups: 1, ..LeaderFitness::default() };
+        assert_eq!(cut_off.unfit_compared_to(&slow(900)), Some(UnfitReason::CutOff));
+        assert_eq!(slow(900).unfit_compared_to(&cut_off), None);
+        assert_eq!(cut_off.unfit_compared_to(&cut_off), None);
     }
 
     #[test]
     fn between_the_two_limits_leadership_stays_where_it_is() {
-        assert_eq!(slow(15).handicap_against(&slow(1)), None);
+        assert_eq!(slow(15).unfit_compared_to(&slow(1)), None);
         assert!(!slow(15).is_about_as_good_as(&slow(1)));
         assert!(slow(400).is_about_as_good_as(&slow(400)));
     }

@@ -30,10 +30,11 @@ const BUCKETS: usize = 38;
 const STALL_SECONDS: f64 = 0.25;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-static COUNTERS: [Counters; Stage::ALL.len()] = [const { Counters::new() }; Stage::ALL.len()];
+static COUNTERS: [AtomicHistogram; CommitStage::ALL.len()] =
+    [const { AtomicHistogram::new() }; CommitStage::ALL.len()];
 
 requests! {
-    ReadLatencies = 15 => Latencies;
+    ReadLatencies = 15 => CommitLatencies;
 }
 
 /// Asks a store for its histograms.
@@ -42,7 +43,7 @@ pub struct ReadLatencies;
 
 /// A part of a commit's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stage {
+pub enum CommitStage {
     /// A statement or a fresh search waits for a majority of the stores to confirm their leader.
     Confirm,
     /// All of one commit, as the database sees it.
@@ -76,9 +77,9 @@ pub enum Stage {
     LockWait,
 }
 
-/// The histograms of one process, in the order of [`Stage::ALL`].
+/// The histograms of one process, in the order of [`CommitStage::ALL`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Latencies(Vec<Histogram>);
+pub struct CommitLatencies(Vec<Histogram>);
 
 /// How often a stage took each length of time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,49 +88,49 @@ pub struct Histogram {
     sum_micros: u64,
 }
 
-struct Counters {
+struct AtomicHistogram {
     counts: [AtomicU64; BUCKETS],
     sum_micros: AtomicU64,
 }
 
-impl Stage {
+impl CommitStage {
     /// Every stage, in the order of their declaration.
-    pub const ALL: [Stage; 15] = [
-        Stage::Confirm,
-        Stage::Commit,
-        Stage::Shards,
-        Stage::ShardsQueue,
-        Stage::ShardsAppend,
-        Stage::Log,
-        Stage::LogQueue,
-        Stage::LogReplicate,
-        Stage::LogApply,
-        Stage::Append,
-        Stage::Replicate,
-        Stage::Fsync,
-        Stage::SessionQueue,
-        Stage::Statement,
-        Stage::LockWait,
+    pub const ALL: [CommitStage; 15] = [
+        CommitStage::Confirm,
+        CommitStage::Commit,
+        CommitStage::Shards,
+        CommitStage::ShardsQueue,
+        CommitStage::ShardsAppend,
+        CommitStage::Log,
+        CommitStage::LogQueue,
+        CommitStage::LogReplicate,
+        CommitStage::LogApply,
+        CommitStage::Append,
+        CommitStage::Replicate,
+        CommitStage::Fsync,
+        CommitStage::SessionQueue,
+        CommitStage::Statement,
+        CommitStage::LockWait,
     ];
 
     /// Its name in metrics and in the log.
     pub fn name(self) -> &'static str {
         match self {
-            Stage::Confirm => "confirm",
-            Stage::Commit => "commit",
-            Stage::Shards => "shards",
-            Stage::ShardsQueue => "shards_queue",
-            Stage::ShardsAppend => "shards_append",
-            Stage::Log => "log",
-            Stage::LogQueue => "log_queue",
-            Stage::LogReplicate => "log_replicate",
-            Stage::LogApply => "log_apply",
-            Stage::Append => "append",
-            Stage::Replicate => "replicate",
-            Stage::Fsync => "fsync",
-            Stage::SessionQueue => "session_queue",
-            Stage::Statement => "statement",
-            Stage::LockWait => "lock_wait",
+            CommitStage::Confirm => "confirm",
+            CommitStage::Commit => "commit",
+            CommitStage::Shards => "shards",
+            CommitStage::ShardsQueue => "shards_queue",
+            CommitStage::ShardsAppend => "shards_append",
+            CommitStage::Log => "log",
+            CommitStage::LogQueue => "log_queue",
+            CommitStage::LogReplicate => "log_replicate",
+            CommitStage::LogApply => "log_apply",
+            CommitStage::Append => "append",
+            CommitStage::Replicate => "replicate",
+            CommitStage::Fsync => "fsync",
+            CommitStage::SessionQueue => "session_queue",
+            CommitStage::Statement => "statement",
+            CommitStage::LockWait => "lock_wait",
         }
     }
 
@@ -147,39 +148,42 @@ impl Stage {
     }
 }
 
-impl Counters {
-    const fn new() -> Counters {
-        Counters { counts: [const { AtomicU64::new(0) }; BUCKETS], sum_micros: AtomicU64::new(0) }
+impl AtomicHistogram {
+    const fn new() -> AtomicHistogram {
+        AtomicHistogram {
+            counts: [const { AtomicU64::new(0) }; BUCKETS],
+            sum_micros: AtomicU64::new(0),
+        }
     }
 }
 
-impl Latencies {
+impl CommitLatencies {
     /// What this process has counted since it started.
-    pub fn of_this_process() -> Latencies {
-        let read = |counters: &Counters| Histogram {
+    pub fn of_this_process() -> CommitLatencies {
+        let read = |counters: &AtomicHistogram| Histogram {
             counts: counters.counts.iter().map(|count| count.load(Relaxed)).collect(),
             sum_micros: counters.sum_micros.load(Relaxed),
         };
-        Latencies(COUNTERS.iter().map(read).collect())
+        CommitLatencies(COUNTERS.iter().map(read).collect())
     }
 
     /// The stages that were passed at least once.
-    pub fn stages(&self) -> impl Iterator<Item = (Stage, &Histogram)> {
-        Stage::ALL.into_iter().zip(&self.0).filter(|(_, histogram)| histogram.count() > 0)
+    pub fn stages(&self) -> impl Iterator<Item = (CommitStage, &Histogram)> {
+        CommitStage::ALL.into_iter().zip(&self.0).filter(|(_, histogram)| histogram.count() > 0)
     }
 
-    fn since(&self, earlier: &Latencies) -> Latencies {
+    fn since(&self, earlier: &CommitLatencies) -> CommitLatencies {
         let subtract = |(now, then): (&Histogram, &Histogram)| Histogram {
             counts: now.counts.iter().zip(&then.counts).map(|(now, then)| now - then).collect(),
             sum_micros: now.sum_micros - then.sum_micros,
         };
-        Latencies(self.0.iter().zip(&earlier.0).map(subtract).collect())
+        CommitLatencies(self.0.iter().zip(&earlier.0).map(subtract).collect())
     }
 
     /// Appends are left out, because those of a build are slow by design.
     fn show_a_stall(&self) -> bool {
         self.stages().any(|(stage, histogram)| {
-            matches!(stage, Stage::Commit | Stage::Fsync)
+            matches!(stage, CommitStage::Commit | CommitStage::Fsync)
                 && histogram.quantile(0.99) > STALL_SECONDS
         })
     }
@@ -213,7 +217,7 @@ impl Histogram {
     }
 }
 
-impl fmt::Display for Latencies {
+impl fmt::Display for CommitLatencies {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("count, mean and p99 in ms:")?;
         self.stages().try_for_each(|(stage, histogram)| {
@@ -227,10 +231,10 @@ impl fmt::Display for Latencies {
 
 /// Logs the breakdown of every second in which commits or fsyncs were slow. It never ends.
 pub async fn log_stalls() {
-    let mut earlier = Latencies::of_this_process();
+    let mut earlier = CommitLatencies::of_this_process();
     loop {
         tokio::time::sleep(STALL_CHECK_INTERVAL).await;
-        let now = Latencies::of_this_process();
+        let now = CommitLatencies::of_this_process();
         let last_second = now.since(&earlier);
         if last_second.show_a_stall() {
             tracing::info!("commits were slow in the last second; {last_second}");
@@ -268,16 +272,16 @@ mod tests {
 
     #[test]
     fn a_stall_is_reported_with_its_stage() {
-        assert!(Stage::ALL.iter().enumerate().all(|(place, stage)| *stage as usize == place));
-        let start = Latencies::of_this_process();
-        (0..200).for_each(|_| Stage::Commit.record(Duration::from_millis(5)));
-        Stage::Commit.record(Duration::from_secs(3));
-        let calm = Latencies::of_this_process();
+        assert!(CommitStage::ALL.iter().enumerate().all(|(place, stage)| *stage as usize == place));
+        let start = CommitLatencies::of_this_process();
+        (0..200).for_each(|_| CommitStage::Commit.record(Duration::from_millis(5)));
+        CommitStage::Commit.record(Duration::from_secs(3));
+        let calm = CommitLatencies::of_this_process();
         assert!(!calm.since(&start).show_a_stall());
 
-        Stage::Commit.record(Duration::from_millis(900));
-        Stage::LogApply.record(Duration::from_millis(890));
-        let stalled = Latencies::of_this_process().since(&calm);
+        CommitStage::Commit.record(Duration::from_millis(900));
+        CommitStage::LogApply.record(Duration::from_millis(890));
+        let stalled = CommitLatencies::of_this_process().since(&calm);
         assert!(stalled.show_a_stall());
         assert!(stalled.to_string().ends_with("commit 1, 900.0, 1024; log_apply 1, 890.0, 1024;"));
     }

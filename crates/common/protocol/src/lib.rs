@@ -1,38 +1,38 @@
 //! How processes find and talk to one another.
 //!
-//! A [`Cluster`] names the members to start from, a [`directory`] finds the rest, and each owns a
-//! [`Folder`]. The transport carries typed requests and messages between them.
+//! A [`Cluster`] names the members to start from, a [`discovery`] finds the rest, and each owns a
+//! [`DataFolder`]. The transport carries typed requests and messages between them.
 //! [`to_node`] and [`to_database`] are everything that the
 //! cluster and a database say to each other: whatever speaks them can take the stand-in's place.
 
-mod canvass;
+mod atomic_file;
+mod cached_map;
 mod cluster;
-pub mod directory;
-mod files;
+mod data_folder;
+pub mod discovery;
+pub mod failure_detector;
 pub mod fitness;
-mod folder;
-mod grant;
 pub mod latency;
+mod leader_lookup;
+pub mod maintenance;
 pub mod map;
-mod map_copy;
 mod membership;
-pub mod monitor;
-pub mod record;
 mod routing;
+mod search_snapshot;
+pub mod state_file;
 pub mod status;
 pub mod to_database;
 pub mod to_node;
 mod transport;
-pub mod upkeep;
 
-pub use canvass::Canvass;
+pub use atomic_file::{read_checksummed, write_atomically, write_checksummed};
+pub use cached_map::CachedMap;
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
-pub use files::{read_summed, write_atomically, write_summed};
-pub use folder::{Folder, FolderError};
-pub use map_copy::MapCopy;
+pub use data_folder::{DataFolder, FolderError};
+pub use leader_lookup::LeaderLookup;
 pub use membership::Membership;
 pub use routing::shard_of;
 pub use transport::{
-    BindError, CallError, Channel, Message, Network, Peer, RECEIVED, Received, Request, Router,
-    bind,
+    BindError, CallError, Channel, Message, Network, Peer, RECEIVED, ReceivedTotals, Request,
+    Router, bind,
 };

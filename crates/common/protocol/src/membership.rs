@@ -25,7 +25,7 @@ impl Membership {
     pub const MAX_MEMBERS: usize = 64;
 
     /// The members that a group is made with, before its log has any entry.
-    pub fn founding(voters: &[MemberId]) -> Self {
+    pub fn initial(voters: &[MemberId]) -> Self {
         Membership { voters: voters.into(), ..Membership::default() }
     }
 

@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, ShardId};
 
-use crate::grant::Grant;
-use crate::map::Boot;
+use crate::map::BootId;
 use crate::membership::Membership;
-use crate::to_node::Applied;
+use crate::search_snapshot::SearchSnapshot;
+use crate::to_node::AppliedSerial;
 
 /// The whole cluster: the body of `GET /_status`, and what `snapdex status --json` prints.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct ClusterStatus {
     /// The worst health of the database, the map and any shard.
     pub health: Health,
     /// What is wrong with the members and the links between them, and what to do about it.
-    pub problems: Vec<Problem>,
+    pub problems: Vec<ClusterProblem>,
     /// The feed's position, if the database has a leader.
     pub position: Option<Position>,
     /// The database's replicas.
@@ -41,7 +41,7 @@ pub struct ClusterStatus {
 
 /// Something that an operator should look at.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Problem {
+pub struct ClusterProblem {
     /// What sort of thing it is.
     pub kind: ProblemKind,
     /// The members that it concerns. The first is the one most likely to be at fault.
@@ -52,7 +52,7 @@ pub struct Problem {
     pub message: String,
 }
 
-/// The sorts of [`Problem`].
+/// The sorts of [`ClusterProblem`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
@@ -92,7 +92,7 @@ pub struct MemberStatus {
     pub group: Option<GroupReport>,
     /// For a store, what its tables hold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub versions: Option<Versions>,
+    pub versions: Option<TableVersionCounts>,
     /// How its disk is, if it said.
     pub disk: Option<DiskReport>,
     /// For a node, its zone, if it has one.
@@ -163,7 +163,7 @@ pub struct DiskReport {
 pub enum DiskState {
     /// Everything.
     #[default]
-    Sound,
+    Healthy,
     /// Only the reserve is left, which is for cleanup.
     Low,
     /// A write or an fsync has failed, so the process acknowledges nothing.
@@ -211,7 +211,7 @@ pub struct ReplicaStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     /// This run of its process.
-    pub boot: Boot,
+    pub boot: BootId,
     /// Its part in the map's group, if it has one.
     pub map: Option<GroupReport>,
     /// The version of its copy of the map.
@@ -230,7 +230,7 @@ pub struct StoreReport {
     /// Its part in the database's group. It is `leading` only once it takes sessions.
     pub group: GroupReport,
     /// Its present snapshot and indexes, if it leads.
-    pub present: Option<Grant>,
+    pub present: Option<SearchSnapshot>,
     /// The open snapshots, if it leads.
     pub snapshots: Vec<OpenSnapshot>,
     /// How cleanup stands, if it leads.
@@ -238,7 +238,7 @@ pub struct StoreReport {
     /// The generations that take no more commits because a shard has lost changes, if it leads.
     pub lost_generations: Vec<Generation>,
     /// What its tables hold.
-    pub versions: Versions,
+    pub versions: TableVersionCounts,
     /// How many transactions are waiting for a lock, if it leads.
     pub lock_waits: u64,
 }
@@ -253,13 +253,13 @@ pub struct GroupReport {
     /// Whether it votes, as it does not between starting and catching up.
     pub voting: bool,
     /// For a leader, whether every member is live, caught up and voting.
-    pub whole: bool,
+    pub all_in_sync: bool,
     /// For a leader, whether no change of membership is on its way to being committed.
     pub settled: bool,
     /// Whether it works with one other member only, as it does while the third of three is down.
     pub paired: bool,
     /// Whether that other member may restart although the third is down.
-    pub holds_pledge: bool,
+    pub holds_promise: bool,
     /// The newest membership that it knows to be committed.
     pub membership: Membership,
 }
@@ -280,7 +280,7 @@ pub struct ReplicaReport {
     /// After a restart it would need the feed from here.
     pub durable_position: Position,
     /// How much of the shard's stream it has applied.
-    pub stream: Applied,
+    pub stream: AppliedSerial,
     /// Versions that a fresh snapshot sees.
     pub live_versions: u64,
     /// Versions that have ended, or whose writers aborted.
@@ -330,7 +330,7 @@ pub struct CleanupStatus {
 
 /// The versions in one store's tables.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Versions {
+pub struct TableVersionCounts {
     /// Those that a fresh snapshot sees.
     pub live: u64,
     /// Those that cleanup has left for an open snapshot.

@@ -9,30 +9,30 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedBatch, Position, ShardId};
 use snapdex_schema::{Error, ErrorKind, Result};
 
-pub use crate::grant::{CatalogueEntry, Grant};
+pub use crate::search_snapshot::{CatalogueEntry, SearchSnapshot};
 use crate::status::{CleanupStatus, PinStatus, StoreReport};
 use crate::{MemberId, requests};
 
-/// How long a [`Lease`] holds the horizon back, unless it is renewed.
+/// How long a [`HorizonLease`] holds the horizon back, unless it is renewed.
 pub const LEASE: Duration = Duration::from_secs(5);
 
 requests! {
-    Fresh = 1 => Result<Grant, Refusal>;
-    Resolve = 2 => Result<Grant, Refusal>;
-    Pin = 3 => Result<String, Refusal>;
-    Unpin = 4 => Result<(), Refusal>;
-    ReadFeed = 5 => Result<FeedReply, Refusal>;
-    Describe = 6 => StoreReport;
-    Lease = 10 => Result<Terms, Refusal>;
-    SettleHorizon = 11 => Result<Position, Refusal>;
-    SetCleanup = 12 => Result<(), Refusal>;
-    ListPins = 13 => Result<Vec<PinStatus>, Refusal>;
-    ReleasePin = 14 => Result<(), Refusal>;
+    GetFreshSnapshot = 1 => Result<SearchSnapshot, DatabaseError>;
+    ResolveToken = 2 => Result<SearchSnapshot, DatabaseError>;
+    PinSnapshot = 3 => Result<String, DatabaseError>;
+    UnpinSnapshots = 4 => Result<(), DatabaseError>;
+    ReadFeed = 5 => Result<FeedReply, DatabaseError>;
+    GetStoreReport = 6 => StoreReport;
+    HorizonLease = 10 => Result<LeaseReply, DatabaseError>;
+    AdvanceHorizon = 11 => Result<Position, DatabaseError>;
+    SetCleanup = 12 => Result<(), DatabaseError>;
+    ListPins = 13 => Result<Vec<PinStatus>, DatabaseError>;
+    ReleasePin = 14 => Result<(), DatabaseError>;
 }
 
 /// Asks for a snapshot with every commit that anybody could have seen before now.
 #[derive(Serialize, Deserialize)]
-pub struct Fresh;
+pub struct GetFreshSnapshot;
 
 /// The length of every token.
 pub const TOKEN_BYTES: usize = 32;
@@ -49,7 +49,7 @@ pub fn token_is_not_open() -> Error {
 
 /// Asks for the snapshot behind a token, if it is still open.
 #[derive(Serialize, Deserialize)]
-pub struct Resolve {
+pub struct ResolveToken {
     /// A transaction's token or a pin's.
     pub token: String,
     /// Keeps a pin for at least this much longer.
@@ -58,7 +58,7 @@ pub struct Resolve {
 
 /// Pins a fresh snapshot. The reply is its token.
 #[derive(Serialize, Deserialize)]
-pub struct Pin {
+pub struct PinSnapshot {
     /// The index that the token names.
     pub index: String,
     /// How long the pin lasts, unless it is extended or released.
@@ -67,7 +67,7 @@ pub struct Pin {
 
 /// Releases those of the pins that are open.
 #[derive(Serialize, Deserialize)]
-pub struct Unpin {
+pub struct UnpinSnapshots {
     /// The pins' tokens.
     pub tokens: Vec<String>,
 }
@@ -83,11 +83,11 @@ pub struct ReadFeed {
 
 /// Asks any store, leader or not, how it is.
 #[derive(Serialize, Deserialize)]
-pub struct Describe;
+pub struct GetStoreReport;
 
 /// Asks that the horizon stay behind a node's fresh searches.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Lease {
+pub struct HorizonLease {
     /// The node.
     pub node: MemberId,
     /// No fresh search that it is running, or will run, has a snapshot before this.
@@ -96,9 +96,9 @@ pub struct Lease {
     pub searching_for: Option<Duration>,
 }
 
-/// What a node learns by renewing its [`Lease`].
+/// What a node learns by renewing its [`HorizonLease`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Terms {
+pub struct LeaseReply {
     /// No later fresh snapshot precedes this.
     pub present: Position,
     /// How cleanup stands.
@@ -108,7 +108,7 @@ pub struct Terms {
 /// Waits, for up to a [`LEASE`], until the horizon is as far on as open snapshots allow. The reply
 /// is a position by which the feed has that horizon.
 #[derive(Serialize, Deserialize)]
-pub struct SettleHorizon;
+pub struct AdvanceHorizon;
 
 /// Durably turns cleanup on or off, for the database and for every node.
 #[derive(Serialize, Deserialize)]
@@ -130,16 +130,16 @@ pub struct ReleasePin {
 
 /// Why the database did not do as asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Refusal {
+pub enum DatabaseError {
     /// This store cannot speak for the database. Another may.
     NotLeading,
     /// The database's final word, for the client.
     Failed(Error),
 }
 
-impl From<Error> for Refusal {
+impl From<Error> for DatabaseError {
     fn from(error: Error) -> Self {
-        Refusal::Failed(error)
+        DatabaseError::Failed(error)
     }
 }
 

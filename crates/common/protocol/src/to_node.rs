@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Incarnation, Position, Serial, ShardId, Snapshot};
 use snapdex_schema::{IndexDefinition, Result};
 
-use crate::map::{ClusterMap, Rank};
+use crate::map::{ClusterMap, MapVersion};
 use crate::status::NodeReport;
 use crate::{MemberId, Message, requests};
 
@@ -16,17 +16,17 @@ use crate::{MemberId, Message, requests};
 pub const LONG_POLL: Duration = Duration::from_secs(1);
 
 requests! {
-    Append = 20 => Result<Appended, NotLeader>;
+    AppendBatch = 20 => Result<AppendReply, NotLeader>;
     ChangeMap = 21 => Result<Arc<ClusterMap>, NotLeader>;
     WatchMap = 22 => Option<Arc<ClusterMap>>;
-    Report = 23 => NodeReport;
-    Search = 24 => Result<String>;
+    GetNodeReport = 23 => NodeReport;
+    SearchAtSnapshot = 24 => Result<String>;
     Ping = 39 => ();
 }
 
 /// Puts a batch in a shard's log. The reply comes once a majority has it on disk.
 #[derive(Serialize, Deserialize)]
-pub struct Append {
+pub struct AppendBatch {
     /// The shard.
     pub shard: ShardId,
     /// A [`snapdex_mvcc::Batch`] in postcard, which goes into the log as it is.
@@ -35,16 +35,16 @@ pub struct Append {
 
 /// A leader's acknowledgement of a batch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Appended {
+pub struct AppendReply {
     /// The stream, with the batch.
-    pub applied: Applied,
+    pub applied: AppliedSerial,
     /// Where the batch is.
-    pub logged: Logged,
+    pub logged: LogEntryId,
 }
 
 /// How far a shard's stream has durably come.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Applied {
+pub struct AppliedSerial {
     /// The newest incarnation that the shard has heard from.
     pub incarnation: Incarnation,
     /// Its last change.
@@ -53,7 +53,7 @@ pub struct Applied {
 
 /// A place in a shard's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Logged {
+pub struct LogEntryId {
     /// The entry's index.
     pub index: u64,
     /// The term of the leader that logged it.
@@ -63,14 +63,14 @@ pub struct Logged {
 /// Tells a shard's replicas of a commit in its log, in case their leader stopped between telling the
 /// link and telling them. They could then prove no fresh snapshot until they had elected another.
 #[derive(Serialize, Deserialize)]
-pub struct Committed {
+pub struct CommitNotice {
     /// The shard.
     pub shard: ShardId,
     /// An entry that its leader has acknowledged.
-    pub logged: Logged,
+    pub logged: LogEntryId,
 }
 
-impl Message for Committed {
+impl Message for CommitNotice {
     const METHOD: u16 = 38;
 }
 
@@ -101,19 +101,19 @@ pub enum ChangeMap {
 #[derive(Serialize, Deserialize)]
 pub struct WatchMap {
     /// The map that the caller has.
-    pub after: Rank,
+    pub after: MapVersion,
 }
 
 /// Asks a node how it and its replicas are.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Report {
+pub struct GetNodeReport {
     /// Replicas are given a moment to prove this snapshot, so that a busy one is not called late.
     pub expected: Option<Snapshot>,
 }
 
 /// Runs a search at a snapshot that the database vouches for. The reply is the response's JSON.
 #[derive(Serialize, Deserialize)]
-pub struct Search {
+pub struct SearchAtSnapshot {
     /// The generation to search.
     pub generation: Generation,
     /// The request's JSON.

@@ -11,14 +11,14 @@ struct Echo(String);
 #[derive(Serialize, Deserialize)]
 struct Unserved;
 #[derive(Serialize, Deserialize)]
-struct Note(u32);
+struct TestMessage(u32);
 
 requests! {
     Echo = 1 => String;
     Unserved = 2 => ();
 }
 
-impl Message for Note {
+impl Message for TestMessage {
     const METHOD: u16 = 3;
 }
 
@@ -40,7 +40,7 @@ async fn echo(network: &Network, text: &str) -> Result<String, String> {
 async fn each_call_gets_its_own_reply_and_messages_keep_their_order() {
     let (listener, cluster) = listen().await;
     let (taken, mut notes) = mpsc::unbounded_channel();
-    let router = echoing().message(move |Note(n)| taken.send(n).unwrap());
+    let router = echoing().message(move |TestMessage(n)| taken.send(n).unwrap());
     tokio::spawn(router.serve(listener, &cluster));
     let network = Network::new(&cluster);
 
@@ -50,7 +50,7 @@ async fn each_call_gets_its_own_reply_and_messages_keep_their_order() {
     assert!(network.call(MemberId::of("a"), &Unserved).await.is_err());
 
     let peer = network.peer(MemberId::of("a")).unwrap();
-    (0..1000).for_each(|n| peer.send(&Note(n)));
+    (0..1000).for_each(|n| peer.send(&TestMessage(n)));
     for n in 0..1000 {
         assert_eq!(notes.recv().await, Some(n));
     }

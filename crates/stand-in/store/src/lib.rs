@@ -25,11 +25,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use snapdex_consensus::Options;
-use snapdex_disk::Disk;
-use snapdex_protocol::directory::Directory;
-use snapdex_protocol::monitor::Monitor;
-use snapdex_protocol::upkeep::Vouch;
-use snapdex_protocol::{Cluster, Folder, Member, Network, Router, bind};
+use snapdex_disk::DiskMonitor;
+use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_protocol::failure_detector::FailureDetector;
+use snapdex_protocol::maintenance::VouchForSurvivors;
+use snapdex_protocol::{Cluster, DataFolder, Member, Network, Router, bind};
 use snapdex_runtime::memory::MemoryBudget;
 use tokio::net::TcpListener;
 
@@ -67,8 +67,8 @@ pub async fn run(config: Config) -> Result<()> {
     let member = member.with_context(|| format!("{name} is not one of the cluster's stores"))?;
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
     let sql_listener = bind(&sql).await?;
-    let folder = Folder::claim(&dir, &cluster, &name)?;
-    let disk = Disk::new(&folder, &cluster, member.id(), &peer_listener)?;
+    let folder = DataFolder::claim(&dir, &cluster, &name)?;
+    let disk = DiskMonitor::new(&folder, &cluster, member.id(), &peer_listener)?;
     let memory = (Allowance::new(max_changes_bytes), sessions::memory_budget(session_memory_bytes));
     disk.supervise(serve(&cluster, member, &folder, &disk, memory, peer_listener, sql_listener))
         .await
@@ -77,8 +77,8 @@ pub async fn run(config: Config) -> Result<()> {
 async fn serve(
     cluster: &Cluster,
     member: &Member,
-    folder: &Folder,
-    disk: &Disk,
+    folder: &DataFolder,
+    disk: &DiskMonitor,
     (allowance, session_memory): (Arc<Allowance>, MemoryBudget),
     peer_listener: TcpListener,
     sql_listener: TcpListener,
@@ -86,7 +86,7 @@ async fn serve(
     let sessions = sessions::Threads::start()?;
     // Clients decide how large the replies to their searches are, so Raft's threads do not read them.
     let network = Network::with_search_runtime(cluster, sessions.handle().clone());
-    let directory = Directory::open(folder.path(), network.clone());
+    let directory = NodeDiscovery::open(folder.path(), network.clone());
     // A change of leader ends every session, so the lead is never moved for tidiness.
     let options = Options { return_to_preferred: false, ..Options::default() };
     let consensus = disk.open_log(&network, options).await?;
@@ -97,8 +97,9 @@ async fn serve(
         consensus.routes(directory.routes(Router::of(member.id()), None)),
         store.clone(),
     );
-    let router = router.request_with(&consensus, async |consensus, Vouch| consensus.vouch());
-    let monitor = Monitor::new(member.id(), directory.clone());
+    let router =
+        router.request_with(&consensus, async |consensus, VouchForSurvivors| consensus.vouch());
+    let monitor = FailureDetector::new(member.id(), directory.clone());
     let monitored = store.clone();
     let leads_database = move || snapdex_link::Database::is_leading(&*monitored);
     let router = monitor.routes(disk.routes(router), leads_database);

@@ -11,9 +11,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use snapdex_disk::Disk;
+use snapdex_disk::DiskMonitor;
+use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::status::DiskState;
-use snapdex_protocol::upkeep::CheckDisk;
 use snapdex_protocol::{MemberId, Network};
 use tokio::time::sleep;
 
@@ -23,18 +23,18 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Keeps the replica's part in step with the stores' disks, for ever.
-pub async fn ration(me: MemberId, disk: Disk, replica: Replica, network: Network) {
+pub async fn ration(me: MemberId, disk: DiskMonitor, replica: Replica, network: Network) {
     let mut others = network.cluster().stores.clone();
     let majority = others.len() / 2 + 1;
     others.retain(|store| store.id() != me);
     loop {
-        let mut reports = network.survey(&others, &CheckDisk, PATIENCE).await;
+        let mut reports = network.call_all(&others, &CheckDisk, PATIENCE).await;
         let own_state = reports.entry(me).or_insert(disk.report()).state;
         let count = |state| reports.values().filter(|report| report.state == state).count();
-        let majority_has_room = count(DiskState::Sound) >= majority;
+        let majority_has_room = count(DiskState::Healthy) >= majority;
         replica.is_cramped.store(!majority_has_room && count(DiskState::Low) > 0, Relaxed);
         replica.group.abstain(match own_state {
-            DiskState::Sound => false,
+            DiskState::Healthy => false,
             DiskState::Low => majority_has_room,
             DiskState::Failed | DiskState::Damaged => true,
         });

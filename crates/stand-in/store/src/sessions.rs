@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdex_protocol::latency::Stage;
+use snapdex_protocol::latency::CommitStage;
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_runtime::priority::Priority;
 use snapdex_sql::{Host, MAX_SESSIONS, Resources};
@@ -84,7 +84,7 @@ async fn sample_queue() {
     loop {
         let due = Instant::now() + QUEUE_SAMPLE_INTERVAL;
         sleep_until(due).await;
-        Stage::SessionQueue.record(due.elapsed());
+        CommitStage::SessionQueue.record(due.elapsed());
     }
 }
 

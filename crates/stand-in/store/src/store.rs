@@ -10,9 +10,11 @@ use parking_lot::RwLock;
 use snapdex_consensus::Status;
 use snapdex_link::{Feed, Trim};
 use snapdex_mvcc::Position;
-use snapdex_protocol::status::{GroupReport, OpenSnapshot, PinStatus, StoreReport, Versions};
-use snapdex_protocol::to_database::{Grant, Lease, Refusal, Terms};
-use snapdex_protocol::upkeep::Cleaned;
+use snapdex_protocol::maintenance::CleanupProgress;
+use snapdex_protocol::status::{
+    GroupReport, OpenSnapshot, PinStatus, StoreReport, TableVersionCounts,
+};
+use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
 use snapdex_protocol::{MemberId, Network};
 use snapdex_rows::{self as rows, Census, SqlState};
 
@@ -155,49 +157,53 @@ impl snapdex_link::Database for Store {
         &self.replica.state.feed
     }
 
-    async fn fresh(&self) -> Result<Grant, Refusal> {
+    async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {
         Ok(self.leader()?.fresh().await?)
     }
 
-    async fn resolve(&self, token: &str, keep_alive: Option<Duration>) -> Result<Grant, Refusal> {
+    async fn resolve(
+        &self,
+        token: &str,
+        keep_alive: Option<Duration>,
+    ) -> Result<SearchSnapshot, DatabaseError> {
         Ok(self.leader()?.resolve(token, keep_alive.unwrap_or_default()).await?.1)
     }
 
-    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, Refusal> {
+    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, DatabaseError> {
         let leader = self.leader()?;
         leader.fresh().await?.generation(index)?;
         Ok(leader.pins().pin(index, keep_alive).await?.to_string())
     }
 
-    async fn unpin(&self, tokens: &[String]) -> Result<(), Refusal> {
+    async fn unpin(&self, tokens: &[String]) -> Result<(), DatabaseError> {
         self.leader()?.pins().unpin(tokens).await
     }
 
-    async fn list_pins(&self) -> Result<Vec<PinStatus>, Refusal> {
+    async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {
         let leader = self.leader()?;
         leader.confirm().await?;
         Ok(leader.pins().list())
     }
 
-    async fn release_pin(&self, id: u64) -> Result<(), Refusal> {
+    async fn release_pin(&self, id: u64) -> Result<(), DatabaseError> {
         self.leader()?.pins().release(id).await
     }
 
-    async fn renew(&self, lease: Lease) -> Result<Terms, Refusal> {
+    async fn renew(&self, lease: HorizonLease) -> Result<LeaseReply, DatabaseError> {
         Ok(self.leader()?.horizons().renew(lease))
     }
 
-    async fn settle_horizon(&self) -> Result<Position, Refusal> {
+    async fn settle_horizon(&self) -> Result<Position, DatabaseError> {
         let leader = self.leader()?;
         leader.confirm().await?;
         Ok(leader.horizons().settle().await?)
     }
 
-    async fn set_cleanup(&self, automatic: bool) -> Result<(), Refusal> {
+    async fn set_cleanup(&self, automatic: bool) -> Result<(), DatabaseError> {
         Ok(self.leader()?.queue.push(Operation::SetCleanup { automatic }).await?)
     }
 
-    async fn clean_up(&self, through: Position) -> Cleaned {
+    async fn clean_up(&self, through: Position) -> CleanupProgress {
         self.cleaner.clean_now(through, self.replica.shrink()).await
     }
 
@@ -216,7 +222,7 @@ impl snapdex_link::Database for Store {
             snapshots: self.open_snapshots(),
             cleanup: self.leader().ok().map(|leader| leader.horizons().status()),
             lost_generations: self.leader().map_or(Vec::new(), |it| it.link.lost_generations()),
-            versions: Versions { live, pinned, removable },
+            versions: TableVersionCounts { live, pinned, removable },
             lock_waits: self.leader().map_or(0, |leader| leader.database.lock_waits() as u64),
         }
     }

@@ -9,7 +9,7 @@
 use rand::seq::IndexedRandom;
 use snapdex_protocol::MemberId;
 
-use super::wire::Point;
+use super::wire::LogId;
 use super::{BATCH_BYTES, Member};
 use crate::types::Entry;
 
@@ -21,36 +21,36 @@ const RETRY_TICKS: u32 = 10;
 
 /// A request for a peer's checkpoint. [`Member::imported`] must follow.
 #[derive(Clone, Copy, Debug)]
-pub struct Need {
+pub struct CheckpointRequest {
     pub from: MemberId,
     /// A checkpoint before this index is of no use.
     pub at_least: u64,
 }
 
-pub struct Applied {
+pub struct ApplyProgress {
     /// The caller has, or has been handed, everything up to here.
     delivered: u64,
     checkpointed: u64,
     /// Every member had the log up to here, when a leader last looked. If that is no longer so, the
     /// price is a transfer.
     pub everywhere: u64,
-    import: Importing,
+    import: ImportState,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Importing {
+enum ImportState {
     /// One may start when these ticks have passed.
-    Resting(u32),
+    Idle(u32),
     Running,
 }
 
-impl Applied {
+impl ApplyProgress {
     pub fn new(index: u64) -> Self {
-        Applied {
+        ApplyProgress {
             delivered: index,
             checkpointed: index,
             everywhere: 0,
-            import: Importing::Resting(0),
+            import: ImportState::Idle(0),
         }
     }
 
@@ -89,33 +89,33 @@ impl Member {
 
     /// Ends an import: the caller's state has reached `index`, or the attempt failed.
     pub fn imported(&mut self, index: Option<u64>) {
-        self.applied.import = Importing::Resting(if index.is_some() { 0 } else { RETRY_TICKS });
+        self.applied.import = ImportState::Idle(if index.is_some() { 0 } else { RETRY_TICKS });
         if let Some(index) = index.filter(|&index| index > self.applied.delivered) {
             self.restart_after(index);
         }
     }
 
     /// Whether the log may go on from `base`. If not, asks for `leader`'s checkpoint.
-    pub(super) fn can_skip_to(&mut self, leader: MemberId, base: Point) -> bool {
+    pub(super) fn can_skip_to(&mut self, leader: MemberId, base: LogId) -> bool {
         let log = &self.raft.raft_log;
         let can = base.index <= self.applied.delivered.max(log.committed)
             || log.match_term(base.index, base.term);
         if !can {
-            self.import(Need { from: leader, at_least: base.index });
+            self.import(CheckpointRequest { from: leader, at_least: base.index });
         }
         can
     }
 
     pub(super) fn tick_applied(&mut self) {
-        if let Importing::Resting(ticks) = &mut self.applied.import {
+        if let ImportState::Idle(ticks) = &mut self.applied.import {
             *ticks = ticks.saturating_sub(1);
         }
         let base = self.raft.store().base().index;
         if self.applied.delivered >= base {
-            self.cut_log();
+            self.compact_log();
         } else if let Some(&from) = Vec::from_iter(self.peers()).choose(&mut self.random) {
             // The caller has lost state for which our own log was already cut.
-            self.import(Need { from, at_least: base });
+            self.import(CheckpointRequest { from, at_least: base });
         }
     }
 
@@ -127,7 +127,7 @@ impl Member {
         self.raft.mut_store().evict(synced, unwanted);
     }
 
-    fn cut_log(&mut self) {
+    fn compact_log(&mut self) {
         let log = self.raft.store();
         let slack = self.options.slack_bytes;
         let limit = self.deliverable().min(self.applied.checkpointed).min(self.applied.delivered);
@@ -138,17 +138,17 @@ impl Member {
             } else {
                 slack.saturating_mul(SILENT_FOLLOWER_SLACKS)
             };
-            log.cut_keeping(limit, kept).max(follower.matched)
+            log.compaction_point(limit, kept).max(follower.matched)
         });
-        let unwanted = log.cut_keeping(limit, slack).max(self.applied.everywhere.min(limit));
-        let cut = cuts.fold(unwanted, u64::min);
-        self.raft.mut_store().cut(cut);
+        let unwanted = log.compaction_point(limit, slack).max(self.applied.everywhere.min(limit));
+        let compact = cuts.fold(unwanted, u64::min);
+        self.raft.mut_store().compact(compact);
     }
 
-    fn import(&mut self, need: Need) {
-        if self.applied.import == Importing::Resting(0) {
-            self.applied.import = Importing::Running;
-            self.effects.need = Some(need);
+    fn import(&mut self, checkpoint_request: CheckpointRequest) {
+        if self.applied.import == ImportState::Idle(0) {
+            self.applied.import = ImportState::Running;
+            self.effects.checkpoint_request = Some(checkpoint_request);
         }
     }
 

@@ -15,13 +15,13 @@ use rand::RngExt;
 use snapdex_protocol::MemberId;
 
 use super::Member;
-use super::log::Log;
-use super::wire::{Body, RaftMessage};
+use super::log::GroupLog;
+use super::wire::{MessageBody, RaftMessage};
 
 /// A member that has heard from its leader within this time votes for nobody else.
-pub const LOYALTY_TICKS: usize = 16;
-const PATIENCE_TICKS: usize = 18;
-const TICKS_A_RANK: usize = 3;
+pub const LEADER_LEASE_TICKS: usize = 16;
+const ELECTION_TIMEOUT_TICKS: usize = 18;
+const TICKS_PER_RANK: usize = 3;
 /// The leader's own polls are numbered from 1.
 const RECOUNT_ROUND: u64 = 0;
 
@@ -44,7 +44,7 @@ impl Election {
         self.hurried = true;
     }
 
-    pub fn follow(&mut self, raft: &Raft<Log>) {
+    pub fn follow(&mut self, raft: &Raft<GroupLog>) {
         if raft.term != self.term {
             (self.term, self.hurried) = (raft.term, false);
             self.leaderless_terms += 1;
@@ -55,13 +55,13 @@ impl Election {
         }
     }
 
-    fn patience_ticks(&self, rank: usize) -> usize {
-        let stagger = rank * TICKS_A_RANK + self.jitter_ticks;
+    fn timeout_ticks(&self, rank: usize) -> usize {
+        let stagger = rank * TICKS_PER_RANK + self.jitter_ticks;
         // A new group's members join at different moments, and the preferred one may be the last.
         if self.hurried && (rank == 0 || self.term > 0) {
             2 + stagger
         } else {
-            PATIENCE_TICKS * self.leaderless_terms.clamp(1, 4) + stagger
+            ELECTION_TIMEOUT_TICKS * self.leaderless_terms.clamp(1, 4) + stagger
         }
     }
 }
@@ -73,33 +73,33 @@ impl Member {
             return;
         }
         self.raft.election_elapsed += 1;
-        let order = &self.aim.members;
+        let order = &self.target.members;
         let rank = order.iter().position(|&id| id == self.me()).unwrap_or(order.len());
-        let rank = if self.standing().probation.is_some() { order.len() } else { rank };
-        if self.raft.election_elapsed >= self.election.patience_ticks(rank) {
-            self.stand();
+        let rank = if self.fitness_report().backoff.is_some() { order.len() } else { rank };
+        if self.raft.election_elapsed >= self.election.timeout_ticks(rank) {
+            self.campaign();
         }
     }
 
-    pub(super) fn stand_if_preferred(&mut self) {
-        if self.election.hurried && self.aim.members[0] == self.me() {
-            self.stand();
+    pub(super) fn campaign_if_preferred(&mut self) {
+        if self.election.hurried && self.target.members[0] == self.me() {
+            self.campaign();
         }
     }
 
     /// The crate requires a new leader's log to be synced. A log that is behind the caller's state
     /// lacks committed entries.
-    pub(super) fn may_stand(&self) -> bool {
+    pub(super) fn may_campaign(&self) -> bool {
         let log = &self.raft.raft_log;
         self.status().voting
             && log.persisted == log.last_index()
             && log.last_index() >= self.applied.delivered()
     }
 
-    fn stand(&mut self) {
-        if self.may_stand() {
+    fn campaign(&mut self) {
+        if self.may_campaign() {
             self.election.hurry();
-            self.election.jitter_ticks = self.random.random_range(0..TICKS_A_RANK);
+            self.election.jitter_ticks = self.random.random_range(0..TICKS_PER_RANK);
             self.raft.election_elapsed = 0;
             self.step_raft(Message { msg_type: MessageType::MsgHup, ..Default::default() });
         }
@@ -118,7 +118,7 @@ impl Member {
                 let voters = voters.clone();
                 self.send_to(
                     |s| voters.contains(&s.peer),
-                    Body::Poll { term, round: RECOUNT_ROUND },
+                    MessageBody::Poll { term, round: RECOUNT_ROUND },
                 );
             }
         }
@@ -133,6 +133,6 @@ impl Member {
     }
 
     fn is_candidate(&self) -> bool {
-        self.raft.state == StateRole::Candidate && self.may_stand()
+        self.raft.state == StateRole::Candidate && self.may_campaign()
     }
 }

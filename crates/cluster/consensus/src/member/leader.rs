@@ -17,12 +17,12 @@ use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::oneshot;
 
 use super::WINDOW_MESSAGES;
-use super::log::Log;
+use super::leader_transfer::TransferReason;
+use super::log::GroupLog;
 use super::membership::in_force;
-use super::succession::Reason;
-use super::wire::{Body, Standing};
+use super::wire::{FitnessReport, MessageBody};
 use super::{HEARTBEAT_TICKS, Member};
-use crate::types::{Confirmed, MemberProgress, NotLeader, ProposeError};
+use crate::types::{MemberProgress, NotLeader, ProposeError, ReadIndex};
 
 /// On a congested network, more rounds would only make each of them slower.
 const MAX_ROUNDS_IN_FLIGHT: usize = 4;
@@ -41,18 +41,18 @@ const RECENT_TICKS: u64 = 10;
 pub struct Proposal {
     pub data: Bytes,
     pub in_term: Option<u64>,
-    pub reply: Outcome,
+    pub reply: ProposalWaiter,
 }
 
-type Outcome = oneshot::Sender<Result<u64, ProposeError>>;
-pub type Confirmation = oneshot::Sender<Result<Confirmed, NotLeader>>;
+type ProposalWaiter = oneshot::Sender<Result<u64, ProposeError>>;
+pub type ReadIndexWaiter = oneshot::Sender<Result<ReadIndex, NotLeader>>;
 
 /// Those who are turned away. They are told at the flush, when the driver has published the status
 /// that explains it: told sooner, they could look, and find this member still leading.
 #[derive(Default)]
-pub struct Refusals {
-    proposals: Vec<(Outcome, ProposeError)>,
-    confirmations: Vec<Confirmation>,
+pub struct PendingRejections {
+    proposals: Vec<(ProposalWaiter, ProposeError)>,
+    read_indexes: Vec<ReadIndexWaiter>,
 }
 
 pub struct Leadership {
@@ -60,15 +60,15 @@ pub struct Leadership {
     followers: Vec<Follower>,
     queued: Vec<Proposal>,
     /// Proposals in the log, by index.
-    logged: VecDeque<(u64, Outcome)>,
-    unpolled: Vec<Confirmation>,
-    rounds: VecDeque<Round>,
+    logged: VecDeque<(u64, ProposalWaiter)>,
+    unpolled: Vec<ReadIndexWaiter>,
+    rounds: VecDeque<ReadIndexRound>,
     last_round: u64,
     /// The commit index at the last two multiples of `RECENT_TICKS`, older first.
     recent_commits: [u64; 2],
-    handover: Handover,
+    transfer: LeadershipTransfer,
     /// The tick at which the last handover was given up.
-    handover_failed_at: Option<u64>,
+    transfer_failed_at: Option<u64>,
 }
 
 struct Follower {
@@ -78,28 +78,28 @@ struct Follower {
     round: u64,
     /// The commit index that it was last sent.
     told: u64,
-    standing: Standing,
+    fitness_report: FitnessReport,
 }
 
-struct Round {
+struct ReadIndexRound {
     number: u64,
     commit: u64,
-    waiting: Vec<Confirmation>,
+    waiting: Vec<ReadIndexWaiter>,
 }
 
 /// The stages of giving the lead to a successor. Proposals are held back from `Draining` on, so
 /// that none is left in doubt.
 #[derive(Clone, Copy)]
-enum Handover {
+enum LeadershipTransfer {
     /// With the reason to hand over, if there is one, and the ticks for which it has held.
-    Watching(Option<Reason>, u32),
+    Watching(Option<TransferReason>, u32),
     /// With the ticks that are left.
     Draining(u32),
     Offered(u32),
 }
 
 impl Leadership {
-    pub fn new(raft: &Raft<Log>, peers: &[MemberId]) -> Self {
+    pub fn new(raft: &Raft<GroupLog>, peers: &[MemberId]) -> Self {
         let mut leadership = Leadership {
             term: raft.term,
             followers: Vec::new(),
@@ -109,8 +109,8 @@ impl Leadership {
             rounds: VecDeque::new(),
             last_round: 0,
             recent_commits: [raft.raft_log.last_index(); 2],
-            handover: Handover::Watching(None, 0),
-            handover_failed_at: None,
+            transfer: LeadershipTransfer::Watching(None, 0),
+            transfer_failed_at: None,
         };
         leadership.lead(peers);
         leadership
@@ -121,8 +121,14 @@ impl Leadership {
         self.followers.retain(|follower| peers.contains(&follower.id));
         for &id in peers {
             if self.followers.iter().all(|follower| follower.id != id) {
-                let standing = Standing::default();
-                self.followers.push(Follower { id, silent_ticks: 0, round: 0, told: 0, standing });
+                let fitness_report = FitnessReport::default();
+                self.followers.push(Follower {
+                    id,
+                    silent_ticks: 0,
+                    round: 0,
+                    told: 0,
+                    fitness_report,
+                });
             }
         }
     }
@@ -142,12 +148,18 @@ impl Leadership {
         }
     }
 
-    pub fn note_standing(&mut self, id: MemberId, standing: Standing) {
-        self.followers.iter_mut().filter(|f| f.id == id).for_each(|f| f.standing = standing);
+    pub fn note_fitness_report(&mut self, id: MemberId, fitness_report: FitnessReport) {
+        self.followers
+            .iter_mut()
+            .filter(|f| f.id == id)
+            .for_each(|f| f.fitness_report = fitness_report);
     }
 
-    pub fn standing_of(&self, id: MemberId) -> Option<Standing> {
-        self.followers.iter().find(|follower| follower.id == id).map(|follower| follower.standing)
+    pub fn fitness_report_of(&self, id: MemberId) -> Option<FitnessReport> {
+        self.followers
+            .iter()
+            .find(|follower| follower.id == id)
+            .map(|follower| follower.fitness_report)
     }
 
     pub fn is_live(&self, id: MemberId) -> bool {
@@ -155,7 +167,7 @@ impl Leadership {
     }
 
     /// Answers the proposals that are now known to be committed.
-    fn settle(&mut self, raft: &Raft<Log>) {
+    fn settle(&mut self, raft: &Raft<GroupLog>) {
         let log = &raft.raft_log;
         while let Some((index, reply)) = self
             .logged
@@ -167,13 +179,13 @@ impl Leadership {
 
     /// Starts a round for those who have asked since the last. Until a leader has committed an
     /// entry of its own, it does not know how much its predecessors committed.
-    fn start_round(&mut self, raft: &Raft<Log>) -> bool {
+    fn start_round(&mut self, raft: &Raft<GroupLog>) -> bool {
         let has_room = self.rounds.len() < MAX_ROUNDS_IN_FLIGHT;
         let due = has_room && !self.unpolled.is_empty() && raft.commit_to_current_term();
         if due {
             self.last_round += 1;
             let waiting = std::mem::take(&mut self.unpolled);
-            self.rounds.push_back(Round {
+            self.rounds.push_back(ReadIndexRound {
                 number: self.last_round,
                 commit: raft.raft_log.committed,
                 waiting,
@@ -183,20 +195,20 @@ impl Leadership {
     }
 
     fn finish_rounds(&mut self, membership: &Membership) {
-        let is_answered = |round: &mut Round| {
+        let is_answered = |round: &mut ReadIndexRound| {
             membership.has_majority(|id| {
                 self.followers.iter().all(|f| f.id != id || f.round >= round.number)
             })
         };
         while let Some(round) = self.rounds.pop_front_if(is_answered) {
             for reply in round.waiting {
-                let _ = reply.send(Ok(Confirmed { term: self.term, index: round.commit }));
+                let _ = reply.send(Ok(ReadIndex { term: self.term, index: round.commit }));
             }
         }
     }
 
-    fn log_queued(&mut self, raft: &mut Raft<Log>) {
-        if self.queued.is_empty() || !matches!(self.handover, Handover::Watching(..)) {
+    fn log_queued(&mut self, raft: &mut Raft<GroupLog>) {
+        if self.queued.is_empty() || !matches!(self.transfer, LeadershipTransfer::Watching(..)) {
             return;
         }
         let mut entries = Vec::with_capacity(self.queued.len());
@@ -218,14 +230,14 @@ impl Member {
             Some(leadership) if proposal.in_term.is_none_or(|term| term == leadership.term) => {
                 leadership.queued.push(proposal);
             }
-            _ => self.refusals.proposals.push((proposal.reply, ProposeError::NotLeader { hint })),
+            _ => self.rejections.proposals.push((proposal.reply, ProposeError::NotLeader { hint })),
         }
     }
 
-    pub fn confirm(&mut self, reply: Confirmation) {
+    pub fn read_index(&mut self, reply: ReadIndexWaiter) {
         match &mut self.leadership {
             Some(leadership) => leadership.unpolled.push(reply),
-            None => self.refusals.confirmations.push(reply),
+            None => self.rejections.read_indexes.push(reply),
         }
     }
 
@@ -247,22 +259,22 @@ impl Member {
         let Some(mut leadership) = self.leadership.take() else { return };
         let hint = self.leader();
         leadership.settle(&self.raft);
-        let Refusals { proposals, confirmations } = &mut self.refusals;
+        let PendingRejections { proposals, read_indexes } = &mut self.rejections;
         proposals
             .extend(leadership.logged.into_iter().map(|(_, reply)| (reply, ProposeError::Unknown)));
         proposals.extend(
             leadership.queued.into_iter().map(|p| (p.reply, ProposeError::NotLeader { hint })),
         );
-        confirmations.extend(leadership.rounds.into_iter().flat_map(|round| round.waiting));
-        confirmations.extend(leadership.unpolled);
+        read_indexes.extend(leadership.rounds.into_iter().flat_map(|round| round.waiting));
+        read_indexes.extend(leadership.unpolled);
     }
 
-    pub(super) fn flush_refusals(&mut self) {
+    pub(super) fn flush_rejections(&mut self) {
         let hint = self.leader();
-        for (reply, error) in self.refusals.proposals.drain(..) {
+        for (reply, error) in self.rejections.proposals.drain(..) {
             let _ = reply.send(Err(error));
         }
-        for reply in self.refusals.confirmations.drain(..) {
+        for reply in self.rejections.read_indexes.drain(..) {
             let _ = reply.send(Err(NotLeader { hint }));
         }
     }
@@ -306,7 +318,7 @@ impl Member {
 
     fn poll(&mut self) {
         if let Some(round) = self.leadership.as_ref().and_then(|l| l.rounds.back()) {
-            self.send_to_peers(Body::Poll { term: self.raft.term, round: round.number });
+            self.send_to_peers(MessageBody::Poll { term: self.raft.term, round: round.number });
         }
     }
 
@@ -329,7 +341,7 @@ impl Member {
                         && message.commit >= index
                 });
                 if !rides_along {
-                    self.send(id, Body::Commit { term, index });
+                    self.send(id, MessageBody::Commit { term, index });
                 }
             }
         }
@@ -350,11 +362,11 @@ impl Member {
             return self.step_down();
         }
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
-            self.beat();
+            self.send_heartbeats();
         }
         self.poll();
-        if self.tick_handover() {
-            self.steer();
+        if self.tick_transfer() {
+            self.advance_membership();
         }
     }
 
@@ -367,7 +379,7 @@ impl Member {
             || log.store.bytes_after(log.committed.min(log.persisted)) > BACKLOG_BYTES
     }
 
-    fn beat(&mut self) {
+    fn send_heartbeats(&mut self) {
         let Some(leadership) = &self.leadership else { return };
         for (&id, progress) in self.raft.mut_prs().iter_mut() {
             match progress.state {
@@ -383,37 +395,43 @@ impl Member {
         self.raft.ping();
         let matched = self.raft.prs().iter().map(|(_, progress)| progress.matched);
         self.applied.everywhere = matched.min().unwrap_or(0);
-        self.send_to_peers(Body::Everywhere { index: self.applied.everywhere });
+        self.send_to_peers(MessageBody::Everywhere { index: self.applied.everywhere });
     }
 
     /// Says whether entries may be logged.
-    fn tick_handover(&mut self) -> bool {
+    fn tick_transfer(&mut self) -> bool {
         let reason = self.successor().map(|(_, reason)| reason);
         let Some(leadership) = &mut self.leadership else { return false };
-        let is_due = |reason: Reason, held_ticks| {
+        let is_due = |reason: TransferReason, held_ticks| {
             let may_retry = |tick| self.ticks >= tick + u64::from(reason.retry_ticks());
-            held_ticks >= reason.hold_ticks() && leadership.handover_failed_at.is_none_or(may_retry)
+            held_ticks >= reason.hold_ticks() && leadership.transfer_failed_at.is_none_or(may_retry)
         };
-        leadership.handover = match leadership.handover {
-            Handover::Watching(before, _) if before != reason => Handover::Watching(reason, 0),
-            Handover::Watching(Some(reason), held_ticks) if is_due(reason, held_ticks) => {
-                Handover::Draining(reason.timeout_ticks())
+        leadership.transfer = match leadership.transfer {
+            LeadershipTransfer::Watching(before, _) if before != reason => {
+                LeadershipTransfer::Watching(reason, 0)
             }
-            Handover::Watching(_, ticks) => Handover::Watching(reason, ticks.saturating_add(1)),
-            Handover::Draining(left) if left > 0 && reason.is_some() => {
-                Handover::Draining(left - 1)
+            LeadershipTransfer::Watching(Some(reason), held_ticks)
+                if is_due(reason, held_ticks) =>
+            {
+                LeadershipTransfer::Draining(reason.timeout_ticks())
             }
-            Handover::Offered(left) if left > 0 => Handover::Offered(left - 1),
-            Handover::Draining(_) | Handover::Offered(_) => {
-                leadership.handover_failed_at = Some(self.ticks);
-                Handover::Watching(None, 0)
+            LeadershipTransfer::Watching(_, ticks) => {
+                LeadershipTransfer::Watching(reason, ticks.saturating_add(1))
+            }
+            LeadershipTransfer::Draining(left) if left > 0 && reason.is_some() => {
+                LeadershipTransfer::Draining(left - 1)
+            }
+            LeadershipTransfer::Offered(left) if left > 0 => LeadershipTransfer::Offered(left - 1),
+            LeadershipTransfer::Draining(_) | LeadershipTransfer::Offered(_) => {
+                leadership.transfer_failed_at = Some(self.ticks);
+                LeadershipTransfer::Watching(None, 0)
             }
         };
-        matches!(leadership.handover, Handover::Watching(..))
+        matches!(leadership.transfer, LeadershipTransfer::Watching(..))
     }
 
     fn offer_lead(&mut self) {
-        let is_draining = |l: &Leadership| matches!(l.handover, Handover::Draining(_));
+        let is_draining = |l: &Leadership| matches!(l.transfer, LeadershipTransfer::Draining(_));
         let successor =
             self.leadership.as_ref().filter(|l| is_draining(l)).and_then(|_| self.successor());
         let (Some((successor, reason)), Some(leadership)) = (successor, &mut self.leadership)
@@ -424,18 +442,18 @@ impl Member {
         let has_all =
             self.raft.prs().get(successor.0).is_some_and(|progress| progress.matched == last);
         if has_all && self.raft.raft_log.committed == last {
-            leadership.handover = Handover::Offered(reason.timeout_ticks());
+            leadership.transfer = LeadershipTransfer::Offered(reason.timeout_ticks());
             self.raft.send_timeout_now(successor.0);
-            if let Reason::Unfit(handicap) = reason {
-                self.probation.begin(handicap, self.ticks);
-                self.effects.demotion = Some((successor, handicap));
+            if let TransferReason::Unfit(unfit_reason) = reason {
+                self.backoff.begin(unfit_reason, self.ticks);
+                self.effects.demotion = Some((successor, unfit_reason));
             }
         }
     }
 }
 
 /// Sends a follower the entries that it lacks, as far as its window allows.
-fn send_entries(raft: &mut Raft<Log>, to: MemberId) {
+fn send_entries(raft: &mut Raft<GroupLog>, to: MemberId) {
     let Some(matched) = raft.prs().get(to.0).map(|progress| progress.matched) else { return };
     let is_far_behind = raft.store().bytes_after(matched) > NARROW_WINDOW_FROM_BYTES;
     let last = raft.raft_log.last_index();

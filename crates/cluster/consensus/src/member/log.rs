@@ -17,40 +17,40 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{MemberId, Membership};
 
-use super::wire::{self, Point};
+use super::wire::{self, LogId};
 
-const SPAN_BYTES: u64 = 1 << 20;
+const RUN_BYTES: u64 = 1 << 20;
 /// Entries that are still wanted stay in the cache up to this size.
 const CACHE_BYTES: u64 = 16 << 20;
 /// Reading the archive holds up every group, so each read is short, and a turn has few.
 const COLD_READ_ENTRIES: u64 = 512;
-const COLD_READS_A_TURN: u8 = 2;
+const COLD_READS_PER_TURN: u8 = 2;
 
 /// Reads entries that have been synced.
-pub trait Archive: Send {
+pub trait LogReader: Send {
     /// The entries from `low`: at least one, none from `high` on, and about `max_bytes` at most.
     fn read(&self, low: u64, high: u64, max_bytes: u64) -> Vec<Entry>;
 }
 
 /// What Raft must remember besides its entries. The commit index only rides along with the rest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hard {
+pub struct StoredHardState {
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Outline {
+pub struct LogMeta {
     /// The last entry that has been cut off.
-    pub base: Point,
-    spans: Vec<Span>,
+    pub base: LogId,
+    runs: Vec<EntryRun>,
     /// The one in force at the base, and those that later entries make.
     memberships: Vec<Membership>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Span {
+struct EntryRun {
     first: u64,
     term: u64,
     /// How much was appended before it, ever.
@@ -59,119 +59,119 @@ struct Span {
 
 /// What a member finds on its disk.
 #[derive(Clone, Debug, Default)]
-pub struct Stored {
-    pub hard: Hard,
-    pub outline: Outline,
+pub struct StoredLog {
+    pub hard: StoredHardState,
+    pub meta: LogMeta,
     pub last: u64,
 }
 
 /// One atomic change to a member's disk.
 #[derive(Debug)]
-pub struct Write {
+pub struct LogWrite {
     /// Whether all that was there goes first.
     pub reset: bool,
     /// These replace any entries from the first one's index on.
     pub entries: Vec<Entry>,
-    pub hard: Hard,
+    pub hard: StoredHardState,
     /// If it has changed. Entries up to its base may go.
-    pub outline: Option<Outline>,
+    pub meta: Option<LogMeta>,
 }
 
-pub struct Log {
+pub struct GroupLog {
     /// As of the last write.
-    pub hard: Hard,
-    outline: Outline,
-    outline_changed: bool,
+    pub hard: StoredHardState,
+    meta: LogMeta,
+    meta_changed: bool,
     last: u64,
     end_bytes: u64,
     /// Ends at `last`.
     cache: VecDeque<Entry>,
     cache_bytes: u64,
-    archive: Box<dyn Archive>,
+    log_reader: Box<dyn LogReader>,
     cold_reads: Cell<u8>,
 }
 
-impl Outline {
+impl LogMeta {
     /// The size of the entries, give or take a span.
     pub fn size_bytes(&self) -> u64 {
-        let ends = self.spans.first().zip(self.spans.last());
+        let ends = self.runs.first().zip(self.runs.last());
         ends.map_or(0, |(first, last)| last.offset_bytes.saturating_sub(first.offset_bytes))
     }
 }
 
-impl Stored {
+impl StoredLog {
     /// Whether its parts agree with one another.
     pub fn is_consistent(&self) -> bool {
-        let Outline { base, spans, memberships } = &self.outline;
-        let covered = spans.first().map_or(self.last == base.index, |s| s.first <= base.index + 1);
+        let LogMeta { base, runs, memberships } = &self.meta;
+        let covered = runs.first().map_or(self.last == base.index, |s| s.first <= base.index + 1);
         covered
             && memberships.iter().all(|m| m.is_well_formed() && m.index <= self.last)
-            && spans.last().is_none_or(|span| span.first <= self.last)
+            && runs.last().is_none_or(|run| run.first <= self.last)
             && (base.index..=self.last).contains(&self.hard.commit)
     }
 }
 
-impl Log {
-    pub fn new(stored: Stored, archive: Box<dyn Archive>) -> Self {
-        Log {
+impl GroupLog {
+    pub fn new(stored: StoredLog, log_reader: Box<dyn LogReader>) -> Self {
+        GroupLog {
             hard: stored.hard,
-            end_bytes: stored.outline.spans.last().map_or(0, |span| span.offset_bytes),
-            outline: stored.outline,
-            outline_changed: false,
+            end_bytes: stored.meta.runs.last().map_or(0, |run| run.offset_bytes),
+            meta: stored.meta,
+            meta_changed: false,
             last: stored.last,
             cache: VecDeque::new(),
             cache_bytes: 0,
-            archive,
+            log_reader,
             cold_reads: Cell::new(0),
         }
     }
 
-    pub fn base(&self) -> Point {
-        self.outline.base
+    pub fn base(&self) -> LogId {
+        self.meta.base
     }
 
     pub fn memberships(&self) -> &[Membership] {
-        &self.outline.memberships
+        &self.meta.memberships
     }
 
     /// Unlike the rest, these follow the crate's log at once, and not at the end of the turn.
     pub fn memberships_mut(&mut self) -> &mut Vec<Membership> {
-        self.outline_changed = true;
-        &mut self.outline.memberships
+        self.meta_changed = true;
+        &mut self.meta.memberships
     }
 
     /// The outline, if it has changed since this was last called.
-    pub fn take_outline(&mut self) -> Option<Outline> {
-        std::mem::take(&mut self.outline_changed).then(|| self.outline.clone())
+    pub fn take_meta(&mut self) -> Option<LogMeta> {
+        std::mem::take(&mut self.meta_changed).then(|| self.meta.clone())
     }
 
     /// The write that brings the disk up to this log.
     ///
     /// A log that has been cut to nothing is reset too. The disk may still hold entries that were
     /// overwritten, and once those that replaced them are gone, nothing else would say so.
-    pub fn write(&self, was_reset: bool, entries: Vec<Entry>, outline: Option<Outline>) -> Write {
-        let is_emptied = outline.is_some() && self.last == self.base().index;
-        Write { reset: was_reset || is_emptied, entries, hard: self.hard, outline }
+    pub fn write(&self, was_reset: bool, entries: Vec<Entry>, meta: Option<LogMeta>) -> LogWrite {
+        let is_emptied = meta.is_some() && self.last == self.base().index;
+        LogWrite { reset: was_reset || is_emptied, entries, hard: self.hard, meta }
     }
 
     /// Appends `entries`, in place of any at their indexes or later.
     pub fn append(&mut self, entries: &[Entry]) {
         let Some(first) = entries.first() else { return };
-        while self.outline.spans.pop_if(|span| span.first >= first.index).is_some() {
-            self.outline_changed = true;
+        while self.meta.runs.pop_if(|run| run.first >= first.index).is_some() {
+            self.meta_changed = true;
         }
         while let Some(entry) = self.cache.pop_back_if(|entry| entry.index >= first.index) {
             self.cache_bytes -= size_bytes(&entry);
         }
         for entry in entries {
-            let continues = |span: &Span| {
-                span.term == entry.term && self.end_bytes - span.offset_bytes < SPAN_BYTES
+            let continues = |run: &EntryRun| {
+                run.term == entry.term && self.end_bytes - run.offset_bytes < RUN_BYTES
             };
-            if !self.outline.spans.last().is_some_and(continues) {
-                let span =
-                    Span { first: entry.index, term: entry.term, offset_bytes: self.end_bytes };
-                self.outline.spans.push(span);
-                self.outline_changed = true;
+            if !self.meta.runs.last().is_some_and(continues) {
+                let run =
+                    EntryRun { first: entry.index, term: entry.term, offset_bytes: self.end_bytes };
+                self.meta.runs.push(run);
+                self.meta_changed = true;
             }
             self.last = entry.index;
             self.end_bytes += size_bytes(entry);
@@ -181,20 +181,20 @@ impl Log {
     }
 
     /// Drops every entry, and goes on after `base`.
-    pub fn reset(&mut self, base: Point) {
-        (self.outline.base, self.outline.spans, self.outline_changed) = (base, Vec::new(), true);
+    pub fn reset(&mut self, base: LogId) {
+        (self.meta.base, self.meta.runs, self.meta_changed) = (base, Vec::new(), true);
         (self.last, self.cache, self.cache_bytes) = (base.index, VecDeque::new(), 0);
     }
 
     /// Drops the entries up to `index`, which must be synced.
-    pub fn cut(&mut self, index: u64) {
+    pub fn compact(&mut self, index: u64) {
         if index > self.base().index {
-            let span = self.span_of(index);
-            self.outline.base = Point { term: self.outline.spans[span].term, index };
-            self.outline.spans.drain(..span);
-            let begun = self.outline.memberships.partition_point(|m| m.index <= index);
-            self.outline.memberships.drain(..begun.saturating_sub(1));
-            self.outline_changed = true;
+            let run = self.run_of(index);
+            self.meta.base = LogId { term: self.meta.runs[run].term, index };
+            self.meta.runs.drain(..run);
+            let begun = self.meta.memberships.partition_point(|m| m.index <= index);
+            self.meta.memberships.drain(..begun.saturating_sub(1));
+            self.meta_changed = true;
             self.evict(index, index);
         }
     }
@@ -222,14 +222,14 @@ impl Log {
     }
 
     /// The latest place to cut that keeps at least `bytes` of the entries up to `index`.
-    pub fn cut_keeping(&self, index: u64, bytes: u64) -> u64 {
+    pub fn compaction_point(&self, index: u64, bytes: u64) -> u64 {
         if bytes == 0 {
             return index;
         }
-        let spans = &self.outline.spans;
+        let runs = &self.meta.runs;
         let end = self.offset_bytes(index);
-        let early_enough = spans.partition_point(|s| s.offset_bytes.saturating_add(bytes) <= end);
-        spans[..early_enough].last().map_or(0, |span| span.first - 1)
+        let early_enough = runs.partition_point(|s| s.offset_bytes.saturating_add(bytes) <= end);
+        runs[..early_enough].last().map_or(0, |run| run.first - 1)
     }
 
     /// The entries from `low`, which is after the base: at least one, and none from `high` on.
@@ -237,7 +237,7 @@ impl Log {
         let cached = self.first_cached();
         if low < cached {
             let high = high.min(cached).min(low + COLD_READ_ENTRIES);
-            return self.archive.read(low, high, max_bytes);
+            return self.log_reader.read(low, high, max_bytes);
         }
         let mut total = 0;
         let fits = |entry: &&Entry| {
@@ -252,12 +252,12 @@ impl Log {
         self.last + 1 - self.cache.len() as u64
     }
 
-    fn span_of(&self, index: u64) -> usize {
-        self.outline.spans.partition_point(|span| span.first <= index).saturating_sub(1)
+    fn run_of(&self, index: u64) -> usize {
+        self.meta.runs.partition_point(|run| run.first <= index).saturating_sub(1)
     }
 
     fn offset_bytes(&self, index: u64) -> u64 {
-        self.outline.spans.get(self.span_of(index)).map_or(self.end_bytes, |s| s.offset_bytes)
+        self.meta.runs.get(self.run_of(index)).map_or(self.end_bytes, |s| s.offset_bytes)
     }
 }
 
@@ -265,9 +265,9 @@ fn size_bytes(entry: &Entry) -> u64 {
     (size_of::<Entry>() + entry.data.len()) as u64
 }
 
-impl raft::Storage for Log {
+impl raft::Storage for GroupLog {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let Hard { term, vote, commit } = self.hard;
+        let StoredHardState { term, vote, commit } = self.hard;
         let hard_state = HardState { term, vote, commit, ..Default::default() };
         Ok(RaftState::new(hard_state, ConfState::default()))
     }
@@ -283,7 +283,7 @@ impl raft::Storage for Log {
             return Err(StorageError::Compacted.into());
         }
         if low < self.first_cached() && context.can_async() {
-            if self.cold_reads.get() == COLD_READS_A_TURN {
+            if self.cold_reads.get() == COLD_READS_PER_TURN {
                 return Err(StorageError::LogTemporarilyUnavailable.into());
             }
             self.cold_reads.update(|reads| reads + 1);
@@ -296,7 +296,7 @@ impl raft::Storage for Log {
             _ if index < self.base().index => Err(StorageError::Compacted.into()),
             _ if index == self.base().index => Ok(self.base().term),
             _ if index > self.last => Err(StorageError::Unavailable.into()),
-            _ => Ok(self.outline.spans[self.span_of(index)].term),
+            _ => Ok(self.meta.runs[self.run_of(index)].term),
         }
     }
 

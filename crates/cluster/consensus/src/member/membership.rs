@@ -16,26 +16,26 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry};
 use raft::{ProgressTracker, StateRole};
 use snapdex_protocol::{MemberId, Membership};
 
-use super::wire::Outlook;
+use super::wire::KnownMembership;
 use super::{Member, WINDOW_MESSAGES};
 
-static NOBODY: Membership =
+static EMPTY_MEMBERSHIP: Membership =
     Membership { index: 0, term: 0, voters: Vec::new(), learners: Vec::new() };
 
 /// What is in force in a log with these memberships. A newcomer's empty log has nobody.
 pub fn in_force<'a>(logged: &'a [Membership], given: &'a Membership) -> &'a Membership {
-    logged.last().unwrap_or(if given.index == 0 { given } else { &NOBODY })
+    logged.last().unwrap_or(if given.index == 0 { given } else { &EMPTY_MEMBERSHIP })
 }
 
 /// What a member knows from its log, committed up to `commit`, and from its caller.
-pub fn outlook(logged: &[Membership], commit: u64, given: &Membership) -> Outlook {
+pub fn known_membership(logged: &[Membership], commit: u64, given: &Membership) -> KnownMembership {
     let is_pending = logged.last().is_some_and(|last| last.index > commit);
     let (settled, pending) = logged.split_at(logged.len() - usize::from(is_pending));
     let settled = settled.last();
     if settled.map_or(0, |settled| settled.index) < given.index {
-        return Outlook { settled: given.clone(), pending: None };
+        return KnownMembership { settled: given.clone(), pending: None };
     }
-    Outlook { settled: settled.unwrap_or(given).clone(), pending: pending.first().cloned() }
+    KnownMembership { settled: settled.unwrap_or(given).clone(), pending: pending.first().cloned() }
 }
 
 impl Member {
@@ -44,8 +44,8 @@ impl Member {
         in_force(self.raft.store().memberships(), &self.given)
     }
 
-    pub(super) fn outlook(&self) -> Outlook {
-        outlook(self.raft.store().memberships(), self.raft.raft_log.committed, &self.given)
+    pub(super) fn known_membership(&self) -> KnownMembership {
+        known_membership(self.raft.store().memberships(), self.raft.raft_log.committed, &self.given)
     }
 
     pub(super) fn is_voter(&self, id: MemberId) -> bool {
@@ -58,12 +58,12 @@ impl Member {
     }
 
     /// Makes the entry that opens a new group's log the one that notes its founders.
-    pub(super) fn note_founders(&mut self) {
+    pub(super) fn note_initial_members(&mut self) {
         if self.raft.state == StateRole::Leader && self.membership().index == 0 {
             let index = self.raft.raft_log.last_index();
             let term = self.raft.term;
-            let founders = Membership { index, term, ..self.given.clone() };
-            self.raft.mut_store().memberships_mut().push(founders);
+            let initial_members = Membership { index, term, ..self.given.clone() };
+            self.raft.mut_store().memberships_mut().push(initial_members);
         }
     }
 

@@ -10,18 +10,18 @@
 //! draw on the thread's random numbers, which no simulation can replay, so time is kept here.
 
 mod applied;
+mod conf_change;
 mod election;
 mod leader;
+mod leader_transfer;
 mod log;
 mod membership;
 mod pairing;
+mod peer_session;
 mod receive;
 mod rejoin;
-mod session;
 #[cfg(test)]
 mod simulation;
-mod steering;
-mod succession;
 mod wire;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -31,24 +31,24 @@ use raft::{Raft, StateRole};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use snapdex_planted_bugs::Bug;
-use snapdex_protocol::fitness::{Fitness, Handicap};
+use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership};
 
-use self::applied::Applied;
-pub use self::applied::Need;
+use self::applied::ApplyProgress;
+pub use self::applied::CheckpointRequest;
+use self::conf_change::TargetMembers;
 use self::election::Election;
-pub use self::leader::{Confirmation, Proposal};
-use self::leader::{Leadership, Refusals};
-pub use self::log::{Archive, Hard, Log, Outline, Stored, Write};
-pub use self::membership::outlook;
-use self::pairing::Pairing;
-pub use self::rejoin::Rejoin;
-use self::session::{Session, Sessions};
-use self::steering::Aim;
-use self::succession::Probation;
-use self::wire::{Body, RaftMessage};
-pub use self::wire::{Envelope, Outlook, Pledge, Point, Report, Role};
-use crate::types::{Options, Origin, Progress, Status};
+use self::leader::{Leadership, PendingRejections};
+pub use self::leader::{Proposal, ReadIndexWaiter};
+use self::leader_transfer::LeadershipBackoff;
+pub use self::log::{GroupLog, LogMeta, LogReader, LogWrite, StoredHardState, StoredLog};
+pub use self::membership::known_membership;
+use self::pairing::PairingState;
+use self::peer_session::{PeerSession, PeerSessions};
+pub use self::rejoin::RejoinState;
+pub use self::wire::{Envelope, KnownMembership, LogId, PairingPromise, RejoinReport, RejoinRole};
+use self::wire::{MessageBody, RaftMessage};
+use crate::types::{Options, Progress, StartMode, Status};
 
 /// How often [`Member::tick`] is to be called.
 pub const TICK_MS: u64 = 50;
@@ -59,113 +59,125 @@ const WINDOW_MESSAGES: usize = 64;
 const BATCH_BYTES: u64 = 1 << 20;
 
 /// Who a member is, and where its caller stands.
-pub struct Setup {
+pub struct MemberConfig {
     pub me: MemberId,
     /// The first is the preferred leader. They are the founders, unless the origin says otherwise.
     pub members: Vec<MemberId>,
     /// Random, and never the same twice.
     pub boot: u64,
     pub applied: u64,
-    pub origin: Origin,
+    pub origin: StartMode,
     pub options: Options,
 }
 
 /// What the driver is to do.
 #[derive(Default)]
-pub struct Effects {
+pub struct MemberEffects {
     pub messages: Vec<(MemberId, Envelope)>,
-    pub write: Option<Write>,
-    pub need: Option<Need>,
+    pub write: Option<LogWrite>,
+    pub checkpoint_request: Option<CheckpointRequest>,
     /// The member that leadership is being transferred to because this one is unfit. It is for the log.
-    pub demotion: Option<(MemberId, Handicap)>,
+    pub demotion: Option<(MemberId, UnfitReason)>,
 }
 
 pub struct Member {
-    raft: Raft<Log>,
+    raft: Raft<GroupLog>,
     /// The committed membership that the caller knew of at the start, or else the founders.
     given: Membership,
-    aim: Aim,
+    target: TargetMembers,
     options: Options,
-    sessions: Sessions,
-    rejoin: Rejoin,
-    pairing: Pairing,
+    sessions: PeerSessions,
+    rejoin: RejoinState,
+    pairing: PairingState,
     is_abstaining: bool,
-    fitness: Fitness,
-    probation: Probation,
+    fitness: LeaderFitness,
+    backoff: LeadershipBackoff,
     election: Election,
     /// Present while this member leads.
     leadership: Option<Leadership>,
-    refusals: Refusals,
-    applied: Applied,
-    unsynced: VecDeque<Unsynced>,
-    effects: Effects,
+    rejections: PendingRejections,
+    applied: ApplyProgress,
+    unsynced: VecDeque<UnsyncedWrite>,
+    effects: MemberEffects,
     ticks: u64,
     random: SmallRng,
 }
 
 /// A write that is on its way to the disk.
-struct Unsynced {
+struct UnsyncedWrite {
     /// The log will be durable up to here, as far as no later write replaces it.
     last: u64,
     changes_vote: bool,
     /// The tick in which it was handed over.
     since: u64,
-    promises: Vec<(MemberId, Envelope)>,
+    held_messages: Vec<(MemberId, Envelope)>,
 }
 
 impl Member {
     /// Fails, with the reason, if `setup` makes no sense.
-    pub fn new(setup: Setup, stored: Stored, archive: Box<dyn Archive>) -> Result<Self, String> {
-        let Setup { me, members, boot, applied, origin, options } = setup;
-        let founders = Membership::founding(&members);
+    pub fn new(
+        setup: MemberConfig,
+        stored: StoredLog,
+        log_reader: Box<dyn LogReader>,
+    ) -> Result<Self, String> {
+        let MemberConfig { me, members, boot, applied, origin, options } = setup;
+        let initial_members = Membership::initial(&members);
         let given = match &origin {
-            Origin::Joining(given) => given.clone(),
-            Origin::New | Origin::Unknown => founders.clone(),
+            StartMode::Joining(given) => given.clone(),
+            StartMode::New | StartMode::Unknown => initial_members.clone(),
         };
-        if !founders.is_well_formed() || !given.is_well_formed() {
+        if !initial_members.is_well_formed() || !given.is_well_formed() {
             return Err("it must have members, and they must be distinct".into());
         }
-        let is_new = origin == Origin::New && stored.hard == Hard::default() && applied == 0;
-        let meets_log = (stored.outline.base.index..=stored.last).contains(&applied);
-        let log = Log::new(stored, archive);
-        let outlook = outlook(log.memberships(), log.hard.commit, &given);
-        if !meets_log && outlook.pending.is_none() && outlook.settled.members().eq([me]) {
+        let is_new =
+            origin == StartMode::New && stored.hard == StoredHardState::default() && applied == 0;
+        let meets_log = (stored.meta.base.index..=stored.last).contains(&applied);
+        let log = GroupLog::new(stored, log_reader);
+        let known_membership = known_membership(log.memberships(), log.hard.commit, &given);
+        if !meets_log
+            && known_membership.pending.is_none()
+            && known_membership.settled.members().eq([me])
+        {
             return Err("its log and its checkpoint do not meet, and it has no other copy".into());
         }
         let is_trusted = is_new || Bug::OlderDiskVotes.is_planted();
-        let rejoin = if is_trusted { Rejoin::whole() } else { Rejoin::suspect(me, outlook) };
+        let rejoin = if is_trusted {
+            RejoinState::recovered()
+        } else {
+            RejoinState::recovering(me, known_membership)
+        };
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
         let raft = Raft::new(&raft_config(me), log, &quiet);
         let raft = raft.map_err(|error| error.to_string())?;
         let mut member = Member {
             election: Election::new(raft.term),
             raft,
-            sessions: Sessions::new(boot),
+            sessions: PeerSessions::new(boot),
             given,
-            aim: Aim { members, is_named: false },
+            target: TargetMembers { members, is_named: false },
             options,
             rejoin,
-            pairing: Pairing::default(),
+            pairing: PairingState::default(),
             is_abstaining: false,
-            fitness: Fitness::default(),
-            probation: Probation::default(),
+            fitness: LeaderFitness::default(),
+            backoff: LeadershipBackoff::default(),
             leadership: None,
-            refusals: Refusals::default(),
-            applied: Applied::new(applied),
+            rejections: PendingRejections::default(),
+            applied: ApplyProgress::new(applied),
             unsynced: VecDeque::new(),
-            effects: Effects::default(),
+            effects: MemberEffects::default(),
             ticks: 0,
             random: SmallRng::seed_from_u64(boot),
         };
         member.enforce_membership();
         member.greet();
-        member.stand_if_preferred();
+        member.campaign_if_preferred();
         member.update_rejoin(|_| ());
         Ok(member)
     }
 
     pub fn status(&self) -> Status {
-        let voting = self.rejoin.is_whole() && self.is_voter(self.me()) && !self.is_abstaining;
+        let voting = self.rejoin.is_recovered() && self.is_voter(self.me()) && !self.is_abstaining;
         Status { term: self.raft.term, leader: self.leader(), voting }
     }
 
@@ -174,7 +186,7 @@ impl Member {
         let base = log.first_index() - 1;
         let commit = log.committed;
         let last = log.last_index();
-        let membership = self.outlook().settled;
+        let membership = self.known_membership().settled;
         let is_settled = self.is_settled();
         Progress {
             base,
@@ -183,14 +195,14 @@ impl Member {
             membership,
             is_settled,
             is_paired: self.pairing.is_bound(),
-            holds_pledge: self.pairing.holds_pledge(),
+            holds_promise: self.pairing.holds_promise(),
             members: self.member_progress(),
         }
     }
 
     /// The silent peers that keep this member a suspect, or bound by a pledge.
     pub fn awaited(&self) -> Vec<MemberId> {
-        if self.rejoin.floor().is_none() {
+        if self.rejoin.min_term().is_none() {
             self.rejoin.awaited()
         } else {
             Vec::from_iter(self.awaited_partner())
@@ -213,7 +225,7 @@ impl Member {
 
     pub fn tick(&mut self) {
         self.ticks += 1;
-        self.update_rejoin(Rejoin::tick);
+        self.update_rejoin(RejoinState::tick);
         self.tick_sessions();
         self.tick_pairing();
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
@@ -228,8 +240,8 @@ impl Member {
     }
 
     /// Ends a turn.
-    pub fn flush(&mut self) -> Effects {
-        self.flush_refusals();
+    pub fn flush(&mut self) -> MemberEffects {
+        self.flush_rejections();
         self.flush_leader();
         self.flush_log();
         for message in std::mem::take(&mut self.raft.msgs) {
@@ -239,7 +251,7 @@ impl Member {
                 && let Some(message) =
                     RaftMessage::from_raft(message, self.raft.store().memberships())
             {
-                self.send(to, Body::Raft { term, message });
+                self.send(to, MessageBody::Raft { term, message });
             }
         }
         self.trim_cache();
@@ -250,8 +262,8 @@ impl Member {
     /// Notes that the oldest write not yet reported is durable.
     pub fn synced(&mut self) {
         let Some(write) = self.unsynced.pop_front() else { return };
-        self.effects.messages.extend(write.promises);
-        let last = self.point(write.last);
+        self.effects.messages.extend(write.held_messages);
+        let last = self.log_id(write.last);
         self.raft.on_persist_entries(last.index, last.term);
         self.follow_role();
         self.update_rejoin(|_| ());
@@ -270,7 +282,7 @@ impl Member {
 
     /// Turns what Raft has changed since the last turn into a write.
     fn flush_log(&mut self) {
-        let hard = Hard {
+        let hard = StoredHardState {
             term: self.raft.term,
             vote: self.raft.vote,
             commit: self.raft.raft_log.committed,
@@ -278,7 +290,7 @@ impl Member {
         let log = &mut self.raft.raft_log;
         let restored = log.unstable_snapshot().as_ref().map(|snapshot| snapshot.get_metadata());
         let restored =
-            restored.map(|metadata| Point { term: metadata.term, index: metadata.index });
+            restored.map(|metadata| LogId { term: metadata.term, index: metadata.index });
         if let Some(base) = restored {
             log.store.reset(base);
             log.stable_snap(base.index);
@@ -291,53 +303,53 @@ impl Member {
             self.unsynced.iter_mut().for_each(|write| write.last = write.last.min(first.index - 1));
         }
         let changes_vote = (hard.term, hard.vote) != (log.store.hard.term, log.store.hard.vote);
-        let outline = log.store.take_outline();
+        let meta = log.store.take_meta();
         // Otherwise, after a restart, the group would wait for a member that it has removed.
         let newly_committed = log.store.hard.commit + 1..=hard.commit;
         let settles = log.store.memberships().iter().any(|m| newly_committed.contains(&m.index));
-        if changes_vote || settles || outline.is_some() || !entries.is_empty() {
+        if changes_vote || settles || meta.is_some() || !entries.is_empty() {
             log.store.hard = hard;
-            self.unsynced.push_back(Unsynced {
+            self.unsynced.push_back(UnsyncedWrite {
                 last: log.last_index(),
                 changes_vote,
                 since: self.ticks,
-                promises: Vec::new(),
+                held_messages: Vec::new(),
             });
-            self.effects.write =
-                Some(self.raft.store().write(restored.is_some(), entries, outline));
+            self.effects.write = Some(self.raft.store().write(restored.is_some(), entries, meta));
         }
     }
 
-    fn send(&mut self, to: MemberId, body: Body) {
+    fn send(&mut self, to: MemberId, body: MessageBody) {
         if !self.may_send(to, &body) {
             return;
         }
-        let is_promise = matches!(&body, Body::Raft { message, .. } if message.is_promise());
+        let requires_sync =
+            matches!(&body, MessageBody::Raft { message, .. } if message.requires_sync());
         let Some(session) = self.sessions.get(to) else { return };
-        let envelope = session.wrap(self.rejoin.is_whole(), body);
+        let envelope = session.wrap(self.rejoin.is_recovered(), body);
         match self.unsynced.back_mut() {
-            Some(write) if is_promise => write.promises.push((to, envelope)),
+            Some(write) if requires_sync => write.held_messages.push((to, envelope)),
             _ => self.effects.messages.push((to, envelope)),
         }
     }
 
     /// Sends `body` to the peers whose sessions `choose` accepts.
-    fn send_to(&mut self, choose: impl Fn(&Session) -> bool, body: Body) {
+    fn send_to(&mut self, choose: impl Fn(&PeerSession) -> bool, body: MessageBody) {
         let chosen = self.sessions.iter().filter(|s| choose(s)).map(|session| session.peer);
         Vec::from_iter(chosen).into_iter().for_each(|peer| self.send(peer, body.clone()));
     }
 
-    fn send_to_peers(&mut self, body: Body) {
+    fn send_to_peers(&mut self, body: MessageBody) {
         Vec::from_iter(self.peers()).into_iter().for_each(|peer| self.send(peer, body.clone()));
     }
 
     /// Greets those whom this member needs, and has no session with or no other cause to talk to.
     fn greet(&mut self) {
-        let is_unmet = |&id: &MemberId| !self.sessions.get(id).is_some_and(Session::is_open);
+        let is_unmet = |&id: &MemberId| !self.sessions.get(id).is_some_and(PeerSession::is_open);
         let needed = self.peers().chain(self.rejoin.asked()).filter(is_unmet);
         for peer in BTreeSet::from_iter(needed.chain(self.newcomers())) {
             self.sessions.begin(peer);
-            self.send(peer, Body::Hello { wants_reply: true });
+            self.send(peer, MessageBody::Hello { wants_reply: true });
         }
     }
 
@@ -352,28 +364,28 @@ impl Member {
 
     fn ask(&mut self) {
         if let Some(round) = self.rejoin.round() {
-            self.send_to(Session::is_open, Body::Ask { round });
+            self.send_to(PeerSession::is_open, MessageBody::Ask { round });
         }
     }
 
     /// Tells the rejoin rule something, and does what follows from it.
-    fn update_rejoin(&mut self, update: impl FnOnce(&mut Rejoin)) {
-        if self.rejoin.is_whole() {
+    fn update_rejoin(&mut self, update: impl FnOnce(&mut RejoinState)) {
+        if self.rejoin.is_recovered() {
             return;
         }
-        let fence = self.rejoin.fence();
+        let first_valid_round = self.rejoin.first_valid_round();
         update(&mut self.rejoin);
-        if self.rejoin.fence().is_some_and(|now| Some(now) != fence) {
+        if self.rejoin.first_valid_round().is_some_and(|now| Some(now) != first_valid_round) {
             self.ask();
         }
-        let Some(floor) = self.rejoin.floor() else { return };
-        if self.raft.term < floor {
-            self.raft.become_follower(floor, raft::INVALID_ID);
-            self.election = Election::new(floor);
+        let Some(min_term) = self.rejoin.min_term() else { return };
+        if self.raft.term < min_term {
+            self.raft.become_follower(min_term, raft::INVALID_ID);
+            self.election = Election::new(min_term);
         }
-        if self.raft.store().hard.term >= floor && !self.is_syncing_vote() {
-            self.rejoin.synced(self.point(self.raft.raft_log.persisted));
-            self.stand_if_preferred();
+        if self.raft.store().hard.term >= min_term && !self.is_syncing_vote() {
+            self.rejoin.synced(self.log_id(self.raft.raft_log.persisted));
+            self.campaign_if_preferred();
         }
     }
 
@@ -405,15 +417,15 @@ impl Member {
     }
 
     /// The entry at `index`, with term 0 if the log does not have it.
-    fn point(&self, index: u64) -> Point {
-        Point { term: self.raft.raft_log.term(index).unwrap_or(0), index }
+    fn log_id(&self, index: u64) -> LogId {
+        LogId { term: self.raft.raft_log.term(index).unwrap_or(0), index }
     }
 }
 
 fn raft_config(me: MemberId) -> raft::Config {
     raft::Config {
         id: me.0,
-        election_tick: election::LOYALTY_TICKS,
+        election_tick: election::LEADER_LEASE_TICKS,
         heartbeat_tick: HEARTBEAT_TICKS as usize,
         max_size_per_msg: BATCH_BYTES,
         max_inflight_msgs: WINDOW_MESSAGES,

@@ -32,8 +32,8 @@
 use rand::RngExt;
 use snapdex_protocol::MemberId;
 
-use super::rejoin::EXCUSE_TICKS;
-use super::wire::{Body, PairingMessage, Pledge, Point};
+use super::rejoin::SILENCE_TICKS;
+use super::wire::{LogId, MessageBody, PairingMessage, PairingPromise};
 use super::{HEARTBEAT_TICKS, Member};
 
 /// A member that has been heard within this time is not down, whatever the monitor last said.
@@ -41,45 +41,45 @@ const HEARD_TICKS: u32 = 10;
 
 /// One member's side of both pledges.
 #[derive(Default)]
-pub struct Pairing {
+pub struct PairingState {
     /// The members that the monitor finds to be down, once it has said.
     down: Option<Vec<MemberId>>,
-    asked: Option<Asked>,
-    given: Option<Given>,
+    asked: Option<RequestedPromise>,
+    given: Option<GivenPromise>,
 }
 
 /// The pledge that this member wants of its partner.
-struct Asked {
+struct RequestedPromise {
     partner: MemberId,
     id: u64,
-    held: Option<Pledge>,
+    held: Option<PairingPromise>,
 }
 
 /// The pledge that this member, or an earlier boot of it, has given.
-struct Given {
+struct GivenPromise {
     partner: MemberId,
-    pledge: Pledge,
-    state: Obligation,
+    promise: PairingPromise,
+    state: PromiseState,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Obligation {
+enum PromiseState {
     Binding,
     /// An operator has vouched, so the pledge is void as soon as the partner is silent.
     Vouched,
     Void,
 }
 
-impl Pairing {
+impl PairingState {
     /// Whether this member is free to take part in Raft with `peer`.
     fn allows(&self, peer: MemberId) -> bool {
-        let binding = self.given.as_ref().filter(|given| given.state != Obligation::Void);
+        let binding = self.given.as_ref().filter(|given| given.state != PromiseState::Void);
         binding.is_none_or(|given| given.partner == peer)
     }
 
     /// Whether this member depends on one other, so that the group could not survive losing that.
     pub fn is_bound(&self) -> bool {
-        self.given.as_ref().is_some_and(|given| given.state != Obligation::Void)
+        self.given.as_ref().is_some_and(|given| given.state != PromiseState::Void)
     }
 
     /// The partner that this member has given its pledge to.
@@ -87,11 +87,11 @@ impl Pairing {
         self.given.as_ref().map(|given| given.partner)
     }
 
-    pub fn holds_pledge(&self) -> bool {
+    pub fn holds_promise(&self) -> bool {
         self.asked.as_ref().is_some_and(|asked| asked.held.is_some())
     }
 
-    pub fn held_from(&self, peer: MemberId) -> Option<Pledge> {
+    pub fn held_from(&self, peer: MemberId) -> Option<PairingPromise> {
         self.asked.as_ref().filter(|asked| asked.partner == peer)?.held
     }
 
@@ -100,14 +100,14 @@ impl Pairing {
     }
 
     /// Takes on the pledge that `partner` holds from an earlier boot of this member.
-    pub fn inherit(&mut self, partner: MemberId, pledge: Pledge) {
-        self.given.get_or_insert(Given { partner, pledge, state: Obligation::Binding });
+    pub fn inherit(&mut self, partner: MemberId, promise: PairingPromise) {
+        self.given.get_or_insert(GivenPromise { partner, promise, state: PromiseState::Binding });
     }
 
     /// An operator's word covers only the pledge that exists now. They know nothing of later ones.
     pub fn vouch(&mut self) {
-        if let Some(given) = self.given.as_mut().filter(|it| it.state == Obligation::Binding) {
-            given.state = Obligation::Vouched;
+        if let Some(given) = self.given.as_mut().filter(|it| it.state == PromiseState::Binding) {
+            given.state = PromiseState::Vouched;
         }
     }
 }
@@ -119,18 +119,20 @@ impl Member {
     }
 
     /// Whether a pledge lets this member send `body` to `peer`.
-    pub(super) fn may_send(&self, peer: MemberId, body: &Body) -> bool {
+    pub(super) fn may_send(&self, peer: MemberId, body: &MessageBody) -> bool {
         !body.is_raft() || self.pairing.allows(peer) || self.leads_learner(peer)
     }
 
     /// Whether a pledge lets this member act on `body` from `peer`.
-    pub(super) fn may_receive(&self, peer: MemberId, body: &Body) -> bool {
+    pub(super) fn may_receive(&self, peer: MemberId, body: &MessageBody) -> bool {
         self.pairing.allows(peer)
             || match body {
                 // A voter that rejoins is about to count on this member, so it waits for the release.
-                Body::Ask { .. } => !self.is_voter(peer),
+                MessageBody::Ask { .. } => !self.is_voter(peer),
                 // A learner may think that it has been promoted, and ask for a vote or send a log.
-                Body::Raft { message, .. } => message.is_answer() && self.leads_learner(peer),
+                MessageBody::Raft { message, .. } => {
+                    message.is_answer() && self.leads_learner(peer)
+                }
                 _ => !body.is_raft(),
             }
     }
@@ -142,80 +144,87 @@ impl Member {
     /// The partner whose silence keeps this member from working with the third.
     pub(super) fn awaited_partner(&self) -> Option<MemberId> {
         let partner = self.pairing.given_to()?;
-        (self.pairing.is_bound() && !self.has_heard(partner, EXCUSE_TICKS)).then_some(partner)
+        (self.pairing.is_bound() && !self.has_heard(partner, SILENCE_TICKS)).then_some(partner)
     }
 
     pub(super) fn tick_pairing(&mut self) {
         let wanted = self.wanted_partner();
         if self.pairing.asked.as_ref().map(|asked| asked.partner) != wanted {
-            self.pairing.asked =
-                wanted.map(|partner| Asked { partner, id: self.random.random(), held: None });
+            self.pairing.asked = wanted.map(|partner| RequestedPromise {
+                partner,
+                id: self.random.random(),
+                held: None,
+            });
         }
         let is_partner_silent = self.awaited_partner().is_some();
         if let Some(given) = &mut self.pairing.given
-            && given.state == Obligation::Vouched
+            && given.state == PromiseState::Vouched
             && is_partner_silent
         {
-            given.state = Obligation::Void;
+            given.state = PromiseState::Void;
         }
         if !self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
             return;
         }
 
-        if let Some(Asked { partner, id, held: None }) = self.pairing.asked {
-            let membership = self.membership_point();
-            self.send(partner, Body::Pairing(PairingMessage::AskPledge { id, membership }));
+        if let Some(RequestedPromise { partner, id, held: None }) = self.pairing.asked {
+            let membership = self.membership_id();
+            self.send(
+                partner,
+                MessageBody::Pairing(PairingMessage::RequestPromise { id, membership }),
+            );
         }
-        if let Some(Given { partner, pledge, state }) = self.pairing.given {
-            if state == Obligation::Void && !self.membership().includes(partner) {
+        if let Some(GivenPromise { partner, promise, state }) = self.pairing.given {
+            if state == PromiseState::Void && !self.membership().includes(partner) {
                 self.pairing.given = None;
                 return;
             }
             // A new boot keeps the pledge until it can judge for itself whether it is still needed.
-            let can_judge = self.rejoin.is_whole() && self.pairing.down.is_some();
-            let message = match state == Obligation::Void || can_judge && wanted != Some(partner) {
-                true => PairingMessage::Withdraw { id: pledge.id },
-                false => PairingMessage::Pledge(pledge),
+            let can_judge = self.rejoin.is_recovered() && self.pairing.down.is_some();
+            let message = match state == PromiseState::Void || can_judge && wanted != Some(partner)
+            {
+                true => PairingMessage::Withdraw { id: promise.id },
+                false => PairingMessage::Promise(promise),
             };
-            self.send(partner, Body::Pairing(message));
+            self.send(partner, MessageBody::Pairing(message));
         }
     }
 
     pub(super) fn receive_pairing(&mut self, from: MemberId, message: PairingMessage) {
-        let is_asked = |asked: &Asked, id| asked.partner == from && asked.id == id;
+        let is_asked = |asked: &RequestedPromise, id| asked.partner == from && asked.id == id;
         let reply = match message {
-            PairingMessage::AskPledge { id, membership } => {
+            PairingMessage::RequestPromise { id, membership } => {
                 // A pledge is never replaced, because this request may be older than it.
                 if self.pairing.given.is_some()
                     || self.wanted_partner() != Some(from)
-                    || self.membership_point() != membership
+                    || self.membership_id() != membership
                 {
                     return;
                 }
-                let last = self.point(self.raft.raft_log.last_index());
-                let pledge = Pledge { id, term: self.raft.term, last };
+                let last = self.log_id(self.raft.raft_log.last_index());
+                let promise = PairingPromise { id, term: self.raft.term, last };
                 self.pairing.given =
-                    Some(Given { partner: from, pledge, state: Obligation::Binding });
-                PairingMessage::Pledge(pledge)
+                    Some(GivenPromise { partner: from, promise, state: PromiseState::Binding });
+                PairingMessage::Promise(promise)
             }
-            PairingMessage::Pledge(pledge) if !pledge.is_well_formed() => return,
-            PairingMessage::Pledge(pledge) => match &mut self.pairing.asked {
-                Some(asked) if is_asked(asked, pledge.id) => {
-                    asked.held.get_or_insert(pledge);
+            PairingMessage::Promise(promise) if !promise.is_well_formed() => return,
+            PairingMessage::Promise(promise) => match &mut self.pairing.asked {
+                Some(asked) if is_asked(asked, promise.id) => {
+                    asked.held.get_or_insert(promise);
                     return;
                 }
-                _ => PairingMessage::Release { id: pledge.id },
+                _ => PairingMessage::Release { id: promise.id },
             },
             PairingMessage::Withdraw { id } => {
                 self.pairing.asked.take_if(|asked| is_asked(asked, id));
                 PairingMessage::Release { id }
             }
             PairingMessage::Release { id } => {
-                self.pairing.given.take_if(|given| given.partner == from && given.pledge.id == id);
+                self.pairing.given.take_if(|given| given.partner == from && given.promise.id == id);
                 return;
             }
         };
-        self.send(from, Body::Pairing(reply));
+        self.send(from, MessageBody::Pairing(reply));
     }
 
     /// The other voter that is up, if this member is one of a settled three of which one is down.
@@ -225,7 +234,7 @@ impl Member {
         let is_settled =
             (self.given.index.max(1)..=self.raft.raft_log.committed).contains(&membership.index);
         let is_three = membership.voters.len() == 3;
-        if !(is_settled && is_three && self.is_voter(self.me()) && self.rejoin.is_whole()) {
+        if !(is_settled && is_three && self.is_voter(self.me()) && self.rejoin.is_recovered()) {
             return None;
         }
         let is_up = |peer: &MemberId| !down.contains(peer) || self.has_heard(*peer, HEARD_TICKS);
@@ -242,7 +251,7 @@ impl Member {
         self.sessions.get(peer).is_some_and(|session| session.was_heard_within(within_ticks))
     }
 
-    fn membership_point(&self) -> Point {
-        Point { term: self.membership().term, index: self.membership().index }
+    fn membership_id(&self) -> LogId {
+        LogId { term: self.membership().term, index: self.membership().index }
     }
 }

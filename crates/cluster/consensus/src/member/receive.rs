@@ -7,8 +7,8 @@ use raft::StateRole;
 use snapdex_protocol::MemberId;
 
 use super::Member;
-use super::session::Session;
-use super::wire::{Body, Envelope, RaftMessage, Report, Role};
+use super::peer_session::PeerSession;
+use super::wire::{Envelope, MessageBody, RaftMessage, RejoinReport, RejoinRole};
 
 /// A follower takes no more entries while this much waits for its disk.
 const UNSYNCED_BYTES: u64 = 64 << 20;
@@ -18,46 +18,49 @@ impl Member {
         if from == self.me() || from.0 == raft::INVALID_ID {
             return;
         }
-        let Some(arrival) = self.sessions.admit(from, &envelope) else { return };
-        let wants_reply = !self.sessions.get(from).is_some_and(Session::is_open);
-        if arrival.restarted {
+        let Some(check) = self.sessions.admit(from, &envelope) else { return };
+        let wants_reply = !self.sessions.get(from).is_some_and(PeerSession::is_open);
+        if check.restarted {
             self.forget(from);
         }
-        if !arrival.current || matches!(envelope.body, Body::Hello { wants_reply: true }) {
-            self.send(from, Body::Hello { wants_reply });
+        if !check.current || matches!(envelope.body, MessageBody::Hello { wants_reply: true }) {
+            self.send(from, MessageBody::Hello { wants_reply });
         }
-        if !arrival.current {
+        if !check.current {
             return;
         }
         self.update_rejoin(|rejoin| rejoin.heard(from));
-        if arrival.opened {
+        if check.opened {
             self.probe(from);
-            self.stand_if_preferred();
+            self.campaign_if_preferred();
         }
         match envelope.body {
             _ if !self.may_receive(from, &envelope.body) => {}
-            Body::Hello { .. } => {}
-            Body::Ask { round } => self.report(from, round),
-            Body::Report(report) if report.is_well_formed() => {
-                if let Some(pledge) = report.pledge.filter(|_| !self.rejoin.is_whole()) {
-                    self.pairing.inherit(from, pledge);
+            MessageBody::Hello { .. } => {}
+            MessageBody::Ask { round } => self.report(from, round),
+            MessageBody::Report(report) if report.is_well_formed() => {
+                if let Some(promise) = report.promise.filter(|_| !self.rejoin.is_recovered()) {
+                    self.pairing.inherit(from, promise);
                 }
                 self.update_rejoin(|rejoin| rejoin.reported(from, *report));
             }
-            Body::Report(_) => {}
-            Body::Pairing(message) => self.receive_pairing(from, message),
-            _ if self.rejoin.floor().is_none() || self.is_abstaining => {}
-            Body::Raft { term, message } => self.receive_raft(from, term, message),
-            Body::Standing(standing) => {
+            MessageBody::Report(_) => {}
+            MessageBody::Pairing(message) => self.receive_pairing(from, message),
+            _ if self.rejoin.min_term().is_none() || self.is_abstaining => {}
+            MessageBody::Raft { term, message } => self.receive_raft(from, term, message),
+            MessageBody::Fitness(fitness_report) => {
                 if let Some(leadership) = &mut self.leadership {
-                    leadership.note_standing(from, standing);
+                    leadership.note_fitness_report(from, fitness_report);
                 }
             }
-            Body::Commit { term, index } => self.learn_commit(from, term, index),
-            Body::Everywhere { index } => self.applied.everywhere = index,
-            Body::Poll { term, .. } | Body::PollReply { term, .. } if term != self.raft.term => {}
-            Body::Poll { term, round } => self.send(from, Body::PollReply { term, round }),
-            Body::PollReply { round, .. } => match &mut self.leadership {
+            MessageBody::Commit { term, index } => self.learn_commit(from, term, index),
+            MessageBody::Everywhere { index } => self.applied.everywhere = index,
+            MessageBody::Poll { term, .. } | MessageBody::PollReply { term, .. }
+                if term != self.raft.term => {}
+            MessageBody::Poll { term, round } => {
+                self.send(from, MessageBody::PollReply { term, round })
+            }
+            MessageBody::PollReply { round, .. } => match &mut self.leadership {
                 Some(leadership) => leadership.polled(from, round),
                 None => self.recounted(from),
             },
@@ -76,24 +79,24 @@ impl Member {
     }
 
     fn report(&mut self, to: MemberId, round: u64) {
-        let role = match (&self.leadership, self.rejoin.floor()) {
-            (Some(_), _) => Role::Leader,
-            (None, Some(_)) => Role::Follower,
-            (None, None) => Role::Suspect,
+        let role = match (&self.leadership, self.rejoin.min_term()) {
+            (Some(_), _) => RejoinRole::Leader,
+            (None, Some(_)) => RejoinRole::Follower,
+            (None, None) => RejoinRole::Recovering,
         };
-        let last = self.point(self.raft.raft_log.last_index());
+        let last = self.log_id(self.raft.raft_log.last_index());
         let is_voter = self.is_voter(self.me());
-        let outlook = self.outlook();
-        let report = Report {
+        let known_membership = self.known_membership();
+        let report = RejoinReport {
             round,
             term: self.raft.term,
             last,
             role,
             is_voter,
-            outlook,
-            pledge: self.pairing.held_from(to),
+            known_membership,
+            promise: self.pairing.held_from(to),
         };
-        self.send(to, Body::Report(report.into()));
+        self.send(to, MessageBody::Report(report.into()));
     }
 
     /// A log that has an entry of that term at that index is the leader's up to there.
@@ -117,7 +120,7 @@ impl Member {
             return;
         }
         if matches!(message, RaftMessage::Heartbeat { .. }) {
-            self.send(from, Body::Standing(self.standing()));
+            self.send(from, MessageBody::Fitness(self.fitness_report()));
         }
         let log = &self.raft.raft_log;
         let allowed = match message {
@@ -131,11 +134,11 @@ impl Member {
             RaftMessage::PreVote { last } if !self.rejoin.may_vote(term, last) => {
                 // The candidate may be the only one fit to lead, and lack nothing but our term.
                 let message = RaftMessage::PreVoteReply { granted: false };
-                return self.send(from, Body::Raft { term: self.raft.term, message });
+                return self.send(from, MessageBody::Raft { term: self.raft.term, message });
             }
             RaftMessage::Vote { last, .. } => self.rejoin.may_vote(term, last),
             RaftMessage::VoteReply { granted: true } => self.count_vote(from, term),
-            RaftMessage::TimeoutNow => self.may_stand(),
+            RaftMessage::TimeoutNow => self.may_campaign(),
             _ => true,
         };
         if allowed {
@@ -165,7 +168,7 @@ impl Member {
         self.raft.raft_log.applied = self.raft.raft_log.committed;
         // Only proposals are ever refused, and they do not come this way.
         let _ = self.raft.step(message);
-        self.note_founders();
+        self.note_initial_members();
         self.follow_role();
     }
 

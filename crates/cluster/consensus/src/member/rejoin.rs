@@ -20,7 +20,7 @@
 //! was removed, if it comes back knowing of a membership no older than the one that removed it.
 //!
 //! **First way: ask all the others, twice.** In the first round each learns of the new boot, and
-//! from then on counts no vote or acknowledgement of an earlier one (see `session.rs`). Hence every
+//! from then on counts no vote or acknowledgement of an earlier one (see `peer_session.rs`). Hence every
 //! election and commit that will ever rest on a forgotten promise is complete before the second
 //! round begins. Each had a majority, of which some member has lost nothing: either the suspect,
 //! which then remembers, or one that reports a term and a log at least as advanced. So the highest
@@ -73,214 +73,236 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use snapdex_protocol::{MemberId, Membership};
 
-use super::wire::{Outlook, Point, Report, Role};
+use super::wire::{KnownMembership, LogId, RejoinReport, RejoinRole};
 
 /// After an operator has vouched, a peer is left out when it has been silent for this long.
-pub const EXCUSE_TICKS: u32 = 30;
+pub const SILENCE_TICKS: u32 = 30;
 
 /// Where one boot of a member stands under the rule.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Rejoin {
+pub struct RejoinState {
     /// Unknown while it is a suspect.
-    floor: Option<u64>,
+    min_term: Option<u64>,
     /// Gone once it is whole.
-    inquiry: Option<Inquiry>,
+    poll: Option<RecoveryPoll>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Inquiry {
+struct RecoveryPoll {
     me: MemberId,
     /// The newest settled membership that anybody has named, and what our own log has pending on it.
-    known: Outlook,
-    witnesses: BTreeMap<MemberId, Witness>,
+    known: KnownMembership,
+    responders: BTreeMap<MemberId, Responder>,
     /// Rises whenever one more peer turns out to know of this boot. Questions bear it.
     round: u64,
     vouched: bool,
     /// The lowest bar found so far.
-    bar: Option<Point>,
+    min_log: Option<LogId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Witness {
+struct Responder {
     /// The first round that began after it knew of this boot.
     knows_since: Option<u64>,
     silent_ticks: u32,
-    report: Option<Report>,
+    report: Option<RejoinReport>,
 }
 
-impl Rejoin {
+impl RejoinState {
     /// For a member that never promised anything.
-    pub const fn whole() -> Self {
-        Rejoin { floor: Some(0), inquiry: None }
+    pub const fn recovered() -> Self {
+        RejoinState { min_term: Some(0), poll: None }
     }
 
     /// For any other start, with what the member's disk and its caller know of the membership.
-    pub fn suspect(me: MemberId, known: Outlook) -> Self {
-        let inquiry =
-            Inquiry { me, known, witnesses: BTreeMap::new(), round: 0, vouched: false, bar: None };
-        let mut rejoin = Rejoin { floor: None, inquiry: Some(inquiry) };
+    pub fn recovering(me: MemberId, known: KnownMembership) -> Self {
+        let poll = RecoveryPoll {
+            me,
+            known,
+            responders: BTreeMap::new(),
+            round: 0,
+            vouched: false,
+            min_log: None,
+        };
+        let mut rejoin = RejoinState { min_term: None, poll: Some(poll) };
         rejoin.conclude();
         rejoin
     }
 
     /// The floor, once the member is no longer a suspect.
-    pub fn floor(&self) -> Option<u64> {
-        self.floor
+    pub fn min_term(&self) -> Option<u64> {
+        self.min_term
     }
 
     /// Whether the member's disk is known to hold all that it ever promised.
-    pub fn is_whole(&self) -> bool {
-        self.inquiry.is_none()
+    pub fn is_recovered(&self) -> bool {
+        self.poll.is_none()
     }
 
     /// Whether the member may vote in `term` for a log that ends at `last`.
-    pub fn may_vote(&self, term: u64, last: Point) -> bool {
-        self.floor.is_some_and(|floor| term > floor) && self.reaches_bar(last)
+    pub fn may_vote(&self, term: u64, last: LogId) -> bool {
+        self.min_term.is_some_and(|min_term| term > min_term) && self.reaches_min_log(last)
     }
 
     /// Notes that the member's disk holds a term at or above the floor, and a log up to `last`.
-    pub fn synced(&mut self, last: Point) {
-        if self.reaches_bar(last) {
-            self.inquiry = None;
+    pub fn synced(&mut self, last: LogId) {
+        if self.reaches_min_log(last) {
+            self.poll = None;
         }
     }
 
     /// What a question sent now is to bear, if there is anything to ask.
     pub fn round(&self) -> Option<u64> {
-        self.inquiry.as_ref().map(|inquiry| inquiry.round)
+        self.poll.as_ref().map(|poll| poll.round)
     }
 
     /// Once all whom the first way needs know of this boot, the round from which their reports count.
-    pub fn fence(&self) -> Option<u64> {
-        self.inquiry.as_ref()?.fence()
+    pub fn first_valid_round(&self) -> Option<u64> {
+        self.poll.as_ref()?.first_valid_round()
     }
 
     /// The peers that the first way has to ask, as far as is known yet.
     pub fn asked(&self) -> BTreeSet<MemberId> {
-        self.inquiry.as_ref().map(Inquiry::asked).unwrap_or_default()
+        self.poll.as_ref().map(RecoveryPoll::asked).unwrap_or_default()
     }
 
     /// The peers that the first way is still waiting for.
     pub fn awaited(&self) -> Vec<MemberId> {
-        let needed = self.inquiry.iter().flat_map(Inquiry::needed);
-        needed.filter(|(_, w)| w.silent_ticks >= EXCUSE_TICKS).map(|(id, _)| id).collect()
+        let needed = self.poll.iter().flat_map(RecoveryPoll::needed);
+        needed.filter(|(_, w)| w.silent_ticks >= SILENCE_TICKS).map(|(id, _)| id).collect()
     }
 
     /// Notes a message from `peer` that quoted this boot's ticket.
     pub fn heard(&mut self, peer: MemberId) {
-        let Some(inquiry) = &mut self.inquiry else { return };
-        let witness = inquiry.witnesses.entry(peer).or_default();
-        witness.silent_ticks = 0;
-        if witness.knows_since.is_none() {
-            inquiry.round += 1;
-            witness.knows_since = Some(inquiry.round);
+        let Some(poll) = &mut self.poll else { return };
+        let responder = poll.responders.entry(peer).or_default();
+        responder.silent_ticks = 0;
+        if responder.knows_since.is_none() {
+            poll.round += 1;
+            responder.knows_since = Some(poll.round);
         }
     }
 
     /// Notes the answer of a peer that has been heard.
-    pub fn reported(&mut self, peer: MemberId, report: Report) {
-        let Some(inquiry) = &mut self.inquiry else { return };
-        let Some(witness) = inquiry.witnesses.get_mut(&peer) else { return };
-        let oldest = witness.report.as_ref().map_or(0, |report| report.round);
-        if report.outlook.settled.index > inquiry.known.settled.index {
-            inquiry.known = Outlook { settled: report.outlook.settled.clone(), pending: None };
+    pub fn reported(&mut self, peer: MemberId, report: RejoinReport) {
+        let Some(poll) = &mut self.poll else { return };
+        let Some(responder) = poll.responders.get_mut(&peer) else { return };
+        let oldest = responder.report.as_ref().map_or(0, |report| report.round);
+        if report.known_membership.settled.index > poll.known.settled.index {
+            poll.known =
+                KnownMembership { settled: report.known_membership.settled.clone(), pending: None };
         }
-        if (oldest..=inquiry.round).contains(&report.round) {
-            witness.report = Some(report);
+        if (oldest..=poll.round).contains(&report.round) {
+            responder.report = Some(report);
         }
         self.conclude();
     }
 
     /// Forgets a peer that need not be asked.
     pub fn dismiss(&mut self, peer: MemberId) {
-        if let Some(inquiry) = &mut self.inquiry {
-            inquiry.witnesses.remove(&peer);
+        if let Some(poll) = &mut self.poll {
+            poll.responders.remove(&peer);
         }
     }
 
     /// Takes the operator's word that the members which still answer have lost nothing.
     pub fn vouch(&mut self) {
-        if let Some(inquiry) = &mut self.inquiry {
-            inquiry.vouched = true;
+        if let Some(poll) = &mut self.poll {
+            poll.vouched = true;
         }
     }
 
     /// Notes that a tick has passed.
     pub fn tick(&mut self) {
-        for witness in self.inquiry.iter_mut().flat_map(|inquiry| inquiry.witnesses.values_mut()) {
-            witness.silent_ticks = witness.silent_ticks.saturating_add(1);
+        for responder in self.poll.iter_mut().flat_map(|poll| poll.responders.values_mut()) {
+            responder.silent_ticks = responder.silent_ticks.saturating_add(1);
         }
         self.conclude();
     }
 
-    fn reaches_bar(&self, last: Point) -> bool {
-        self.inquiry.as_ref().is_none_or(|inquiry| inquiry.bar.is_some_and(|bar| last >= bar))
+    fn reaches_min_log(&self, last: LogId) -> bool {
+        self.poll.as_ref().is_none_or(|poll| poll.min_log.is_some_and(|min_log| last >= min_log))
     }
 
     fn conclude(&mut self) {
-        let Some(inquiry) = &mut self.inquiry else { return };
-        for peer in inquiry.asked() {
-            inquiry.witnesses.entry(peer).or_default();
+        let Some(poll) = &mut self.poll else { return };
+        for peer in poll.asked() {
+            poll.responders.entry(peer).or_default();
         }
-        let ways = [inquiry.by_all(), inquiry.by_leader(), inquiry.by_partner()];
-        for (floor, bar) in ways.into_iter().flatten() {
-            self.floor.get_or_insert(floor);
-            inquiry.bar = Some(inquiry.bar.map_or(bar, |known| known.min(bar)));
+        let ways = [poll.by_all(), poll.by_leader(), poll.by_partner()];
+        for (min_term, min_log) in ways.into_iter().flatten() {
+            self.min_term.get_or_insert(min_term);
+            poll.min_log = Some(poll.min_log.map_or(min_log, |known| known.min(min_log)));
         }
     }
 }
 
-impl Inquiry {
-    fn reports(&self) -> impl Iterator<Item = &Report> {
-        self.witnesses.values().filter_map(|witness| witness.report.as_ref())
+impl RecoveryPoll {
+    fn reports(&self) -> impl Iterator<Item = &RejoinReport> {
+        self.responders.values().filter_map(|responder| responder.report.as_ref())
     }
 
     /// The newest settled membership, and those that are pending on it.
     fn memberships(&self) -> impl Iterator<Item = &Membership> {
-        let outlooks = self.reports().map(|report| &report.outlook).chain([&self.known]);
-        let newest = outlooks.filter(|outlook| outlook.settled.index == self.known.settled.index);
-        newest.filter_map(|outlook| outlook.pending.as_ref()).chain([&self.known.settled])
+        let known_memberships =
+            self.reports().map(|report| &report.known_membership).chain([&self.known]);
+        let newest = known_memberships
+            .filter(|known_membership| known_membership.settled.index == self.known.settled.index);
+        newest
+            .filter_map(|known_membership| known_membership.pending.as_ref())
+            .chain([&self.known.settled])
     }
 
     fn asked(&self) -> BTreeSet<MemberId> {
         self.memberships().flat_map(Membership::members).filter(|&id| id != self.me).collect()
     }
 
-    fn needed(&self) -> impl Iterator<Item = (MemberId, &Witness)> {
-        let asked = self.asked().into_iter().filter_map(|id| Some((id, self.witnesses.get(&id)?)));
-        asked.filter(|(_, witness)| !self.is_excused(witness))
+    fn needed(&self) -> impl Iterator<Item = (MemberId, &Responder)> {
+        let asked = self.asked().into_iter().filter_map(|id| Some((id, self.responders.get(&id)?)));
+        asked.filter(|(_, responder)| !self.is_left_out(responder))
     }
 
-    fn is_excused(&self, witness: &Witness) -> bool {
-        self.vouched && witness.silent_ticks >= EXCUSE_TICKS
+    fn is_left_out(&self, responder: &Responder) -> bool {
+        self.vouched && responder.silent_ticks >= SILENCE_TICKS
     }
 
-    fn fence(&self) -> Option<u64> {
-        self.needed().try_fold(0, |fence, (_, witness)| Some(witness.knows_since?.max(fence)))
-    }
-
-    /// The floor and the bar by the first way.
-    fn by_all(&self) -> Option<(u64, Point)> {
-        let survives = |id| self.witnesses.get(&id).is_none_or(|witness| !self.is_excused(witness));
-        if !self.memberships().all(|membership| membership.has_majority(survives)) {
-            return None;
-        }
-        let (fence, &Membership { term, index, .. }) = (self.fence()?, &self.known.settled);
-        self.needed().try_fold((term, Point { term, index }), |(floor, bar), (_, witness)| {
-            let report = witness.report.as_ref().filter(|report| report.round >= fence)?;
-            let last = if report.is_voter { report.last } else { Point::default() };
-            Some((report.term.max(floor), last.max(bar)))
+    fn first_valid_round(&self) -> Option<u64> {
+        self.needed().try_fold(0, |first_valid_round, (_, responder)| {
+            Some(responder.knows_since?.max(first_valid_round))
         })
     }
 
+    /// The floor and the bar by the first way.
+    fn by_all(&self) -> Option<(u64, LogId)> {
+        let survives =
+            |id| self.responders.get(&id).is_none_or(|responder| !self.is_left_out(responder));
+        if !self.memberships().all(|membership| membership.has_majority(survives)) {
+            return None;
+        }
+        let (first_valid_round, &Membership { term, index, .. }) =
+            (self.first_valid_round()?, &self.known.settled);
+        self.needed().try_fold(
+            (term, LogId { term, index }),
+            |(min_term, min_log), (_, responder)| {
+                let report =
+                    responder.report.as_ref().filter(|report| report.round >= first_valid_round)?;
+                let last = if report.is_voter { report.last } else { LogId::default() };
+                Some((report.term.max(min_term), last.max(min_log)))
+            },
+        )
+    }
+
     /// The floor and the bar by the second way.
-    fn by_leader(&self) -> Option<(u64, Point)> {
-        let leader = self.reports().filter(|r| r.role == Role::Leader).max_by_key(|r| r.term)?;
+    fn by_leader(&self) -> Option<(u64, LogId)> {
+        let leader =
+            self.reports().filter(|r| r.role == RejoinRole::Leader).max_by_key(|r| r.term)?;
         let backs = |id| {
-            let report = self.witnesses.get(&id).and_then(|witness| witness.report.as_ref());
-            report.is_some_and(|report| report.role != Role::Suspect && report.term == leader.term)
+            let report = self.responders.get(&id).and_then(|responder| responder.report.as_ref());
+            report.is_some_and(|report| {
+                report.role != RejoinRole::Recovering && report.term == leader.term
+            })
         };
-        let Outlook { settled, pending } = &leader.outlook;
+        let KnownMembership { settled, pending } = &leader.known_membership;
         pending
             .as_ref()
             .unwrap_or(settled)
@@ -289,10 +311,10 @@ impl Inquiry {
     }
 
     /// The floor and the bar by the third way.
-    fn by_partner(&self) -> Option<(u64, Point)> {
+    fn by_partner(&self) -> Option<(u64, LogId)> {
         self.reports().find_map(|report| {
-            let pledge = report.pledge?;
-            Some((report.term.max(pledge.term), report.last.max(pledge.last)))
+            let promise = report.promise?;
+            Some((report.term.max(promise.term), report.last.max(promise.last)))
         })
     }
 }
@@ -300,81 +322,89 @@ impl Inquiry {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::member::Pledge;
+    use crate::member::PairingPromise;
 
-    const LAST: Point = Point { term: 4, index: 10 };
+    const LAST: LogId = LogId { term: 4, index: 10 };
 
     /// The membership of entry `index`, in which the members with these ids vote.
-    fn settled(index: u64, voters: &[u64]) -> Outlook {
+    fn settled(index: u64, voters: &[u64]) -> KnownMembership {
         let voters = voters.iter().copied().map(MemberId).collect();
-        Outlook { settled: Membership { index, term: 1, voters, learners: vec![] }, pending: None }
+        KnownMembership {
+            settled: Membership { index, term: 1, voters, learners: vec![] },
+            pending: None,
+        }
     }
 
-    fn report(round: u64, outlook: &Outlook) -> Report {
-        let outlook = outlook.clone();
-        Report {
+    fn report(round: u64, known_membership: &KnownMembership) -> RejoinReport {
+        let known_membership = known_membership.clone();
+        RejoinReport {
             round,
             term: 5,
             last: LAST,
-            role: Role::Follower,
+            role: RejoinRole::Follower,
             is_voter: true,
-            outlook,
-            pledge: None,
+            known_membership,
+            promise: None,
         }
     }
 
     /// Member 1, which has been heard by `peers`.
-    fn suspect(outlook: &Outlook, peers: &[u64]) -> Rejoin {
-        let mut rejoin = Rejoin::suspect(MemberId(1), outlook.clone());
+    fn recovering(known_membership: &KnownMembership, peers: &[u64]) -> RejoinState {
+        let mut rejoin = RejoinState::recovering(MemberId(1), known_membership.clone());
         peers.iter().for_each(|&peer| rejoin.heard(MemberId(peer)));
         rejoin
     }
 
     /// One of five, to whom three of the others have reported term 5.
-    fn told_by(roles: [Role; 3]) -> Rejoin {
+    fn told_by(roles: [RejoinRole; 3]) -> RejoinState {
         let five = settled(1, &[1, 2, 3, 4, 5]);
-        let mut rejoin = suspect(&five, &[2, 3, 4]);
+        let mut rejoin = recovering(&five, &[2, 3, 4]);
         for (peer, role) in (2..).map(MemberId).zip(roles) {
-            rejoin.reported(peer, Report { role, ..report(0, &five) });
+            rejoin.reported(peer, RejoinReport { role, ..report(0, &five) });
         }
         rejoin
     }
 
     #[test]
     fn votes_go_only_above_the_floor_and_to_logs_that_reach_the_bar() {
-        let rejoin = told_by([Role::Leader, Role::Follower, Role::Follower]);
+        let rejoin = told_by([RejoinRole::Leader, RejoinRole::Follower, RejoinRole::Follower]);
         assert!(rejoin.may_vote(6, LAST));
         assert!(!rejoin.may_vote(5, LAST));
-        assert!(!rejoin.may_vote(6, Point { index: 9, ..LAST }));
-        assert!(!rejoin.may_vote(6, Point { term: 3, index: 99 }));
+        assert!(!rejoin.may_vote(6, LogId { index: 9, ..LAST }));
+        assert!(!rejoin.may_vote(6, LogId { term: 3, index: 99 }));
     }
 
     #[test]
     fn a_late_report_from_the_first_round_does_not_lower_the_floor() {
         let three = settled(1, &[1, 2, 3]);
-        let mut rejoin = suspect(&three, &[2, 3]);
+        let mut rejoin = recovering(&three, &[2, 3]);
         for (peer, round, term) in [(2, 2, 6), (2, 1, 5), (3, 2, 5)] {
-            rejoin.reported(MemberId(peer), Report { term, ..report(round, &three) });
+            rejoin.reported(MemberId(peer), RejoinReport { term, ..report(round, &three) });
         }
-        assert_eq!(rejoin.floor(), Some(6));
+        assert_eq!(rejoin.min_term(), Some(6));
     }
 
     #[test]
     fn a_mere_majority_must_have_a_leader_and_no_suspect() {
-        assert_eq!(told_by([Role::Follower; 3]).floor(), None);
-        assert_eq!(told_by([Role::Leader, Role::Follower, Role::Suspect]).floor(), None);
+        assert_eq!(told_by([RejoinRole::Follower; 3]).min_term(), None);
+        assert_eq!(
+            told_by([RejoinRole::Leader, RejoinRole::Follower, RejoinRole::Recovering]).min_term(),
+            None
+        );
     }
 
     #[test]
     fn a_partner_answers_alone_with_the_later_of_its_own_log_and_the_pledge() {
         let three = settled(1, &[1, 2, 3]);
-        let ahead = Point { term: 7, index: 11 };
-        for (pledged, floor, bar) in [(Point::default(), 5, LAST), (ahead, 7, ahead)] {
-            let mut rejoin = suspect(&three, &[2]);
-            let pledge = Some(Pledge { id: 1, term: pledged.term, last: pledged });
-            rejoin.reported(MemberId(2), Report { pledge, ..report(0, &three) });
-            assert_eq!(rejoin.floor(), Some(floor));
-            assert!(rejoin.may_vote(8, bar) && !rejoin.may_vote(8, Point { index: 9, ..bar }));
+        let ahead = LogId { term: 7, index: 11 };
+        for (pledged, min_term, min_log) in [(LogId::default(), 5, LAST), (ahead, 7, ahead)] {
+            let mut rejoin = recovering(&three, &[2]);
+            let promise = Some(PairingPromise { id: 1, term: pledged.term, last: pledged });
+            rejoin.reported(MemberId(2), RejoinReport { promise, ..report(0, &three) });
+            assert_eq!(rejoin.min_term(), Some(min_term));
+            assert!(
+                rejoin.may_vote(8, min_log) && !rejoin.may_vote(8, LogId { index: 9, ..min_log })
+            );
         }
     }
 
@@ -382,36 +412,39 @@ mod tests {
     fn the_rounds_start_again_when_a_report_brings_in_somebody_new() {
         let old = settled(1, &[1, 2, 3]);
         let new = settled(7, &[1, 2, 4]);
-        let mut rejoin = suspect(&old, &[2, 3]);
+        let mut rejoin = recovering(&old, &[2, 3]);
         rejoin.reported(MemberId(2), report(2, &new));
         rejoin.heard(MemberId(4));
         rejoin.reported(MemberId(4), report(3, &new));
-        assert_eq!(rejoin.floor(), None);
+        assert_eq!(rejoin.min_term(), None);
         rejoin.reported(MemberId(2), report(3, &new));
-        assert_eq!(rejoin.floor(), Some(5), "member 3 is no longer waited for");
+        assert_eq!(rejoin.min_term(), Some(5), "member 3 is no longer waited for");
     }
 
     #[test]
     fn a_membership_that_is_only_pending_is_asked_too() {
         let old = settled(1, &[1, 2, 3]);
         let new = settled(7, &[1, 2, 3, 4]);
-        let mut rejoin = suspect(&old, &[2, 3]);
+        let mut rejoin = recovering(&old, &[2, 3]);
         rejoin.reported(
             MemberId(2),
-            report(2, &Outlook { pending: Some(new.settled), ..old.clone() }),
+            report(2, &KnownMembership { pending: Some(new.settled), ..old.clone() }),
         );
         rejoin.reported(MemberId(3), report(2, &old));
-        assert!(rejoin.floor().is_none() && rejoin.asked().contains(&MemberId(4)));
+        assert!(rejoin.min_term().is_none() && rejoin.asked().contains(&MemberId(4)));
     }
 
     #[test]
     fn a_learners_log_sets_no_bar_but_the_settled_membership_does() {
-        let mut outlook = settled(7, &[1]);
-        outlook.settled.learners.push(MemberId(2));
-        let mut rejoin = suspect(&outlook, &[2]);
-        assert_eq!(rejoin.floor(), None);
-        rejoin.reported(MemberId(2), Report { is_voter: false, ..report(1, &outlook) });
-        assert!(rejoin.may_vote(6, Point { term: 1, index: 7 }));
-        assert!(!rejoin.may_vote(6, Point { term: 1, index: 6 }));
+        let mut known_membership = settled(7, &[1]);
+        known_membership.settled.learners.push(MemberId(2));
+        let mut rejoin = recovering(&known_membership, &[2]);
+        assert_eq!(rejoin.min_term(), None);
+        rejoin.reported(
+            MemberId(2),
+            RejoinReport { is_voter: false, ..report(1, &known_membership) },
+        );
+        assert!(rejoin.may_vote(6, LogId { term: 1, index: 7 }));
+        assert!(!rejoin.may_vote(6, LogId { term: 1, index: 6 }));
     }
 }

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use snapdex_protocol::fitness::{Fitness, Handicap};
+use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership};
 
 /// No honest term or index comes near this, and sums of smaller ones cannot overflow.
@@ -17,7 +17,7 @@ pub const MAX_NUMBER: u64 = 1 << 62;
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Point {
+pub struct LogId {
     /// The term of the leader that logged it.
     pub term: u64,
     /// Its place in the log.
@@ -26,7 +26,7 @@ pub struct Point {
 
 /// What one member requires another to quote, as proof that a message is not from an earlier boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct BootNonce {
     pub boot: u64,
     pub serial: u64,
 }
@@ -34,15 +34,15 @@ pub struct Ticket {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
     /// The sender's ticket for the receiver to quote.
-    pub ticket: Ticket,
+    pub nonce: BootNonce,
     /// The receiver's ticket, as the sender last saw it.
-    pub quoted: Option<Ticket>,
+    pub quoted: Option<BootNonce>,
     pub voting: bool,
-    pub body: Body,
+    pub body: MessageBody,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Body {
+pub enum MessageBody {
     /// Carries nothing but the tickets.
     Hello {
         wants_reply: bool,
@@ -51,7 +51,7 @@ pub enum Body {
     Ask {
         round: u64,
     },
-    Report(Box<Report>),
+    Report(Box<RejoinReport>),
     Pairing(PairingMessage),
     Raft {
         term: u64,
@@ -67,7 +67,7 @@ pub enum Body {
         index: u64,
     },
     /// A follower sends this with each answer to a heartbeat.
-    Standing(Standing),
+    Fitness(FitnessReport),
     /// "Is this still your term?"
     Poll {
         term: u64,
@@ -81,51 +81,51 @@ pub enum Body {
 
 /// How good a leader a member would be.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
-    pub fitness: Fitness,
+pub struct FitnessReport {
+    pub fitness: LeaderFitness,
     /// Why it is on probation, if it is.
-    pub probation: Option<Handicap>,
+    pub backoff: Option<UnfitReason>,
 }
 
 /// What a member tells one that has restarted.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Report {
+pub struct RejoinReport {
     /// Repeats the question's.
     pub round: u64,
     /// The newest term that it knows of.
     pub term: u64,
     /// Where its log ends.
-    pub last: Point,
+    pub last: LogId,
     /// Its part in that term.
-    pub role: Role,
+    pub role: RejoinRole,
     /// Whether its own log makes it a voter.
     pub is_voter: bool,
     /// Who it takes the members to be.
-    pub outlook: Outlook,
+    pub known_membership: KnownMembership,
     /// The pledge that it holds from an earlier boot of the member that asks.
-    pub pledge: Option<Pledge>,
+    pub promise: Option<PairingPromise>,
 }
 
 /// A member's word that from now on it takes part in Raft with one partner only. See `pairing.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Pledge {
+pub struct PairingPromise {
     /// Drawn by the partner, and never used twice.
     pub id: u64,
     /// The member's term when it gave its word.
     pub term: u64,
     /// Where its log ended then.
-    pub last: Point,
+    pub last: LogId,
 }
 
 /// How a pledge is given and taken back.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum PairingMessage {
     /// `membership` is the entry that made the sender's membership.
-    AskPledge {
+    RequestPromise {
         id: u64,
-        membership: Point,
+        membership: LogId,
     },
-    Pledge(Pledge),
+    Promise(PairingPromise),
     Withdraw {
         id: u64,
     },
@@ -137,7 +137,7 @@ pub enum PairingMessage {
 
 /// What one member knows of its group's membership.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Outlook {
+pub struct KnownMembership {
     /// The newest that it knows to be committed.
     pub settled: Membership,
     /// The one that follows that in its log.
@@ -146,9 +146,9 @@ pub struct Outlook {
 
 /// The part that a member plays, as far as the rejoin rule cares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Role {
+pub enum RejoinRole {
     /// It has yet to learn its own floor.
-    Suspect,
+    Recovering,
     /// It takes part, and does not lead.
     Follower,
     /// It leads.
@@ -159,7 +159,7 @@ pub enum Role {
 pub enum RaftMessage {
     /// Entries are a term and data each. Some may make memberships.
     Append {
-        after: Point,
+        after: LogId,
         entries: Vec<(u64, Bytes)>,
         memberships: Vec<Membership>,
         commit: u64,
@@ -169,7 +169,7 @@ pub enum RaftMessage {
     },
     Rejected {
         index: u64,
-        hint: Point,
+        hint: LogId,
     },
     Heartbeat {
         commit: u64,
@@ -177,18 +177,18 @@ pub enum RaftMessage {
     HeartbeatReply,
     /// The leader's log starts after `base`, which is too late for the receiver.
     Snapshot {
-        base: Point,
+        base: LogId,
         membership: Membership,
     },
     PreVote {
-        last: Point,
+        last: LogId,
     },
     PreVoteReply {
         granted: bool,
     },
     Vote {
-        last: Point,
-        handover: bool,
+        last: LogId,
+        transfer: bool,
     },
     VoteReply {
         granted: bool,
@@ -196,27 +196,27 @@ pub enum RaftMessage {
     TimeoutNow,
 }
 
-impl Point {
+impl LogId {
     /// Whether a log of `term` could end here. Only the empty log ends at term or index 0.
     pub fn fits(self, term: u64) -> bool {
         self.term <= term && self.index < MAX_NUMBER && (self.term == 0) == (self.index == 0)
     }
 }
 
-impl Pledge {
+impl PairingPromise {
     /// Whether an honest member could give it.
     pub fn is_well_formed(&self) -> bool {
         self.term < MAX_NUMBER && self.last.fits(self.term)
     }
 }
 
-impl Report {
+impl RejoinReport {
     /// Whether an honest member could send it.
     pub fn is_well_formed(&self) -> bool {
-        let Outlook { settled, pending } = &self.outlook;
+        let KnownMembership { settled, pending } = &self.known_membership;
         self.term < MAX_NUMBER
             && self.last.fits(self.term)
-            && self.pledge.is_none_or(|pledge| pledge.is_well_formed())
+            && self.promise.is_none_or(|promise| promise.is_well_formed())
             && pending.iter().chain([settled]).all(|membership| fits(membership, MAX_NUMBER - 1))
     }
 }
@@ -224,10 +224,10 @@ impl Report {
 /// Whether a log of `term` could have `membership`.
 fn fits(membership: &Membership, term: u64) -> bool {
     membership.is_well_formed()
-        && Point { term: membership.term, index: membership.index }.fits(term)
+        && LogId { term: membership.term, index: membership.index }.fits(term)
 }
 
-impl Body {
+impl MessageBody {
     /// Whether it is part of electing, replicating or confirming, as opposed to rejoining.
     pub fn is_raft(&self) -> bool {
         !matches!(self, Self::Hello { .. } | Self::Ask { .. } | Self::Report(_) | Self::Pairing(_))
@@ -236,14 +236,16 @@ impl Body {
 
 impl Envelope {
     /// Whether it only tells a follower what is committed, which no commit waits for.
-    pub fn is_news(&self) -> bool {
-        matches!(self.body, Body::Commit { .. })
+    pub fn is_commit_notice(&self) -> bool {
+        matches!(self.body, MessageBody::Commit { .. })
     }
 
     /// Roughly its size, in memory or on the wire.
     pub fn size_bytes(&self) -> usize {
         let entries = match &self.body {
-            Body::Raft { message: RaftMessage::Append { entries, .. }, .. } => entries.as_slice(),
+            MessageBody::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
+                entries.as_slice()
+            }
             _ => &[],
         };
         size_of::<Self>() + size_of_val(entries) + entries.iter().map(|e| e.1.len()).sum::<usize>()
@@ -257,7 +259,7 @@ impl RaftMessage {
     }
 
     /// Whether it speaks for the sender's disk, and so must wait until that is synced.
-    pub fn is_promise(&self) -> bool {
+    pub fn requires_sync(&self) -> bool {
         matches!(self, Self::Appended { .. } | Self::Vote { .. } | Self::VoteReply { .. })
     }
 
@@ -294,34 +296,34 @@ impl RaftMessage {
 
     /// The crate's message, with what it needs of the memberships in the log that it was read from.
     pub fn from_raft(mut message: eraftpb::Message, logged: &[Membership]) -> Option<Self> {
-        let point = Point { term: message.log_term, index: message.index };
+        let log_id = LogId { term: message.log_term, index: message.index };
         let commit = message.commit;
         let granted = !message.reject;
         Some(match message.get_msg_type() {
             MessageType::MsgAppend => {
-                let indexes = point.index + 1..=point.index + message.entries.len() as u64;
+                let indexes = log_id.index + 1..=log_id.index + message.entries.len() as u64;
                 let memberships =
                     logged.iter().filter(|m| indexes.contains(&m.index)).cloned().collect();
                 let entries = message.take_entries().into_iter().map(|e| (e.term, e.data));
-                Self::Append { after: point, entries: entries.collect(), memberships, commit }
+                Self::Append { after: log_id, entries: entries.collect(), memberships, commit }
             }
             MessageType::MsgAppendResponse if granted => Self::Appended { index: message.index },
             MessageType::MsgAppendResponse => {
-                let hint = Point { term: message.log_term, index: message.reject_hint };
+                let hint = LogId { term: message.log_term, index: message.reject_hint };
                 Self::Rejected { index: message.index, hint }
             }
             MessageType::MsgHeartbeat => Self::Heartbeat { commit },
             MessageType::MsgHeartbeatResponse => Self::HeartbeatReply,
             MessageType::MsgSnapshot => {
                 let metadata = message.get_snapshot().get_metadata();
-                let base = Point { term: metadata.term, index: metadata.index };
+                let base = LogId { term: metadata.term, index: metadata.index };
                 let membership = logged.iter().rfind(|m| m.index <= base.index)?.clone();
                 Self::Snapshot { base, membership }
             }
-            MessageType::MsgRequestPreVote => Self::PreVote { last: point },
+            MessageType::MsgRequestPreVote => Self::PreVote { last: log_id },
             MessageType::MsgRequestPreVoteResponse => Self::PreVoteReply { granted },
             MessageType::MsgRequestVote => {
-                Self::Vote { last: point, handover: message.context == raft::CAMPAIGN_TRANSFER }
+                Self::Vote { last: log_id, transfer: message.context == raft::CAMPAIGN_TRANSFER }
             }
             MessageType::MsgRequestVoteResponse => Self::VoteReply { granted },
             MessageType::MsgTimeoutNow => Self::TimeoutNow,
@@ -370,9 +372,9 @@ impl RaftMessage {
                 m.reject = !granted;
                 MessageType::MsgRequestPreVoteResponse
             }
-            Self::Vote { last, handover } => {
+            Self::Vote { last, transfer } => {
                 (m.log_term, m.index) = (last.term, last.index);
-                if handover {
+                if transfer {
                     m.context = Bytes::from_static(raft::CAMPAIGN_TRANSFER);
                 }
                 MessageType::MsgRequestVote
@@ -389,7 +391,7 @@ impl RaftMessage {
 
 /// Raft's snapshot of a log that starts after `base`. It has no data: files travel separately.
 /// So does the membership, but the crate refuses a snapshot that does not name its receiver.
-pub fn snapshot(base: Point, to: MemberId) -> eraftpb::Snapshot {
+pub fn snapshot(base: LogId, to: MemberId) -> eraftpb::Snapshot {
     let mut snapshot = eraftpb::Snapshot::default();
     let metadata = snapshot.mut_metadata();
     (metadata.term, metadata.index) = (base.term, base.index);

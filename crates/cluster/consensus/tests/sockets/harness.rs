@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use snapdex_consensus::{Consensus, Event, Events, Group, GroupId, Options, Origin};
+use snapdex_consensus::{Consensus, Event, Events, Group, GroupId, Options, StartMode};
 use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, write_atomically};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 pub const GROUP: GroupId = GroupId(7);
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Harness {
     pub processes: Vec<Option<Process>>,
@@ -23,7 +23,7 @@ pub struct Harness {
     /// Held throughout, so that nobody else takes a stopped member's port.
     listeners: Vec<std::net::TcpListener>,
     /// How many of the processes, from the first, the group was made with.
-    founders: usize,
+    initial_members: usize,
     pub options: Options,
     root: TempDir,
 }
@@ -83,7 +83,7 @@ pub async fn until(what: &str, mut done: impl AsyncFnMut() -> bool) {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, wait)
+    tokio::time::timeout(TIMEOUT, wait)
         .await
         .unwrap_or_else(|_| panic!("gave up waiting for {what}"));
 }
@@ -108,7 +108,7 @@ impl Harness {
             processes: (0..size + spares).map(|_| None).collect(),
             cluster: Cluster { name: "test".into(), nodes, stores: Vec::new() },
             listeners,
-            founders: size,
+            initial_members: size,
             options: Options { return_to_preferred: false, slack_bytes, ..Options::default() },
             root: TempDir::new().unwrap(),
         };
@@ -134,16 +134,17 @@ impl Harness {
     }
 
     pub fn start(&mut self, at: usize) {
-        self.start_as(at, Origin::Unknown);
+        self.start_as(at, StartMode::Unknown);
     }
 
-    pub fn start_as(&mut self, at: usize, origin: Origin) {
+    pub fn start_as(&mut self, at: usize, origin: StartMode) {
         let consensus = self.open(at).unwrap();
         let file = self.dir(at).join("state");
         let state = State { entries: read_checkpoint(&file), imports: 0, file };
         let applied = state.entries.len() as u64;
-        let (group, events) =
-            consensus.join(GROUP, &self.members()[..self.founders], applied, origin).unwrap();
+        let (group, events) = consensus
+            .join(GROUP, &self.members()[..self.initial_members], applied, origin)
+            .unwrap();
         let listener = self.listeners[at].try_clone().unwrap();
         listener.set_nonblocking(true).unwrap();
         let state = Arc::new(Mutex::new(state));
@@ -163,7 +164,7 @@ impl Harness {
         until("a leader", async || {
             for (at, process) in self.processes.iter().enumerate() {
                 if let Some(process) = process
-                    && process.group.confirm().await.is_ok()
+                    && process.group.read_index().await.is_ok()
                 {
                     leader = Some(at);
                 }
@@ -202,7 +203,7 @@ impl Harness {
     }
 
     /// Has every running member make a checkpoint, and waits until its log has been cut there.
-    pub async fn cut_logs(&self) {
+    pub async fn compact_logs(&self) {
         for process in self.processes.iter().flatten() {
             process.group.checkpointed(process.state.lock().checkpoint());
         }

@@ -9,7 +9,7 @@ use std::path::Path;
 use bytes::Bytes;
 use futures::future::join_all;
 use harness::{GROUP, Harness, read_checkpoint, until};
-use snapdex_consensus::{Error, Event, Events, GroupId, Origin, ProposeError};
+use snapdex_consensus::{Error, Event, Events, GroupId, ProposeError, StartMode};
 
 const SLACK: u64 = 16 << 20;
 const OTHER: GroupId = GroupId(8);
@@ -81,7 +81,8 @@ async fn a_leader_without_a_majority_answers_all_who_wait() {
     harness.stop((leader + 1) % 3).await;
     harness.stop((leader + 2) % 3).await;
     let group = &harness.process(leader).group;
-    let (proposal, confirmation) = tokio::join!(group.propose("x".into(), None), group.confirm());
+    let (proposal, confirmation) =
+        tokio::join!(group.propose("x".into(), None), group.read_index());
     assert!(proposal.is_err() && confirmation.is_err());
     assert_eq!(group.status().borrow().leader, None);
 }
@@ -106,7 +107,7 @@ async fn a_member_that_the_log_cannot_help_imports_a_checkpoint() {
     harness.stop(0).await;
     harness.commit(noise((5 << 20) + 3)).await;
     harness.agree().await;
-    harness.cut_logs().await;
+    harness.compact_logs().await;
     harness.commit("after").await;
     harness.start(0);
     let entries = harness.agree().await;
@@ -133,7 +134,7 @@ async fn logs_at_rest_shrink_to_nothing_but_keep_what_a_member_lacks() {
         harness.commit(noise(1 << 20)).await;
     }
     harness.agree().await;
-    harness.cut_logs().await;
+    harness.compact_logs().await;
     harness.stop(2).await;
     harness.commit(noise(1 << 20)).await;
     harness.agree().await;
@@ -145,7 +146,7 @@ async fn logs_at_rest_shrink_to_nothing_but_keep_what_a_member_lacks() {
     let entries = harness.agree().await;
     assert_eq!(harness.process(2).state.lock().imports, 0);
 
-    harness.cut_logs().await;
+    harness.compact_logs().await;
     for at in 0..3 {
         shrunk_to(&harness, at, 64 << 10).await;
     }
@@ -163,7 +164,7 @@ async fn each_member_in_turn_can_lose_its_folder_its_log_or_its_checkpoint() {
         for at in 0..3 {
             harness.commit(format!("{round} {at}")).await;
             let entries = harness.agree().await;
-            harness.cut_logs().await;
+            harness.compact_logs().await;
             harness.stop(at).await;
             let lost = harness.dir(at).join(lost);
             fs::remove_dir_all(&lost).or_else(|_| fs::remove_file(&lost)).unwrap();
@@ -191,11 +192,13 @@ async fn a_rolled_back_member_waits_for_the_one_that_has_the_entry() {
     harness.start(2);
     // A new group on the same two members shows that they have had every chance to elect a leader.
     let join = |at: usize| {
-        harness.process(at).consensus.join(OTHER, &harness.members()[1..], 0, Origin::New)
+        harness.process(at).consensus.join(OTHER, &harness.members()[1..], 0, StartMode::New)
     };
-    let witnesses = [join(1).unwrap().0, join(2).unwrap().0];
-    until("the new group", async || witnesses.iter().all(|g| g.status().borrow().leader.is_some()))
-        .await;
+    let responders = [join(1).unwrap().0, join(2).unwrap().0];
+    until("the new group", async || {
+        responders.iter().all(|g| g.status().borrow().leader.is_some())
+    })
+    .await;
     assert!((1..3).all(|at| !harness.process(at).group.status().borrow().voting));
     harness.start(0);
     assert!(harness.agree().await.contains(&"kept".into()));
@@ -259,8 +262,8 @@ async fn no_second_copy_begins_while_the_caller_installs_the_first() {
 async fn a_slow_caller_holds_nothing_up_and_can_go_back() {
     let harness = Harness::new(1, SLACK);
     let consensus = &harness.process(0).consensus;
-    let (group, mut events) = consensus.join(OTHER, &harness.members(), 0, Origin::New).unwrap();
-    until("a leader", async || group.confirm().await.is_ok()).await;
+    let (group, mut events) = consensus.join(OTHER, &harness.members(), 0, StartMode::New).unwrap();
+    until("a leader", async || group.read_index().await.is_ok()).await;
     for _ in 0..30 {
         group.propose("x".into(), None).await.unwrap();
     }
@@ -277,13 +280,16 @@ async fn a_removed_group_is_gone_for_good() {
     let members = harness.members();
     harness.commit("kept").await;
     for _ in 0..2 {
-        let (group, mut events) = consensus.join(OTHER, &members, 0, Origin::New).unwrap();
-        assert!(matches!(consensus.join(OTHER, &members, 0, Origin::New), Err(Error::Join { .. })));
-        until("a leader", async || group.confirm().await.is_ok()).await;
+        let (group, mut events) = consensus.join(OTHER, &members, 0, StartMode::New).unwrap();
+        assert!(matches!(
+            consensus.join(OTHER, &members, 0, StartMode::New),
+            Err(Error::Join { .. })
+        ));
+        until("a leader", async || group.read_index().await.is_ok()).await;
         assert_eq!(group.propose("x".into(), None).await, Ok(2));
         consensus.remove(OTHER);
         while events.next().await.is_some() {}
-        assert!(group.confirm().await.is_err());
+        assert!(group.read_index().await.is_err());
     }
     drop(consensus);
     harness.stop(0).await;
@@ -297,6 +303,7 @@ async fn a_lone_member_whose_log_is_lost_or_in_use_says_so() {
     assert!(matches!(harness.open(0), Err(Error::Log { .. })));
     harness.stop(0).await;
     fs::remove_dir_all(harness.dir(0).join("raft")).unwrap();
-    let joined = harness.open(0).unwrap().join(GROUP, &harness.members(), index, Origin::Unknown);
+    let joined =
+        harness.open(0).unwrap().join(GROUP, &harness.members(), index, StartMode::Unknown);
     assert!(matches!(joined, Err(Error::Join { .. })));
 }

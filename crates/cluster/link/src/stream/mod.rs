@@ -20,9 +20,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use snapdex_mvcc::{Change, Incarnation, Serial, ShardId};
-use snapdex_protocol::latency::Stage;
-use snapdex_protocol::map::Subject;
-use snapdex_protocol::to_node::{Append, Appended, Committed, Logged};
+use snapdex_protocol::latency::CommitStage;
+use snapdex_protocol::map::ReplicaGroup;
+use snapdex_protocol::to_node::{AppendBatch, AppendReply, CommitNotice, LogEntryId};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -285,7 +285,7 @@ impl Stream {
         if usize::from(self.shard.number) >= layout.shards.len() {
             return State::Lost;
         }
-        let leader = &Leader::of(Subject::Shard(self.shard));
+        let leader = &Leader::of(ReplicaGroup::Shard(self.shard));
         // A lone replica has every change as soon as it is durable.
         let retained_bytes = if layout.definition.replicas > 0 { self.capacity_bytes } else { 0 };
         let mut window = Window::new(incarnation, self.capacity_bytes).retaining(retained_bytes);
@@ -304,11 +304,11 @@ impl Stream {
                 told = window.durable();
             }
             while let Some((batch, receipt)) = window.send() {
-                let append = Append { shard: self.shard, batch };
+                let append = AppendBatch { shard: self.shard, batch };
                 let call = async move { (receipt, leader.call(nodes, &append).await) };
-                calls.push(Stage::ShardsAppend.time(call));
+                calls.push(CommitStage::ShardsAppend.time(call));
             }
-            let (receipt, Appended { applied, logged }) = tokio::select! {
+            let (receipt, AppendReply { applied, logged }) = tokio::select! {
                 biased;
                 Some(answered) = calls.next() => answered,
                 changes = &mut next_changes, if window.has_room() => {
@@ -351,13 +351,13 @@ impl Stream {
         }
     }
 
-    fn tell_replicas(&self, logged: Logged, nodes: &Nodes) {
+    fn tell_replicas(&self, logged: LogEntryId, nodes: &Nodes) {
         let map = nodes.map.get();
         let shard = self.shard;
-        let layout = map.layouts.get(&shard.generation);
+        let layout = map.routings.get(&shard.generation);
         let replicas = layout.and_then(|layout| layout.shards.get(usize::from(shard.number)));
         for peer in replicas.into_iter().flatten().filter_map(|&node| nodes.network.peer(node)) {
-            peer.send(&Committed { shard, logged });
+            peer.send(&CommitNotice { shard, logged });
         }
     }
 

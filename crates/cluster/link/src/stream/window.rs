@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use snapdex_mvcc::{Incarnation, Serial};
-use snapdex_protocol::to_node::Applied;
+use snapdex_protocol::to_node::AppliedSerial;
 
 use super::Run;
 
@@ -151,7 +151,7 @@ impl Window {
     }
 
     /// Takes in a leader's answer, however late it is.
-    pub fn answered(&mut self, receipt: Receipt, applied: Applied) -> Verdict {
+    pub fn answered(&mut self, receipt: Receipt, applied: AppliedSerial) -> Verdict {
         if applied.incarnation > self.incarnation {
             return Verdict::Fenced;
         }
@@ -194,8 +194,8 @@ mod tests {
 
     const INCARNATION: Incarnation = Incarnation(5);
 
-    fn at(serial: u64) -> Applied {
-        Applied { incarnation: INCARNATION, serial: Serial(serial) }
+    fn at(serial: u64) -> AppliedSerial {
+        AppliedSerial { incarnation: INCARNATION, serial: Serial(serial) }
     }
 
     fn sent(window: &mut Window) -> Vec<Receipt> {

@@ -7,7 +7,7 @@ use std::pin::pin;
 use futures::FutureExt;
 use snapdex_mvcc::{Change, Command, Incarnation, Serial};
 use snapdex_protocol::MemberId;
-use snapdex_protocol::to_node::{Applied, NotLeader};
+use snapdex_protocol::to_node::{AppliedSerial, NotLeader};
 use snapdex_schema::Key;
 use tokio::task::coop::unconstrained;
 
@@ -39,7 +39,8 @@ async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
                 taken += 1;
             }
         }
-        delivery.answer(Ok(Applied { incarnation: INCARNATION, serial: Serial(taken as u64) }));
+        delivery
+            .answer(Ok(AppliedSerial { incarnation: INCARNATION, serial: Serial(taken as u64) }));
     }
     let commit = transaction.prepare().await.unwrap().unwrap();
     assert!(commit.marks.iter().map(|mark| mark.serial).eq([Serial(ROWS as u64)]));
@@ -147,7 +148,7 @@ async fn a_preparation_goes_on_when_every_shard_has_answered_and_never_if_one_fa
         assert!(prepared.try_recv().is_err());
         if is_fenced {
             let incarnation = Incarnation(INCARNATION.0 + 1);
-            second.answer(Ok(Applied { incarnation, serial: Serial(0) }));
+            second.answer(Ok(AppliedSerial { incarnation, serial: Serial(0) }));
             assert!(prepared.await.is_err() && transaction.durable().await.is_err());
         } else {
             second.acknowledge();
@@ -163,7 +164,7 @@ async fn nothing_commits_on_a_shard_that_has_moved_on_or_forgotten() {
         let mut stage = Stage::new(1).await;
         let mut transaction = stage.link.transaction(1);
         stage.insert(&mut transaction, 1).await.unwrap();
-        stage.delivery().await.answer(Ok(Applied { incarnation, serial: Serial(serial) }));
+        stage.delivery().await.answer(Ok(AppliedSerial { incarnation, serial: Serial(serial) }));
         assert!(transaction.prepare().await.unwrap_err().reason.contains(words));
 
         let mut next = stage.link.transaction(2);

@@ -6,11 +6,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use snapdex_link::{Database, Feed, Index, Link, Transaction};
 use snapdex_mvcc::{Batch, Command, Generation, Incarnation, Position, Serial};
-use snapdex_protocol::map::{ClusterMap, Layout};
+use snapdex_protocol::maintenance::CleanupProgress;
+use snapdex_protocol::map::{ClusterMap, IndexRouting};
 use snapdex_protocol::status::{PinStatus, StoreReport};
-use snapdex_protocol::to_database::{Grant, Lease, Refusal, Terms};
-use snapdex_protocol::to_node::{Append, Appended, Applied, Committed, NotLeader, WatchMap};
-use snapdex_protocol::upkeep::Cleaned;
+use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
+use snapdex_protocol::to_node::{
+    AppendBatch, AppendReply, AppliedSerial, CommitNotice, NotLeader, WatchMap,
+};
 use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, bind};
 use snapdex_schema::{
     Field, FieldType, IndexDefinition, Key, KeyType, Mapping, Result, Row, Value,
@@ -34,7 +36,7 @@ pub struct Delivery {
     pub node: &'static str,
     pub shard: u16,
     pub batch: Batch,
-    pub reply: oneshot::Sender<Result<Applied, NotLeader>>,
+    pub reply: oneshot::Sender<Result<AppliedSerial, NotLeader>>,
 }
 
 impl Stage {
@@ -51,19 +53,19 @@ impl Stage {
         let cluster = Cluster { name: "shop".into(), nodes, stores: vec![] };
         let generation = Generation(1);
         let definition = definition(shards);
-        let layout = Layout {
+        let layout = IndexRouting {
             generation,
             definition: definition.clone(),
             start: Position(0),
             shards: vec![NODES.map(MemberId::of).to_vec(); shards.into()],
-            witnesses: vec![],
+            initial_boots: vec![],
         };
-        let layouts = [(generation, Arc::new(layout))].into();
+        let routings = [(generation, Arc::new(layout))].into();
         let map = Arc::new(ClusterMap {
             version: 1,
             latest: generation,
-            layouts,
-            keepers: NODES.map(MemberId::of).into(),
+            routings,
+            map_voters: NODES.map(MemberId::of).into(),
             ..ClusterMap::default()
         });
         let (delivered, deliveries) = mpsc::channel(1);
@@ -71,7 +73,7 @@ impl Stage {
         for (name, listener) in listeners {
             let told = told.clone();
             let node = node(name, &map, delivered.clone())
-                .message(move |_: Committed| told.send_modify(|count| *count += 1));
+                .message(move |_: CommitNotice| told.send_modify(|count| *count += 1));
             tokio::spawn(node.serve(listener, &cluster));
         }
         let database = Arc::new(Idle::default());
@@ -99,32 +101,32 @@ impl Delivery {
     }
 
     pub fn acknowledge(self) {
-        let applied = Applied { incarnation: INCARNATION, serial: self.last() };
+        let applied = AppliedSerial { incarnation: INCARNATION, serial: self.last() };
         self.answer(Ok(applied));
     }
 
-    pub fn answer(self, answer: Result<Applied, NotLeader>) {
+    pub fn answer(self, answer: Result<AppliedSerial, NotLeader>) {
         _ = self.reply.send(answer);
     }
 }
 
 fn node(node: &'static str, map: &Arc<ClusterMap>, delivered: mpsc::Sender<Delivery>) -> Router {
     Router::default()
-        .request_with(map, async |map, WatchMap { after }| match after < map.rank() {
+        .request_with(map, async |map, WatchMap { after }| match after < map.full_version() {
             true => Some(map),
             false => std::future::pending().await,
         })
-        .request(move |Append { shard, batch }| {
+        .request(move |AppendBatch { shard, batch }| {
             let (delivered, (reply, replied)) = (delivered.clone(), oneshot::channel());
             let batch: Batch = postcard::from_bytes(&batch).unwrap();
             let applied = async move {
                 if batch.changes.is_empty() {
-                    return Ok(Applied { incarnation: batch.incarnation, serial: Serial(0) });
+                    return Ok(AppliedSerial { incarnation: batch.incarnation, serial: Serial(0) });
                 }
                 _ = delivered.send(Delivery { node, shard: shard.number, batch, reply }).await;
                 replied.await.unwrap_or(Err(NotLeader::default()))
             };
-            async { Ok(Appended { applied: applied.await?, logged: Default::default() }) }
+            async { Ok(AppendReply { applied: applied.await?, logged: Default::default() }) }
         })
 }
 
@@ -159,43 +161,43 @@ impl Database for Idle {
         &self.0
     }
 
-    async fn fresh(&self) -> Result<Grant, Refusal> {
-        Err(Refusal::NotLeading)
+    async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {
+        Err(DatabaseError::NotLeading)
     }
 
-    async fn resolve(&self, _: &str, _: Option<Duration>) -> Result<Grant, Refusal> {
-        Err(Refusal::NotLeading)
+    async fn resolve(&self, _: &str, _: Option<Duration>) -> Result<SearchSnapshot, DatabaseError> {
+        Err(DatabaseError::NotLeading)
     }
 
-    async fn pin(&self, _: &str, _: Duration) -> Result<String, Refusal> {
-        Err(Refusal::NotLeading)
+    async fn pin(&self, _: &str, _: Duration) -> Result<String, DatabaseError> {
+        Err(DatabaseError::NotLeading)
     }
 
-    async fn unpin(&self, _: &[String]) -> Result<(), Refusal> {
-        Err(Refusal::NotLeading)
+    async fn unpin(&self, _: &[String]) -> Result<(), DatabaseError> {
+        Err(DatabaseError::NotLeading)
     }
 
-    async fn list_pins(&self) -> Result<Vec<PinStatus>, Refusal> {
-        Err(Refusal::NotLeading)
+    async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {
+        Err(DatabaseError::NotLeading)
     }
 
-    async fn release_pin(&self, _: u64) -> Result<(), Refusal> {
-        Err(Refusal::NotLeading)
+    async fn release_pin(&self, _: u64) -> Result<(), DatabaseError> {
+        Err(DatabaseError::NotLeading)
     }
 
-    async fn renew(&self, _: Lease) -> Result<Terms, Refusal> {
-        Err(Refusal::NotLeading)
+    async fn renew(&self, _: HorizonLease) -> Result<LeaseReply, DatabaseError> {
+        Err(DatabaseError::NotLeading)
     }
 
-    async fn settle_horizon(&self) -> Result<Position, Refusal> {
-        Err(Refusal::NotLeading)
+    async fn settle_horizon(&self) -> Result<Position, DatabaseError> {
+        Err(DatabaseError::NotLeading)
     }
 
-    async fn set_cleanup(&self, _: bool) -> Result<(), Refusal> {
-        Err(Refusal::NotLeading)
+    async fn set_cleanup(&self, _: bool) -> Result<(), DatabaseError> {
+        Err(DatabaseError::NotLeading)
     }
 
-    async fn clean_up(&self, _: Position) -> Cleaned {
+    async fn clean_up(&self, _: Position) -> CleanupProgress {
         unreachable!("these nodes ask nothing")
     }
 

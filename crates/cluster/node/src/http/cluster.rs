@@ -8,11 +8,11 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 use snapdex_protocol::status::{ClusterStatus, Health, MemberStatus};
-use snapdex_protocol::to_node::Report;
+use snapdex_protocol::to_node::GetNodeReport;
 use snapdex_schema::ErrorKind;
 use tokio::time::sleep;
 
-use super::call::{Call, Reply};
+use super::request::{HandlerResult, HttpRequest};
 use crate::node::Node;
 use crate::search::Deadline;
 
@@ -20,7 +20,7 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(30);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Clients read `version` to learn which dialect to speak.
-pub async fn welcome(State(node): State<Arc<Node>>, call: Call) -> Reply {
+pub async fn welcome(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
     let cluster = &node.coordinator.network.cluster().name;
     let welcome = json!({
         "name": node.name,
@@ -36,42 +36,43 @@ pub async fn welcome(State(node): State<Arc<Node>>, call: Call) -> Reply {
     call.reply(welcome.to_string())
 }
 
-pub async fn mapping(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+pub async fn mapping(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let deadline = Deadline::after(call.take_duration("timeout")?);
     call.expect_no_more()?;
     let index = call.index.clone().unwrap_or_default();
-    let layout = node.coordinator.present_layout(&index, deadline).await?;
-    let mappings = snapdex_query::mapping_json(&layout.definition);
+    let routing = node.coordinator.present_routing(&index, deadline).await?;
+    let mappings = snapdex_query::mapping_json(&routing.definition);
     call.reply(json!({index: {"mappings": mappings}}).to_string())
 }
 
 /// `HEAD /{index}`, which is how clients ask whether an index exists.
-pub async fn exists(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+pub async fn exists(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let deadline = Deadline::after(call.take_duration("timeout")?);
     call.expect_no_more()?;
-    node.coordinator.present_layout(call.index.as_deref().unwrap_or_default(), deadline).await?;
+    node.coordinator.present_routing(call.index.as_deref().unwrap_or_default(), deadline).await?;
     call.reply("")
 }
 
-pub async fn health(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+pub async fn health(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let deadline = Deadline::after(call.take_duration("timeout")?.or(Some(HEALTH_TIMEOUT)));
     let wanted = match call.take("wait_for_status") {
         Some(name) => serde_json::from_value(name.into())
             .map_err(|_| ErrorKind::Invalid.because("[wait_for_status] is green, yellow or red"))?,
         None => Health::Red,
     };
-    let wants_rest = call.take("wait_for_no_relocating_shards").is_some_and(|flag| flag != "false");
+    let wants_no_moves =
+        call.take("wait_for_no_relocating_shards").is_some_and(|flag| flag != "false");
     call.expect_no_more()?;
-    let will_do =
-        |status: &ClusterStatus| status.health >= wanted && (status.settled || !wants_rest);
+    let is_acceptable =
+        |status: &ClusterStatus| status.health >= wanted && (status.settled || !wants_no_moves);
     let status = loop {
         let status = node.status.get().await?;
-        if will_do(&status) || deadline.has_passed() {
+        if is_acceptable(&status) || deadline.has_passed() {
             break status;
         }
         sleep(HEALTH_INTERVAL).await;
     };
-    let timed_out = !will_do(&status);
+    let timed_out = !is_acceptable(&status);
     let mut response = call.reply(health_json(&status, timed_out).to_string())?;
     if timed_out {
         *response.status_mut() = StatusCode::REQUEST_TIMEOUT;
@@ -86,10 +87,11 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
     let replicas = reports().count();
     let open = reports().flatten().count();
     let active = reports().flatten().filter(|report| report.ready && report.group.voting).count();
-    let trouble = |member: &MemberStatus| {
+    let disk_problem = |member: &MemberStatus| {
         Some(format!("{}: {}", member.name, member.disk.as_ref()?.reason.as_ref()?))
     };
-    let troubles: Vec<_> = status.stores.iter().chain(&status.nodes).filter_map(trouble).collect();
+    let disk_problems: Vec<_> =
+        status.stores.iter().chain(&status.nodes).filter_map(disk_problem).collect();
     json!({
         "cluster_name": status.cluster,
         "status": status.health,
@@ -101,19 +103,19 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
         "relocating_shards": status.moves.iter().filter(|each| each.index.is_some()).count(),
         "initializing_shards": open - active,
         "unassigned_shards": replicas - open,
-        "disk_troubles": troubles,
+        "disk_problems": disk_problems,
         "problems": status.problems,
     })
 }
 
-pub async fn status(State(node): State<Arc<Node>>, call: Call) -> Reply {
+pub async fn status(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
     call.expect_no_more()?;
     let status = node.status.get().await?;
     call.reply(json!(*status).to_string())
 }
 
 pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
-    let report = node.clone().report(Report::default()).await;
+    let report = node.clone().report(GetNodeReport::default()).await;
     let cleanup = node.shards.cleanup.borrow().clone();
     let caches = node.coordinator.cache_report();
     node.metrics.set_memory("requests", node.coordinator.request_memory.reserved_bytes());
@@ -124,7 +126,7 @@ pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
     prometheus_response(text)
 }
 
-pub async fn store_metrics(State(node): State<Arc<Node>>) -> Reply {
+pub async fn store_metrics(State(node): State<Arc<Node>>) -> HandlerResult {
     Ok(prometheus_response(node.store_metrics.get().await?.to_string()))
 }
 

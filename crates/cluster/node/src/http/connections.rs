@@ -28,7 +28,7 @@ const EVICTION_RATIO: usize = 32;
 
 /// What a connection is doing. At the limit, connections are closed in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Phase {
+pub enum ConnectionPhase {
     /// It waits for its first request.
     New,
     /// It waits for another request.
@@ -41,30 +41,30 @@ pub enum Phase {
 
 /// A connection's phase, and when it began.
 #[derive(Clone)]
-pub struct ConnectionState(Arc<Mutex<(Phase, Instant)>>);
+pub struct ConnectionState(Arc<Mutex<(ConnectionPhase, Instant)>>);
 
 impl ConnectionState {
-    pub fn enter(&self, phase: Phase) {
+    pub fn enter(&self, phase: ConnectionPhase) {
         *self.0.lock() = (phase, Instant::now());
     }
 
     /// Notes that a response has been sent. A pipelined request may have begun already.
     pub fn finish_sending(&self) {
         let mut state = self.0.lock();
-        if state.0 == Phase::Sending {
-            *state = (Phase::Idle, Instant::now());
+        if state.0 == ConnectionPhase::Sending {
+            *state = (ConnectionPhase::Idle, Instant::now());
         }
     }
 
-    fn get(&self) -> (Phase, Instant) {
+    fn get(&self) -> (ConnectionPhase, Instant) {
         *self.0.lock()
     }
 
     fn has_timed_out(&self, now: Instant) -> bool {
         match self.get() {
-            (Phase::New | Phase::Idle, since) => now >= since + IDLE_TIMEOUT,
-            (Phase::Sending, since) => now >= since + TRANSFER_TIMEOUT,
-            (Phase::Serving, _) => false,
+            (ConnectionPhase::New | ConnectionPhase::Idle, since) => now >= since + IDLE_TIMEOUT,
+            (ConnectionPhase::Sending, since) => now >= since + TRANSFER_TIMEOUT,
+            (ConnectionPhase::Serving, _) => false,
         }
     }
 }
@@ -82,7 +82,7 @@ impl Connections {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let state = ConnectionState(Arc::new(Mutex::new((Phase::New, Instant::now()))));
+        let state = ConnectionState(Arc::new(Mutex::new((ConnectionPhase::New, Instant::now()))));
         let task = self.tasks.spawn(serve(state.clone()));
         self.open.insert(task.id(), (task, state));
     }
@@ -96,8 +96,9 @@ impl Connections {
     fn evict(&mut self) {
         let mut ranked: Vec<_> = self.open.iter().map(|(&id, it)| (it.1.get(), id)).collect();
         // If new connections are few, even the oldest of them may only just have been accepted.
-        let new = ranked.iter().filter(|((phase, _), _)| *phase == Phase::New).count();
-        let first_phase = if 2 * new > ranked.len() { Phase::New } else { Phase::Idle };
+        let new = ranked.iter().filter(|((phase, _), _)| *phase == ConnectionPhase::New).count();
+        let first_phase =
+            if 2 * new > ranked.len() { ConnectionPhase::New } else { ConnectionPhase::Idle };
         ranked.sort_unstable_by_key(|&((phase, since), _)| (phase.max(first_phase), since));
         for (_, id) in &ranked[..ranked.len().div_ceil(EVICTION_RATIO)] {
             self.open.remove(id).inspect(|(task, _)| task.abort());
@@ -143,14 +144,14 @@ mod tests {
 
     use super::*;
 
-    fn open(connections: &mut Connections, phase: Phase) {
+    fn open(connections: &mut Connections, phase: ConnectionPhase) {
         connections.spawn(|state| {
             state.enter(phase);
             pending()
         });
     }
 
-    fn phases(connections: &Connections) -> Vec<Phase> {
+    fn phases(connections: &Connections) -> Vec<ConnectionPhase> {
         let mut phases: Vec<_> = connections.open.values().map(|it| it.1.get().0).collect();
         phases.sort();
         phases
@@ -159,28 +160,28 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn clients_that_keep_a_connection_waiting_are_timed_out() {
         let mut connections = Connections::default();
-        for phase in [Phase::Idle, Phase::Sending, Phase::Serving] {
+        for phase in [ConnectionPhase::Idle, ConnectionPhase::Sending, ConnectionPhase::Serving] {
             open(&mut connections, phase);
         }
         advance(TRANSFER_TIMEOUT).await;
         connections.close_timed_out();
-        assert_eq!(phases(&connections), [Phase::Idle, Phase::Serving]);
+        assert_eq!(phases(&connections), [ConnectionPhase::Idle, ConnectionPhase::Serving]);
         advance(IDLE_TIMEOUT - TRANSFER_TIMEOUT).await;
         connections.close_timed_out();
-        assert_eq!(phases(&connections), [Phase::Serving]);
+        assert_eq!(phases(&connections), [ConnectionPhase::Serving]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn new_connections_are_evicted_first_only_while_they_are_the_majority() {
         let mut connections = Connections::default();
-        for phase in [Phase::Idle, Phase::New, Phase::New] {
+        for phase in [ConnectionPhase::Idle, ConnectionPhase::New, ConnectionPhase::New] {
             advance(SWEEP_INTERVAL).await;
             open(&mut connections, phase);
         }
         connections.evict();
-        assert_eq!(phases(&connections), [Phase::New, Phase::Idle]);
+        assert_eq!(phases(&connections), [ConnectionPhase::New, ConnectionPhase::Idle]);
         connections.evict();
-        assert_eq!(phases(&connections), [Phase::New]);
+        assert_eq!(phases(&connections), [ConnectionPhase::New]);
         advance(IDLE_TIMEOUT).await;
         connections.close_timed_out();
         assert_eq!(phases(&connections), []);
@@ -189,12 +190,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_longest_idle_connection_is_evicted_first() {
         let mut connections = Connections::default();
-        for phase in [Phase::Serving, Phase::Idle, Phase::Idle] {
+        for phase in [ConnectionPhase::Serving, ConnectionPhase::Idle, ConnectionPhase::Idle] {
             advance(SWEEP_INTERVAL).await;
             open(&mut connections, phase);
         }
         connections.evict();
-        assert_eq!(phases(&connections), [Phase::Idle, Phase::Serving]);
+        assert_eq!(phases(&connections), [ConnectionPhase::Idle, ConnectionPhase::Serving]);
         assert!(connections.open.values().any(|it| it.1.get().1 == Instant::now()));
     }
 }

@@ -1,14 +1,14 @@
 //! OpenSearch's search API. Writes go through the database, so nothing here changes a row.
 
-mod call;
 mod cluster;
 mod connections;
+mod maintenance;
 mod nodes;
-mod pacing;
 mod pins;
+mod rate_limit;
+mod request;
 mod search;
 mod service;
-mod upkeep;
 
 use std::sync::Arc;
 
@@ -20,8 +20,8 @@ use axum::routing::{delete, get, head, post, put};
 use tokio::net::TcpListener;
 use tower_http::decompression::RequestDecompressionLayer;
 
-use self::pacing::paced;
-pub use self::upkeep::{CleanupRound, start_cleanup_rounds};
+pub use self::maintenance::{CleanupRound, start_cleanup_rounds};
+use self::rate_limit::rate_limited;
 use crate::node::Node;
 
 /// How often a node serves each of the operators' endpoints. Health and status need no limit, because
@@ -31,7 +31,7 @@ const SCRAPES_PER_SECOND: u32 = 100;
 
 /// Serves HTTP for ever.
 pub async fn serve(node: Arc<Node>, listener: TcpListener, max_connections: usize) {
-    let operation = |handlers| paced(OPERATIONS_PER_SECOND, handlers);
+    let operation = |handlers| rate_limited(OPERATIONS_PER_SECOND, handlers);
     let router = Router::new()
         .route("/_search", get(search::search).post(search::search))
         .route("/{index}/_search", get(search::search).post(search::search))
@@ -42,17 +42,17 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, max_connections: usiz
         .route("/_search/point_in_time", delete(pins::unpin))
         .route("/_pins", operation(get(pins::list)))
         .route("/_pins/{id}", operation(delete(pins::release)))
-        .route("/_cleanup", operation(post(upkeep::clean_up).put(upkeep::set_cleanup)))
+        .route("/_cleanup", operation(post(maintenance::clean_up).put(maintenance::set_cleanup)))
         .route("/_nodes/{name}", operation(delete(nodes::remove)))
         .route("/_nodes/{name}/drain", operation(put(nodes::drain).delete(nodes::undrain)))
         .route("/_placement", operation(get(nodes::settings).put(nodes::settings)))
-        .route("/_vouch", operation(post(upkeep::vouch)))
+        .route("/_vouch", operation(post(maintenance::vouch)))
         .route("/", get(cluster::welcome))
         .route("/{index}", head(cluster::exists))
         .route("/{index}/_mapping", get(cluster::mapping))
         .route("/_cluster/health", get(cluster::health))
         .route("/_status", get(cluster::status))
-        .route("/metrics", paced(SCRAPES_PER_SECOND, get(cluster::metrics)))
+        .route("/metrics", rate_limited(SCRAPES_PER_SECOND, get(cluster::metrics)))
         .route("/metrics/stores", get(cluster::store_metrics))
         .route("/_console", get(Html(include_str!("console.html"))))
         .fallback(async |request| no_handler(StatusCode::BAD_REQUEST, request))
@@ -73,5 +73,8 @@ fn no_handler(status: StatusCode, request: Request) -> Response {
         request.method(),
         request.uri().path()
     );
-    call::json(status, call::error_json("illegal_argument_exception", &reason, status.as_u16()))
+    request::json(
+        status,
+        request::error_json("illegal_argument_exception", &reason, status.as_u16()),
+    )
 }

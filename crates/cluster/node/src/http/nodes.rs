@@ -5,11 +5,11 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use serde::Deserialize;
 use serde_json::json;
-use snapdex_protocol::map::{ClusterMap, Duty};
+use snapdex_protocol::map::{ClusterMap, DesiredState};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::timeout_at;
 
-use super::call::{Call, Reply};
+use super::request::{HandlerResult, HttpRequest};
 use crate::map::{ChangeRoster, ask_leader};
 use crate::node::Node;
 use crate::search::Deadline;
@@ -17,31 +17,44 @@ use crate::search::Deadline;
 /// Below this a single chunk of a copy would outlast its peer's patience.
 const MIN_COPY_BYTES_PER_SECOND: u64 = 64 << 10;
 
-pub async fn drain(State(node): State<Arc<Node>>, Path(name): Path<String>, call: Call) -> Reply {
-    assign(&node, name, Duty::Draining, call).await
+pub async fn drain(
+    State(node): State<Arc<Node>>,
+    Path(name): Path<String>,
+    call: HttpRequest,
+) -> HandlerResult {
+    assign(&node, name, DesiredState::Draining, call).await
 }
 
-pub async fn undrain(State(node): State<Arc<Node>>, Path(name): Path<String>, call: Call) -> Reply {
-    assign(&node, name, Duty::Serving, call).await
+pub async fn undrain(
+    State(node): State<Arc<Node>>,
+    Path(name): Path<String>,
+    call: HttpRequest,
+) -> HandlerResult {
+    assign(&node, name, DesiredState::Serving, call).await
 }
 
-pub async fn remove(State(node): State<Arc<Node>>, Path(name): Path<String>, call: Call) -> Reply {
-    assign(&node, name, Duty::Removing, call).await
+pub async fn remove(
+    State(node): State<Arc<Node>>,
+    Path(name): Path<String>,
+    call: HttpRequest,
+) -> HandlerResult {
+    assign(&node, name, DesiredState::Removing, call).await
 }
 
 /// Shows the settings, after changing any that the body gives.
-pub async fn settings(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+pub async fn settings(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
-    struct Wanted {
+    struct SettingsUpdate {
         replace_after_seconds: Option<u64>,
         copy_bytes_per_second: Option<u64>,
     }
 
     let invalid = |reason: String| ErrorKind::Invalid.because(reason);
     let body = Some(call.body.trim()).filter(|body| !body.is_empty()).unwrap_or("{}");
-    let Wanted { replace_after_seconds, copy_bytes_per_second } = serde_json::from_str(body)
-        .map_err(|error| invalid(format!("the body is not understood: {error}")))?;
+    let SettingsUpdate { replace_after_seconds, copy_bytes_per_second } =
+        serde_json::from_str(body)
+            .map_err(|error| invalid(format!("the body is not understood: {error}")))?;
     if replace_after_seconds == Some(0) {
         Err(invalid("[replace_after_seconds] must be at least 1".into()))?;
     }
@@ -55,15 +68,24 @@ pub async fn settings(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     call.reply(json!(map.settings).to_string())
 }
 
-async fn assign(node: &Node, name: String, duty: Duty, mut call: Call) -> Reply {
-    change(node, &ChangeRoster::Assign(name, duty), &mut call).await?;
+async fn assign(
+    node: &Node,
+    name: String,
+    desired_state: DesiredState,
+    mut call: HttpRequest,
+) -> HandlerResult {
+    change(node, &ChangeRoster::Assign(name, desired_state), &mut call).await?;
     call.reply(json!({"acknowledged": true}).to_string())
 }
 
-async fn change(node: &Node, change: &ChangeRoster, call: &mut Call) -> Result<Arc<ClusterMap>> {
+async fn change(
+    node: &Node,
+    change: &ChangeRoster,
+    call: &mut HttpRequest,
+) -> Result<Arc<ClusterMap>> {
     let deadline = Deadline::after(call.take_duration("timeout")?);
     call.expect_no_more()?;
-    timeout_at(deadline.instant(), ask_leader(&node.directory, change)).await.map_err(|_| {
+    timeout_at(deadline.instant(), ask_leader(&node.discovery, change)).await.map_err(|_| {
         ErrorKind::Unavailable
             .because("the map has no leader; run `snapdex status` to see which nodes are down")
     })?

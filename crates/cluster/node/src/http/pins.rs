@@ -9,14 +9,14 @@ use serde_json::{Value, json};
 use snapdex_protocol::to_database::MAX_PINS;
 use snapdex_schema::ErrorKind;
 
-use super::call::{Call, Reply, all_shards};
+use super::request::{HandlerResult, HttpRequest, all_shards};
 use crate::node::Node;
 use crate::search::Deadline;
 
 /// It leaves room for every pin's token, in any layout.
 const MAX_UNPIN_BYTES: usize = 64 * MAX_PINS;
 
-pub async fn pin(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+pub async fn pin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let deadline = Deadline::after(call.take_duration("timeout")?);
     let keep_alive = call.take_duration("keep_alive")?.ok_or_else(|| {
         ErrorKind::Invalid.because("say how long to keep the snapshot, as in ?keep_alive=30m")
@@ -25,14 +25,14 @@ pub async fn pin(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     call.expect_no_more()?;
 
     let index = call.index.clone().unwrap_or_default();
-    let shards = node.coordinator.present_layout(&index, deadline).await?.definition.shards;
+    let shards = node.coordinator.present_routing(&index, deadline).await?.definition.shards;
     let token = deadline.database(node.coordinator.database.pin(index, keep_alive)).await?;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_millis() as u64);
     let reply = json!({"pit_id": token, "_shards": all_shards(shards), "creation_time": now_ms});
     call.reply(reply.to_string())
 }
 
-pub async fn unpin(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+pub async fn unpin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Unpin {
@@ -69,7 +69,7 @@ pub async fn unpin(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
     call.reply(json!({"pits": pits}).to_string())
 }
 
-pub async fn list(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+pub async fn list(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let deadline = Deadline::after(call.take_duration("timeout")?);
     call.expect_no_more()?;
     let pins = deadline.database(node.coordinator.database.list_pins()).await?;
@@ -79,8 +79,8 @@ pub async fn list(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
 pub async fn release(
     State(node): State<Arc<Node>>,
     Path(id): Path<String>,
-    mut call: Call,
-) -> Reply {
+    mut call: HttpRequest,
+) -> HandlerResult {
     let deadline = Deadline::after(call.take_duration("timeout")?);
     call.expect_no_more()?;
     let id = id.parse().map_err(|_| {

@@ -10,22 +10,22 @@ use serde_json::{Map, Value, json};
 use snapdex_query::Body;
 use snapdex_schema::{ErrorKind, Result};
 
-use super::call::{Call, Failure, Reply, all_shards};
+use super::request::{HandlerResult, HttpError, HttpRequest, all_shards};
 use crate::node::Node;
 use crate::search::Deadline;
 
 const MAX_SEARCHES_IN_ONE_CALL: usize = 1000;
 const MAX_HEADER_BYTES: usize = 16 << 10;
-const SEARCHES_AT_ONCE: usize = 8;
+const MAX_CONCURRENT_SEARCHES: usize = 8;
 
-pub async fn search(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+pub async fn search(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let timeout = call.take_duration("timeout")?;
     let body = parse(&node, &call.body, &call.parameters)?;
     let response = respond(&node, call.index.as_deref(), &body, timeout).await?;
     call.reply(response)
 }
 
-pub async fn count(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+pub async fn count(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let deadline = Deadline::after(call.take_duration("timeout")?);
     let mut body = Body::parse(&call.body)?.into_count()?;
     set_parameters(&mut body, &call.parameters)?;
@@ -37,13 +37,13 @@ pub async fn count(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
 }
 
 /// The body is a header line and a body line for each search. Each succeeds or fails by itself.
-pub async fn multi_search(State(node): State<Arc<Node>>, mut call: Call) -> Reply {
+pub async fn multi_search(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let began = Instant::now();
     let timeout = call.take_duration("timeout")?;
     call.take("max_concurrent_searches");
     let searches = split(&call)?;
 
-    let one = |(header, body): (Header, String)| {
+    let one = |(header, body): (MultiSearchHeader, String)| {
         let node = &node;
         let call = &call;
         async move {
@@ -54,11 +54,11 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: Call) -> Repl
             };
             match searching.await {
                 Ok(json) => format!(r#"{},"status":200}}"#, &json[..json.len() - 1]),
-                Err(error) => Failure::from(error).to_json(),
+                Err(error) => HttpError::from(error).to_json(),
             }
         }
     };
-    let mut responses = stream::iter(searches).map(one).buffered(SEARCHES_AT_ONCE);
+    let mut responses = stream::iter(searches).map(one).buffered(MAX_CONCURRENT_SEARCHES);
     let mut json = String::new();
     while let Some(response) = responses.next().await {
         json.push_str(if json.is_empty() { "" } else { "," });
@@ -94,12 +94,12 @@ fn set_parameters(body: &mut Body, parameters: &[(String, String)]) -> Result<()
 
 /// The line before each search of an `_msearch`.
 #[derive(Default)]
-struct Header {
+struct MultiSearchHeader {
     index: Option<String>,
     parameters: Vec<(String, String)>,
 }
 
-fn split(call: &Call) -> Result<Vec<(Header, String)>> {
+fn split(call: &HttpRequest) -> Result<Vec<(MultiSearchHeader, String)>> {
     let lines: Vec<&str> =
         call.body.trim_end().lines().take(2 * MAX_SEARCHES_IN_ONE_CALL + 1).collect();
     let (pairs, odd) = lines.as_chunks::<2>();
@@ -109,11 +109,14 @@ fn split(call: &Call) -> Result<Vec<(Header, String)>> {
              body line"
         )));
     }
-    pairs.iter().map(|&[header, body]| Ok((Header::parse(header)?, body.into()))).collect()
+    pairs
+        .iter()
+        .map(|&[header, body]| Ok((MultiSearchHeader::parse(header)?, body.into())))
+        .collect()
 }
 
-impl Header {
-    fn parse(line: &str) -> Result<Header> {
+impl MultiSearchHeader {
+    fn parse(line: &str) -> Result<MultiSearchHeader> {
         let invalid = |reason: String| ErrorKind::Invalid.because(reason);
         if line.len() > MAX_HEADER_BYTES {
             return Err(invalid(format!("a header of _msearch is over {MAX_HEADER_BYTES} bytes")));
@@ -121,7 +124,7 @@ impl Header {
         let line = if line.trim().is_empty() { "{}" } else { line };
         let options: Map<String, Value> = serde_json::from_str(line)
             .map_err(|error| invalid(format!("a header of _msearch is malformed: {error}")))?;
-        let mut header = Header::default();
+        let mut header = MultiSearchHeader::default();
         for (name, value) in options {
             let value = match value {
                 Value::Array(mut values) if values.len() == 1 => values.remove(0),

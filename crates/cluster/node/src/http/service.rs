@@ -19,8 +19,8 @@ use snapdex_runtime::memory::Reservation;
 use snapdex_schema::{ErrorKind, Result};
 use tokio::net::TcpStream;
 
-use super::call::{Call, Failure};
-use super::connections::{ConnectionState, Phase};
+use super::connections::{ConnectionPhase, ConnectionState};
+use super::request::{HttpError, HttpRequest};
 use super::search::search;
 use crate::executor::{MAX_SMALL_BODY_BYTES, offload_if};
 use crate::node::Node;
@@ -40,12 +40,12 @@ struct UnsentBody {
 pub async fn serve(node: Arc<Node>, router: Router, stream: TcpStream, state: ConnectionState) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(async |request| {
-        state.enter(Phase::Serving);
+        state.enter(ConnectionPhase::Serving);
         let response = respond(&node, &router, request, &state).await;
         Ok::<_, Infallible>(response.unwrap_or_else(|error| {
             node.metrics.count_outcome(error.kind.name());
-            state.enter(Phase::Idle);
-            Failure::from(error).into_response()
+            state.enter(ConnectionPhase::Idle);
+            HttpError::from(error).into_response()
         }))
     });
     let mut builder = http1::Builder::new();
@@ -71,7 +71,7 @@ async fn respond(
         .await
         .map_err(|error| ErrorKind::Unavailable.because(error.to_string()))?;
     let memory = budget.reserve(bytes.len()).map_err(out_of_memory)?;
-    connection.enter(Phase::Sending);
+    connection.enter(ConnectionPhase::Sending);
     let body = UnsentBody { bytes, _memory: memory, connection: connection.clone() };
     Ok(Response::from_parts(head, Body::from(Bytes::from_owner(body))))
 }
@@ -86,7 +86,7 @@ async fn route(
     let Some(index) = plainly_searched(&request).map(String::from) else {
         return router.call(request).await.into_response();
     };
-    let reply = match Call::read(Some(index), request.map(Body::new)).await {
+    let reply = match HttpRequest::read(Some(index), request.map(Body::new)).await {
         Ok(call) => search(State(node.clone()), call).await,
         Err(failure) => Err(failure),
     };

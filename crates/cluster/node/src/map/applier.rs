@@ -8,9 +8,9 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use snapdex_consensus::{Entry, Event, Events, Group};
-use snapdex_disk::Disk;
+use snapdex_disk::DiskMonitor;
 use snapdex_protocol::map::ClusterMap;
-use snapdex_protocol::{MapCopy, record};
+use snapdex_protocol::{CachedMap, state_file};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
@@ -18,35 +18,35 @@ use tokio::time::timeout;
 const FILE: &str = "map";
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-pub struct Applier {
+pub struct MapApplier {
     path: PathBuf,
-    disk: Disk,
-    saved: Saved,
-    copy: MapCopy,
+    disk: DiskMonitor,
+    saved: SavedMap,
+    copy: CachedMap,
     applied: watch::Sender<u64>,
 }
 
 /// What the file holds.
 #[derive(Default, Serialize, Deserialize)]
-struct Saved {
+struct SavedMap {
     /// Whose log has been applied. The map may not say, since the first is made outside the log.
-    founding: u32,
+    bootstrap_id: u32,
     applied: u64,
     map: ClusterMap,
 }
 
-impl Applier {
+impl MapApplier {
     /// Opens the replica in `dir`. Each map that it applies is offered to `copy`. If it is
     /// damaged and there are peers, or is of another founding, it starts from nothing.
     pub fn open(
         dir: &Path,
-        founding: u32,
-        disk: &Disk,
-        copy: MapCopy,
+        bootstrap_id: u32,
+        disk: &DiskMonitor,
+        copy: CachedMap,
         has_peers: bool,
-    ) -> Result<Applier> {
+    ) -> Result<MapApplier> {
         let path = dir.join(FILE);
-        let saved: Saved = match record::read(&path) {
+        let saved: SavedMap = match state_file::read(&path) {
             Ok(saved) => saved.unwrap_or_default(),
             Err(error) => {
                 disk.note_damage(&format!("{} is damaged: {error}", path.display()));
@@ -55,12 +55,15 @@ impl Applier {
                     "the only copy of the map is damaged; empty this folder, and run `snapdex rebuild`"
                 );
                 disk.set_aside(&path)?;
-                Saved::default()
+                SavedMap::default()
             }
         };
-        let saved =
-            if saved.founding == founding { saved } else { Saved { founding, ..Saved::default() } };
-        Ok(Applier {
+        let saved = if saved.bootstrap_id == bootstrap_id {
+            saved
+        } else {
+            SavedMap { bootstrap_id, ..SavedMap::default() }
+        };
+        Ok(MapApplier {
             path,
             disk: disk.clone(),
             applied: watch::Sender::new(saved.applied),
@@ -71,12 +74,12 @@ impl Applier {
 
     /// The map in the replica in `dir`, if there is a sound one.
     pub fn peek(dir: &Path) -> Option<ClusterMap> {
-        Some(record::read::<Saved>(&dir.join(FILE)).ok()??.map)
+        Some(state_file::read::<SavedMap>(&dir.join(FILE)).ok()??.map)
     }
 
     /// The founding that the replica in `dir` belongs to, if there is a sound one.
-    pub fn founding(dir: &Path) -> Option<u32> {
-        Some(record::read::<Saved>(&dir.join(FILE)).ok()??.founding)
+    pub fn bootstrap_id(dir: &Path) -> Option<u32> {
+        Some(state_file::read::<SavedMap>(&dir.join(FILE)).ok()??.bootstrap_id)
     }
 
     pub fn delete(dir: &Path) -> io::Result<()> {
@@ -96,7 +99,7 @@ impl Applier {
         self.save(group)?;
         loop {
             let Ok(event) = timeout(CHECK_INTERVAL, events.next()).await else {
-                self.mend(group)?;
+                self.repair(group)?;
                 continue;
             };
             match event.context("the map's Raft group has stopped")? {
@@ -105,11 +108,12 @@ impl Applier {
                     self.save(group)?;
                 }
                 Event::Export(export) => {
-                    self.mend(group)?;
+                    self.repair(group)?;
                     export.provide(self.saved.applied, std::slice::from_ref(&self.path));
                 }
                 Event::Import(import) => {
-                    let Ok(Some(fetched)) = record::read::<Saved>(&import.dir.join(FILE)) else {
+                    let Ok(Some(fetched)) = state_file::read::<SavedMap>(&import.dir.join(FILE))
+                    else {
                         continue;
                     };
                     if fetched.applied > self.saved.applied {
@@ -123,8 +127,8 @@ impl Applier {
     }
 
     /// Writes the file again if it has been damaged.
-    fn mend(&self, group: &Group) -> Result<()> {
-        let Err(error) = block_in_place(|| record::read::<Saved>(&self.path)) else {
+    fn repair(&self, group: &Group) -> Result<()> {
+        let Err(error) = block_in_place(|| state_file::read::<SavedMap>(&self.path)) else {
             return Ok(());
         };
         self.disk.note_damage(&format!("{} is damaged: {error}", self.path.display()));
@@ -132,7 +136,7 @@ impl Applier {
     }
 
     fn save(&self, group: &Group) -> Result<()> {
-        block_in_place(|| record::write(&self.path, &self.saved))?;
+        block_in_place(|| state_file::write(&self.path, &self.saved))?;
         group.checkpointed(self.saved.applied);
         self.copy.offer(Arc::new(self.saved.map.clone()));
         self.applied.send_replace(self.saved.applied);
@@ -140,7 +144,7 @@ impl Applier {
     }
 }
 
-impl Saved {
+impl SavedMap {
     /// An entry that is not a map is one of Raft's own.
     fn apply(&mut self, entry: &Entry) {
         self.applied = entry.index;

@@ -6,25 +6,27 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
-use snapdex_protocol::map::{ClusterMap, Duty, Enrolment, Layout, Site, Subject};
-use snapdex_protocol::to_node::{ChangeMap, NotLeader, Report};
+use snapdex_protocol::map::{
+    ClusterMap, DesiredState, IndexRouting, NodeInfo, ReplicaGroup, RosterEntry,
+};
+use snapdex_protocol::to_node::{ChangeMap, GetNodeReport, NotLeader};
 use snapdex_protocol::{MemberId, Membership, requests};
 use snapdex_schema::{Error, ErrorKind, Result};
 
-use super::MapMember;
-use crate::placement::{self, Survey};
+use super::MapGroupMember;
+use crate::placement::{self, NodeReports};
 
 /// How long a node may take to show that it is up.
-const ROLL_CALL: Duration = Duration::from_secs(1);
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_NODES: usize = 1000;
 
 /// Changes the roster or the settings. The reply is a map from after the change.
 #[derive(Serialize, Deserialize)]
 pub enum ChangeRoster {
     /// Adds a node, or notes where it now is.
-    Enrol(Site),
+    Register(NodeInfo),
     /// Drains the node of this name, removes it, or has it serve again.
-    Assign(String, Duty),
+    Assign(String, DesiredState),
     /// Changes those of the settings that are given.
     Set { replace_after_seconds: Option<u64>, copy_bytes_per_second: Option<u64> },
 }
@@ -33,20 +35,21 @@ requests! {
     ChangeRoster = 32 => Result<Result<Arc<ClusterMap>>, NotLeader>;
 }
 
-impl MapMember {
+impl MapGroupMember {
     /// Adds or drops generations, if this node leads the group.
     pub async fn change(&self, change: ChangeMap) -> Result<Arc<ClusterMap>, NotLeader> {
         let edited = match change {
             ChangeMap::Drop(dropped) => self.edit(|map| drop_generations(map, &dropped)).await,
             ChangeMap::Add { generation, definition, start } => {
-                self.group.confirm().await.map_err(|_| self.not_leader())?;
+                self.group.read_index().await.map_err(|_| self.not_leader())?;
                 let nodes = self.copy.get().nodes();
-                let roll_call = Report::default();
-                let up = self.network.survey(&nodes, &roll_call, ROLL_CALL).await;
-                let witnesses = up.values().map(|report| report.boot).collect();
-                let layout = Layout { generation, definition, start, shards: vec![], witnesses };
-                let survey = Survey::new(&up, &Survey::default());
-                self.edit(|map| add_generation(map, &survey, layout)).await
+                let poll_members = GetNodeReport::default();
+                let up = self.network.call_all(&nodes, &poll_members, POLL_TIMEOUT).await;
+                let initial_boots = up.values().map(|report| report.boot).collect();
+                let routing =
+                    IndexRouting { generation, definition, start, shards: vec![], initial_boots };
+                let node_reports = NodeReports::new(&up, &NodeReports::default());
+                self.edit(|map| add_generation(map, &node_reports, routing)).await
             }
         };
         Ok(edited?.1)
@@ -57,11 +60,16 @@ impl MapMember {
         &self,
         change: ChangeRoster,
     ) -> Result<Result<Arc<ClusterMap>>, NotLeader> {
-        if let ChangeRoster::Assign(name, Duty::Removing) = &change {
-            self.group.confirm().await.map_err(|_| self.not_leader())?;
+        if let ChangeRoster::Assign(name, DesiredState::Removing) = &change {
+            self.group.read_index().await.map_err(|_| self.not_leader())?;
             let mut named = self.copy.get().nodes();
             named.retain(|node| node.name == *name);
-            if !self.network.survey(&named, &Report::default(), ROLL_CALL).await.is_empty() {
+            if !self
+                .network
+                .call_all(&named, &GetNodeReport::default(), POLL_TIMEOUT)
+                .await
+                .is_empty()
+            {
                 let advice = "drain it and switch it off before you remove it";
                 return Ok(Err(refusal(format!("{name} is running; {advice}"))));
             }
@@ -72,31 +80,33 @@ impl MapMember {
 }
 
 /// A generation that is not the latest is a repeat, or comes from a deposed database.
-fn add_generation(map: &mut ClusterMap, survey: &Survey, mut layout: Layout) {
-    if layout.generation <= map.latest {
+fn add_generation(map: &mut ClusterMap, node_reports: &NodeReports, mut routing: IndexRouting) {
+    if routing.generation <= map.latest {
         return;
     }
-    layout.shards = placement::place_generation(map, survey, layout.generation, &layout.definition);
-    let founded = |(shard, holders)| (Subject::Shard(shard), Membership::founding(holders));
-    map.memberships.extend(layout.iter().map(founded));
-    map.latest = layout.generation;
-    map.layouts.insert(layout.generation, layout.into());
+    routing.shards =
+        placement::place_generation(map, node_reports, routing.generation, &routing.definition);
+    let founded =
+        |(shard, replica_nodes)| (ReplicaGroup::Shard(shard), Membership::initial(replica_nodes));
+    map.memberships.extend(routing.iter().map(founded));
+    map.latest = routing.generation;
+    map.routings.insert(routing.generation, routing.into());
 }
 
 fn drop_generations(map: &mut ClusterMap, dropped: &[Generation]) {
-    let is_kept = |subject: &Subject| match subject {
-        Subject::Map => true,
-        Subject::Shard(shard) => !dropped.contains(&shard.generation),
+    let is_kept = |replica_group: &ReplicaGroup| match replica_group {
+        ReplicaGroup::Map => true,
+        ReplicaGroup::Shard(shard) => !dropped.contains(&shard.generation),
     };
-    map.layouts.retain(|generation, _| !dropped.contains(generation));
-    map.moves.retain(|subject, _| is_kept(subject));
-    map.memberships.retain(|subject, _| is_kept(subject));
+    map.routings.retain(|generation, _| !dropped.contains(generation));
+    map.moves.retain(|replica_group, _| is_kept(replica_group));
+    map.memberships.retain(|replica_group, _| is_kept(replica_group));
 }
 
 fn apply(map: &mut ClusterMap, change: ChangeRoster) -> Result<()> {
     match change {
-        ChangeRoster::Enrol(site) => enrol(map, site),
-        ChangeRoster::Assign(name, duty) => assign(map, &name, duty),
+        ChangeRoster::Register(info) => register(map, info),
+        ChangeRoster::Assign(name, desired_state) => assign(map, &name, desired_state),
         ChangeRoster::Set { replace_after_seconds, copy_bytes_per_second } => {
             let settings = &mut map.settings;
             settings.replace_after_seconds =
@@ -108,45 +118,45 @@ fn apply(map: &mut ClusterMap, change: ChangeRoster) -> Result<()> {
     }
 }
 
-fn enrol(map: &mut ClusterMap, site: Site) -> Result<()> {
-    let id = site.member.id();
+fn register(map: &mut ClusterMap, info: NodeInfo) -> Result<()> {
+    let id = info.member.id();
     if let Some(known) = map.roster.get_mut(&id) {
-        map.moved.extend((known.site.member != site.member).then_some(id));
-        known.site = site;
+        map.moved.extend((known.info.member != info.member).then_some(id));
+        known.info = info;
     } else if map.roster.len() < MAX_NODES {
-        map.roster.insert(id, Enrolment::new(site));
+        map.roster.insert(id, RosterEntry::new(info));
     } else {
         return Err(refusal(format!("the cluster has {MAX_NODES} nodes already; remove some")));
     }
     Ok(())
 }
 
-fn assign(map: &mut ClusterMap, name: &str, duty: Duty) -> Result<()> {
+fn assign(map: &mut ClusterMap, name: &str, desired_state: DesiredState) -> Result<()> {
     let id = MemberId::of(name);
-    let is_other = |&(&other, node): &(&MemberId, &Enrolment)| {
-        other != id && node.duty == Duty::Serving && !node.is_away
+    let is_other = |&(&other, node): &(&MemberId, &RosterEntry)| {
+        other != id && node.desired_state == DesiredState::Serving && !node.is_away
     };
     let others = map.roster.iter().filter(is_other).count();
-    let shards = map.layouts.values().flat_map(|layout| {
-        let held = layout.shards.iter().filter(|holders| holders.contains(&id));
-        held.map(|holders| (holders.len(), &layout.definition.name))
+    let shards = map.routings.values().flat_map(|routing| {
+        let held = routing.shards.iter().filter(|replica_nodes| replica_nodes.contains(&id));
+        held.map(|replica_nodes| (replica_nodes.len(), &routing.definition.name))
     });
     let most_copies = shards.max();
     let Some(node) = map.roster.get_mut(&id) else {
         return Err(refusal(format!("no node is called {name}; `snapdex status` lists them")));
     };
-    match (duty, most_copies) {
-        _ if node.duty == duty => {}
-        (Duty::Draining, _) if others == 0 => {
+    match (desired_state, most_copies) {
+        _ if node.desired_state == desired_state => {}
+        (DesiredState::Draining, _) if others == 0 => {
             return Err(refusal(format!("{name} is the last node that serves; add another first")));
         }
-        (Duty::Draining, Some((copies, index))) if others < copies => {
+        (DesiredState::Draining, Some((copies, index))) if others < copies => {
             return Err(refusal(format!(
                 "[{index}] has {copies} copies of each shard, and without {name} only {others} \
                  nodes would serve; add a node first"
             )));
         }
-        _ => node.duty = duty,
+        _ => node.desired_state = desired_state,
     }
     Ok(())
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{select_all, select_ok};
-use snapdex_protocol::directory::{Directory, Introduce};
-use snapdex_protocol::map::{ClusterMap, Site, Subject};
-use snapdex_protocol::{Cluster, Member, MemberId, Network, record};
+use snapdex_protocol::discovery::{DescribeCluster, NodeDiscovery};
+use snapdex_protocol::map::{ClusterMap, NodeInfo, ReplicaGroup};
+use snapdex_protocol::{Cluster, Member, MemberId, Network, state_file};
 use snapdex_schema::Result;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,19 +22,19 @@ const ATTEMPT: Duration = Duration::from_secs(3);
 
 /// Waits until one of `seeds`, or of the members that `dir` remembers, describes the cluster.
 /// There must be a seed.
-pub async fn introduced(dir: &Path, cluster: &str, me: &Member, seeds: &[String]) -> Cluster {
-    let stores: Vec<Member> = record::read(&dir.join(FILE)).ok().flatten().unwrap_or_default();
-    let known = stores.into_iter().chain(Directory::known_map(dir).nodes());
+pub async fn discover_cluster(dir: &Path, cluster: &str, me: &Member, seeds: &[String]) -> Cluster {
+    let stores: Vec<Member> = state_file::read(&dir.join(FILE)).ok().flatten().unwrap_or_default();
+    let known = stores.into_iter().chain(NodeDiscovery::known_map(dir).nodes());
     let seeds: BTreeSet<_> = known.map(|member| member.address).chain(seeds.to_vec()).collect();
 
     let ask = |seed: String| async move {
-        let mut next_complaint = Instant::now();
+        let mut next_warning = Instant::now();
         loop {
-            match Network::call_at(cluster, &seed, &Introduce).await {
+            match Network::call_at(cluster, &seed, &DescribeCluster).await {
                 Ok(introduction) => return introduction.cluster,
-                Err(error) if Instant::now() >= next_complaint => {
+                Err(error) if Instant::now() >= next_warning => {
                     tracing::warn!("cannot ask {seed} about the cluster: {error}");
-                    next_complaint += REFUSAL_PAUSE;
+                    next_warning += REFUSAL_PAUSE;
                 }
                 Err(_) => {}
             }
@@ -42,7 +42,7 @@ pub async fn introduced(dir: &Path, cluster: &str, me: &Member, seeds: &[String]
         }
     };
     let (mut cluster, ..) = select_all(seeds.into_iter().map(|seed| Box::pin(ask(seed)))).await;
-    if let Err(error) = record::write(&dir.join(FILE), &cluster.stores) {
+    if let Err(error) = state_file::write(&dir.join(FILE), &cluster.stores) {
         tracing::warn!("{error}");
     }
     cluster.nodes.retain(|node| node.name != me.name && node.address != me.address);
@@ -51,14 +51,14 @@ pub async fn introduced(dir: &Path, cluster: &str, me: &Member, seeds: &[String]
 }
 
 /// Sees to it that the roster has this node, where it now is. It never ends.
-pub async fn stay_enrolled(directory: &Directory, site: &Site) {
-    let mut maps = directory.map.subscribe();
-    let me = site.member.id();
+pub async fn stay_registered(discovery: &NodeDiscovery, info: &NodeInfo) {
+    let mut maps = discovery.map.subscribe();
+    let me = info.member.id();
     let is_amiss = |map: &Arc<ClusterMap>| {
-        !map.is_blank() && map.roster.get(&me).is_none_or(|known| known.site != *site)
+        !map.is_placeholder() && map.roster.get(&me).is_none_or(|known| known.info != *info)
     };
     while maps.wait_for(is_amiss).await.is_ok() {
-        if let Err(error) = ask_leader(directory, &ChangeRoster::Enrol(site.clone())).await {
+        if let Err(error) = ask_leader(discovery, &ChangeRoster::Register(info.clone())).await {
             tracing::error!("this node cannot join the cluster: {error}");
             sleep(REFUSAL_PAUSE).await;
         }
@@ -67,17 +67,21 @@ pub async fn stay_enrolled(directory: &Directory, site: &Site) {
 }
 
 /// Has the map's leader make a change, however long it takes to have one.
-pub async fn ask_leader(directory: &Directory, change: &ChangeRoster) -> Result<Arc<ClusterMap>> {
-    let ask = |keeper: MemberId| async move {
-        directory.network.call(keeper, change).await.ok().and_then(Result::ok).ok_or(())
+pub async fn ask_leader(
+    discovery: &NodeDiscovery,
+    change: &ChangeRoster,
+) -> Result<Arc<ClusterMap>> {
+    let ask = |map_voter: MemberId| async move {
+        discovery.network.call(map_voter, change).await.ok().and_then(Result::ok).ok_or(())
     };
     loop {
-        let keepers = directory.map.get().hosts(Subject::Map);
-        if !keepers.is_empty()
-            && let asking = select_ok(keepers.into_iter().map(|keeper| Box::pin(ask(keeper))))
+        let map_voters = discovery.map.get().member_nodes(ReplicaGroup::Map);
+        if !map_voters.is_empty()
+            && let asking =
+                select_ok(map_voters.into_iter().map(|map_voter| Box::pin(ask(map_voter))))
             && let Ok(Ok((outcome, _))) = timeout(ATTEMPT, asking).await
         {
-            return outcome.inspect(|map| directory.map.offer(map.clone()));
+            return outcome.inspect(|map| discovery.map.offer(map.clone()));
         }
         sleep(RETRY_PAUSE).await;
     }

@@ -4,14 +4,14 @@
 //! decides nothing. The leader makes one change at a time, to the latest map that it knows.
 //!
 //! The map names its own keepers. A node joins the group and leaves it as its copy says, just as it
-//! does with shards, and the first copy of all is made outside the group (`founding.rs`).
+//! does with shards, and the first copy of all is made outside the group (`bootstrap_id.rs`).
 
+mod allocator;
 mod applier;
+mod bootstrap;
 mod edits;
-mod founding;
 mod joining;
-mod stalls;
-mod steward;
+mod stalled_copies;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,63 +19,63 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::RwLock;
 use snapdex_consensus::{Consensus, Group, GroupId};
-use snapdex_disk::Disk;
-use snapdex_protocol::directory::Directory;
-use snapdex_protocol::map::{ClusterMap, Subject};
+use snapdex_disk::DiskMonitor;
+use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::GroupReport;
 use snapdex_protocol::to_node::NotLeader;
-use snapdex_protocol::{MapCopy, MemberId, Network};
+use snapdex_protocol::{CachedMap, MemberId, Network};
 use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
 
-use self::applier::Applier;
+use self::applier::MapApplier;
+pub use self::bootstrap::bootstrap_if_new;
 pub use self::edits::ChangeRoster;
-pub use self::founding::found_if_new;
-pub use self::joining::{ask_leader, introduced, stay_enrolled};
+pub use self::joining::{ask_leader, discover_cluster, stay_registered};
 use crate::group;
 
 /// Each founding has a group of its own. Otherwise a disk from before every copy of the map was lost
 /// would bring back a log with the same terms and indexes, and other entries.
-fn group_id(founding: u32) -> GroupId {
+fn group_id(bootstrap_id: u32) -> GroupId {
     // This is above every shard's, and a copy of the map does not wait for theirs.
-    GroupId(GroupId::FIRST_URGENT.0 + u64::from(founding))
+    GroupId(GroupId::FIRST_URGENT.0 + u64::from(bootstrap_id))
 }
 
 /// This node's part in keeping the map, whenever it has one.
-pub struct Keeper {
+pub struct MapVoter {
     me: MemberId,
     dir: PathBuf,
-    disk: Disk,
+    disk: DiskMonitor,
     consensus: Consensus,
-    directory: Directory,
-    member: RwLock<Option<Arc<MapMember>>>,
+    discovery: NodeDiscovery,
+    member: RwLock<Option<Arc<MapGroupMember>>>,
 }
 
 /// A member of the map's group.
-pub struct MapMember {
+pub struct MapGroupMember {
     group: Group,
     network: Network,
-    copy: MapCopy,
+    copy: CachedMap,
     applied: watch::Receiver<u64>,
     /// Held from reading the map until the next has been applied.
     editing: Mutex<()>,
 }
 
-impl Keeper {
+impl MapVoter {
     pub fn new(
         dir: &Path,
         me: MemberId,
-        disk: Disk,
+        disk: DiskMonitor,
         consensus: Consensus,
-        directory: Directory,
+        discovery: NodeDiscovery,
     ) -> Self {
         // If the node's other copy of the map is damaged, it must not think that it never had one.
-        directory.map.offer(Arc::new(Applier::peek(dir).unwrap_or_default()));
-        Keeper { me, dir: dir.into(), disk, consensus, directory, member: RwLock::default() }
+        discovery.map.offer(Arc::new(MapApplier::peek(dir).unwrap_or_default()));
+        MapVoter { me, dir: dir.into(), disk, consensus, discovery, member: RwLock::default() }
     }
 
     /// This node's member of the group, if it has one now.
-    pub fn member(&self) -> Result<Arc<MapMember>, NotLeader> {
+    pub fn member(&self) -> Result<Arc<MapGroupMember>, NotLeader> {
         self.member.read().clone().ok_or_else(NotLeader::default)
     }
 
@@ -85,65 +85,69 @@ impl Keeper {
 
     /// Joins and leaves the group as the map says. It ends only on an error.
     pub async fn follow(&self) -> Result<()> {
-        let mut maps = self.directory.saved.subscribe();
-        let is_mine = |map: &Arc<ClusterMap>| map.hosts(Subject::Map).contains(&self.me);
-        let mut map = maps.wait_for(|map| !map.is_blank()).await?.clone();
+        let mut maps = self.discovery.saved.subscribe();
+        let is_mine =
+            |map: &Arc<ClusterMap>| map.member_nodes(ReplicaGroup::Map).contains(&self.me);
+        let mut map = maps.wait_for(|map| !map.is_placeholder()).await?.clone();
         loop {
-            if let Some(old) = Applier::founding(&self.dir).filter(|&it| it != map.founding) {
+            if let Some(old) =
+                MapApplier::bootstrap_id(&self.dir).filter(|&it| it != map.bootstrap_id)
+            {
                 self.consensus.remove(group_id(old));
             }
             if is_mine(&map) {
                 self.keep(&map).await?;
             }
-            self.consensus.remove(group_id(map.founding));
-            Applier::delete(&self.dir)?;
+            self.consensus.remove(group_id(map.bootstrap_id));
+            MapApplier::delete(&self.dir)?;
             map = maps.wait_for(is_mine).await?.clone();
         }
     }
 
     /// Runs a member of the group, until the map says that this node has none, or is of another founding.
     async fn keep(&self, map: &ClusterMap) -> Result<()> {
-        let has_peers = map.keepers != [self.me];
-        let applier = Applier::open(
+        let has_peers = map.map_voters != [self.me];
+        let applier = MapApplier::open(
             &self.dir,
-            map.founding,
+            map.bootstrap_id,
             &self.disk,
-            self.directory.map.clone(),
+            self.discovery.map.clone(),
             has_peers,
         )?;
         let applied = applier.subscribe();
-        let origin = group::origin(map, Subject::Map);
+        let origin = group::origin(map, ReplicaGroup::Map);
         let (group, events) = block_in_place(|| {
             self.consensus.join(
-                group_id(map.founding),
-                &map.aim(Subject::Map),
+                group_id(map.bootstrap_id),
+                &map.target_members(ReplicaGroup::Map),
                 *applied.borrow(),
                 origin,
             )
         })?;
-        let member = Arc::new(MapMember {
+        let member = Arc::new(MapGroupMember {
             group: group.clone(),
-            network: self.directory.network.clone(),
-            copy: self.directory.map.clone(),
+            network: self.discovery.network.clone(),
+            copy: self.discovery.map.clone(),
             applied,
             editing: Mutex::default(),
         });
         *self.member.write() = Some(member.clone());
-        let maps = self.directory.saved.subscribe();
-        let mut later = self.directory.saved.subscribe();
-        let refounded = async { drop(later.wait_for(|it| it.founding != map.founding).await) };
+        let maps = self.discovery.saved.subscribe();
+        let mut later = self.discovery.saved.subscribe();
+        let refounded =
+            async { drop(later.wait_for(|it| it.bootstrap_id != map.bootstrap_id).await) };
         let outcome = tokio::select! {
             () = refounded => Ok(()),
             outcome = applier.run(&group, events) => outcome,
-            () = steward::run(&member, self.me) => Ok(()),
-            () = group::aim_while_hosted(&group, Subject::Map, self.me, maps) => Ok(()),
+            () = allocator::run(&member, self.me) => Ok(()),
+            () = group::follow_target_members(&group, ReplicaGroup::Map, self.me, maps) => Ok(()),
         };
         *self.member.write() = None;
         outcome
     }
 }
 
-impl MapMember {
+impl MapGroupMember {
     /// Has `change` make the next map, if this node leads. Returns what that said, and the map as it
     /// then is.
     async fn edit<T>(
@@ -151,7 +155,7 @@ impl MapMember {
         change: impl FnOnce(&mut ClusterMap) -> T,
     ) -> Result<(T, Arc<ClusterMap>), NotLeader> {
         let _editing = self.editing.lock().await;
-        let confirmed = self.group.confirm().await.map_err(|_| self.not_leader())?;
+        let confirmed = self.group.read_index().await.map_err(|_| self.not_leader())?;
         self.wait_until_applied(confirmed.index).await?;
 
         let before = self.copy.get();

@@ -12,82 +12,97 @@
 
 use std::cmp::Reverse;
 
-use snapdex_protocol::map::Subject;
+use snapdex_protocol::map::ReplicaGroup;
 
-use super::board::{Board, Condition, Rack, Row, Step};
+use super::cluster_model::{
+    ClusterModel, IndexPlacement, NodeCondition, PlannedMove, ShardPlacement,
+};
 
 /// The map does without a keeper that is away, as long as this many are left.
-const FEWEST_KEEPERS: usize = 3;
+const FEWEST_MAP_VOTERS: usize = 3;
 
-pub fn next_step(board: &Board) -> Option<Step> {
-    let racks = || (0..board.racks.len()).map(|rack| Planner { board, rack });
-    let urgencies = [Need::Replacement, Need::Copy, Need::Home];
-    let needed = |need| racks().find_map(|planner| planner.meet(need));
-    urgencies.into_iter().find_map(needed).or_else(|| racks().find_map(|each| each.improve()))
+pub fn next_step(model: &ClusterModel) -> Option<PlannedMove> {
+    let indexes = || (0..model.indexes.len()).map(|index| MovePlanner { model, index });
+    let urgencies = [MoveReason::Replacement, MoveReason::Copy, MoveReason::Drain];
+    let needed = |need| indexes().find_map(|planner| planner.meet(need));
+    urgencies.into_iter().find_map(needed).or_else(|| indexes().find_map(|each| each.improve()))
 }
 
 #[derive(Clone, Copy)]
-enum Need {
+enum MoveReason {
     Replacement,
     Copy,
-    Home,
+    Drain,
 }
 
 /// Plans for one rack.
-struct Planner<'a> {
-    board: &'a Board,
-    rack: usize,
+struct MovePlanner<'a> {
+    model: &'a ClusterModel,
+    index: usize,
 }
 
-impl Planner<'_> {
-    fn meet(&self, need: Need) -> Option<Step> {
-        let needy = self.free_rows().filter_map(|(at, row)| {
-            let holder = |wanted: &[Condition]| {
-                let mut holders = row.holders.iter().copied();
-                holders.find(|&seat| wanted.contains(&self.board.seats[seat].condition))
+impl MovePlanner<'_> {
+    fn meet(&self, need: MoveReason) -> Option<PlannedMove> {
+        let needy = self.free_placements().filter_map(|(at, placement)| {
+            let replica_node = |wanted: &[NodeCondition]| {
+                let mut replica_nodes = placement.replica_nodes.iter().copied();
+                replica_nodes.find(|&host| wanted.contains(&self.model.hosts[host].condition))
             };
             let from = match need {
-                Need::Replacement => Some(holder(&[Condition::Removing, Condition::Away])?),
-                Need::Copy => (row.holders.len() < self.rack().copies).then_some(None)?,
-                Need::Home => Some(holder(&[Condition::Draining])?),
+                MoveReason::Replacement => {
+                    Some(replica_node(&[NodeCondition::Removing, NodeCondition::Away])?)
+                }
+                MoveReason::Copy => {
+                    (placement.replica_nodes.len() < self.index().copies).then_some(None)?
+                }
+                MoveReason::Drain => Some(replica_node(&[NodeCondition::Draining])?),
             };
-            Some((at, row, from))
+            Some((at, placement, from))
         });
         let needy: Vec<_> = needy.collect();
-        let steps = needy.iter().flat_map(|&(at, row, from)| self.steps(at, row, from));
-        let cost = |step: &Step| {
+        let steps = needy.iter().flat_map(|&(at, placement, from)| self.steps(at, placement, from));
+        let cost = |step: &PlannedMove| {
             let (_, to) = ends(step);
-            (self.crowding(step), self.rack().loads[to], self.board.loads[to])
+            (self.crowding(step), self.index().loads[to], self.model.loads[to])
         };
         self.best(steps, |step| Some(cost(step))).or_else(|| {
-            let (row, _, from) = *needy.iter().find(|(_, row, from)| self.can_spare(row, *from))?;
-            Some(Step { rack: self.rack, row, from, to: None })
+            let (placement, _, from) =
+                *needy.iter().find(|(_, placement, from)| self.can_spare(placement, *from))?;
+            Some(PlannedMove { index: self.index, placement, from, to: None })
         })
     }
 
     /// Whether a subject may do without a holder for which no other node can be found. A shard never
     /// gives up a live copy.
-    fn can_spare(&self, row: &Row, holder: Option<usize>) -> bool {
-        let left = row.holders.len().saturating_sub(1);
-        let is_map = row.subject == Subject::Map;
-        match holder.map(|seat| self.board.seats[seat].condition) {
-            Some(Condition::Removing) => left > 0,
-            Some(Condition::Draining) => is_map && left > 0,
-            Some(Condition::Away) => is_map && left >= FEWEST_KEEPERS,
-            Some(Condition::Open | Condition::Closed) | None => false,
+    fn can_spare(&self, placement: &ShardPlacement, replica_node: Option<usize>) -> bool {
+        let left = placement.replica_nodes.len().saturating_sub(1);
+        let is_map = placement.replica_group == ReplicaGroup::Map;
+        match replica_node.map(|host| self.model.hosts[host].condition) {
+            Some(NodeCondition::Removing) => left > 0,
+            Some(NodeCondition::Draining) => is_map && left > 0,
+            Some(NodeCondition::Away) => is_map && left >= FEWEST_MAP_VOTERS,
+            Some(NodeCondition::Open | NodeCondition::Closed) | None => false,
         }
     }
 
-    fn improve(&self) -> Option<Step> {
-        let is_sound = |row: &Row| row.holders.iter().all(|&seat| self.board.is_open(seat));
-        let steps = self.free_rows().filter(|(_, row)| is_sound(row)).flat_map(|(at, row)| {
-            row.holders.iter().flat_map(move |&from| self.steps(at, row, Some(from)))
-        });
+    fn improve(&self) -> Option<PlannedMove> {
+        let is_healthy = |placement: &ShardPlacement| {
+            placement.replica_nodes.iter().all(|&host| self.model.is_open(host))
+        };
+        let steps = self.free_placements().filter(|(_, placement)| is_healthy(placement)).flat_map(
+            |(at, placement)| {
+                placement
+                    .replica_nodes
+                    .iter()
+                    .flat_map(move |&from| self.steps(at, placement, Some(from)))
+            },
+        );
         self.best(steps, |step| {
             let (from, to) = ends(step);
             // A gap of one is only turned round by a move, so it counts as none.
             let change = |loads: &[i32]| loads[to] + 1 - from.map_or(0, |from| loads[from]);
-            let cost = (self.crowding(step), change(&self.rack().loads), change(&self.board.loads));
+            let cost =
+                (self.crowding(step), change(&self.index().loads), change(&self.model.loads));
             (cost < (0, 0, 0)).then_some(cost)
         })
     }
@@ -95,9 +110,9 @@ impl Planner<'_> {
     /// Of the steps that have the lowest cost, the one that keeps the best company.
     fn best<C: Ord>(
         &self,
-        steps: impl Iterator<Item = Step>,
-        cost: impl Fn(&Step) -> Option<C>,
-    ) -> Option<Step> {
+        steps: impl Iterator<Item = PlannedMove>,
+        cost: impl Fn(&PlannedMove) -> Option<C>,
+    ) -> Option<PlannedMove> {
         let costed: Vec<_> = steps.filter_map(|step| Some((cost(&step)?, step))).collect();
         let lowest = costed.iter().map(|(cost, _)| cost).min()?;
         let cheapest = costed.iter().filter(|(cost, _)| cost == lowest).map(|&(_, step)| step);
@@ -106,42 +121,53 @@ impl Planner<'_> {
     }
 
     /// Every step that gives the row a new holder, in place of `from`.
-    fn steps(&self, at: usize, row: &Row, from: Option<usize>) -> impl Iterator<Item = Step> {
-        let seats = 0..self.board.seats.len();
-        let free = seats.filter(|seat| self.board.is_open(*seat) && !row.holders.contains(seat));
-        free.map(move |to| Step { rack: self.rack, row: at, from, to: Some(to) })
+    fn steps(
+        &self,
+        at: usize,
+        placement: &ShardPlacement,
+        from: Option<usize>,
+    ) -> impl Iterator<Item = PlannedMove> {
+        let hosts = 0..self.model.hosts.len();
+        let free = hosts
+            .filter(|host| self.model.is_open(*host) && !placement.replica_nodes.contains(host));
+        free.map(move |to| PlannedMove { index: self.index, placement: at, from, to: Some(to) })
     }
 
     /// How many more pairs of the row's copies would share a zone.
-    fn crowding(&self, step: &Step) -> i32 {
-        self.change(step, |a, b| i32::from(self.board.seats[a].zone == self.board.seats[b].zone))
+    fn crowding(&self, step: &PlannedMove) -> i32 {
+        self.change(step, |a, b| i32::from(self.model.hosts[a].zone == self.model.hosts[b].zone))
     }
 
     /// How the step changes the sum of `bond` over the pairs of the row's holders.
-    fn change(&self, step: &Step, bond: impl Fn(usize, usize) -> i32) -> i32 {
+    fn change(&self, step: &PlannedMove, bond: impl Fn(usize, usize) -> i32) -> i32 {
         let (from, to) = ends(step);
-        let staying = self.rack().rows[step.row].holders.iter().filter(|&&seat| Some(seat) != from);
-        staying.map(|&seat| bond(to, seat) - from.map_or(0, |from| bond(from, seat))).sum()
+        let staying = self.index().placements[step.placement]
+            .replica_nodes
+            .iter()
+            .filter(|&&host| Some(host) != from);
+        staying.map(|&host| bond(to, host) - from.map_or(0, |from| bond(from, host))).sum()
     }
 
     /// How many of the rack's rows each pair of seats has in common.
     fn shared(&self) -> Vec<Vec<i32>> {
-        let mut shared = vec![vec![0; self.board.seats.len()]; self.board.seats.len()];
-        for Row { holders, .. } in &self.rack().rows {
-            holders.iter().for_each(|&a| holders.iter().for_each(|&b| shared[a][b] += 1));
+        let mut shared = vec![vec![0; self.model.hosts.len()]; self.model.hosts.len()];
+        for ShardPlacement { replica_nodes, .. } in &self.index().placements {
+            replica_nodes
+                .iter()
+                .for_each(|&a| replica_nodes.iter().for_each(|&b| shared[a][b] += 1));
         }
         shared
     }
 
-    fn free_rows(&self) -> impl Iterator<Item = (usize, &Row)> {
-        self.rack().rows.iter().enumerate().filter(|(_, row)| row.is_free)
+    fn free_placements(&self) -> impl Iterator<Item = (usize, &ShardPlacement)> {
+        self.index().placements.iter().enumerate().filter(|(_, placement)| placement.is_free)
     }
 
-    fn rack(&self) -> &Rack {
-        &self.board.racks[self.rack]
+    fn index(&self) -> &IndexPlacement {
+        &self.model.indexes[self.index]
     }
 }
 
-fn ends(step: &Step) -> (Option<usize>, usize) {
+fn ends(step: &PlannedMove) -> (Option<usize>, usize) {
     (step.from, step.to.expect("only steps to some seat are compared"))
 }

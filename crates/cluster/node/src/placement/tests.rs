@@ -4,33 +4,33 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use proptest::prelude::*;
 use snapdex_mvcc::{Generation, Position};
-use snapdex_protocol::map::{Enrolment, Layout, Site};
+use snapdex_protocol::map::{IndexRouting, NodeInfo, RosterEntry};
 use snapdex_protocol::status::DiskState;
 use snapdex_protocol::{Member, Membership};
 use snapdex_schema::{IndexDefinition, KeyType, Mapping};
 
-use super::survey::Group;
+use super::node_reports::GroupSummary;
 use super::*;
-use crate::search::{Spread, spread};
+use crate::search::{LoadSpread, spread};
 
 #[derive(Default)]
-struct World {
+struct SimulatedCluster {
     map: ClusterMap,
     nodes: Vec<MemberId>,
     down: BTreeSet<MemberId>,
-    ailing: HashMap<MemberId, DiskState>,
-    groups: BTreeMap<Subject, Membership>,
+    bad_disks: HashMap<MemberId, DiskState>,
+    groups: BTreeMap<ReplicaGroup, Membership>,
     zones: usize,
     /// Replicas of shards that have been made since their generation was.
     copied: usize,
 }
 
-impl World {
-    fn new(nodes: usize, zones: usize) -> World {
-        let mut world = World { zones, ..World::default() };
+impl SimulatedCluster {
+    fn new(nodes: usize, zones: usize) -> SimulatedCluster {
+        let mut world = SimulatedCluster { zones, ..SimulatedCluster::default() };
         (0..nodes).for_each(|_| world.add_node());
-        world.map.keepers = place_keepers(&world.map);
-        world.found(Subject::Map);
+        world.map.map_voters = place_map_voters(&world.map);
+        world.found(ReplicaGroup::Map);
         world
     }
 
@@ -39,7 +39,7 @@ impl World {
         let member = Member { name: format!("node-{number:02}"), address: String::new() };
         let zone = number.checked_rem(self.zones).map(|zone| zone.to_string());
         self.nodes.push(member.id());
-        self.map.roster.insert(member.id(), Enrolment::new(Site { member, zone }));
+        self.map.roster.insert(member.id(), RosterEntry::new(NodeInfo { member, zone }));
     }
 
     fn add_index(&mut self, shards: u16, replicas: u16) {
@@ -59,99 +59,114 @@ impl World {
             caches_counts: true,
             mapping,
         };
-        let generation = Generation(self.map.layouts.len() as u64 + 1);
-        let shards = place_generation(&self.map, &self.survey(), generation, &definition);
-        let layout =
-            Layout { generation, definition, start: Position(0), shards, witnesses: vec![] };
-        self.map.layouts.insert(generation, layout.clone().into());
-        layout.iter().for_each(|(shard, _)| self.found(Subject::Shard(shard)));
+        let generation = Generation(self.map.routings.len() as u64 + 1);
+        let shards = place_generation(&self.map, &self.node_reports(), generation, &definition);
+        let routing = IndexRouting {
+            generation,
+            definition,
+            start: Position(0),
+            shards,
+            initial_boots: vec![],
+        };
+        self.map.routings.insert(generation, routing.clone().into());
+        routing.iter().for_each(|(shard, _)| self.found(ReplicaGroup::Shard(shard)));
     }
 
-    fn found(&mut self, subject: Subject) {
-        let founding = Membership::founding(self.map.holders(subject));
-        self.map.memberships.insert(subject, founding.clone());
-        self.groups.insert(subject, founding);
+    fn found(&mut self, replica_group: ReplicaGroup) {
+        let bootstrap_id = Membership::initial(self.map.replica_nodes(replica_group));
+        self.map.memberships.insert(replica_group, bootstrap_id.clone());
+        self.groups.insert(replica_group, bootstrap_id);
     }
 
-    fn enrolment(&mut self, node: usize) -> &mut Enrolment {
+    fn entry(&mut self, node: usize) -> &mut RosterEntry {
         self.map.roster.get_mut(&self.nodes[node]).expect("it is in the roster")
     }
 
     fn lose(&mut self, node: usize) {
         self.down.insert(self.nodes[node]);
-        self.enrolment(node).is_away = true;
+        self.entry(node).is_away = true;
     }
 
     fn is_up(&self, node: MemberId) -> bool {
         !self.down.contains(&node)
     }
 
-    fn survey(&self) -> Survey {
+    fn node_reports(&self) -> NodeReports {
         let up = self.map.roster.keys().filter(|&&node| self.is_up(node));
         let group = |membership: &Membership| {
             let live = || membership.voters.iter().copied().filter(|&node| self.is_up(node));
             let leader = live().next().filter(|_| membership.has_majority(|node| self.is_up(node)));
-            Group {
+            GroupSummary {
                 membership: membership.clone(),
                 leader,
                 settled: (1, leader.is_some()),
-                fit: live().map(|node| (node, Position(0))).collect(),
-                bar: Some(Position(0)),
+                in_sync: live().map(|node| (node, Position(0))).collect(),
+                previous_position: Some(Position(0)),
             }
         };
-        Survey {
+        NodeReports {
             versions: up.map(|&node| (node, self.map.version)).collect(),
-            ailing: self.ailing.clone(),
-            lapsed: self.down.iter().copied().collect(),
-            groups: self.groups.iter().map(|(&subject, each)| (subject, group(each))).collect(),
+            bad_disks: self.bad_disks.clone(),
+            avoided: self.down.iter().copied().collect(),
+            groups: self
+                .groups
+                .iter()
+                .map(|(&replica_group, each)| (replica_group, group(each)))
+                .collect(),
         }
     }
 
     /// The holders that a search could be answered by.
-    fn live_copies(&self, subject: Subject) -> usize {
+    fn live_copies(&self, replica_group: ReplicaGroup) -> usize {
         let is_live =
-            |node: &&MemberId| self.is_up(**node) && self.groups[&subject].includes(**node);
-        self.map.holders(subject).iter().filter(is_live).count()
+            |node: &&MemberId| self.is_up(**node) && self.groups[&replica_group].includes(**node);
+        self.map.replica_nodes(replica_group).iter().filter(is_live).count()
     }
 
     /// Runs one round, and says whether anything changed.
     fn round(&mut self) -> bool {
         let map = self.map.clone();
         let groups = self.groups.clone();
-        let survey = self.survey();
-        let shards = || map.subjects().skip(1);
+        let node_reports = self.node_reports();
+        let shards = || map.replica_groups().skip(1);
         let live: Vec<_> = shards().map(|shard| self.live_copies(shard)).collect();
         self.map.version += 1;
-        steer(&mut self.map, &survey);
-        map.subjects().filter(|&each| survey.is_movable(each)).for_each(|each| self.step(each));
+        update_placement(&mut self.map, &node_reports);
+        map.replica_groups()
+            .filter(|&each| node_reports.is_movable(each))
+            .for_each(|each| self.step(each));
 
         for (shard, before) in shards().zip(live) {
             assert!(self.live_copies(shard) >= before, "{shard:?} has lost a live copy");
         }
-        for (&subject, membership) in &self.groups {
-            let hosts = self.map.hosts(subject);
-            assert!(membership.members().all(|member| hosts.contains(&member)), "{subject:?}");
-            assert_eq!(hosts.iter().collect::<BTreeSet<_>>().len(), hosts.len());
+        for (&replica_group, membership) in &self.groups {
+            let member_nodes = self.map.member_nodes(replica_group);
+            assert!(
+                membership.members().all(|member| member_nodes.contains(&member)),
+                "{replica_group:?}"
+            );
+            assert_eq!(member_nodes.iter().collect::<BTreeSet<_>>().len(), member_nodes.len());
         }
         ClusterMap { version: map.version, ..self.map.clone() } != map || self.groups != groups
     }
 
     /// Adds a node that is up, or else removes one. A live one stays while any that is wanted is not.
-    fn step(&mut self, subject: Subject) {
-        let aim = self.map.aim(subject);
-        let mut voters = self.groups[&subject].voters.clone();
-        let is_whole = aim.iter().all(|&node| self.is_up(node));
-        let may_go = |&node: &MemberId| !aim.contains(&node) && (is_whole || !self.is_up(node));
-        if let Some(&new) = aim.iter().find(|node| !voters.contains(node) && self.is_up(**node)) {
+    fn step(&mut self, replica_group: ReplicaGroup) {
+        let target = self.map.target_members(replica_group);
+        let mut voters = self.groups[&replica_group].voters.clone();
+        let is_whole = target.iter().all(|&node| self.is_up(node));
+        let may_go = |&node: &MemberId| !target.contains(&node) && (is_whole || !self.is_up(node));
+        if let Some(&new) = target.iter().find(|node| !voters.contains(node) && self.is_up(**node))
+        {
             voters.push(new);
-            self.copied += usize::from(subject != Subject::Map);
+            self.copied += usize::from(replica_group != ReplicaGroup::Map);
         } else if let Some(at) = voters.iter().position(may_go) {
             voters.remove(at);
         } else {
             return;
         }
-        let index = self.groups[&subject].index + 1;
-        self.groups.insert(subject, Membership { index, voters, ..Membership::default() });
+        let index = self.groups[&replica_group].index + 1;
+        self.groups.insert(replica_group, Membership { index, voters, ..Membership::default() });
     }
 
     /// Runs until nothing changes, and returns how many replicas that made.
@@ -162,7 +177,8 @@ impl World {
     }
 
     fn serving(&self) -> Vec<MemberId> {
-        let serves = |node: &Enrolment| node.duty == Duty::Serving && !node.is_away;
+        let serves =
+            |node: &RosterEntry| node.desired_state == DesiredState::Serving && !node.is_away;
         self.map.roster.iter().filter(|(_, node)| serves(node)).map(|(&id, _)| id).collect()
     }
 
@@ -174,36 +190,39 @@ impl World {
     }
 
     fn zones_of(&self, nodes: &[MemberId]) -> usize {
-        nodes.iter().map(|node| &self.map.roster[node].site.zone).collect::<BTreeSet<_>>().len()
+        nodes.iter().map(|node| &self.map.roster[node].info.zone).collect::<BTreeSet<_>>().len()
     }
 
     /// How searches of the first index would be spread.
-    fn cover(&self, down: Option<MemberId>) -> Spread {
-        spread(&self.map.layouts[&Generation(1)].shards, down)
+    fn cover(&self, down: Option<MemberId>) -> LoadSpread {
+        spread(&self.map.routings[&Generation(1)].shards, down)
     }
 
     fn expect_balance(&self) {
         let serving = self.serving();
-        assert!(is_settled(&self.map, &self.survey()));
-        for subject in self.map.subjects() {
-            let holders = self.map.holders(subject);
-            assert!(!lacks_copies(&self.map, subject));
-            assert!(holders.iter().all(|node| serving.contains(node)), "{subject:?}");
+        assert!(is_settled(&self.map, &self.node_reports()));
+        for replica_group in self.map.replica_groups() {
+            let replica_nodes = self.map.replica_nodes(replica_group);
+            assert!(!lacks_copies(&self.map, replica_group));
+            assert!(replica_nodes.iter().all(|node| serving.contains(node)), "{replica_group:?}");
             if self.zones > 0 {
-                assert_eq!(self.zones_of(holders), holders.len().min(self.zones_of(&serving)));
+                assert_eq!(
+                    self.zones_of(replica_nodes),
+                    replica_nodes.len().min(self.zones_of(&serving))
+                );
             }
         }
         if self.zones > 0 {
             return;
         }
-        let layouts = self.map.layouts.values();
-        for Layout { shards, .. } in layouts.clone().map(|layout| &**layout) {
+        let routings = self.map.routings.values();
+        for IndexRouting { shards, .. } in routings.clone().map(|routing| &**routing) {
             assert!(self.spread(shards.iter().flatten().copied()) <= 1);
-            if self.nodes.len() <= leaders::MAX_LEADING_NODES {
-                assert!(self.spread(shards.iter().map(|holders| holders[0])) <= 1);
+            if self.nodes.len() <= leader_balance::MAX_LEADING_NODES {
+                assert!(self.spread(shards.iter().map(|replica_nodes| replica_nodes[0])) <= 1);
             }
         }
-        assert!(self.spread(layouts.flat_map(|each| each.shards.iter().flatten().copied())) <= 1);
+        assert!(self.spread(routings.flat_map(|each| each.shards.iter().flatten().copied())) <= 1);
     }
 }
 
@@ -211,36 +230,37 @@ impl World {
 enum Event {
     AddNode,
     AddIndex(u16, u16),
-    Assign(prop::sample::Index, Duty),
+    Assign(prop::sample::Index, DesiredState),
     /// A node is given up for lost, and the last that was comes back.
     Lose(prop::sample::Index),
 }
 
 fn event() -> impl Strategy<Value = Event> {
-    let duty = prop_oneof![Just(Duty::Serving), Just(Duty::Draining)];
+    let desired_state = prop_oneof![Just(DesiredState::Serving), Just(DesiredState::Draining)];
     prop_oneof![
         Just(Event::AddNode),
         (1..=12_u16, 2..=3_u16).prop_map(|(shards, replicas)| Event::AddIndex(shards, replicas)),
-        (any::<prop::sample::Index>(), duty).prop_map(|(node, duty)| Event::Assign(node, duty)),
+        (any::<prop::sample::Index>(), desired_state)
+            .prop_map(|(node, desired_state)| Event::Assign(node, desired_state)),
         any::<prop::sample::Index>().prop_map(Event::Lose),
     ]
 }
 
 #[test]
 fn a_newcomer_that_is_given_up_stays_while_a_change_may_still_add_it() {
-    let mut world = World::new(3, 0);
+    let mut world = SimulatedCluster::new(3, 0);
     world.add_node();
-    let subject = Subject::Map;
+    let replica_group = ReplicaGroup::Map;
     let newcomer = world.nodes[3];
-    let stage = Stage::Retiring(newcomer);
-    world.map.moves.insert(subject, snapdex_protocol::map::Move { stage, since: 0 });
-    let mut pending = world.survey();
+    let stage = MoveStage::Retiring(newcomer);
+    world.map.moves.insert(replica_group, snapdex_protocol::map::ReplicaMove { stage, since: 0 });
+    let mut pending = world.node_reports();
     pending.groups.values_mut().for_each(|group| group.settled = (1, false));
-    stages::advance(&mut world.map, &pending);
-    assert!(world.map.hosts(subject).contains(&newcomer));
-    let settled = world.survey();
-    stages::advance(&mut world.map, &settled);
-    assert!(!world.map.hosts(subject).contains(&newcomer));
+    move_stages::advance(&mut world.map, &pending);
+    assert!(world.map.member_nodes(replica_group).contains(&newcomer));
+    let settled = world.node_reports();
+    move_stages::advance(&mut world.map, &settled);
+    assert!(!world.map.member_nodes(replica_group).contains(&newcomer));
 }
 
 proptest! {
@@ -251,15 +271,15 @@ proptest! {
         zones in prop_oneof![Just(0), 2..=4_usize],
         events in prop::collection::vec((event(), 0..6_usize), 1..12),
     ) {
-        let mut world = World::new(nodes, zones);
+        let mut world = SimulatedCluster::new(nodes, zones);
         world.add_index(8, 2);
         for (event, rounds) in events {
             let can_spare_one = world.serving().len() > 4;
             match event {
                 Event::AddNode => world.add_node(),
                 Event::AddIndex(shards, replicas) => world.add_index(shards, replicas),
-                Event::Assign(node, duty) if can_spare_one || duty == Duty::Serving => {
-                    world.enrolment(node.index(world.nodes.len())).duty = duty;
+                Event::Assign(node, desired_state) if can_spare_one || desired_state == DesiredState::Serving => {
+                    world.entry(node.index(world.nodes.len())).desired_state = desired_state;
                 }
                 Event::Lose(node) if can_spare_one => {
                     world.down.clear();
@@ -280,11 +300,11 @@ proptest! {
         zones in 0..=4_usize,
         indexes in prop::collection::vec((1..=30_u16, 0..=3_u16), 1..5),
     ) {
-        let mut world = World::new(nodes, zones);
+        let mut world = SimulatedCluster::new(nodes, zones);
         for (shards, replicas) in indexes {
             world.add_index(shards, replicas);
             // Zones of unequal size can tie its hands, so that an earlier one must make room.
-            prop_assert!(world.settle() == 0 || (zones > 0 && world.map.layouts.len() > 1));
+            prop_assert!(world.settle() == 0 || (zones > 0 && world.map.routings.len() > 1));
         }
         world.expect_balance();
     }
@@ -294,14 +314,14 @@ proptest! {
         nodes in 4..=20_usize,
         shards in 1..=60_u16,
     ) {
-        let mut world = World::new(nodes, 0);
+        let mut world = SimulatedCluster::new(nodes, 0);
         world.add_index(shards, 2);
         world.add_node();
         prop_assert_eq!(world.settle(), 3 * usize::from(shards) / (nodes + 1));
 
-        let held = world.map.subjects().skip(1);
-        let held = held.filter(|&shard| world.map.holders(shard).contains(&world.nodes[0])).count();
-        world.enrolment(0).duty = Duty::Draining;
+        let held = world.map.replica_groups().skip(1);
+        let held = held.filter(|&shard| world.map.replica_nodes(shard).contains(&world.nodes[0])).count();
+        world.entry(0).desired_state = DesiredState::Draining;
         // The nodes that shared its shards cannot take them, and get their part by a second move.
         prop_assert!(world.settle() <= held + held / 2 + 1);
     }
@@ -309,22 +329,28 @@ proptest! {
 
 #[test]
 fn an_index_made_on_one_node_gets_its_copies_and_the_map_its_keepers() {
-    let mut world = World::new(1, 0);
+    let mut world = SimulatedCluster::new(1, 0);
     world.add_index(4, 2);
     (0..2).for_each(|_| world.add_node());
     assert_eq!(world.settle(), 8);
-    assert_eq!(world.map.keepers.len(), 3);
+    assert_eq!(world.map.map_voters.len(), 3);
     world.expect_balance();
 }
 
 #[test]
 fn with_no_node_to_spare_only_an_operator_gives_up_a_copy() {
-    let mut world = World::new(3, 0);
+    let mut world = SimulatedCluster::new(3, 0);
     world.add_index(4, 2);
     world.lose(2);
     world.settle();
-    assert!(world.map.subjects().all(|subject| world.map.holders(subject).len() == 3));
-    world.enrolment(2).duty = Duty::Removing;
+    assert!(
+        world.map.replica_groups().all(|replica_group| world
+            .map
+            .replica_nodes(replica_group)
+            .len()
+            == 3)
+    );
+    world.entry(2).desired_state = DesiredState::Removing;
     world.settle();
     assert_eq!(world.map.roster.len(), 2);
     world.expect_balance();
@@ -332,33 +358,39 @@ fn with_no_node_to_spare_only_an_operator_gives_up_a_copy() {
 
 #[test]
 fn a_node_that_runs_short_of_room_keeps_what_it_has_and_is_given_no_more() {
-    let mut world = World::new(3, 0);
+    let mut world = SimulatedCluster::new(3, 0);
     world.add_index(12, 2);
     world.add_node();
     let newcomer = world.nodes[3];
-    let held = |world: &World| {
-        world.map.subjects().filter(|&each| world.map.holders(each).contains(&newcomer)).count()
+    let held = |world: &SimulatedCluster| {
+        world
+            .map
+            .replica_groups()
+            .filter(|&each| world.map.replica_nodes(each).contains(&newcomer))
+            .count()
     };
     (0..4).for_each(|_| _ = world.round());
-    assert!(world.map.moves.values().any(|each| each.stage.guest() == newcomer));
+    assert!(world.map.moves.values().any(|each| each.stage.moving_node() == newcomer));
     let before = held(&world);
-    world.ailing.insert(newcomer, DiskState::Low);
+    world.bad_disks.insert(newcomer, DiskState::Low);
     world.settle();
     assert!(before > 0 && held(&world) == before && world.map.moves.is_empty());
-    world.ailing.clear();
+    world.bad_disks.clear();
     world.settle();
     world.expect_balance();
 }
 
 #[test]
 fn a_repair_does_not_wait_for_a_newcomer_that_has_fallen_silent() {
-    let mut world = World::new(5, 0);
+    let mut world = SimulatedCluster::new(5, 0);
     world.add_index(1, 2);
-    let shard = world.map.subjects().last().expect("there is a shard");
-    world.lose(world.nodes.iter().position(|node| *node == world.map.holders(shard)[0]).unwrap());
-    let survey = world.survey();
-    steer(&mut world.map, &survey);
-    world.down.insert(world.map.stage(shard).expect("a repair has begun").guest());
+    let shard = world.map.replica_groups().last().expect("there is a shard");
+    world.lose(
+        world.nodes.iter().position(|node| *node == world.map.replica_nodes(shard)[0]).unwrap(),
+    );
+    let node_reports = world.node_reports();
+    update_placement(&mut world.map, &node_reports);
+    world.down.insert(world.map.stage(shard).expect("a repair has begun").moving_node());
     world.settle();
     assert_eq!(world.live_copies(shard), 3);
 }
@@ -366,19 +398,19 @@ fn a_repair_does_not_wait_for_a_newcomer_that_has_fallen_silent() {
 #[test]
 fn a_node_that_is_down_is_a_last_resort_and_never_leads() {
     for (nodes, held) in [(4, 0), (3, 6)] {
-        let mut world = World::new(nodes, 0);
+        let mut world = SimulatedCluster::new(nodes, 0);
         world.down.insert(world.nodes[1]);
         world.add_index(6, 2);
-        let shards = &world.map.layouts[&Generation(1)].shards;
+        let shards = &world.map.routings[&Generation(1)].shards;
         assert_eq!(shards.iter().flatten().filter(|&&node| !world.is_up(node)).count(), held);
-        assert!(shards.iter().all(|holders| world.is_up(holders[0])));
+        assert!(shards.iter().all(|replica_nodes| world.is_up(replica_nodes[0])));
     }
 }
 
 #[test]
 fn about_a_third_of_the_nodes_cover_an_index_however_the_cluster_came_to_be() {
     for (first, step) in [(40, 1), (3, 1), (3, 37), (10, 10), (20, 20), (39, 1)] {
-        let mut world = World::new(first, 0);
+        let mut world = SimulatedCluster::new(first, 0);
         world.add_index(60, 2);
         let mut copied = 0;
         while world.nodes.len() < 40 {
@@ -401,17 +433,21 @@ fn about_a_third_of_the_nodes_cover_an_index_however_the_cluster_came_to_be() {
 #[test]
 fn in_a_large_cluster_few_nodes_lead_and_a_node_that_is_down_changes_none() {
     for (first, zones) in [(40, 0), (40, 3), (3, 0), (20, 0)] {
-        let mut world = World::new(first, zones);
+        let mut world = SimulatedCluster::new(first, zones);
         world.add_index(60, 2);
         (first..40).for_each(|_| world.add_node());
         world.settle();
-        let leaders = |world: &World| -> Vec<_> {
-            world.map.layouts[&Generation(1)].shards.iter().map(|holders| holders[0]).collect()
+        let leaders = |world: &SimulatedCluster| -> Vec<_> {
+            world.map.routings[&Generation(1)]
+                .shards
+                .iter()
+                .map(|replica_nodes| replica_nodes[0])
+                .collect()
         };
         let before = leaders(&world);
         let leading: BTreeSet<_> = before.iter().copied().collect();
         println!("from {first} nodes in {zones} zones: {} lead", leading.len());
-        assert!((leaders::MAX_LEADING_NODES..=20).contains(&leading.len()));
+        assert!((leader_balance::MAX_LEADING_NODES..=20).contains(&leading.len()));
         for node in world.nodes.clone() {
             world.down = [node].into();
             world.settle();
@@ -423,14 +459,14 @@ fn in_a_large_cluster_few_nodes_lead_and_a_node_that_is_down_changes_none() {
 #[test]
 fn the_nodes_of_a_new_index_are_equally_busy_and_share_the_work_of_one_that_is_down() {
     for (nodes, zones) in [(5, 0), (40, 0), (40, 3)] {
-        let mut world = World::new(nodes, zones);
+        let mut world = SimulatedCluster::new(nodes, zones);
         world.add_index((nodes as u16 * 3).div_ceil(2), 2);
-        let Spread { asked, busiest, loyalty } = world.cover(None);
+        let LoadSpread { asked, busiest, affinity } = world.cover(None);
         let worst = world.cover(world.serving().pop()).busiest;
         println!(
-            "{nodes} nodes, {zones} zones: {asked} asked, {loyalty} loyal, {busiest} or {worst}"
+            "{nodes} nodes, {zones} zones: {asked} asked, {affinity} loyal, {busiest} or {worst}"
         );
-        assert!(asked < nodes as f32 / 3.0 + 2.0 && loyalty > 0.92);
+        assert!(asked < nodes as f32 / 3.0 + 2.0 && affinity > 0.92);
         assert!(busiest < 1.12 && worst < 1.35);
     }
 }

@@ -51,10 +51,10 @@ const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
 /// Watches the searches that one node has received, and decides on new ones.
 pub struct AdmissionControl {
     cores: usize,
-    state: Mutex<State>,
+    state: Mutex<AdmissionState>,
 }
 
-struct State {
+struct AdmissionState {
     in_progress: usize,
     /// When a search last succeeded, or when one arrived at a node that had very few.
     last_progress: Instant,
@@ -64,11 +64,11 @@ struct State {
 }
 
 /// Counts a search as in progress until it is dropped.
-struct InProgress<'a>(&'a AdmissionControl);
+struct InProgressGuard<'a>(&'a AdmissionControl);
 
 impl AdmissionControl {
     pub fn new(cores: usize) -> Self {
-        let state = State {
+        let state = AdmissionState {
             in_progress: 0,
             last_progress: Instant::now(),
             allowance: Duration::ZERO,
@@ -79,7 +79,7 @@ impl AdmissionControl {
 
     /// Runs a search. Its wait for a snapshot must be part of `search`, or stalls go unnoticed.
     pub async fn track<T>(&self, search: impl Future<Output = Result<T>>) -> Result<T> {
-        let _in_progress = InProgress::begin(self);
+        let _in_progress = InProgressGuard::begin(self);
         search.await.inspect(|_| self.state.lock().record_progress(Instant::now()))
     }
 
@@ -112,7 +112,7 @@ impl AdmissionControl {
     }
 }
 
-impl State {
+impl AdmissionState {
     fn has_refused_within(&self, time: Duration, now: Instant) -> bool {
         self.last_refusal.is_some_and(|at| now < at + time)
     }
@@ -133,18 +133,18 @@ impl State {
     }
 }
 
-impl<'a> InProgress<'a> {
+impl<'a> InProgressGuard<'a> {
     fn begin(control: &'a AdmissionControl) -> Self {
         let mut state = control.state.lock();
         if state.in_progress < MIN_STALLED_SEARCHES {
             state.record_progress(Instant::now());
         }
         state.in_progress += 1;
-        InProgress(control)
+        InProgressGuard(control)
     }
 }
 
-impl Drop for InProgress<'_> {
+impl Drop for InProgressGuard<'_> {
     fn drop(&mut self) {
         self.0.state.lock().in_progress -= 1;
     }
@@ -213,7 +213,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn after_a_stall_a_slow_node_may_have_a_longer_queue_than_the_stall() {
         let control = AdmissionControl::new(1);
-        let _waiting: Vec<_> = (0..100).map(|_| InProgress::begin(&control)).collect();
+        let _waiting: Vec<_> = (0..100).map(|_| InProgressGuard::begin(&control)).collect();
         tokio::time::advance(Duration::from_secs(1)).await;
         control.track(async { Ok(()) }).await.unwrap();
         assert!(control.admit(|| Duration::from_secs(2)).is_ok());
@@ -222,16 +222,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_slow_search_is_not_a_stall() {
         let control = AdmissionControl::new(1);
-        let _slow = InProgress::begin(&control);
+        let _slow = InProgressGuard::begin(&control);
         tokio::time::advance(Duration::from_secs(2)).await;
-        let _flood: Vec<_> = (0..100).map(|_| InProgress::begin(&control)).collect();
+        let _flood: Vec<_> = (0..100).map(|_| InProgressGuard::begin(&control)).collect();
         assert!(control.admit(|| BURST_DELAYS.end).is_err());
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_gaps_that_refusals_leave_are_not_stalls() {
         let control = AdmissionControl::new(1);
-        let _waiting: Vec<_> = (0..100).map(|_| InProgress::begin(&control)).collect();
+        let _waiting: Vec<_> = (0..100).map(|_| InProgressGuard::begin(&control)).collect();
         for _ in 0..20 {
             assert!(control.admit(|| BURST_DELAYS.end).is_err());
             tokio::time::advance(3 * MIN_STALL).await;

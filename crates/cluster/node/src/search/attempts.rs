@@ -23,74 +23,75 @@ use snapdex_protocol::MemberId;
 use tokio::time::{Instant, sleep};
 
 use super::contexts::ContextId;
-use super::costs::{ReplicaCosts, UNPROMISING};
-use super::leaf::{AttemptId, LeafError, LeafRequest, LeafResponse, Work};
-use super::loads::Stall;
+use super::leaf::{AttemptId, LeafError, LeafRequest, LeafResponse, LeafWork};
+use super::node_loads::HedgeReason;
 use super::plan::SearchPlan;
-use super::selection::Selected;
+use super::replica_costs::{ReplicaCosts, UNAVAILABLE_WAIT};
+use super::replica_selection::SelectedNode;
 
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// An attempt is left behind when it has taken so many times as long as the others of its round.
 const LEFT_BEHIND_FACTOR: u32 = 4;
 
 /// The shards that one node searches, with the name under which it keeps state between rounds.
-pub struct Assignment {
+pub struct LeafAssignment {
     context: ContextId,
     node: MemberId,
     shards: Vec<u16>,
 }
 
 /// The responses that together cover one assignment's shards, each with the assignment that gave it.
-pub type Responses = Vec<(Arc<Assignment>, LeafResponse)>;
+pub type Responses = Vec<(Arc<LeafAssignment>, LeafResponse)>;
 
 /// One sending of an assignment to its node.
-struct Attempt {
+struct LeafAttempt {
     id: AttemptId,
-    assignment: Arc<Assignment>,
+    assignment: Arc<LeafAssignment>,
     sent: Instant,
 }
 
 /// The attempts of one round.
-struct Attempts<'a> {
+struct RoundAttempts<'a> {
     plan: &'a SearchPlan<'a>,
-    work: &'a Work,
+    work: &'a LeafWork,
     /// How many leaves the round began with.
     leaves: usize,
-    finished: Mutex<Finished>,
+    finished: Mutex<FinishedAttempts>,
 }
 
 /// Sums over the attempts that have succeeded.
 #[derive(Clone, Copy, Default)]
-struct Finished {
+struct FinishedAttempts {
     attempts: u32,
     shards: u32,
     took: Duration,
 }
 
-impl Assignment {
-    pub fn new(Selected { node, shards }: Selected) -> Arc<Assignment> {
-        Arc::new(Assignment { context: ContextId::random(), node, shards })
+impl LeafAssignment {
+    pub fn new(SelectedNode { node, shards }: SelectedNode) -> Arc<LeafAssignment> {
+        Arc::new(LeafAssignment { context: ContextId::random(), node, shards })
     }
 }
 
 /// Has `work` done over the shards of each assignment, and returns the responses in the same order.
 pub async fn run(
     plan: &SearchPlan<'_>,
-    work: &Work,
-    assignments: Vec<Arc<Assignment>>,
+    work: &LeafWork,
+    assignments: Vec<Arc<LeafAssignment>>,
 ) -> Result<Vec<Responses>, LeafError> {
-    let attempts = Attempts { plan, work, leaves: assignments.len(), finished: Mutex::default() };
+    let attempts =
+        RoundAttempts { plan, work, leaves: assignments.len(), finished: Mutex::default() };
     try_join_all(assignments.into_iter().map(|assignment| attempts.run(assignment, &[]))).await
 }
 
-impl Attempts<'_> {
+impl RoundAttempts<'_> {
     /// Has an assignment carried out by its own node, or else by any that has not been `tried`.
     async fn run(
         &self,
-        assignment: Arc<Assignment>,
+        assignment: Arc<LeafAssignment>,
         tried: &[MemberId],
     ) -> Result<Responses, LeafError> {
-        let attempt = Attempt { id: AttemptId::random(), assignment, sent: Instant::now() };
+        let attempt = LeafAttempt { id: AttemptId::random(), assignment, sent: Instant::now() };
         let mut original = pin!(self.send(&attempt));
         let tried = || [tried, &[attempt.assignment.node]].concat();
         let backups = loop {
@@ -114,20 +115,20 @@ impl Attempts<'_> {
         }
     }
 
-    async fn send(&self, attempt: &Attempt) -> Result<Responses, LeafError> {
-        let Assignment { context, node, ref shards } = *attempt.assignment;
+    async fn send(&self, attempt: &LeafAttempt) -> Result<Responses, LeafError> {
+        let LeafAssignment { context, node, ref shards } = *attempt.assignment;
         let plan = self.plan;
         let request = LeafRequest {
             attempt: attempt.id,
             context,
-            generation: plan.layout.generation,
+            generation: plan.routing.generation,
             shards: shards.clone(),
             snapshot: plan.snapshot.clone(),
             age: plan.request.deadline.age(),
             work: self.work.clone(),
         };
         let response = plan.leaves.search(node, request, plan.request, || plan.text()).await;
-        let response = response.map_err(|error| plan.failures.record(plan.layout, node, error))?;
+        let response = response.map_err(|error| plan.failures.record(plan.routing, node, error))?;
 
         let took = attempt.sent.elapsed();
         plan.leaves.loads.record_latency(took);
@@ -141,11 +142,12 @@ impl Attempts<'_> {
 
     fn run_backups(
         &self,
-        backups: Vec<Selected>,
+        backups: Vec<SelectedNode>,
         tried: Vec<MemberId>,
     ) -> BoxFuture<'_, Result<Responses, LeafError>> {
         let running = async move {
-            let each = backups.into_iter().map(|backup| self.run(Assignment::new(backup), &tried));
+            let each =
+                backups.into_iter().map(|backup| self.run(LeafAssignment::new(backup), &tried));
             Ok(try_join_all(each).await?.into_iter().flatten().collect())
         };
         running.boxed()
@@ -154,7 +156,7 @@ impl Attempts<'_> {
     /// Has other nodes take over after an error, unless a whole new selection would do better.
     async fn retry(
         &self,
-        failed: &Attempt,
+        failed: &LeafAttempt,
         tried: Vec<MemberId>,
         error: LeafError,
     ) -> Result<Responses, LeafError> {
@@ -163,7 +165,7 @@ impl Attempts<'_> {
         }
         self.plan.leaves.retries.inc();
         let shards = &failed.assignment.shards;
-        let backups = ReplicaCosts::new(self.plan, &tried).backups(shards, UNPROMISING);
+        let backups = ReplicaCosts::new(self.plan, &tried).backups(shards, UNAVAILABLE_WAIT);
         let backups = backups.filter(|backups| self.can_use(backups)).ok_or(error)?;
         self.run_backups(backups, tried).await
     }
@@ -171,14 +173,14 @@ impl Attempts<'_> {
     /// Backups to race against an attempt that has stalled, or an error if only a new selection can help.
     fn hedge(
         &self,
-        stalled: &Attempt,
-        stall: Stall,
+        stalled: &LeafAttempt,
+        stall: HedgeReason,
         tried: &[MemberId],
-    ) -> Result<Option<Vec<Selected>>, LeafError> {
-        let Assignment { node, ref shards, .. } = *stalled.assignment;
-        let SearchPlan { leaves, layout, failures, .. } = self.plan;
+    ) -> Result<Option<Vec<SelectedNode>>, LeafError> {
+        let LeafAssignment { node, ref shards, .. } = *stalled.assignment;
+        let SearchPlan { leaves, routing, failures, .. } = self.plan;
         let waited = stalled.sent.elapsed();
-        if stall == Stall::Blocked {
+        if stall == HedgeReason::Blocked {
             leaves.loads.record_delay(node, 2 * waited);
         }
         let backups = ReplicaCosts::new(self.plan, tried).backups(shards, waited);
@@ -188,17 +190,17 @@ impl Attempts<'_> {
         leaves.hedges.inc();
         match self.can_use(&backups) {
             true => Ok(Some(backups)),
-            false => Err(failures.record(layout, node, LeafError::Behind(shards.clone()))),
+            false => Err(failures.record(routing, node, LeafError::Behind(shards.clone()))),
         }
     }
 
     /// A whole search cannot be divided among several nodes.
-    fn can_use(&self, backups: &[Selected]) -> bool {
-        backups.len() == 1 || matches!(self.work, Work::Round { .. })
+    fn can_use(&self, backups: &[SelectedNode]) -> bool {
+        backups.len() == 1 || matches!(self.work, LeafWork::Round { .. })
     }
 
     /// Ends when an attempt is later than most, and is either left behind or not known to be running.
-    async fn stalls(&self, attempt: &Attempt) -> Stall {
+    async fn stalls(&self, attempt: &LeafAttempt) -> HedgeReason {
         let leaves = self.plan.leaves;
         let node = attempt.assignment.node;
         if self.leaves == 1 && node == leaves.me && leaves.local.is_running(attempt.id) {
@@ -212,24 +214,24 @@ impl Attempts<'_> {
                 continue;
             }
             if !leaves.is_running(node, attempt.id, interval).await {
-                return Stall::Blocked;
+                return HedgeReason::Blocked;
             }
             if finished.have_left_behind(attempt) {
-                return Stall::Slow;
+                return HedgeReason::Slow;
             }
             interval = (2 * interval).min(MAX_CHECK_INTERVAL);
         }
     }
 }
 
-impl Finished {
+impl FinishedAttempts {
     /// Whether they are about half of so many leaves. Half of one is none.
     fn are_half_of(self, leaves: usize) -> bool {
         self.attempts as usize >= leaves / 2
     }
 
     /// Whether they took far less than `attempt` has, even allowing for their size.
-    fn have_left_behind(self, attempt: &Attempt) -> bool {
+    fn have_left_behind(self, attempt: &LeafAttempt) -> bool {
         let shards = attempt.assignment.shards.len() as u32;
         let usual = || (self.took / self.attempts).max(self.took / self.shards.max(1) * shards);
         self.attempts > 0 && attempt.sent.elapsed() > LEFT_BEHIND_FACTOR * usual()
@@ -242,12 +244,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_attempt_is_left_behind_only_by_most_others_and_by_far() {
-        let assignment = Assignment::new(Selected { node: MemberId(1), shards: vec![0, 1, 2, 3] });
-        let attempt = Attempt { id: AttemptId::random(), assignment, sent: Instant::now() };
+        let assignment =
+            LeafAssignment::new(SelectedNode { node: MemberId(1), shards: vec![0, 1, 2, 3] });
+        let attempt = LeafAttempt { id: AttemptId::random(), assignment, sent: Instant::now() };
         sleep(Duration::from_millis(100)).await;
         let is_left = |attempts: u32, shards_each: u32, millis_each| {
             let took = attempts * Duration::from_millis(millis_each);
-            let finished = Finished { attempts, shards: attempts * shards_each, took };
+            let finished = FinishedAttempts { attempts, shards: attempts * shards_each, took };
             finished.are_half_of(14) && finished.have_left_behind(&attempt)
         };
         assert!(is_left(7, 4, 20));

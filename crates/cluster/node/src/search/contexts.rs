@@ -39,9 +39,9 @@ pub struct SearchContext {
 }
 
 /// The searches on this node that are between rounds.
-pub struct SearchContexts(Mutex<Store<SearchContext>>);
+pub struct SearchContexts(Mutex<ContextStore<SearchContext>>);
 
-struct Store<T> {
+struct ContextStore<T> {
     /// With their sizes: those put since the last sweep, and those from before it.
     ages: [HashMap<ContextId, (T, usize)>; 2],
     room_bytes: usize,
@@ -56,7 +56,7 @@ impl ContextId {
 
 impl SearchContexts {
     pub fn new(cores: usize) -> SearchContexts {
-        SearchContexts(Mutex::new(Store::new(ROOM_BYTES_PER_CORE * cores)))
+        SearchContexts(Mutex::new(ContextStore::new(ROOM_BYTES_PER_CORE * cores)))
     }
 
     /// Keeps a context, if there is room.
@@ -80,9 +80,9 @@ impl SearchContexts {
 }
 
 /// What it gives up is returned, to be dropped once the lock is free.
-impl<T> Store<T> {
+impl<T> ContextStore<T> {
     fn new(room_bytes: usize) -> Self {
-        Store { ages: Default::default(), room_bytes }
+        ContextStore { ages: Default::default(), room_bytes }
     }
 
     fn put(&mut self, id: ContextId, kept: T, size_bytes: usize) -> Option<T> {
@@ -114,7 +114,7 @@ mod tests {
 
     #[test]
     fn the_room_is_bounded_and_comes_back() {
-        let (mut store, ids) = (Store::new(100), [(); 3].map(|()| ContextId::random()));
+        let (mut store, ids) = (ContextStore::new(100), [(); 3].map(|()| ContextId::random()));
         assert_eq!([0, 1, 2].map(|at| store.put(ids[at], at, 40)), [None, None, Some(2)]);
         assert!(store.sweep().is_empty());
         assert_eq!([store.take(ids[0]), store.take(ids[0])], [Some(0), None]);

@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
 use snapdex_mvcc::{Generation, Snapshot};
-use snapdex_protocol::map::{ClusterMap, Layout};
-use snapdex_protocol::to_database::Grant;
+use snapdex_protocol::map::{ClusterMap, IndexRouting};
+use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_protocol::{Channel, MemberId, Network, Router};
 use snapdex_query::Body;
 use snapdex_runtime::memory::MemoryBudget;
@@ -16,37 +16,37 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::admission::AdmissionControl;
-use super::costs::ReplicaCosts;
 use super::leaf::{
     Cancel, IsRunning, Leaf, LeafError, LeafResponse, RemoteLeafRequest, SearchResources,
 };
-use super::leaves::{Busy, Leaves};
+use super::leaf_client::{BusyNotice, LeafClient};
 use super::plan::SearchPlan;
+use super::replica_costs::ReplicaCosts;
 use super::request::{BoundRequest, Response};
 use super::{Deadline, out_of_memory, root};
-use crate::database::Database;
-use crate::lease::InFlight;
+use crate::database::DatabaseClient;
+use crate::lease::SearchLease;
 use crate::metrics::Metrics;
-use crate::shards::Shards;
+use crate::shards::LocalReplicas;
 
 /// A limit, since an index that the nodes have lost looks dropped every time.
-const REBUILDS_OUTLIVED: usize = 8;
+const MAX_REBUILD_RETRIES: usize = 8;
 
 /// How long this node's map may lag another coordinator's before a leaf request is handed back.
-const MAP_PATIENCE: Duration = Duration::from_millis(200);
+const MAP_TIMEOUT: Duration = Duration::from_millis(200);
 /// How often a search that waits for the database looks whether there is any hope.
 const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Coordinates the searches that arrive at this node.
 pub struct Coordinator {
     pub network: Network,
-    pub database: Database,
+    pub database: DatabaseClient,
     pub map: watch::Receiver<Arc<ClusterMap>>,
-    pub in_flight: InFlight,
+    pub lease: SearchLease,
     pub admission: AdmissionControl,
     /// For the bodies of requests, the replies that are gathered for them, and their responses.
     pub request_memory: MemoryBudget,
-    leaves: Leaves,
+    leaves: LeafClient,
     restarts: Counter,
 }
 
@@ -54,28 +54,28 @@ impl Coordinator {
     pub fn new(
         me: MemberId,
         network: Network,
-        database: Database,
+        database: DatabaseClient,
         map: watch::Receiver<Arc<ClusterMap>>,
-        shards: Arc<Shards>,
+        shards: Arc<LocalReplicas>,
         resources: SearchResources,
         metrics: &Metrics,
     ) -> std::io::Result<Coordinator> {
-        let leaves = Leaves {
+        let leaves = LeafClient {
             me,
             network: network.on(Channel::Search),
             local: Leaf::new(shards, resources, metrics.search_stages.clone())?,
             loads: Default::default(),
-            distances: Default::default(),
+            round_trips: Default::default(),
             hedges: metrics.hedges.clone(),
             retries: metrics.retries.clone(),
             rounds: metrics.rounds.clone(),
-            requests: metrics.shares.clone(),
+            requests: metrics.leaf_requests.clone(),
         };
         Ok(Coordinator {
             network,
             database,
             map,
-            in_flight: InFlight::default(),
+            lease: SearchLease::default(),
             admission: AdmissionControl::new(resources.cores),
             request_memory: MemoryBudget::new(resources.request_bytes / 2),
             leaves,
@@ -94,13 +94,13 @@ impl Coordinator {
             })
             .request_with(self, async |this, IsRunning(id)| this.leaves.local.is_running(id))
             .message(move |Cancel(id)| cancelling.leaves.local.cancel(id))
-            .message(move |Busy { node, report }| listening.leaves.loads.record(node, report))
+            .message(move |BusyNotice { node, report }| listening.leaves.loads.record(node, report))
     }
 
     async fn serve(&self, remote: RemoteLeafRequest) -> Result<LeafResponse, LeafError> {
-        let layout = self.layout(remote.request.generation, Deadline::after(Some(MAP_PATIENCE)));
+        let routing = self.routing(remote.request.generation, Deadline::after(Some(MAP_TIMEOUT)));
         let _memory = self.request_memory.reserve(remote.body.len()).map_err(out_of_memory)?;
-        self.leaves.local.serve(remote, async { layout.await.ok() }).await
+        self.leaves.local.serve(remote, async { routing.await.ok() }).await
     }
 
     /// How this node's caches are doing.
@@ -114,8 +114,11 @@ impl Coordinator {
     }
 
     /// Does what searches need doing between them. It never ends.
-    pub async fn keep_house(&self) {
-        tokio::join!(self.leaves.keep_in_touch(), self.leaves.local.shared.contexts.sweep());
+    pub async fn run_background_tasks(&self) {
+        tokio::join!(
+            self.leaves.exchange_load_reports(),
+            self.leaves.local.shared.contexts.sweep()
+        );
     }
 
     /// Reads a search's body.
@@ -131,7 +134,7 @@ impl Coordinator {
         body: &Body,
         deadline: Deadline,
     ) -> Result<Response> {
-        let searching = pin!(outliving_rebuilds(|| self.search_once(index, body, deadline)));
+        let searching = pin!(retry_across_rebuilds(|| self.search_once(index, body, deadline)));
         self.admission.track(searching).await
     }
 
@@ -142,12 +145,14 @@ impl Coordinator {
         deadline: Deadline,
     ) -> Result<Response> {
         let Some(pit) = body.pit()? else { return self.search_fresh(index, body, deadline).await };
-        let grant = self.grant(self.database.resolve(&pit.id, pit.keep_alive), deadline).await?;
-        let has_own_writes = grant.snapshot.own.is_some();
-        let response = self.search_granted(index, body, grant, deadline).await?;
+        let search_snapshot = self
+            .wait_for_snapshot(self.database.resolve(&pit.id, pit.keep_alive), deadline)
+            .await?;
+        let has_own_writes = search_snapshot.snapshot.own.is_some();
+        let response = self.search_with_snapshot(index, body, search_snapshot, deadline).await?;
         if has_own_writes {
             // The writer may have ended during the search, and shards may have forgotten it.
-            self.grant(self.database.resolve(&pit.id, None), deadline).await?;
+            self.wait_for_snapshot(self.database.resolve(&pit.id, None), deadline).await?;
         }
         Ok(response)
     }
@@ -160,9 +165,9 @@ impl Coordinator {
         deadline: Deadline,
     ) -> Result<Response> {
         loop {
-            let _hold = self.in_flight.hold();
-            let grant = self.grant(self.database.fresh(), deadline).await?;
-            match self.search_granted(index, body, grant, deadline).await {
+            let _hold = self.lease.hold();
+            let search_snapshot = self.wait_for_snapshot(self.database.fresh(), deadline).await?;
+            match self.search_with_snapshot(index, body, search_snapshot, deadline).await {
                 Err(error) if error.kind == ErrorKind::SnapshotClosed => _ = self.restarts.inc(),
                 outcome => return outcome,
             }
@@ -170,18 +175,18 @@ impl Coordinator {
     }
 
     /// A node that is cut off says so, since the client would do better at any other.
-    async fn grant(
+    async fn wait_for_snapshot(
         &self,
-        call: impl Future<Output = Result<Grant>>,
+        call: impl Future<Output = Result<SearchSnapshot>>,
         deadline: Deadline,
-    ) -> Result<Grant> {
+    ) -> Result<SearchSnapshot> {
         let asked = Instant::now();
         let mut call = pin!(call);
         loop {
             let until = deadline.instant().min(Instant::now() + CUT_OFF_INTERVAL);
-            if let Ok(grant) = timeout_at(until, &mut call).await {
+            if let Ok(search_snapshot) = timeout_at(until, &mut call).await {
                 self.leaves.local.shared.stages.snapshot.observe(asked.elapsed().as_secs_f64());
-                return grant;
+                return search_snapshot;
             } else if deadline.has_passed() {
                 return deadline.database(call).await;
             } else if self.leaves.is_cut_off() {
@@ -192,18 +197,18 @@ impl Coordinator {
         }
     }
 
-    async fn search_granted(
+    async fn search_with_snapshot(
         &self,
         index: Option<&str>,
         body: &Body,
-        grant: Grant,
+        search_snapshot: SearchSnapshot,
         deadline: Deadline,
     ) -> Result<Response> {
-        let index = index.or(grant.pinned_index.as_deref()).ok_or_else(|| {
+        let index = index.or(search_snapshot.pinned_index.as_deref()).ok_or_else(|| {
             ErrorKind::Invalid.because("name one index in the path, as in /listings/_search")
         })?;
-        let generation = grant.generation(index)?;
-        self.search_at(generation, body, grant.into_snapshot(generation), deadline).await
+        let generation = search_snapshot.generation(index)?;
+        self.search_at(generation, body, search_snapshot.into_snapshot(generation), deadline).await
     }
 
     /// Searches a generation at a snapshot that is known to be open.
@@ -214,14 +219,14 @@ impl Coordinator {
         snapshot: Snapshot,
         deadline: Deadline,
     ) -> Result<Response> {
-        let mut layout = self.layout(generation, deadline).await?;
+        let mut routing = self.routing(generation, deadline).await?;
         let now_micros = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as i64);
         let caches = self.leaves.local.shared.caches.clone();
         let request =
-            Arc::new(BoundRequest::new(body, layout.clone(), now_micros, deadline, caches)?);
+            Arc::new(BoundRequest::new(body, routing.clone(), now_micros, deadline, caches)?);
         let snapshot = Arc::new(snapshot);
         loop {
-            let plan = SearchPlan::new(&self.leaves, &layout, body, &request, snapshot.clone());
+            let plan = SearchPlan::new(&self.leaves, &routing, body, &request, snapshot.clone());
             let costs = ReplicaCosts::new(&plan, &[]);
             let selection = costs.select(&plan.shards);
             // A writer holds row locks while it searches, and would have to roll back if refused.
@@ -230,36 +235,44 @@ impl Coordinator {
             }
             let running = root::run(&plan, selection, || {
                 let map = self.map.borrow();
-                map.layouts.get(&generation).is_none_or(|now| now.shards != layout.shards)
+                map.routings.get(&generation).is_none_or(|now| now.shards != routing.shards)
             });
             match timeout_at(deadline.instant(), running)
                 .await
                 .map_err(|_| plan.timeout_error())??
             {
                 Some(response) => return Ok(response),
-                None => layout = self.layout(generation, deadline).await?,
+                None => routing = self.routing(generation, deadline).await?,
             }
         }
     }
 
     /// The generation that serves `index` now.
-    pub async fn present_layout(&self, index: &str, deadline: Deadline) -> Result<Arc<Layout>> {
+    pub async fn present_routing(
+        &self,
+        index: &str,
+        deadline: Deadline,
+    ) -> Result<Arc<IndexRouting>> {
         let attempt = || async move {
-            let grant = deadline.database(self.database.fresh()).await?;
-            self.layout(grant.generation(index)?, deadline).await
+            let search_snapshot = deadline.database(self.database.fresh()).await?;
+            self.routing(search_snapshot.generation(index)?, deadline).await
         };
-        outliving_rebuilds(attempt).await
+        retry_across_rebuilds(attempt).await
     }
 
     /// Where a generation lives. This node's copy of the map may need a moment to learn of it.
-    pub async fn layout(&self, generation: Generation, deadline: Deadline) -> Result<Arc<Layout>> {
-        if let Some(layout) = self.map.borrow().layouts.get(&generation) {
-            return Ok(layout.clone());
+    pub async fn routing(
+        &self,
+        generation: Generation,
+        deadline: Deadline,
+    ) -> Result<Arc<IndexRouting>> {
+        if let Some(routing) = self.map.borrow().routings.get(&generation) {
+            return Ok(routing.clone());
         }
         let mut map = self.map.clone();
         let known = timeout_at(deadline.instant(), map.wait_for(|map| map.latest >= generation));
         match known.await {
-            Ok(Ok(map)) => map.layouts.get(&generation).cloned().ok_or_else(dropped),
+            Ok(Ok(map)) => map.routings.get(&generation).cloned().ok_or_else(dropped),
             _ => Err(deadline.missed("this node could not learn where the index lives")),
         }
     }
@@ -267,10 +280,10 @@ impl Coordinator {
 
 /// Repeats `attempt`, which asks the database for a generation, while the map has dropped that one.
 /// One that the database goes on naming was not dropped, but lost.
-async fn outliving_rebuilds<T, F: Future<Output = Result<T>>>(
+async fn retry_across_rebuilds<T, F: Future<Output = Result<T>>>(
     attempt: impl Fn() -> F,
 ) -> Result<T> {
-    for _ in 0..REBUILDS_OUTLIVED {
+    for _ in 0..MAX_REBUILD_RETRIES {
         match attempt().await {
             Err(error) if error == dropped() => {}
             outcome => return outcome,

@@ -1,7 +1,7 @@
 //! A leaf: one node's part of a search, over some of its replicas.
 //!
 //! It waits until each replica proves that it is caught up to the snapshot. Then the request goes to the
-//! [`Scheduler`] as a [`Job`], which makes the views and runs the engine on a search thread.
+//! [`Scheduler`] as a [`LeafJob`], which makes the views and runs the engine on a search thread.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_index::{State, Unproven};
 use snapdex_mvcc::{Generation, ShardId, Snapshot};
 use snapdex_planted_bugs::Bug;
-use snapdex_protocol::map::Layout;
+use snapdex_protocol::map::IndexRouting;
 use snapdex_protocol::{Message, requests};
 use snapdex_query::Memo;
 use snapdex_schema::{Error, ErrorKind, Result};
@@ -23,11 +23,11 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Deadline;
 use super::contexts::{ContextId, SearchContext, SearchContexts};
-use super::loads::LoadReport;
+use super::node_loads::LoadReport;
 use super::request::{BoundRequest, Response};
-use super::scheduler::{CorePermit, Scheduler, Standing};
+use super::scheduler::{CorePermit, Scheduler, SearchPriority};
 use crate::metrics::SearchStages;
-use crate::shards::Shards;
+use crate::shards::LocalReplicas;
 
 /// How long a replica may take to catch up before the root is told to look elsewhere.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(250);
@@ -46,19 +46,19 @@ pub struct LeafRequest {
     pub snapshot: Arc<Snapshot>,
     /// How long ago the search began.
     pub age: Duration,
-    pub work: Work,
+    pub work: LeafWork,
 }
 
 /// What a leaf is to do.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Work {
+pub enum LeafWork {
     /// The whole search, since this is its only leaf.
     Whole,
     /// One round. Only the first may be refused for overload, or the earlier ones would be wasted.
     Round { round: Arc<Round>, is_first: bool },
 }
 
-/// The result of each kind of [`Work`].
+/// The result of each kind of [`LeafWork`].
 #[derive(Serialize, Deserialize)]
 pub enum LeafResponse {
     Whole(Response),
@@ -109,7 +109,7 @@ pub enum RequestSource {
     Local(Arc<BoundRequest>),
     Remote {
         body: Arc<str>,
-        layout: Arc<Layout>,
+        routing: Arc<IndexRouting>,
         now_micros: i64,
         deadline: Deadline,
     },
@@ -127,9 +127,9 @@ pub struct SearchResources {
 
 /// Runs searches over this node's replicas.
 pub struct Leaf {
-    shards: Arc<Shards>,
+    shards: Arc<LocalReplicas>,
     pub scheduler: Scheduler,
-    pub shared: Arc<Shared>,
+    pub shared: Arc<LeafShared>,
     /// The attempts that are past their proofs.
     running: Mutex<HashSet<AttemptId>>,
     /// The attempts of other nodes. Dropping one's sender cancels it.
@@ -137,7 +137,7 @@ pub struct Leaf {
 }
 
 /// What the search threads have in common.
-pub struct Shared {
+pub struct LeafShared {
     pub caches: Arc<Caches>,
     pub memo: Memo,
     pub contexts: SearchContexts,
@@ -145,8 +145,8 @@ pub struct Shared {
 }
 
 /// The part of a request that runs on a search thread.
-struct Job {
-    shared: Arc<Shared>,
+struct LeafJob {
+    shared: Arc<LeafShared>,
     request: LeafRequest,
     source: RequestSource,
     /// One for each shard. They have all been proved.
@@ -157,7 +157,7 @@ struct Job {
 }
 
 /// Counts an attempt as running until it is dropped.
-struct Running<'a>(&'a Leaf, AttemptId);
+struct RunningGuard<'a>(&'a Leaf, AttemptId);
 
 impl AttemptId {
     pub fn random() -> AttemptId {
@@ -181,7 +181,7 @@ impl From<Error> for LeafError {
 
 impl Leaf {
     pub fn new(
-        shards: Arc<Shards>,
+        shards: Arc<LocalReplicas>,
         resources: SearchResources,
         stages: SearchStages,
     ) -> std::io::Result<Self> {
@@ -189,7 +189,7 @@ impl Leaf {
         // One search's groups may take a quarter of what all running searches may.
         let group_bytes = request_bytes / 8;
         let limits = CacheLimits { note_bytes: cache_bytes, group_bytes, ..Default::default() };
-        let shared = Shared {
+        let shared = LeafShared {
             caches: Arc::new(Caches::new(limits)),
             memo: Memo::default(),
             contexts: SearchContexts::new(cores),
@@ -206,7 +206,7 @@ impl Leaf {
 
     /// Whether this node's replica of `shard` is likely to answer promptly.
     pub fn seems_current(&self, shard: ShardId) -> bool {
-        self.shards.get(shard).is_some_and(|hosted| hosted.seems_current())
+        self.shards.get(shard).is_some_and(|handle| handle.seems_current())
     }
 
     /// Whether an attempt is past its proofs, and so needs only a core.
@@ -223,7 +223,7 @@ impl Leaf {
     pub async fn serve(
         &self,
         remote: RemoteLeafRequest,
-        layout: impl Future<Output = Option<Arc<Layout>>>,
+        routing: impl Future<Output = Option<Arc<IndexRouting>>>,
     ) -> Result<LeafResponse, LeafError> {
         let RemoteLeafRequest { request, body, now_micros, timeout } = remote;
         let attempt = request.attempt;
@@ -233,7 +233,7 @@ impl Leaf {
         self.remote.lock().insert(attempt, cancel);
         let searching = async {
             let source =
-                RequestSource::Remote { body, layout: layout.await?, now_micros, deadline };
+                RequestSource::Remote { body, routing: routing.await?, now_micros, deadline };
             Some(self.search(request, source).await)
         };
         let outcome = tokio::select! {
@@ -254,7 +254,7 @@ impl Leaf {
     ) -> Result<LeafResponse, LeafError> {
         let arrived = Instant::now();
         let context = match request.work {
-            Work::Round { is_first: false, .. } => self.shared.contexts.take(request.context),
+            LeafWork::Round { is_first: false, .. } => self.shared.contexts.take(request.context),
             _ => None,
         };
         let states = match &context {
@@ -264,18 +264,19 @@ impl Leaf {
         let queued = Instant::now();
         self.shared.stages.catch_up.observe((queued - arrived).as_secs_f64());
         let shards = request.shards.clone();
-        expect_sound(&shards, &states)?;
-        if matches!(request.work, Work::Whole | Work::Round { is_first: true, .. }) {
+        expect_intact(&shards, &states)?;
+        if matches!(request.work, LeafWork::Whole | LeafWork::Round { is_first: true, .. }) {
             self.scheduler.admit()?;
         }
 
         self.running.lock().insert(request.attempt);
-        let _running = Running(self, request.attempt);
-        let standing = Standing { age: request.age, is_writer: request.snapshot.own.is_some() };
+        let _running = RunningGuard(self, request.attempt);
+        let priority =
+            SearchPriority { age: request.age, is_writer: request.snapshot.own.is_some() };
         let shared = self.shared.clone();
-        let job = Job { shared, request, source, states: states.clone(), context, queued };
-        let response = self.scheduler.run(standing, |permit| job.run(permit)).await;
-        expect_sound(&shards, &states)?;
+        let job = LeafJob { shared, request, source, states: states.clone(), context, queued };
+        let response = self.scheduler.run(priority, |permit| job.run(permit)).await;
+        expect_intact(&shards, &states)?;
         Ok(response?)
     }
 
@@ -286,27 +287,27 @@ impl Leaf {
         let mut behind = Vec::new();
         for &number in &request.shards {
             let shard = ShardId { generation: request.generation, number };
-            let hosted = match self.shards.get(shard) {
-                Some(hosted) => Ok(hosted),
+            let handle = match self.shards.get(shard) {
+                Some(handle) => Ok(handle),
                 None => timeout_at(until, self.shards.wait_for(shard)).await,
             };
-            let proven = match hosted {
-                Ok(hosted) => hosted.proven(&request.snapshot, until).await,
+            let proven = match handle {
+                Ok(handle) => handle.proven(&request.snapshot, until).await,
                 Err(_) => Err(Unproven::Behind),
             };
             match proven {
                 Ok(state) => states.push(state),
                 Err(Unproven::Behind) if Bug::FailedShardLeftOut.is_planted() => {}
                 Err(Unproven::Behind) => behind.push(number),
-                Err(Unproven::Closed) => return Err(refusal(Unproven::Closed).into()),
-                Err(failed) => return Err(LeafError::Broken(number, refusal(failed))),
+                Err(Unproven::Closed) => return Err(proof_error(Unproven::Closed).into()),
+                Err(failed) => return Err(LeafError::Broken(number, proof_error(failed))),
             }
         }
         if behind.is_empty() { Ok(states) } else { Err(LeafError::Behind(behind)) }
     }
 }
 
-impl Job {
+impl LeafJob {
     fn run(self, permit: CorePermit) -> Result<LeafResponse> {
         let began = Instant::now();
         let shared = self.shared.clone();
@@ -317,12 +318,12 @@ impl Job {
     }
 
     fn execute(self, permit: CorePermit) -> Result<LeafResponse> {
-        let Job { shared, request, source, states, context, .. } = self;
+        let LeafJob { shared, request, source, states, context, .. } = self;
         let (bound, views, findings) = match context {
             Some(context) => (context.request, context.views, Some(context.findings)),
             None => (source.bind(&shared)?, views_at(&states, &request.snapshot)?, None),
         };
-        let Work::Round { round, .. } = request.work else {
+        let LeafWork::Round { round, .. } = request.work else {
             return bound.answer(&views, permit).map(LeafResponse::Whole);
         };
         let mut share = bound.share(&views, permit);
@@ -342,19 +343,19 @@ impl Job {
 }
 
 impl RequestSource {
-    fn bind(self, shared: &Shared) -> Result<Arc<BoundRequest>> {
+    fn bind(self, shared: &LeafShared) -> Result<Arc<BoundRequest>> {
         match self {
             RequestSource::Local(request) => Ok(request),
-            RequestSource::Remote { body, layout, now_micros, deadline } => {
+            RequestSource::Remote { body, routing, now_micros, deadline } => {
                 let body = shared.memo.parse(&body)?;
                 let caches = shared.caches.clone();
-                BoundRequest::new(&body, layout, now_micros, deadline, caches).map(Arc::new)
+                BoundRequest::new(&body, routing, now_micros, deadline, caches).map(Arc::new)
             }
         }
     }
 }
 
-impl Drop for Running<'_> {
+impl Drop for RunningGuard<'_> {
     fn drop(&mut self) {
         self.0.running.lock().remove(&self.1);
     }
@@ -365,14 +366,15 @@ fn views_at(states: &[State], snapshot: &Snapshot) -> Result<Vec<View>> {
     for state in states {
         // The replica keeps what it works out for pins and for writers. To charge that to the search
         // would refuse the first search of a writer that has made a very large edit.
-        views
-            .extend(snapdex_runtime::memory::uncharged(|| state.views(snapshot)).map_err(refusal)?);
+        views.extend(
+            snapdex_runtime::memory::uncharged(|| state.views(snapshot)).map_err(proof_error)?,
+        );
     }
     Ok(views)
 }
 
 /// Whatever came of reading a damaged segment is thrown away, and other replicas are tried.
-fn expect_sound(shards: &[u16], states: &[State]) -> Result<(), LeafError> {
+fn expect_intact(shards: &[u16], states: &[State]) -> Result<(), LeafError> {
     if are_sound(states.iter().flat_map(State::segments)) {
         return Ok(());
     }
@@ -380,7 +382,7 @@ fn expect_sound(shards: &[u16], states: &[State]) -> Result<(), LeafError> {
     Err(LeafError::Behind(damaged.map(|(&number, _)| number).collect()))
 }
 
-fn refusal(unproven: Unproven) -> Error {
+fn proof_error(unproven: Unproven) -> Error {
     let kind = match unproven {
         Unproven::Closed => ErrorKind::SnapshotClosed,
         Unproven::Behind | Unproven::Failed(_) => ErrorKind::Unavailable,

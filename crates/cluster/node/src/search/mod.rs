@@ -17,25 +17,25 @@ mod admission;
 mod attempts;
 mod contexts;
 mod coordinator;
-mod costs;
 mod deadline;
-mod distances;
 mod leaf;
-mod leaves;
-mod loads;
+mod leaf_client;
+mod node_loads;
 mod plan;
-mod pruning;
-mod queue;
+mod replica_costs;
+mod replica_selection;
 mod request;
 mod root;
+mod round_trips;
+mod run_queue;
 mod scheduler;
-mod selection;
+mod shard_pruning;
 
 pub use coordinator::Coordinator;
 pub use deadline::Deadline;
 pub use leaf::SearchResources;
 #[cfg(test)]
-pub use selection::tests::{Spread, spread};
+pub use replica_selection::tests::{LoadSpread, spread};
 
 /// The error for a request that a memory budget has refused.
 pub fn out_of_memory(refusal: snapdex_runtime::memory::BudgetExceeded) -> snapdex_schema::Error {

@@ -5,22 +5,22 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use snapdex_mvcc::Snapshot;
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::Layout;
+use snapdex_protocol::map::IndexRouting;
 use snapdex_query::Body;
 use snapdex_schema::Error;
 
 use super::leaf::LeafError;
-use super::leaves::Leaves;
-use super::pruning::shards_to_visit;
+use super::leaf_client::LeafClient;
 use super::request::BoundRequest;
+use super::shard_pruning::shards_to_visit;
 
 /// One search in progress, on the node that received it.
 pub struct SearchPlan<'a> {
-    pub leaves: &'a Leaves,
-    pub layout: &'a Arc<Layout>,
+    pub leaves: &'a LeafClient,
+    pub routing: &'a Arc<IndexRouting>,
     pub request: &'a Arc<BoundRequest>,
     pub snapshot: Arc<Snapshot>,
-    pub failures: Failures,
+    pub failures: FailedReplicas,
     pub shards: Vec<u16>,
     body: &'a Body,
     /// The body as JSON, if another node has needed it.
@@ -29,7 +29,7 @@ pub struct SearchPlan<'a> {
 
 /// The replicas that have failed one search, each as its node and its shard.
 #[derive(Default)]
-pub struct Failures {
+pub struct FailedReplicas {
     /// Oldest first.
     all: Mutex<Vec<(MemberId, u16)>>,
     broken: Mutex<Vec<(MemberId, u16)>>,
@@ -37,19 +37,19 @@ pub struct Failures {
 
 impl<'a> SearchPlan<'a> {
     pub fn new(
-        leaves: &'a Leaves,
-        layout: &'a Arc<Layout>,
+        leaves: &'a LeafClient,
+        routing: &'a Arc<IndexRouting>,
         body: &'a Body,
         request: &'a Arc<BoundRequest>,
         snapshot: Arc<Snapshot>,
     ) -> Self {
         SearchPlan {
             leaves,
-            layout,
+            routing,
             request,
             snapshot,
-            failures: Failures::default(),
-            shards: shards_to_visit(&request.parsed, &layout.definition),
+            failures: FailedReplicas::default(),
+            shards: shards_to_visit(&request.parsed, &routing.definition),
             body,
             text: OnceLock::new(),
         }
@@ -62,7 +62,7 @@ impl<'a> SearchPlan<'a> {
 
     /// The error for when the time is up.
     pub fn timeout_error(&self) -> Error {
-        let name = &self.layout.definition.name;
+        let name = &self.routing.definition.name;
         self.request.deadline.missed(&match self.failures.last_shard() {
             Some(shard) => {
                 format!("no replica of shard {shard} of [{name}] proved that it is caught up")
@@ -72,9 +72,9 @@ impl<'a> SearchPlan<'a> {
     }
 }
 
-impl Failures {
+impl FailedReplicas {
     /// Remembers a leaf's error. It becomes the search's failure if a shard has no replica left.
-    pub fn record(&self, layout: &Layout, node: MemberId, error: LeafError) -> LeafError {
+    pub fn record(&self, routing: &IndexRouting, node: MemberId, error: LeafError) -> LeafError {
         let mut all = self.all.lock();
         match error {
             LeafError::Behind(ref shards) => all.extend(shards.iter().map(|&shard| (node, shard))),
@@ -82,8 +82,9 @@ impl Failures {
                 let mut broken = self.broken.lock();
                 all.push((node, shard));
                 broken.push((node, shard));
-                let mut holders = layout.shards.get(usize::from(shard)).into_iter().flatten();
-                if holders.all(|&holder| broken.contains(&(holder, shard))) {
+                let mut replica_nodes =
+                    routing.shards.get(usize::from(shard)).into_iter().flatten();
+                if replica_nodes.all(|&replica_node| broken.contains(&(replica_node, shard))) {
                     return cause.clone().into();
                 }
             }

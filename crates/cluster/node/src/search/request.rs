@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdex_protocol::map::Layout;
+use snapdex_protocol::map::IndexRouting;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_search::{Answer, Cache, Caches, Envelope, Share};
@@ -19,7 +19,7 @@ pub struct BoundRequest {
     pub now_micros: i64,
     pub deadline: Deadline,
     /// Its replicas may have moved since.
-    layout: Arc<Layout>,
+    routing: Arc<IndexRouting>,
     pit_id: Option<String>,
     caches: Arc<Caches>,
 }
@@ -36,18 +36,18 @@ pub struct Response {
 impl BoundRequest {
     pub fn new(
         body: &Body,
-        layout: Arc<Layout>,
+        routing: Arc<IndexRouting>,
         now_micros: i64,
         deadline: Deadline,
         caches: Arc<Caches>,
     ) -> Result<BoundRequest> {
-        let parsed = Request::parse(body, &layout.definition.mapping, now_micros)?;
+        let parsed = Request::parse(body, &routing.definition.mapping, now_micros)?;
         let pit_id = body.pit()?.map(|pit| pit.id);
-        Ok(BoundRequest { parsed, now_micros, deadline, layout, pit_id, caches })
+        Ok(BoundRequest { parsed, now_micros, deadline, routing, pit_id, caches })
     }
 
     pub fn mapping(&self) -> &Mapping {
-        &self.layout.definition.mapping
+        &self.routing.definition.mapping
     }
 
     /// A share that has yet to do anything.
@@ -64,8 +64,8 @@ impl BoundRequest {
     }
 
     pub fn print(&self, answer: &Answer) -> Response {
-        let index = &self.layout.definition.name;
-        let shards = self.layout.definition.shards;
+        let index = &self.routing.definition.name;
+        let shards = self.routing.definition.shards;
         let took = self.deadline.age();
         let pit_id = self.pit_id.as_deref();
         let envelope = Envelope { index, shards, took, pit_id };
@@ -74,6 +74,6 @@ impl BoundRequest {
     }
 
     fn cache(&self) -> Cache<'_> {
-        self.caches.of_index(self.layout.generation.0, self.layout.definition.caches_counts)
+        self.caches.of_index(self.routing.generation.0, self.routing.definition.caches_counts)
     }
 }

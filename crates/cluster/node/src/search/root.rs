@@ -12,12 +12,12 @@ use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{Gather, Round, Step};
 use tokio::time::{Instant, sleep};
 
-use super::attempts::{self, Assignment};
-use super::costs::ReplicaCosts;
-use super::leaf::{LeafError, LeafResponse, Work};
+use super::attempts::{self, LeafAssignment};
+use super::leaf::{LeafError, LeafResponse, LeafWork};
 use super::plan::SearchPlan;
+use super::replica_costs::ReplicaCosts;
+use super::replica_selection::SelectedNode;
 use super::request::Response;
-use super::selection::Selected;
 use crate::executor::offload_if;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -30,11 +30,11 @@ const LARGE_ROUND_TIME: Duration = Duration::from_millis(25);
 /// it stops with neither if its layout `is_outdated`. It does not watch the time.
 pub async fn run(
     plan: &SearchPlan<'_>,
-    mut selection: Vec<Selected>,
+    mut selection: Vec<SelectedNode>,
     is_outdated: impl Fn() -> bool,
 ) -> Result<Option<Response>> {
     for tries in 1.. {
-        match run_on(plan, selection.into_iter().map(Assignment::new).collect()).await {
+        match run_on(plan, selection.into_iter().map(LeafAssignment::new).collect()).await {
             Ok(response) => return Ok(Some(response)),
             Err(LeafError::Failed(error)) => return Err(error),
             Err(LeafError::Behind(_) | LeafError::Broken(..)) if is_outdated() => break,
@@ -48,10 +48,10 @@ pub async fn run(
 
 async fn run_on(
     plan: &SearchPlan<'_>,
-    mut leaves: Vec<Arc<Assignment>>,
+    mut leaves: Vec<Arc<LeafAssignment>>,
 ) -> Result<Response, LeafError> {
     if leaves.len() == 1 {
-        let mut responses = attempts::run(plan, &Work::Whole, leaves).await?;
+        let mut responses = attempts::run(plan, &LeafWork::Whole, leaves).await?;
         return match responses.pop().and_then(|mut of_leaf| of_leaf.pop()) {
             Some((_, LeafResponse::Whole(response))) => Ok(response),
             _ => Err(unexpected_response().into()),
@@ -77,14 +77,14 @@ async fn run_on(
 async fn run_round(
     plan: &SearchPlan<'_>,
     gather: &mut Gather<'_>,
-    leaves: &mut Vec<Arc<Assignment>>,
+    leaves: &mut Vec<Arc<LeafAssignment>>,
     round: Round,
     is_first: bool,
 ) -> Result<ControlFlow<Response, Round>, LeafError> {
     let asked = gather.asked().to_vec();
     plan.leaves.rounds.inc();
     plan.leaves.requests.inc_by(asked.len() as u64);
-    let work = Work::Round { round: Arc::new(round), is_first };
+    let work = LeafWork::Round { round: Arc::new(round), is_first };
     let assignments = asked.iter().map(|&at| leaves[at].clone()).collect();
     let responses = attempts::run(plan, &work, assignments).await?;
 

@@ -2,13 +2,13 @@
 //!
 //! A search is ordinary blocking code, so it gives way by putting its thread to sleep, at one of the
 //! points where it checks its [`Pace`], and another thread takes the core. A thread that finishes a
-//! search takes the next itself, so a busy node wakes none. The [`Queue`] makes the decisions.
+//! search takes the next itself, so a busy node wakes none. The [`RunQueue`] makes the decisions.
 //!
 //! Waking a thread costs more than a trivial search does. So a new search that a running thread should
 //! get to very soon waits for that thread, even though a core is free.
 //!
 //! The threads are our own, and not a runtime's, because each must be steered to a free core before it is
-//! woken (see [`SpreadThread`]).
+//! woken (see [`ThreadAffinity`]).
 
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -19,15 +19,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use snapdex_runtime::memory::{AllocationMeter, MemoryBudget, Reservation};
-use snapdex_runtime::priority::{Priority, SpreadThread};
+use snapdex_runtime::priority::{Priority, ThreadAffinity};
 use snapdex_schema::{ErrorKind, Result};
 use snapdex_search::Pace;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::loads::LoadReport;
+use super::node_loads::LoadReport;
 use super::out_of_memory;
-use super::queue::{Account, BENCH_PER_CORE, Queue, Ticket, Verdict};
+use super::run_queue::{CpuAccount, LONG_QUEUE_PER_CORE, QueueKey, RunQueue, SliceOutcome};
 
 /// How long a search runs before it may have to give way. A core stands idle while the next thread wakes,
 /// so slices should be long. With one millisecond for each core, some slice still ends every millisecond.
@@ -35,69 +35,69 @@ const SLICE_PER_CORE: Duration = Duration::from_millis(1);
 const MIN_SLICE: Duration = Duration::from_millis(2);
 const MAX_SLICE: Duration = Duration::from_millis(8);
 /// With this many searches asleep, no more give way.
-const ASLEEP_PER_CORE: usize = BENCH_PER_CORE + 8;
+const ASLEEP_PER_CORE: usize = LONG_QUEUE_PER_CORE + 8;
 /// A new search is expected to wait this long at most, to save a wake-up.
 const MAX_EXPECTED_WAIT: Duration = Duration::from_micros(200);
 /// If the search ahead turns out to be long, it is given a free core after this time.
 const MAX_NEEDLESS_WAIT: Duration = Duration::from_micros(500);
 /// How soon a search that is asleep notices that nobody wants it any more.
-const NAP: Duration = Duration::from_millis(100);
+const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Shares a node's cores among searches.
 #[derive(Clone)]
-pub struct Scheduler(Arc<Shared>);
+pub struct Scheduler(Arc<SchedulerShared>);
 
-struct Shared {
-    state: Mutex<State>,
+struct SchedulerShared {
+    state: Mutex<SchedulerState>,
     slice: Duration,
     max_asleep: usize,
     memory: MemoryBudget,
 }
 
-struct State {
-    queue: Queue<Waiter>,
+struct SchedulerState {
+    queue: RunQueue<QueuedSearch>,
     asleep: usize,
-    workers: Vec<Arc<Worker>>,
+    workers: Vec<Arc<SearchThread>>,
     /// The workers that have no job. The one that finished last is at the end, and is used first.
-    idle: Vec<Arc<Worker>>,
+    idle: Vec<Arc<SearchThread>>,
 }
 
-enum Waiter {
-    New(Job),
-    Asleep(Arc<Worker>),
+enum QueuedSearch {
+    New(SearchJob),
+    Asleep(Arc<SearchThread>),
 }
 
 /// One search thread.
-struct Worker {
-    thread: Mutex<SpreadThread>,
+struct SearchThread {
+    thread: Mutex<ThreadAffinity>,
     /// What it is to do, if it has just been taken from the idle ones.
-    job: Mutex<Option<Job>>,
+    job: Mutex<Option<SearchJob>>,
     has_core: Condvar,
 }
 
 /// What gives a search its place in the queue.
 #[derive(Clone, Copy, Default)]
-pub struct Standing {
+pub struct SearchPriority {
     /// How long ago it began.
     pub age: Duration,
     /// Whether it is from a transaction that has written.
     pub is_writer: bool,
 }
 
-struct Job {
-    account: Account,
-    is_unwanted: Arc<AtomicBool>,
+struct SearchJob {
+    account: CpuAccount,
+    is_cancelled: Arc<AtomicBool>,
     work: Box<dyn FnOnce(CorePermit) + Send>,
 }
 
 /// A running search's hold on its core.
-pub struct CorePermit(Rc<Meter>);
+pub struct CorePermit(Rc<PermitState>);
 
-struct Meter {
+struct PermitState {
     scheduler: Scheduler,
-    worker: Arc<Worker>,
-    is_unwanted: Arc<AtomicBool>,
-    account: Cell<Account>,
+    worker: Arc<SearchThread>,
+    is_cancelled: Arc<AtomicBool>,
+    account: Cell<CpuAccount>,
     slice_began: Cell<Instant>,
     /// A search has its thread to itself from start to end, so the thread's allocations are its own.
     allocations: AllocationMeter,
@@ -111,15 +111,15 @@ impl Scheduler {
     /// The threads come and go as they are needed, for as long as the process lasts.
     pub fn new(cores: usize, memory_bytes: usize) -> std::io::Result<Scheduler> {
         let max_asleep = ASLEEP_PER_CORE * cores;
-        let state = Mutex::new(State {
-            queue: Queue::new(cores, Instant::now()),
+        let state = Mutex::new(SchedulerState {
+            queue: RunQueue::new(cores, Instant::now()),
             asleep: 0,
             workers: Vec::new(),
             idle: Vec::new(),
         });
         let memory = MemoryBudget::new(memory_bytes);
         let slice = (SLICE_PER_CORE * cores as u32).clamp(MIN_SLICE, MAX_SLICE);
-        Ok(Scheduler(Arc::new(Shared { state, slice, max_asleep, memory })))
+        Ok(Scheduler(Arc::new(SchedulerShared { state, slice, max_asleep, memory })))
     }
 
     /// The budget that running searches are charged to.
@@ -147,7 +147,7 @@ impl Scheduler {
     /// Runs `work` in its turn. Dropping the future stops it.
     pub async fn run<T: Send + 'static>(
         &self,
-        Standing { age, is_writer }: Standing,
+        SearchPriority { age, is_writer }: SearchPriority,
         work: impl FnOnce(CorePermit) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let cancel = CancelOnDrop(Arc::default());
@@ -158,13 +158,14 @@ impl Scheduler {
             let output = work(permit);
             drop(reply.send((output, allocations.net_bytes())));
         });
-        let mut job = Job { account: Account::aged(age, now), is_unwanted: cancel.0.clone(), work };
+        let mut job =
+            SearchJob { account: CpuAccount::aged(age, now), is_cancelled: cancel.0.clone(), work };
         let is_deferred = {
             let mut state = self.0.state.lock();
             if is_writer {
-                state.queue.favour(&mut job.account, now);
+                state.queue.boost(&mut job.account, now);
             }
-            state.queue.join(job.account.due(), Waiter::New(job), now);
+            state.queue.join(job.account.due(), QueuedSearch::New(job), now);
             let is_deferred = state.queue.will_empty_within(MAX_EXPECTED_WAIT, now);
             if !is_deferred {
                 self.dispatch(&mut state);
@@ -183,22 +184,22 @@ impl Scheduler {
         };
         let failed = |_| ErrorKind::Unavailable.because("the search failed; see the node's log");
         let (output, output_bytes) = outcome.map_err(failed)?;
-        snapdex_runtime::memory::take_over(output_bytes.try_into().unwrap_or(0));
+        snapdex_runtime::memory::charge_received(output_bytes.try_into().unwrap_or(0));
         output
     }
 
     /// Gives any free cores to the searches whose turn it is.
-    fn dispatch(&self, state: &mut State) {
+    fn dispatch(&self, state: &mut SchedulerState) {
         while let Some(waiter) = state.queue.next() {
             self.hand_over(state, waiter);
         }
     }
 
     /// Wakes a thread for a search that the queue has given a core.
-    fn hand_over(&self, state: &mut State, waiter: Waiter) {
+    fn hand_over(&self, state: &mut SchedulerState, waiter: QueuedSearch) {
         let worker = match waiter {
-            Waiter::Asleep(worker) => worker,
-            Waiter::New(job) => {
+            QueuedSearch::Asleep(worker) => worker,
+            QueuedSearch::New(job) => {
                 let Some(worker) = state.idle.pop() else { return self.spawn(state, job) };
                 *worker.job.lock() = Some(job);
                 worker
@@ -208,7 +209,7 @@ impl Scheduler {
         worker.has_core.notify_one();
     }
 
-    fn spawn(&self, state: &mut State, job: Job) {
+    fn spawn(&self, state: &mut SchedulerState, job: SearchJob) {
         let account = job.account;
         let scheduler = self.clone();
         let builder = std::thread::Builder::new().name("search".into());
@@ -220,10 +221,10 @@ impl Scheduler {
     }
 
     /// The life of one thread. It ends when it has had nothing to do for a while, which frees its memory.
-    fn work(&self, first_job: Job) {
+    fn work(&self, first_job: SearchJob) {
         Priority::Search.adopt();
-        let worker = Arc::new(Worker {
-            thread: Mutex::new(SpreadThread::current()),
+        let worker = Arc::new(SearchThread {
+            thread: Mutex::new(ThreadAffinity::current()),
             job: Mutex::default(),
             has_core: Condvar::new(),
         });
@@ -239,9 +240,13 @@ impl Scheduler {
     }
 
     /// Finds more work for a worker that has finished a job, or else retires it.
-    fn next_job(&self, state: &mut MutexGuard<State>, worker: &Arc<Worker>) -> Option<Job> {
+    fn next_job(
+        &self,
+        state: &mut MutexGuard<SchedulerState>,
+        worker: &Arc<SearchThread>,
+    ) -> Option<SearchJob> {
         let next = match state.queue.next() {
-            Some(Waiter::New(job)) => {
+            Some(QueuedSearch::New(job)) => {
                 // The kernel may have moved two busy threads to one core, and would leave them there.
                 let core = worker.thread.lock().core();
                 if state.busy_cores(worker).any(|other| Some(other) == core) {
@@ -256,8 +261,8 @@ impl Scheduler {
             self.hand_over(state, asleep);
         }
         state.idle.push(worker.clone());
-        let has_no_job = |_: &mut State| worker.job.lock().is_none();
-        worker.has_core.wait_while_for(state, has_no_job, snapdex_runtime::memory::PERIOD);
+        let has_no_job = |_: &mut SchedulerState| worker.job.lock().is_none();
+        worker.has_core.wait_while_for(state, has_no_job, snapdex_runtime::memory::FLUSH_INTERVAL);
         let job = worker.job.lock().take();
         if job.is_none() {
             state.idle.retain(|other| !Arc::ptr_eq(other, worker));
@@ -267,26 +272,26 @@ impl Scheduler {
     }
 
     /// Runs a job to its end. Returns what it has been charged, and the time that is still to charge.
-    fn execute(&self, worker: &Arc<Worker>, job: Job) -> (Account, Duration) {
-        let meter = Rc::new(Meter {
+    fn execute(&self, worker: &Arc<SearchThread>, job: SearchJob) -> (CpuAccount, Duration) {
+        let meter = Rc::new(PermitState {
             scheduler: self.clone(),
             worker: worker.clone(),
-            is_unwanted: job.is_unwanted,
+            is_cancelled: job.is_cancelled,
             account: Cell::new(job.account),
             slice_began: Cell::new(Instant::now()),
             allocations: AllocationMeter::start(),
             memory: RefCell::new(self.0.memory.empty_reservation()),
         });
-        if !meter.is_unwanted.load(Relaxed) {
+        if !meter.is_cancelled.load(Relaxed) {
             let _ = catch_unwind(AssertUnwindSafe(|| (job.work)(CorePermit(meter.clone()))));
         }
         (meter.account.get(), meter.slice_began.get().elapsed())
     }
 }
 
-impl State {
+impl SchedulerState {
     /// The cores on which workers other than `worker` are searching.
-    fn busy_cores(&self, worker: &Arc<Worker>) -> impl Iterator<Item = usize> {
+    fn busy_cores(&self, worker: &Arc<SearchThread>) -> impl Iterator<Item = usize> {
         let others = self.workers.iter().filter(move |other| !Arc::ptr_eq(other, worker));
         others.filter_map(|other| other.thread.lock().core())
     }
@@ -297,7 +302,7 @@ impl Pace for CorePermit {
         let meter = &self.0;
         let held_bytes = meter.allocations.net_bytes().try_into().unwrap_or(0);
         meter.memory.borrow_mut().resize(held_bytes).map_err(out_of_memory)?;
-        let is_wanted = || !meter.is_unwanted.load(Relaxed);
+        let is_wanted = || !meter.is_cancelled.load(Relaxed);
         let is_over = meter.slice_began.get().elapsed() >= meter.scheduler.0.slice;
         if is_over && is_wanted() {
             meter.end_slice()?;
@@ -309,35 +314,40 @@ impl Pace for CorePermit {
     }
 }
 
-impl Meter {
+impl PermitState {
     fn end_slice(&self) -> Result<()> {
         let now = Instant::now();
         let mut account = self.account.get();
         let mut state = self.scheduler.0.state.lock();
         let may_wait = state.asleep < self.scheduler.0.max_asleep;
-        let waiter = || Waiter::Asleep(self.worker.clone());
+        let waiter = || QueuedSearch::Asleep(self.worker.clone());
         let slice = now - self.slice_began.get();
-        let verdict = state.queue.charge(&mut account, slice, may_wait, waiter, now);
-        if let Ok(Verdict::Wait(ticket)) = verdict {
+        let slice_outcome = state.queue.charge(&mut account, slice, may_wait, waiter, now);
+        if let Ok(SliceOutcome::Wait(key)) = slice_outcome {
             state.asleep += 1;
-            self.sleep(&mut state, ticket, &mut account);
+            self.sleep(&mut state, key, &mut account);
             state.asleep -= 1;
         }
         drop(state);
         self.worker.thread.lock().start();
         self.account.set(account);
         self.slice_began.set(Instant::now());
-        verdict.map(drop)
+        slice_outcome.map(drop)
     }
 
-    fn sleep(&self, state: &mut MutexGuard<State>, ticket: Ticket, account: &mut Account) {
+    fn sleep(
+        &self,
+        state: &mut MutexGuard<SchedulerState>,
+        key: QueueKey,
+        account: &mut CpuAccount,
+    ) {
         self.worker.thread.lock().stop();
         self.scheduler.dispatch(state);
-        while state.queue.is_waiting(ticket) {
-            if self.is_unwanted.load(Relaxed) {
-                return state.queue.recall(ticket, account);
+        while state.queue.is_waiting(key) {
+            if self.is_cancelled.load(Relaxed) {
+                return state.queue.remove_cancelled(key, account);
             }
-            self.worker.has_core.wait_for(state, NAP);
+            self.worker.has_core.wait_for(state, CANCEL_CHECK_INTERVAL);
         }
         account.resume(Instant::now());
     }
@@ -359,7 +369,7 @@ mod tests {
     async fn endless(scheduler: Scheduler, alive: mpsc::Sender<()>) -> Result<()> {
         let work = move |permit: CorePermit| {
             let began = Instant::now();
-            while began.elapsed() < 3 * super::super::queue::LONG {
+            while began.elapsed() < 3 * super::super::run_queue::LONG {
                 permit.check()?;
             }
             let _ = alive.try_send(());
@@ -367,7 +377,7 @@ mod tests {
                 permit.check()?;
             }
         };
-        scheduler.run(Standing::default(), work).await
+        scheduler.run(SearchPriority::default(), work).await
     }
 
     #[tokio::test]
@@ -380,7 +390,10 @@ mod tests {
         }
         signs.recv().await.unwrap();
         for number in 0..20 {
-            assert_eq!(scheduler.run(Standing::default(), move |_| Ok(number)).await, Ok(number));
+            assert_eq!(
+                scheduler.run(SearchPriority::default(), move |_| Ok(number)).await,
+                Ok(number)
+            );
         }
         drop((reports, alive));
         while signs.recv().await.is_some() {}
@@ -396,15 +409,18 @@ mod tests {
     async fn a_search_that_waited_for_a_running_thread_gets_a_free_core_if_that_one_is_stuck() {
         let scheduler = Scheduler::new(2, usize::MAX).unwrap();
         let (release, released) = std::sync::mpsc::channel();
-        let stuck = scheduler.run(Standing::default(), move |_| Ok(released.recv().unwrap()));
-        let releasing = scheduler.run(Standing::default(), move |_| Ok(release.send(7).is_ok()));
+        let stuck = scheduler.run(SearchPriority::default(), move |_| Ok(released.recv().unwrap()));
+        let releasing =
+            scheduler.run(SearchPriority::default(), move |_| Ok(release.send(7).is_ok()));
         assert_eq!(tokio::join!(biased; stuck, releasing), (Ok(7), Ok(true)));
     }
 
     #[tokio::test]
     async fn a_panic_costs_no_core() {
         let scheduler = Scheduler::new(1, usize::MAX).unwrap();
-        assert!(scheduler.run::<()>(Standing::default(), |_| panic!("on purpose")).await.is_err());
-        assert_eq!(scheduler.run(Standing::default(), |_| Ok(())).await, Ok(()));
+        assert!(
+            scheduler.run::<()>(SearchPriority::default(), |_| panic!("on purpose")).await.is_err()
+        );
+        assert_eq!(scheduler.run(SearchPriority::default(), |_| Ok(())).await, Ok(()));
     }
 }

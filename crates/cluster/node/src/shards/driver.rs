@@ -15,25 +15,25 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use rand::seq::IteratorRandom;
 use snapdex_consensus::{Entry, Event, Events, Group};
-use snapdex_disk::Disk;
+use snapdex_disk::DiskMonitor;
 use snapdex_index::{Cleanup, Done, IndexError, Job, Replica, State};
 use snapdex_mvcc::{FeedBatch, Position, ShardId};
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::{ClusterMap, Subject};
+use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{CleanupStatus, DiskState};
 use snapdex_protocol::to_database::FeedReply;
-use snapdex_protocol::to_node::Applied;
+use snapdex_protocol::to_node::AppliedSerial;
 use snapdex_schema::Mapping;
 use tokio::sync::watch;
 use tokio::task::{JoinError, JoinSet, block_in_place};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::feed::{Inbox, Lull};
-use super::jobs::{JobSlots, Slots};
-use super::rest::{Bell, Rest};
-use super::tails::TailShare;
-use crate::database::Database;
+use super::feed::{EmptyFeedRange, FeedInbox};
+use super::jobs::{JobPool, JobPools};
+use super::linger::{Linger, ReplicaWaker};
+use super::tail_budget::TailBudget;
+use crate::database::DatabaseClient;
 use crate::metrics::Stopwatch;
 
 /// This bounds how much log and feed a restart replays, and so how much of each must be kept.
@@ -44,31 +44,31 @@ const TURN_BYTES: usize = 256 << 10;
 
 /// A replica at one moment.
 #[derive(Clone)]
-pub struct Published {
+pub struct PublishedState {
     pub state: State,
     pub log_index: u64,
-    pub stream: Applied,
+    pub stream: AppliedSerial,
     pub durable_position: Position,
     pub is_cleaning: bool,
-    pub errand: Errand,
+    pub cleanup_phase: CleanupPhase,
 }
 
 /// How far an operator's cleanup has got. Space comes back only with the checkpoint that follows it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Errand {
+pub enum CleanupPhase {
     None,
     Removing,
     Saving,
 }
 
 /// A piece of a turn's work.
-enum Input {
+enum ReplicaInput {
     Log(Option<Event>),
     Feed(Option<FeedBatch>),
 }
 
 /// Everything that a replica's task works with.
-pub struct Driver {
+pub struct ReplicaDriver {
     pub shard: ShardId,
     pub dir: PathBuf,
     pub mapping: Arc<Mapping>,
@@ -77,44 +77,44 @@ pub struct Driver {
     pub map: watch::Receiver<Arc<ClusterMap>>,
     pub replica: Replica,
     pub group: Group,
-    pub database: Database,
-    pub disk: Disk,
+    pub database: DatabaseClient,
+    pub disk: DiskMonitor,
     /// What is wrong with its files, from when that is found until they have been replaced.
     pub damage: Option<String>,
-    pub slots: JobSlots,
-    pub tails: TailShare,
-    pub lull: Lull,
-    pub bell: Bell,
+    pub slots: JobPools,
+    pub tails: TailBudget,
+    pub empty_range: EmptyFeedRange,
+    pub waker: ReplicaWaker,
     pub feed_time: Stopwatch,
     pub cleanup: watch::Receiver<CleanupStatus>,
     /// An operator wants all that can be removed to go, once the replica has reached this position.
     pub cleanup_wanted: watch::Sender<Option<Position>>,
-    pub errand: Errand,
+    pub cleanup_phase: CleanupPhase,
     pub jobs: JoinSet<Result<Done>>,
-    pub published: watch::Sender<Published>,
+    pub published: watch::Sender<PublishedState>,
 }
 
-impl Published {
-    pub fn of(replica: &Replica, durable_position: Position, errand: Errand) -> Self {
+impl PublishedState {
+    pub fn of(replica: &Replica, durable_position: Position, cleanup_phase: CleanupPhase) -> Self {
         let (incarnation, serial) = replica.stream();
-        let stream = Applied { incarnation, serial };
-        Published {
+        let stream = AppliedSerial { incarnation, serial };
+        PublishedState {
             state: replica.state(),
             log_index: replica.log_index(),
             stream,
             durable_position,
             is_cleaning: replica.is_cleaning(),
-            errand,
+            cleanup_phase,
         }
     }
 }
 
-impl Driver {
+impl ReplicaDriver {
     /// Runs until `stop`, and returns once nothing more will be written to the replica's folder.
     pub async fn run(
         mut self,
         events: Events,
-        inbox: Inbox,
+        inbox: FeedInbox,
         stop: CancellationToken,
     ) -> Result<()> {
         let result = stop.run_until_cancelled(self.drive(events, inbox)).await;
@@ -122,7 +122,7 @@ impl Driver {
         result.unwrap_or(Ok(()))
     }
 
-    async fn drive(&mut self, mut events: Events, mut inbox: Inbox) -> Result<()> {
+    async fn drive(&mut self, mut events: Events, mut inbox: FeedInbox) -> Result<()> {
         // Replicas that start together should not all checkpoint together.
         let first = Instant::now() + CHECKPOINT_INTERVAL.mul_f64(rand::random());
         let mut checkpoints = interval_at(first, CHECKPOINT_INTERVAL);
@@ -133,21 +133,21 @@ impl Driver {
         let mut disk = self.disk.subscribe();
         let mut scrubbing = self.scrub();
         disk.mark_changed();
-        let mut lull = inbox.lull.clone();
-        let mut rest = Rest::new(self.bell.clone());
+        let mut empty_range = inbox.empty_range.clone();
+        let mut linger = Linger::new(self.waker.clone());
         loop {
             let received = self.replica.received();
             let (is_reading, is_awaited) = (reading.is_some(), cleanup_wanted.borrow().is_some());
             let takes_log = !self.replica.is_backlogged();
             let input = async {
-                rest.over(|| !inbox.is_empty()).await;
+                linger.over(|| !inbox.is_empty()).await;
                 let inbox = (!is_reading).then_some(&mut inbox);
                 next_input(takes_log.then_some(&mut events), inbox, received).await
             };
             tokio::select! {
                 first = input => {
                     let inbox = (!is_reading).then_some(&mut inbox);
-                    if !self.turn(first, &mut events, inbox, &mut rest).await? {
+                    if !self.turn(first, &mut events, inbox, &mut linger).await? {
                         reading = Some(self.read_feed(Duration::ZERO));
                     }
                 }
@@ -155,7 +155,7 @@ impl Driver {
                     let taken = match reply {
                         FeedReply::Batch(batch) => self.feed_what_was_read(&batch),
                         FeedReply::Trimmed(trimmed) => {
-                            self.copy_a_peer(trimmed, &mut events).await?;
+                            self.copy_from_peer(trimmed, &mut events).await?;
                             self.replica.received() >= trimmed
                         }
                     };
@@ -163,7 +163,7 @@ impl Driver {
                 }
                 Some(done) = self.jobs.join_next() => self.finish(done)?,
                 _ = checkpoints.tick() => {
-                    self.pass(&mut lull);
+                    self.pass(&mut empty_range);
                     self.start_checkpoint();
                     self.start_merge();
                 }
@@ -173,14 +173,14 @@ impl Driver {
                     scrubbing = self.scrub();
                 }
                 _ = cleanup_wanted.changed() => {}
-                () = lull.changed(), if is_awaited => {}
+                () = empty_range.changed(), if is_awaited => {}
             }
-            if !self.is_sound() {
-                self.mend(&mut events).await?;
+            if !self.is_intact() {
+                self.repair(&mut events).await?;
                 reading = Some(self.read_feed(Duration::ZERO));
             }
-            self.start_wanted_cleanup(&mut lull);
-            self.advance_errand();
+            self.start_wanted_cleanup(&mut empty_range);
+            self.advance_cleanup_phase();
             if self.replica.seal_is_due() {
                 self.start_checkpoint();
             }
@@ -191,24 +191,24 @@ impl Driver {
     /// Takes `first`, and all that waits behind it. False if it must now read the feed by itself.
     async fn turn(
         &mut self,
-        first: Input,
+        first: ReplicaInput,
         events: &mut Events,
-        mut inbox: Option<&mut Inbox>,
-        rest: &mut Rest,
+        mut inbox: Option<&mut FeedInbox>,
+        linger: &mut Linger,
     ) -> Result<bool> {
-        rest.begin();
+        linger.begin();
         self.replica.set_tail_bytes(self.tails.bytes());
-        let mut next = Some(first).filter(|_| self.is_sound());
+        let mut next = Some(first).filter(|_| self.is_intact());
         let mut bytes = 0;
         while let Some(input) = next {
             match input {
-                Input::Log(Some(Event::Committed(entries))) => bytes += self.apply(entries),
-                Input::Log(event) => self.take(event).await?,
-                Input::Feed(Some(batch)) if self.feed(&batch) => {}
-                Input::Feed(_) => return Ok(false),
+                ReplicaInput::Log(Some(Event::Committed(entries))) => bytes += self.apply(entries),
+                ReplicaInput::Log(event) => self.take(event).await?,
+                ReplicaInput::Feed(Some(batch)) if self.feed(&batch) => {}
+                ReplicaInput::Feed(_) => return Ok(false),
             }
             if bytes >= TURN_BYTES {
-                self.bell.ring();
+                self.waker.wake();
             }
             let takes_log = bytes < TURN_BYTES && !self.replica.is_backlogged();
             let events = takes_log.then_some(&mut *events);
@@ -220,15 +220,15 @@ impl Driver {
 
     /// A replica whose disk is short of room takes no entries, so that cleanup has the rest.
     pub(super) fn follow_disk(&self) {
-        self.group.abstain(self.disk.state() != DiskState::Sound);
+        self.group.abstain(self.disk.state() != DiskState::Healthy);
     }
 
     fn feed_what_was_read(&mut self, batch: &FeedBatch) -> bool {
         let is_incarnation = |event: &_| matches!(event, snapdex_mvcc::Event::Incarnation(_));
         if batch.records.iter().any(|record| is_incarnation(&record.event)) {
-            self.lull.doubt();
+            self.empty_range.invalidate();
         }
-        self.is_sound() && self.feed(batch)
+        self.is_intact() && self.feed(batch)
     }
 
     /// Says whether the batch was taken.
@@ -246,41 +246,48 @@ impl Driver {
 
     pub(super) fn publish(&self) {
         let durable_position = self.published.borrow().durable_position;
-        self.published.send_replace(Published::of(&self.replica, durable_position, self.errand));
+        self.published.send_replace(PublishedState::of(
+            &self.replica,
+            durable_position,
+            self.cleanup_phase,
+        ));
     }
 
     /// Moves the replica past the feed that it was not sent, unless it has yet to get that far.
-    fn pass(&mut self, lull: &mut Lull) {
-        let Range { start: after, end: through } = lull.stretch();
+    fn pass(&mut self, empty_range: &mut EmptyFeedRange) {
+        let Range { start: after, end: through } = empty_range.range();
         let _ = self.replica.feed(&FeedBatch { after, through, records: Vec::new() });
     }
 
     /// Whoever sees that the wish has been taken also sees that the work has begun.
-    fn start_wanted_cleanup(&mut self, lull: &mut Lull) {
+    fn start_wanted_cleanup(&mut self, empty_range: &mut EmptyFeedRange) {
         let Some(through) = *self.cleanup_wanted.borrow() else { return };
-        self.pass(lull);
+        self.pass(empty_range);
         if through <= self.replica.state().position() {
             self.replica.request_cleanup();
-            self.errand = Errand::Removing;
+            self.cleanup_phase = CleanupPhase::Removing;
             self.start_merge();
             self.publish();
             self.cleanup_wanted.send_if_modified(|now| now.take_if(|at| *at == through).is_some());
         }
     }
 
-    fn advance_errand(&mut self) {
-        if self.errand == Errand::Removing && self.jobs.is_empty() && !self.replica.is_cleaning() {
+    fn advance_cleanup_phase(&mut self) {
+        if self.cleanup_phase == CleanupPhase::Removing
+            && self.jobs.is_empty()
+            && !self.replica.is_cleaning()
+        {
             self.start_checkpoint();
-            self.errand = Errand::Saving;
+            self.cleanup_phase = CleanupPhase::Saving;
         }
-        if self.errand == Errand::Saving && self.jobs.is_empty() {
-            self.errand = Errand::None;
+        if self.cleanup_phase == CleanupPhase::Saving && self.jobs.is_empty() {
+            self.cleanup_phase = CleanupPhase::None;
         }
     }
 
     async fn take(&mut self, event: Option<Event>) -> Result<()> {
         match event.context("its Raft group has stopped")? {
-            _ if !self.is_sound() => {}
+            _ if !self.is_intact() => {}
             Event::Committed(entries) => _ = self.apply(entries),
             Event::Export(export) => {
                 let checkpoint = self.replica.checkpoint();
@@ -302,13 +309,13 @@ impl Driver {
     ///
     /// The group's events are taken meanwhile: commits wait for them if this replica leads, and so
     /// does the peer if it is trying to copy this one.
-    async fn copy_a_peer(&mut self, trimmed: Position, events: &mut Events) -> Result<()> {
+    async fn copy_from_peer(&mut self, trimmed: Position, events: &mut Events) -> Result<()> {
         let Some(peer) = self.any_peer() else { return Ok(()) };
         let shard = self.shard;
         let group = self.group.clone();
         tracing::warn!("shard {shard} needs feed that is no longer kept, so it copies a peer");
         let mut fetching = pin!(group.fetch(peer));
-        while self.replica.received() < trimmed && self.is_sound() {
+        while self.replica.received() < trimmed && self.is_intact() {
             tokio::select! {
                 fetched = &mut fetching => {
                     if let Ok(fetched) = fetched && self.install(&fetched.dir).await? {
@@ -326,18 +333,18 @@ impl Driver {
     /// One of the other nodes that hold the shard, at random.
     pub(super) fn any_peer(&self) -> Option<MemberId> {
         let map = self.map.borrow();
-        let holders = map.holders(Subject::Shard(self.shard)).iter().copied();
-        holders.filter(|&holder| holder != self.me).choose(&mut rand::rng())
+        let replica_nodes = map.replica_nodes(ReplicaGroup::Shard(self.shard)).iter().copied();
+        replica_nodes.filter(|&replica_node| replica_node != self.me).choose(&mut rand::rng())
     }
 
     /// Installs a peer's checkpoint, unless it turns out to be damaged.
     pub(super) async fn install(&mut self, fetched: &Path) -> Result<bool> {
         while let Some(done) = self.jobs.join_next().await {
-            self.take_in(done)?;
+            self.apply_job_result(done)?;
         }
         let shard = self.shard;
         let mapping = self.mapping.clone();
-        self.lull.doubt();
+        self.empty_range.invalidate();
         match block_in_place(|| Replica::install(&self.dir, fetched, shard, mapping)) {
             Ok(replica) => self.replica = replica,
             Err(error @ IndexError::Damaged { .. }) => {
@@ -390,12 +397,12 @@ impl Driver {
     }
 
     fn may_write(&mut self) -> bool {
-        self.disk.state() != DiskState::Failed && self.is_sound()
+        self.disk.state() != DiskState::Failed && self.is_intact()
     }
 
     /// A job that reads a damaged segment may well panic.
-    fn take_in(&mut self, done: Result<Result<Done>, JoinError>) -> Result<()> {
-        if self.is_sound() {
+    fn apply_job_result(&mut self, done: Result<Result<Done>, JoinError>) -> Result<()> {
+        if self.is_intact() {
             let done = done??;
             block_in_place(|| self.replica.finish(done)).unwrap_or_else(|e| self.note_failure(e));
         }
@@ -403,7 +410,7 @@ impl Driver {
     }
 
     fn finish(&mut self, done: Result<Result<Done>, JoinError>) -> Result<()> {
-        self.take_in(done)?;
+        self.apply_job_result(done)?;
         self.note_checkpoint();
         self.start_merge();
         Ok(())
@@ -412,10 +419,14 @@ impl Driver {
     fn note_checkpoint(&mut self) {
         let checkpoint = self.replica.checkpoint();
         self.group.checkpointed(checkpoint.log_index);
-        self.published.send_replace(Published::of(&self.replica, checkpoint.position, self.errand));
+        self.published.send_replace(PublishedState::of(
+            &self.replica,
+            checkpoint.position,
+            self.cleanup_phase,
+        ));
     }
 
-    fn spawn(&mut self, job: Job, slots: Slots) {
+    fn spawn(&mut self, job: Job, slots: JobPool) {
         self.jobs.spawn(slots.run(job));
     }
 }
@@ -423,14 +434,14 @@ impl Driver {
 /// The next of either input. The log goes first, since commits wait for their changes.
 async fn next_input(
     events: Option<&mut Events>,
-    inbox: Option<&mut Inbox>,
+    inbox: Option<&mut FeedInbox>,
     received: Position,
-) -> Input {
+) -> ReplicaInput {
     let batch = inbox.map(|inbox| inbox.next(received));
     tokio::select! {
         biased;
-        Some(event) = OptionFuture::from(events.map(Events::next)) => Input::Log(event),
-        Some(batch) = OptionFuture::from(batch) => Input::Feed(batch),
+        Some(event) = OptionFuture::from(events.map(Events::next)) => ReplicaInput::Log(event),
+        Some(batch) = OptionFuture::from(batch) => ReplicaInput::Feed(batch),
         else => std::future::pending().await,
     }
 }

@@ -31,7 +31,7 @@ use snapdex_mvcc::{Event, FeedBatch, FeedRecord, Position, ShardId};
 use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::{mpsc, watch};
 
-use crate::database::Database;
+use crate::database::DatabaseClient;
 use crate::metrics::{Metrics, Stopwatch};
 
 const INBOX_BATCHES: usize = 1024;
@@ -46,52 +46,57 @@ const PAUSE_AFTER_LARGE_BATCH: Duration = Duration::from_millis(3);
 
 /// The subscription.
 #[derive(Default)]
-pub struct Feed {
+pub struct FeedDispatcher {
     subscribers: Mutex<HashMap<ShardId, Subscriber>>,
     /// Every inbox has been offered its records up to here. It moves under the lock.
-    dealt: watch::Sender<Position>,
+    dispatched: watch::Sender<Position>,
     pub time: Stopwatch,
 }
 
 struct Subscriber {
     inbox: mpsc::Sender<FeedBatch>,
-    lull_since: Arc<AtomicU64>,
+    empty_since: Arc<AtomicU64>,
     records: Vec<Arc<FeedRecord>>,
 }
 
 /// One replica's part of the subscription.
-pub struct Inbox {
+pub struct FeedInbox {
     batches: mpsc::Receiver<FeedBatch>,
-    pub lull: Lull,
+    pub empty_range: EmptyFeedRange,
 }
 
 /// The latest stretch of the feed, as far back as it has no record for one shard.
 #[derive(Clone)]
-pub struct Lull {
+pub struct EmptyFeedRange {
     since: Arc<AtomicU64>,
     /// What was dealt up to here is not to be believed.
-    doubted: Arc<AtomicU64>,
-    dealt: watch::Receiver<Position>,
+    invalidated: Arc<AtomicU64>,
+    dispatched: watch::Receiver<Position>,
 }
 
-impl Feed {
+impl FeedDispatcher {
     /// Starts dealing to `shard`, until the inbox is dropped.
-    pub fn subscribe(&self, shard: ShardId) -> Inbox {
+    pub fn subscribe(&self, shard: ShardId) -> FeedInbox {
         let (inbox, batches) = mpsc::channel(INBOX_BATCHES);
         let mut subscribers = self.subscribers.lock();
-        let since = Arc::new(AtomicU64::new(self.dealt.borrow().0));
+        let since = Arc::new(AtomicU64::new(self.dispatched.borrow().0));
         subscribers.retain(|_, subscriber| !subscriber.inbox.is_closed());
-        let subscriber = Subscriber { inbox, lull_since: since.clone(), records: Vec::new() };
+        let subscriber = Subscriber { inbox, empty_since: since.clone(), records: Vec::new() };
         subscribers.insert(shard, subscriber);
-        Inbox {
+        FeedInbox {
             batches,
-            lull: Lull { since, doubted: Arc::default(), dealt: self.dealt.subscribe() },
+            empty_range: EmptyFeedRange {
+                since,
+                invalidated: Arc::default(),
+                dispatched: self.dispatched.subscribe(),
+            },
         }
     }
 
     /// Follows the feed from the present on. It never ends.
-    pub async fn follow(&self, database: &Database, metrics: &Metrics) {
-        let present = database.fresh().await.map(|grant| grant.snapshot.position);
+    pub async fn follow(&self, database: &DatabaseClient, metrics: &Metrics) {
+        let present =
+            database.fresh().await.map(|search_snapshot| search_snapshot.snapshot.position);
         let mut reply = FeedReply::Trimmed(present.unwrap_or_default());
         let mut shards = None;
         loop {
@@ -99,7 +104,7 @@ impl Feed {
                 FeedReply::Batch(batch) => batch,
                 FeedReply::Trimmed(at) => FeedBatch { after: at, through: at, records: Vec::new() },
             };
-            metrics.count_feed(&batch, self.time.time(|| self.deal(&batch, shards.as_deref())));
+            metrics.count_feed(&batch, self.time.time(|| self.dispatch(&batch, shards.as_deref())));
             if LARGE_BATCH_POSITIONS.contains(&batch.through.0.saturating_sub(batch.after.0)) {
                 tokio::time::sleep(PAUSE_AFTER_LARGE_BATCH).await;
             }
@@ -114,9 +119,9 @@ impl Feed {
     }
 
     /// Deals a batch that was read for `shards`, or for all. Returns how many replicas it woke.
-    fn deal(&self, batch: &FeedBatch, shards: Option<&[ShardId]>) -> usize {
+    fn dispatch(&self, batch: &FeedBatch, shards: Option<&[ShardId]>) -> usize {
         let mut subscribers = self.subscribers.lock();
-        if batch.after > *self.dealt.borrow() {
+        if batch.after > *self.dispatched.borrow() {
             subscribers.values_mut().for_each(|each| each.skip_to(batch.after));
         }
         let mut concerned = Vec::new();
@@ -144,7 +149,7 @@ impl Feed {
         for shard in &concerned {
             subscribers.entry(*shard).and_modify(|subscriber| subscriber.offer(batch.through));
         }
-        self.dealt.send_replace(batch.through);
+        self.dispatched.send_replace(batch.through);
         concerned.len()
     }
 }
@@ -152,15 +157,15 @@ impl Feed {
 impl Subscriber {
     /// Sends the records that have gathered, and begins a new lull whether or not they arrive.
     fn offer(&mut self, through: Position) {
-        let after = Position(self.lull_since.load(SeqCst));
+        let after = Position(self.empty_since.load(SeqCst));
         let records = std::mem::take(&mut self.records);
         let _ = self.inbox.try_send(FeedBatch { after, through, records });
-        self.lull_since.store(through.0, SeqCst);
+        self.empty_since.store(through.0, SeqCst);
     }
 
     /// The subscription has missed what came before `position`. The replica is woken to notice.
     fn skip_to(&mut self, position: Position) {
-        self.lull_since.store(position.0, SeqCst);
+        self.empty_since.store(position.0, SeqCst);
         self.offer(position);
     }
 }
@@ -168,11 +173,11 @@ impl Subscriber {
 impl Drop for Subscriber {
     /// Nobody looks out for the shard's records any more, so a lull that is still held is over.
     fn drop(&mut self) {
-        self.lull_since.store(u64::MAX, SeqCst);
+        self.empty_since.store(u64::MAX, SeqCst);
     }
 }
 
-impl Inbox {
+impl FeedInbox {
     pub fn is_empty(&self) -> bool {
         self.batches.is_empty()
     }
@@ -180,35 +185,35 @@ impl Inbox {
     /// The next batch for a replica that has the feed up to `received`, or `None` if it must read
     /// the feed by itself. It is cancel-safe.
     pub async fn next(&mut self, received: Position) -> Option<FeedBatch> {
-        if received.0 < self.lull.doubted.load(SeqCst) {
+        if received.0 < self.empty_range.invalidated.load(SeqCst) {
             return None;
         }
         // The lull is read first: batches are in the inbox before it moves.
-        if received.0 < self.lull.since.load(SeqCst) && self.batches.is_empty() {
+        if received.0 < self.empty_range.since.load(SeqCst) && self.batches.is_empty() {
             return None;
         }
         self.batches.recv().await.filter(|batch| batch.after <= received)
     }
 }
 
-impl Lull {
+impl EmptyFeedRange {
     /// No record after its start and through its end concerns the shard.
-    pub fn stretch(&mut self) -> Range<Position> {
+    pub fn range(&mut self) -> Range<Position> {
         // In this order, the start is at least as new as the end.
-        let dealt = *self.dealt.borrow_and_update();
-        Position(self.since.load(SeqCst).max(self.doubted.load(SeqCst)))..dealt
+        let dispatched = *self.dispatched.borrow_and_update();
+        Position(self.since.load(SeqCst).max(self.invalidated.load(SeqCst)))..dispatched
     }
 
     /// Makes the replica read by itself all that has been dealt so far. It must call this before it
     /// learns of an incarnation from elsewhere: if the database has been restored, what was dealt is
     /// of another history, and would carry the replica past commits of this one.
-    pub fn doubt(&self) {
-        self.doubted.store(self.dealt.borrow().0, SeqCst);
+    pub fn invalidate(&self) {
+        self.invalidated.store(self.dispatched.borrow().0, SeqCst);
     }
 
-    /// Waits until the feed has moved on from the last [`stretch`](Self::stretch).
+    /// Waits until the feed has moved on from the last [`range`](Self::stretch).
     pub async fn changed(&mut self) {
-        if self.dealt.changed().await.is_err() {
+        if self.dispatched.changed().await.is_err() {
             std::future::pending().await
         }
     }
@@ -245,40 +250,40 @@ mod tests {
 
     #[test]
     fn a_commit_wakes_only_the_replicas_that_it_changed() {
-        let feed = Feed::default();
+        let feed = FeedDispatcher::default();
         let mut inboxes: Vec<_> = (0..1000).map(|number| feed.subscribe(shard(number))).collect();
-        assert_eq!(feed.deal(&batch(1, Some(7)), None), 1);
+        assert_eq!(feed.dispatch(&batch(1, Some(7)), None), 1);
         assert_eq!(inboxes.iter().filter(|inbox| !inbox.batches.is_empty()).count(), 1);
-        assert_eq!(inboxes[8].lull.stretch(), Position(0)..Position(1));
+        assert_eq!(inboxes[8].empty_range.range(), Position(0)..Position(1));
     }
 
     #[test]
     fn a_replica_whose_inbox_overflowed_has_no_lull_and_reads_by_itself() {
-        let feed = Feed::default();
+        let feed = FeedDispatcher::default();
         let last = INBOX_BATCHES as u64 + 1;
         let mut inbox = feed.subscribe(shard(0));
-        (1..=last).for_each(|position| _ = feed.deal(&batch(position, Some(0)), None));
-        feed.deal(&batch(last + 1, Some(1)), None);
+        (1..=last).for_each(|position| _ = feed.dispatch(&batch(position, Some(0)), None));
+        feed.dispatch(&batch(last + 1, Some(1)), None);
         let mut received = Position(0);
         while let Some(batch) = inbox.next(received).now_or_never().expect("it must not wait") {
             received = batch.through;
         }
-        assert_eq!((received.0, inbox.lull.stretch().start.0), (last - 1, last));
+        assert_eq!((received.0, inbox.empty_range.range().start.0), (last - 1, last));
     }
 
     #[test]
     fn what_is_doubted_moves_no_replica() {
-        let feed = Feed::default();
+        let feed = FeedDispatcher::default();
         let mut inbox = feed.subscribe(shard(0));
         (1..=9).for_each(|position| {
-            _ = feed.deal(&batch(position, Some(u16::from(position != 5))), None)
+            _ = feed.dispatch(&batch(position, Some(u16::from(position != 5))), None)
         });
-        assert!(inbox.lull.stretch().contains(&Position(6)));
-        inbox.lull.doubt();
-        assert!(!inbox.lull.stretch().contains(&Position(6)));
+        assert!(inbox.empty_range.range().contains(&Position(6)));
+        inbox.empty_range.invalidate();
+        assert!(!inbox.empty_range.range().contains(&Position(6)));
         assert!(inbox.next(Position(3)).now_or_never().expect("it must not wait").is_none());
-        feed.deal(&batch(10, Some(1)), None);
-        assert_eq!(inbox.lull.stretch(), Position(9)..Position(10));
+        feed.dispatch(&batch(10, Some(1)), None);
+        assert_eq!(inbox.empty_range.range(), Position(9)..Position(10));
     }
 
     proptest! {
@@ -291,7 +296,7 @@ mod tests {
                 1..100,
             ),
         ) {
-            let feed = Feed::default();
+            let feed = FeedDispatcher::default();
             let mut ours = Vec::new();
             let mut lulls = Vec::new();
             let mut inbox = feed.subscribe(shard(0));
@@ -301,20 +306,20 @@ mod tests {
                     ours.iter().copied().filter(move |at| after < *at && *at <= through)
                 };
                 if is_reopened {
-                    lulls.push(std::mem::replace(&mut inbox, feed.subscribe(shard(0))).lull);
+                    lulls.push(std::mem::replace(&mut inbox, feed.subscribe(shard(0))).empty_range);
                 }
                 if is_for_others {
                     let mut batch = batch(position, to);
                     batch.records.retain(|_| to != Some(0));
-                    feed.deal(&batch, Some(&[1, 2, 3].map(shard)));
+                    feed.dispatch(&batch, Some(&[1, 2, 3].map(shard)));
                 } else if !is_missed {
-                    feed.deal(&batch(position, to), feed.shards_to_read().as_deref());
+                    feed.dispatch(&batch(position, to), feed.shards_to_read().as_deref());
                 }
                 while let Ok(FeedBatch { after, through, records }) = inbox.batches.try_recv() {
                     prop_assert!(records.iter().map(|it| it.position).eq(within(after, through)));
                 }
-                for stretch in lulls.iter_mut().chain([&mut inbox.lull]).map(Lull::stretch) {
-                    prop_assert_eq!(within(stretch.start, stretch.end).count(), 0);
+                for range in lulls.iter_mut().chain([&mut inbox.empty_range]).map(EmptyFeedRange::range) {
+                    prop_assert_eq!(within(range.start, range.end).count(), 0);
                 }
             }
         }

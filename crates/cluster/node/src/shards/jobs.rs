@@ -18,30 +18,30 @@ const MAX_REST: Duration = Duration::from_secs(60);
 
 /// The slots for each kind of job. They are apart so that a long merge cannot hold up a seal.
 #[derive(Clone)]
-pub struct JobSlots {
-    pub checkpoints: Slots,
-    pub merges: Slots,
+pub struct JobPools {
+    pub checkpoints: JobPool,
+    pub merges: JobPool,
 }
 
 /// Runs a few jobs at once, each on a thread of its own.
 #[derive(Clone)]
-pub struct Slots {
+pub struct JobPool {
     count: usize,
     free: Arc<Semaphore>,
     /// How long a slot rests after a job, as a multiple of the time that the job took.
     rest: f64,
 }
 
-impl JobSlots {
-    pub fn new(cores: usize) -> JobSlots {
-        let slots = |count, rest| Slots { count, free: Arc::new(Semaphore::new(count)), rest };
+impl JobPools {
+    pub fn new(cores: usize) -> JobPools {
+        let slots = |count, rest| JobPool { count, free: Arc::new(Semaphore::new(count)), rest };
         let merges = cores.div_ceil(CORES_PER_MERGE);
         let rest = (merges * CORES_PER_MERGE - cores) as f64 / cores as f64;
-        JobSlots { checkpoints: slots(cores.max(2), 0.0), merges: slots(merges, rest) }
+        JobPools { checkpoints: slots(cores.max(2), 0.0), merges: slots(merges, rest) }
     }
 }
 
-impl Slots {
+impl JobPool {
     /// How many are running a job, or resting after one.
     pub fn busy(&self) -> usize {
         self.count - self.free.available_permits()

@@ -5,13 +5,13 @@
 //! the network's, so that applying a huge commit delays only the searches that need it.
 
 mod driver;
+mod early_ack;
 mod feed;
-mod forecast;
-mod hosted;
 mod jobs;
-mod mend;
-mod rest;
-mod tails;
+mod linger;
+mod repair;
+mod replica_handle;
+mod tail_budget;
 
 use std::fs;
 use std::path::PathBuf;
@@ -20,65 +20,65 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
-use snapdex_consensus::{Consensus, GroupId, Origin};
-use snapdex_disk::Disk;
+use snapdex_consensus::{Consensus, GroupId, StartMode};
+use snapdex_disk::DiskMonitor;
 use snapdex_mvcc::{Generation, ShardId};
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::{Boot, ClusterMap, Subject};
+use snapdex_protocol::map::{BootId, ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::CleanupStatus;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 use tokio_util::sync::CancellationToken;
 
-use self::driver::{Driver, Errand, Published};
-pub use self::feed::Feed;
-pub use self::hosted::Hosted;
-use self::jobs::JobSlots;
-use self::rest::{Bell, Demand};
-use self::tails::TailShare;
-use crate::database::Database;
+use self::driver::{CleanupPhase, PublishedState, ReplicaDriver};
+pub use self::feed::FeedDispatcher;
+use self::jobs::JobPools;
+use self::linger::{ReplicaWaker, SearchedPosition};
+pub use self::replica_handle::ReplicaHandle;
+use self::tail_budget::TailBudget;
+use crate::database::DatabaseClient;
 use crate::group;
 
 /// A shard's group id is its generation, followed by this many bits of its number.
 const SHARD_BITS: u32 = 12;
 
 /// The node's replicas.
-pub struct Shards {
+pub struct LocalReplicas {
     dir: PathBuf,
     me: MemberId,
-    boot: Boot,
-    pub disk: Disk,
+    boot: BootId,
+    pub disk: DiskMonitor,
     consensus: Consensus,
-    database: Database,
-    pub slots: JobSlots,
-    tails: TailShare,
-    pub feed: Feed,
-    demand: Arc<Demand>,
+    database: DatabaseClient,
+    pub slots: JobPools,
+    tails: TailBudget,
+    pub feed: FeedDispatcher,
+    searched: Arc<SearchedPosition>,
     /// What the database last said of cleanup.
     pub cleanup: watch::Sender<CleanupStatus>,
-    open: RwLock<HashMap<ShardId, Arc<Hosted>>>,
+    open: RwLock<HashMap<ShardId, Arc<ReplicaHandle>>>,
     /// Ticks when a replica has been opened.
     opened: watch::Sender<()>,
 }
 
-impl Shards {
+impl LocalReplicas {
     pub fn new(
         dir: PathBuf,
         me: MemberId,
-        disk: Disk,
+        disk: DiskMonitor,
         consensus: Consensus,
-        database: Database,
+        database: DatabaseClient,
         cores: usize,
     ) -> Self {
-        let slots = JobSlots::new(cores);
+        let slots = JobPools::new(cores);
         let cleanup = watch::Sender::default();
-        let boot = Boot(rand::random());
-        let feed = Feed::default();
+        let boot = BootId(rand::random());
+        let feed = FeedDispatcher::default();
         let open = RwLock::default();
         let opened = watch::Sender::new(());
-        let (demand, tails) = Default::default();
-        Shards {
+        let (searched, tails) = Default::default();
+        LocalReplicas {
             dir,
             me,
             boot,
@@ -88,7 +88,7 @@ impl Shards {
             slots,
             tails,
             feed,
-            demand,
+            searched,
             cleanup,
             open,
             opened,
@@ -96,28 +96,28 @@ impl Shards {
     }
 
     /// This run of the process.
-    pub fn boot(&self) -> Boot {
+    pub fn boot(&self) -> BootId {
         self.boot
     }
 
     /// This node's replica of `shard`, if it is open.
-    pub fn get(&self, shard: ShardId) -> Option<Arc<Hosted>> {
+    pub fn get(&self, shard: ShardId) -> Option<Arc<ReplicaHandle>> {
         self.open.read().get(&shard).cloned()
     }
 
     /// This node's replica of `shard`, whenever it comes to be open.
-    pub async fn wait_for(&self, shard: ShardId) -> Arc<Hosted> {
+    pub async fn wait_for(&self, shard: ShardId) -> Arc<ReplicaHandle> {
         let mut opened = self.opened.subscribe();
         loop {
-            if let Some(hosted) = self.get(shard) {
-                return hosted;
+            if let Some(handle) = self.get(shard) {
+                return handle;
             }
             let _ = opened.changed().await;
         }
     }
 
     /// Every open replica.
-    pub fn all(&self) -> Vec<Arc<Hosted>> {
+    pub fn all(&self) -> Vec<Arc<ReplicaHandle>> {
         self.open.read().values().cloned().collect()
     }
 
@@ -143,19 +143,19 @@ impl Shards {
         let mut stored = self.stored();
         loop {
             let map = maps.borrow_and_update().clone();
-            let is_mine = |shard| map.hosts(Subject::Shard(shard)).contains(&self.me);
+            let is_mine = |shard| map.member_nodes(ReplicaGroup::Shard(shard)).contains(&self.me);
             self.consensus.limit_copying(map.settings.copy_bytes_per_second);
             for shard in stored.extract_if(.., |shard| shard.generation <= map.latest) {
                 if !is_mine(shard) {
                     block_in_place(|| self.delete(shard));
                 }
             }
-            let shards = map.layouts.values().flat_map(|layout| layout.iter());
+            let shards = map.routings.values().flat_map(|routing| routing.iter());
             for (shard, _) in shards.filter(|&(shard, _)| is_mine(shard) && running.insert(shard)) {
-                let host = self.clone().host(shard, map.clone(), maps.clone());
-                let host = self.disk.clone().outlive(host);
+                let run_replica = self.clone().run_replica(shard, map.clone(), maps.clone());
+                let run_replica = self.disk.clone().run_component(run_replica);
                 let context = move || format!("the replica of shard {shard} failed");
-                let task = async move { host.await.with_context(context).map(|()| shard) };
+                let task = async move { run_replica.await.with_context(context).map(|()| shard) };
                 tasks.spawn_on(task, runtime);
             }
             tokio::select! {
@@ -167,21 +167,21 @@ impl Shards {
 
     /// Opens a replica that `map` gives to this node, runs it until a later map does not, and
     /// deletes it.
-    async fn host(
+    async fn run_replica(
         self: Arc<Self>,
         shard: ShardId,
         map: Arc<ClusterMap>,
         maps: watch::Receiver<Arc<ClusterMap>>,
     ) -> Result<()> {
-        let layout = &map.layouts[&shard.generation];
-        let subject = Subject::Shard(shard);
+        let routing = &map.routings[&shard.generation];
+        let replica_group = ReplicaGroup::Shard(shard);
         let dir = self.dir.join(shard.to_string());
-        let mapping = Arc::new(layout.definition.mapping.clone());
-        let members = map.aim(subject);
-        let has_peers = map.holders(subject) != [self.me];
-        let open = || mend::open(&self.disk, &dir, shard, &mapping, layout.start, has_peers);
+        let mapping = Arc::new(routing.definition.mapping.clone());
+        let members = map.target_members(replica_group);
+        let has_peers = map.replica_nodes(replica_group) != [self.me];
+        let open = || repair::open(&self.disk, &dir, shard, &mapping, routing.start, has_peers);
         let Some(replica) = block_in_place(open)? else {
-            return self.leave_shut(shard, maps).await;
+            return self.leave_closed(shard, maps).await;
         };
 
         let origin = self.origin(&map, shard);
@@ -189,24 +189,30 @@ impl Shards {
         let (group, events) = match block_in_place(join) {
             Err(error @ snapdex_consensus::Error::Join { .. }) if !has_peers => {
                 self.disk.note_damage(&format!("shard {shard} is lost: {error}"));
-                return self.leave_shut(shard, maps).await;
+                return self.leave_closed(shard, maps).await;
             }
             joined => joined?,
         };
         drop(map);
 
         let durable_position = replica.checkpoint().position;
-        let published = watch::Sender::new(Published::of(&replica, durable_position, Errand::None));
+        let published =
+            watch::Sender::new(PublishedState::of(&replica, durable_position, CleanupPhase::None));
         let inbox = self.feed.subscribe(shard);
-        let lull = inbox.lull.clone();
-        let bell = Bell::new(self.demand.clone());
-        let hosted =
-            Hosted::new(shard, group.clone(), published.subscribe(), lull.clone(), bell.clone());
-        let cleanup_wanted = hosted.cleanup_wanted.clone();
-        self.open.write().insert(shard, Arc::new(hosted));
+        let empty_range = inbox.empty_range.clone();
+        let waker = ReplicaWaker::new(self.searched.clone());
+        let handle = ReplicaHandle::new(
+            shard,
+            group.clone(),
+            published.subscribe(),
+            empty_range.clone(),
+            waker.clone(),
+        );
+        let cleanup_wanted = handle.cleanup_wanted.clone();
+        self.open.write().insert(shard, Arc::new(handle));
         self.opened.send_replace(());
 
-        let driver = Driver {
+        let driver = ReplicaDriver {
             shard,
             dir,
             mapping,
@@ -219,29 +225,29 @@ impl Shards {
             damage: None,
             slots: self.slots.clone(),
             tails: self.tails.clone(),
-            lull,
-            bell,
+            empty_range,
+            waker,
             feed_time: self.feed.time.clone(),
             cleanup: self.cleanup.subscribe(),
             cleanup_wanted,
-            errand: Errand::None,
+            cleanup_phase: CleanupPhase::None,
             jobs: JoinSet::new(),
             published,
         };
         let stop = CancellationToken::new();
-        let aiming = async {
-            group::aim_while_hosted(&group, subject, self.me, maps).await;
+        let following = async {
+            group::follow_target_members(&group, replica_group, self.me, maps).await;
             stop.cancel();
             anyhow::Ok(())
         };
-        tokio::try_join!(driver.run(events, inbox, stop.clone()), aiming)?;
+        tokio::try_join!(driver.run(events, inbox, stop.clone()), following)?;
         self.open.write().remove(&shard);
         block_in_place(|| self.delete(shard));
         Ok(())
     }
 
     /// Keeps the files of a shard's only copy, which is of no use, until its generation is dropped.
-    async fn leave_shut(
+    async fn leave_closed(
         &self,
         shard: ShardId,
         mut maps: watch::Receiver<Arc<ClusterMap>>,
@@ -254,15 +260,17 @@ impl Shards {
 
     /// A process that was running before the generation existed has forgotten nothing of it, unless
     /// it has since been left out and deleted its replica. So it is new only to an unchanged group.
-    fn origin(&self, map: &ClusterMap, shard: ShardId) -> Origin {
-        let subject = Subject::Shard(shard);
-        let layout = &map.layouts[&shard.generation];
-        let is_unchanged = map.memberships.get(&subject).is_some_and(|known| {
-            known.index == 0 && known.includes(self.me) && known.voters == map.aim(subject)
+    fn origin(&self, map: &ClusterMap, shard: ShardId) -> StartMode {
+        let replica_group = ReplicaGroup::Shard(shard);
+        let routing = &map.routings[&shard.generation];
+        let is_unchanged = map.memberships.get(&replica_group).is_some_and(|known| {
+            known.index == 0
+                && known.includes(self.me)
+                && known.voters == map.target_members(replica_group)
         });
-        match is_unchanged && layout.witnesses.contains(&self.boot) {
-            true => Origin::New,
-            false => group::origin(map, subject),
+        match is_unchanged && routing.initial_boots.contains(&self.boot) {
+            true => StartMode::New,
+            false => group::origin(map, replica_group),
         }
     }
 

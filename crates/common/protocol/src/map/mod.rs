@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, ShardId};
 use snapdex_schema::IndexDefinition;
 
-pub use self::moves::{Move, Stage, Subject};
-pub use self::roster::{Duty, Enrolment, Settings, Site};
+pub use self::moves::{MoveStage, ReplicaGroup, ReplicaMove};
+pub use self::roster::{DesiredState, NodeInfo, PlacementSettings, RosterEntry};
 use crate::{Member, MemberId, Membership};
 
 /// One version of the map.
@@ -24,28 +24,28 @@ pub struct ClusterMap {
     /// Each change adds one. It is 0 only in the blank that stands for no map at all.
     pub version: u64,
     /// Drawn when the first map was made. If every copy is lost, the next first map has another.
-    pub founding: u32,
+    pub bootstrap_id: u32,
     /// The highest generation ever added. None at or below it can be added again.
     pub latest: Generation,
     /// The generations that exist.
-    pub layouts: BTreeMap<Generation, Arc<Layout>>,
+    pub routings: BTreeMap<Generation, Arc<IndexRouting>>,
     /// The nodes.
-    pub roster: BTreeMap<MemberId, Enrolment>,
+    pub roster: BTreeMap<MemberId, RosterEntry>,
     /// Nodes that may no longer be where a process's own list of addresses says.
     pub moved: BTreeSet<MemberId>,
     /// The nodes that hold the map. The first is the preferred leader.
-    pub keepers: Vec<MemberId>,
+    pub map_voters: Vec<MemberId>,
     /// The moves that are under way.
-    pub moves: BTreeMap<Subject, Move>,
+    pub moves: BTreeMap<ReplicaGroup, ReplicaMove>,
     /// For each group, the latest membership that it has been seen to commit.
-    pub memberships: BTreeMap<Subject, Membership>,
+    pub memberships: BTreeMap<ReplicaGroup, Membership>,
     /// How replicas are moved.
-    pub settings: Settings,
+    pub settings: PlacementSettings,
 }
 
 /// One generation, and where it lives.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Layout {
+pub struct IndexRouting {
     /// The generation.
     pub generation: Generation,
     /// What it indexes.
@@ -56,43 +56,43 @@ pub struct Layout {
     pub shards: Vec<Vec<MemberId>>,
     /// The processes that were running before the generation existed. They alone know that they
     /// cannot have forgotten anything of it, so they may vote at once.
-    pub witnesses: Vec<Boot>,
+    pub initial_boots: Vec<BootId>,
 }
 
 /// One run of a node's process, as a random number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Boot(pub u64);
+pub struct BootId(pub u64);
 
 /// Orders maps. If all the map's members lose their disks, its versions start again from nothing,
 /// so the latest generation counts first: the next to be added puts the new map ahead of the old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Rank(Generation, u64, u32);
+pub struct MapVersion(Generation, u64, u32);
 
 impl ClusterMap {
     /// Its place among other copies.
-    pub fn rank(&self) -> Rank {
-        Rank(self.latest, self.version, self.founding)
+    pub fn full_version(&self) -> MapVersion {
+        MapVersion(self.latest, self.version, self.bootstrap_id)
     }
 
     /// Whether it only stands in for a map that has not been seen yet.
-    pub fn is_blank(&self) -> bool {
+    pub fn is_placeholder(&self) -> bool {
         self.version == 0
     }
 
     /// The nodes of the roster, by name.
     pub fn nodes(&self) -> Vec<Member> {
-        let mut nodes: Vec<_> = self.roster.values().map(|node| node.site.member.clone()).collect();
+        let mut nodes: Vec<_> = self.roster.values().map(|node| node.info.member.clone()).collect();
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
         nodes
     }
 
     /// Whether `generation` is gone for good, as opposed to not added yet.
     pub fn has_dropped(&self, generation: Generation) -> bool {
-        generation <= self.latest && !self.layouts.contains_key(&generation)
+        generation <= self.latest && !self.routings.contains_key(&generation)
     }
 }
 
-impl Layout {
+impl IndexRouting {
     /// Each shard, with the nodes that hold it.
     pub fn iter(&self) -> impl Iterator<Item = (ShardId, &[MemberId])> {
         let id = |number| ShardId { generation: self.generation, number };

@@ -20,12 +20,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::ShardId;
 
-use super::{ClusterMap, Enrolment};
+use super::{ClusterMap, RosterEntry};
 use crate::MemberId;
 
 /// What one of the nodes' Raft groups replicates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Subject {
+pub enum ReplicaGroup {
     /// The map itself.
     Map,
     /// A shard.
@@ -34,16 +34,16 @@ pub enum Subject {
 
 /// A move that is under way. A subject has one at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Move {
+pub struct ReplicaMove {
     /// How far it has got.
-    pub stage: Stage,
+    pub stage: MoveStage,
     /// The version of the map in which that stage began.
     pub since: u64,
 }
 
 /// How far a move has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stage {
+pub enum MoveStage {
     /// A new replica is catching up.
     Copying {
         /// Where.
@@ -57,66 +57,71 @@ pub enum Stage {
     Retiring(MemberId),
 }
 
-impl Stage {
+impl MoveStage {
     /// The node that has a replica and is not a holder.
-    pub fn guest(self) -> MemberId {
+    pub fn moving_node(self) -> MemberId {
         match self {
-            Stage::Copying { to: node, .. } | Stage::Switching(node) | Stage::Retiring(node) => {
-                node
-            }
+            MoveStage::Copying { to: node, .. }
+            | MoveStage::Switching(node)
+            | MoveStage::Retiring(node) => node,
         }
     }
 }
 
 impl ClusterMap {
     /// The map, and then every shard.
-    pub fn subjects(&self) -> impl Iterator<Item = Subject> {
-        let shards = self.layouts.values().flat_map(|layout| layout.iter());
-        [Subject::Map].into_iter().chain(shards.map(|(shard, _)| Subject::Shard(shard)))
+    pub fn replica_groups(&self) -> impl Iterator<Item = ReplicaGroup> {
+        let shards = self.routings.values().flat_map(|routing| routing.iter());
+        [ReplicaGroup::Map].into_iter().chain(shards.map(|(shard, _)| ReplicaGroup::Shard(shard)))
     }
 
-    /// The nodes that may be asked about `subject`, its preferred leader first.
-    pub fn holders(&self, subject: Subject) -> &[MemberId] {
-        let Subject::Shard(shard) = subject else { return &self.keepers };
-        let layout = self.layouts.get(&shard.generation);
-        layout.and_then(|layout| layout.shards.get(usize::from(shard.number))).map_or(&[], |h| h)
+    /// The nodes that may be asked about `replica_group`, its preferred leader first.
+    pub fn replica_nodes(&self, replica_group: ReplicaGroup) -> &[MemberId] {
+        let ReplicaGroup::Shard(shard) = replica_group else { return &self.map_voters };
+        let routing = self.routings.get(&shard.generation);
+        routing.and_then(|routing| routing.shards.get(usize::from(shard.number))).map_or(&[], |h| h)
     }
 
     /// The same, to be changed.
-    pub fn holders_mut(&mut self, subject: Subject) -> Option<&mut Vec<MemberId>> {
-        let Subject::Shard(shard) = subject else { return Some(&mut self.keepers) };
-        let layout = Arc::make_mut(self.layouts.get_mut(&shard.generation)?);
-        layout.shards.get_mut(usize::from(shard.number))
+    pub fn replica_nodes_mut(&mut self, replica_group: ReplicaGroup) -> Option<&mut Vec<MemberId>> {
+        let ReplicaGroup::Shard(shard) = replica_group else { return Some(&mut self.map_voters) };
+        let routing = Arc::make_mut(self.routings.get_mut(&shard.generation)?);
+        routing.shards.get_mut(usize::from(shard.number))
     }
 
-    /// The nodes that have a replica of `subject`, any of which may lead its group.
-    pub fn hosts(&self, subject: Subject) -> Vec<MemberId> {
-        let guest = self.stage(subject).map(Stage::guest);
-        self.holders(subject).iter().copied().chain(guest).collect()
+    /// The nodes that have a replica of `replica_group`, any of which may lead its group.
+    pub fn member_nodes(&self, replica_group: ReplicaGroup) -> Vec<MemberId> {
+        let moving_node = self.stage(replica_group).map(MoveStage::moving_node);
+        self.replica_nodes(replica_group).iter().copied().chain(moving_node).collect()
     }
 
     /// How many replicas `node` has, the map's among them.
     pub fn replicas_on(&self, node: MemberId) -> usize {
-        let held = self.subjects().filter(|&subject| self.holders(subject).contains(&node));
-        held.count() + self.moves.values().filter(|each| each.stage.guest() == node).count()
+        let held = self
+            .replica_groups()
+            .filter(|&replica_group| self.replica_nodes(replica_group).contains(&node));
+        held.count() + self.moves.values().filter(|each| each.stage.moving_node() == node).count()
     }
 
     /// The members that the group should come to have. A replica that is gone serves no searches,
     /// so it need not wait for its successor to be ready.
-    pub fn aim(&self, subject: Subject) -> Vec<MemberId> {
-        let is_gone = |node| self.roster.get(&node).is_none_or(Enrolment::is_gone);
-        let left_out = match self.stage(subject) {
-            Some(Stage::Copying { from: Some(from), .. } | Stage::Switching(from)) => {
+    pub fn target_members(&self, replica_group: ReplicaGroup) -> Vec<MemberId> {
+        let is_gone = |node| self.roster.get(&node).is_none_or(RosterEntry::is_gone);
+        let left_out = match self.stage(replica_group) {
+            Some(MoveStage::Copying { from: Some(from), .. } | MoveStage::Switching(from)) => {
                 is_gone(from).then_some(from)
             }
-            Some(Stage::Retiring(from)) => Some(from),
-            Some(Stage::Copying { from: None, .. }) | None => None,
+            Some(MoveStage::Retiring(from)) => Some(from),
+            Some(MoveStage::Copying { from: None, .. }) | None => None,
         };
-        self.hosts(subject).into_iter().filter(|&node| Some(node) != left_out).collect()
+        self.member_nodes(replica_group)
+            .into_iter()
+            .filter(|&node| Some(node) != left_out)
+            .collect()
     }
 
     /// The stage of the subject's move, if it is being moved.
-    pub fn stage(&self, subject: Subject) -> Option<Stage> {
-        self.moves.get(&subject).map(|each| each.stage)
+    pub fn stage(&self, replica_group: ReplicaGroup) -> Option<MoveStage> {
+        self.moves.get(&replica_group).map(|each| each.stage)
     }
 }

@@ -6,7 +6,7 @@ use crate::Member;
 
 /// What a node says of itself when it joins, and whenever that changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Site {
+pub struct NodeInfo {
     /// Its name and address.
     pub member: Member,
     /// What it may fail together with.
@@ -15,18 +15,18 @@ pub struct Site {
 
 /// A node in the roster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Enrolment {
+pub struct RosterEntry {
     /// Who and where it is.
-    pub site: Site,
+    pub info: NodeInfo,
     /// What the operator wants of it.
-    pub duty: Duty,
-    /// Whether it has been silent for longer than [`Settings::replace_after_seconds`].
+    pub desired_state: DesiredState,
+    /// Whether it has been silent for longer than [`PlacementSettings::replace_after_seconds`].
     pub is_away: bool,
 }
 
 /// What the operator wants of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Duty {
+pub enum DesiredState {
     /// It takes its share of the replicas.
     Serving,
     /// It hands over all that it holds.
@@ -37,28 +37,28 @@ pub enum Duty {
 
 /// How replicas are moved: the body of `GET /_placement`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
+pub struct PlacementSettings {
     /// How long a node may be silent before its replicas are made again elsewhere.
     pub replace_after_seconds: u64,
     /// How fast each node may copy to its peers, and how fast from them.
     pub copy_bytes_per_second: u64,
 }
 
-impl Default for Settings {
+impl Default for PlacementSettings {
     /// Long enough for a reboot, and most of a gigabit.
     fn default() -> Self {
-        Settings { replace_after_seconds: 300, copy_bytes_per_second: 100 << 20 }
+        PlacementSettings { replace_after_seconds: 300, copy_bytes_per_second: 100 << 20 }
     }
 }
 
-impl Enrolment {
+impl RosterEntry {
     /// A node that has just joined.
-    pub fn new(site: Site) -> Self {
-        Enrolment { site, duty: Duty::Serving, is_away: false }
+    pub fn new(info: NodeInfo) -> Self {
+        RosterEntry { info, desired_state: DesiredState::Serving, is_away: false }
     }
 
     /// Whether its replicas are given up for lost.
     pub fn is_gone(&self) -> bool {
-        self.is_away || self.duty == Duty::Removing
+        self.is_away || self.desired_state == DesiredState::Removing
     }
 }

@@ -16,9 +16,9 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::frame::{self, Frame, Kind};
+use super::frame::{self, Frame, FrameKind};
+use super::keepalive::ClientKeepalive;
 use super::outbox::Outbox;
-use super::pulse::Caller;
 use super::{Channel, Message, Request};
 use crate::{Cluster, Member, MemberId};
 
@@ -187,25 +187,26 @@ impl Network {
         frame::greet(&mut stream, cluster, None, Channel::Control).await?;
         let outbox = Outbox::default();
         let mut reply = None;
-        outbox.push(&frame::encode(Kind::Request, R::METHOD, 0, request).unwrap_or_default());
+        outbox.push(&frame::encode(FrameKind::Request, R::METHOD, 0, request).unwrap_or_default());
         let receive = |frame: Frame| {
-            reply = postcard::from_bytes(&frame.body).ok().filter(|_| frame.kind == Kind::Reply);
+            reply =
+                postcard::from_bytes(&frame.body).ok().filter(|_| frame.kind == FrameKind::Reply);
             Err(io::Error::other("it gave no answer that could be read"))
         };
-        let pulse = Caller::new(Instant::now(), &outbox, || true);
-        let error = frame::converse(stream, &outbox, pulse, receive).await;
+        let keepalive = ClientKeepalive::new(Instant::now(), &outbox, || true);
+        let error = frame::run_connection(stream, &outbox, keepalive, receive).await;
         reply.ok_or(error)
     }
 
-    /// Calls all of `members` at once, and returns the replies that come within `patience`.
-    pub async fn survey<R: Request>(
+    /// Calls all of `members` at once, and returns the replies that come within `time_limit`.
+    pub async fn call_all<R: Request>(
         &self,
         members: &[Member],
         request: &R,
-        patience: Duration,
+        time_limit: Duration,
     ) -> HashMap<MemberId, R::Reply> {
         let calls = members.iter().map(Member::id).map(|id| async move {
-            Some((id, timeout(patience, self.call(id, request)).await.ok()?.ok()?))
+            Some((id, timeout(time_limit, self.call(id, request)).await.ok()?.ok()?))
         });
         futures::future::join_all(calls).await.into_iter().flatten().collect()
     }
@@ -225,8 +226,8 @@ impl Peer {
     /// alive may take as long as it likes, so callers bring their own deadline.
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
         let failed = |reason: String| CallError { peer: self.0.name.clone(), reason };
-        let call = Call { connection: &self.0, id: self.0.next_call.fetch_add(1, Relaxed) };
-        let frame = frame::encode(Kind::Request, R::METHOD, call.id, request)
+        let call = PendingCall { connection: &self.0, id: self.0.next_call.fetch_add(1, Relaxed) };
+        let frame = frame::encode(FrameKind::Request, R::METHOD, call.id, request)
             .ok_or_else(|| failed("the request is too large to send".into()))?;
         let (sender, reply) = oneshot::channel();
         self.0.calls.lock().insert(call.id, sender);
@@ -235,14 +236,14 @@ impl Peer {
         }
         let body = reply.await.map_err(|error| failed(error.to_string()))?.map_err(failed)?;
         // The connection's task allocated these bytes, and this task is about to free them.
-        snapdex_runtime::memory::take_over(body.len());
+        snapdex_runtime::memory::charge_received(body.len());
         postcard::from_bytes(&body).map_err(|error| failed(format!("a garbled reply: {error}")))
     }
 
     /// Sends `message`, or drops it if the peer is down or far behind. It never blocks. It may
     /// cost a system call, so the caller should put all that it has to say in one message.
     pub fn send<M: Message>(&self, message: &M) {
-        if let Some(frame) = frame::encode(Kind::Message, M::METHOD, 0, message) {
+        if let Some(frame) = frame::encode(FrameKind::Message, M::METHOD, 0, message) {
             self.outbox().write(&frame);
         }
     }
@@ -254,12 +255,12 @@ impl Peer {
 }
 
 /// Forgets a call when its caller stops waiting.
-struct Call<'a> {
+struct PendingCall<'a> {
     connection: &'a Connection,
     id: u64,
 }
 
-impl Drop for Call<'_> {
+impl Drop for PendingCall<'_> {
     fn drop(&mut self) {
         self.connection.calls.lock().remove(&self.id);
     }
@@ -280,8 +281,8 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
                         None => Err(io::ErrorKind::NotConnected.into()),
                     };
                     let has_calls = || weak.upgrade().is_some_and(|it| !it.calls.lock().is_empty());
-                    let pulse = Caller::new(epoch, &outbox, has_calls);
-                    frame::converse(stream, &outbox, pulse, receive).await
+                    let keepalive = ClientKeepalive::new(epoch, &outbox, has_calls);
+                    frame::run_connection(stream, &outbox, keepalive, receive).await
                 }
                 Err(error) => error,
             };
@@ -313,8 +314,8 @@ impl Connection {
 
     fn receive(&self, frame: Frame) -> io::Result<()> {
         let reply = match frame.kind {
-            Kind::Reply => Ok(frame.body),
-            Kind::Refusal => Err(postcard::from_bytes(&frame.body).unwrap_or_default()),
+            FrameKind::Reply => Ok(frame.body),
+            FrameKind::Error => Err(postcard::from_bytes(&frame.body).unwrap_or_default()),
             _ => return Err(io::Error::other("it sent a frame that is not a reply")),
         };
         if let Some(caller) = self.calls.lock().remove(&frame.call) {

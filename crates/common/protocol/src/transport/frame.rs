@@ -17,8 +17,8 @@ use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::timeout;
 
 use super::Channel;
+use super::keepalive::{Keepalive, SILENCE_TIMEOUT};
 use super::outbox::Outbox;
-use super::pulse::{PATIENCE, Pulse};
 use crate::{MemberId, stable_hash};
 
 const MAGIC: &[u8; 8] = b"SNAPDEX\n";
@@ -29,34 +29,35 @@ const MAX_FRAME_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Kind {
-    Beat,
+pub enum FrameKind {
+    Heartbeat,
     Message,
     Request,
     Reply,
     /// The request could not be served; the body says why.
-    Refusal,
+    Error,
 }
 
 pub struct Frame {
-    pub kind: Kind,
+    pub kind: FrameKind,
     pub method: u16,
     pub call: u64,
     pub body: Bytes,
 }
 
 /// What this process has been sent by all its peers.
-pub static RECEIVED: Received = Received { frames: AtomicU64::new(0), bytes: AtomicU64::new(0) };
+pub static RECEIVED: ReceivedTotals =
+    ReceivedTotals { frames: AtomicU64::new(0), bytes: AtomicU64::new(0) };
 
 /// Running totals of frames, beats included.
-pub struct Received {
+pub struct ReceivedTotals {
     /// How many there were.
     pub frames: AtomicU64,
     /// Their size.
     pub bytes: AtomicU64,
 }
 
-impl Received {
+impl ReceivedTotals {
     fn count(&self, frame: &Frame) {
         self.frames.fetch_add(1, Relaxed);
         self.bytes.fetch_add((PREFIX_BYTES + HEADER_BYTES + frame.body.len()) as u64, Relaxed);
@@ -64,7 +65,7 @@ impl Received {
 }
 
 /// Encodes a frame, unless it would be too large.
-pub fn encode(kind: Kind, method: u16, call: u64, body: &impl Serialize) -> Option<Vec<u8>> {
+pub fn encode(kind: FrameKind, method: u16, call: u64, body: &impl Serialize) -> Option<Vec<u8>> {
     let mut frame = Vec::with_capacity(128);
     frame.put_bytes(0, PREFIX_BYTES);
     frame.put_u8(kind as u8);
@@ -96,9 +97,15 @@ fn decode(buffer: &mut BytesMut) -> io::Result<Option<Frame>> {
     if crc32fast::hash(&body) != checksum {
         return Err(io::Error::other("a frame fails its checksum"));
     }
-    let kind = *[Kind::Beat, Kind::Message, Kind::Request, Kind::Reply, Kind::Refusal]
-        .get(usize::from(body.get_u8()))
-        .ok_or_else(|| io::Error::other("a frame is of no known kind"))?;
+    let kind = *[
+        FrameKind::Heartbeat,
+        FrameKind::Message,
+        FrameKind::Request,
+        FrameKind::Reply,
+        FrameKind::Error,
+    ]
+    .get(usize::from(body.get_u8()))
+    .ok_or_else(|| io::Error::other("a frame is of no known kind"))?;
     Ok(Some(Frame { kind, method: body.get_u16_le(), call: body.get_u64_le(), body }))
 }
 
@@ -119,7 +126,7 @@ pub async fn greet(
     ours.put_u8(channel as u8);
     stream.set_nodelay(true)?;
     stream.write_all(&ours).await?;
-    timeout(PATIENCE, stream.read_exact(&mut theirs)).await??;
+    timeout(SILENCE_TIMEOUT, stream.read_exact(&mut theirs)).await??;
     let problem = match ours.iter().zip(&theirs).position(|(ours, theirs)| ours != theirs) {
         None => return read_channel(stream).await,
         Some(0..8) => "it does not speak Snapdex's peer protocol; check the port",
@@ -132,36 +139,36 @@ pub async fn greet(
 }
 
 async fn read_channel(stream: &mut TcpStream) -> io::Result<Channel> {
-    let number = timeout(PATIENCE, stream.read_u8()).await??;
+    let number = timeout(SILENCE_TIMEOUT, stream.read_u8()).await??;
     let channel = [Channel::Control, Channel::Search].get(usize::from(number)).copied();
     channel.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it names no known channel"))
 }
 
 /// Writes `outbox` to the stream and hands its frames to `receive`, until the connection fails.
-pub async fn converse(
+pub async fn run_connection(
     stream: TcpStream,
     outbox: &Outbox,
-    pulse: impl Pulse,
+    keepalive: impl Keepalive,
     receive: impl FnMut(Frame) -> io::Result<()>,
 ) -> io::Error {
     let (reader, writer) = stream.into_split();
     let Err(error) = tokio::select! {
-        end = read_frames(reader, outbox, pulse, receive) => end,
+        end = read_frames(reader, outbox, keepalive, receive) => end,
         end = outbox.drain_into(writer) => end,
     };
     error
 }
 
-type Ended = io::Result<std::convert::Infallible>;
+type ConnectionEnd = io::Result<std::convert::Infallible>;
 
 async fn read_frames(
     mut reader: OwnedReadHalf,
     outbox: &Outbox,
-    mut pulse: impl Pulse,
+    mut keepalive: impl Keepalive,
     mut receive: impl FnMut(Frame) -> io::Result<()>,
-) -> Ended {
-    let beat = encode(Kind::Beat, 0, 0, &()).unwrap_or_default();
-    let mut ticks = pulse.ticks();
+) -> ConnectionEnd {
+    let heartbeat = encode(FrameKind::Heartbeat, 0, 0, &()).unwrap_or_default();
+    let mut ticks = keepalive.ticks();
     let mut buffer = BytesMut::new();
     let mut is_used = false;
     loop {
@@ -169,40 +176,40 @@ async fn read_frames(
         if buffer.capacity() - buffer.len() < READ_BYTES / 4 {
             buffer.reserve(READ_BYTES);
         }
-        let beats = tokio::select! {
+        let sends_heartbeat = tokio::select! {
             read = reader.read_buf(&mut buffer) => {
                 if read? == 0 {
                     return Err(io::ErrorKind::ConnectionReset.into());
                 }
                 is_used = true;
-                pulse.hear(hand_over(&mut buffer, &mut receive)?)
+                keepalive.on_receive(deliver_frames(&mut buffer, &mut receive)?)
             }
             _ = ticks.tick() => {
                 // Or it would stay as large as the largest frame ever was.
                 if buffer.is_empty() && std::mem::take(&mut is_used) {
                     buffer = BytesMut::new();
                 }
-                pulse.tick()?
+                keepalive.tick()?
             }
         };
-        if beats {
-            outbox.push(&beat);
+        if sends_heartbeat {
+            outbox.push(&heartbeat);
         }
     }
 }
 
 /// Has the whole frames of `buffer` received, and says whether any was a beat.
-fn hand_over(
+fn deliver_frames(
     buffer: &mut BytesMut,
     mut receive: impl FnMut(Frame) -> io::Result<()>,
 ) -> io::Result<bool> {
-    let mut has_beat = false;
+    let mut has_heartbeat = false;
     while let Some(frame) = decode(buffer)? {
         RECEIVED.count(&frame);
         match frame.kind {
-            Kind::Beat => has_beat = true,
+            FrameKind::Heartbeat => has_heartbeat = true,
             _ => receive(frame)?,
         }
     }
-    Ok(has_beat)
+    Ok(has_heartbeat)
 }

@@ -7,15 +7,15 @@
 
 mod client;
 mod frame;
+mod keepalive;
 mod outbox;
-mod pulse;
 mod server;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use client::{CallError, Network, Peer};
-pub use frame::{RECEIVED, Received};
+pub use frame::{RECEIVED, ReceivedTotals};
 pub use server::{BindError, Router, bind};
 
 /// The kind of traffic that a connection carries.

@@ -18,16 +18,16 @@ use super::Channel;
 const MAX_BYTES: usize = 64 << 20;
 /// A sender has better things to do than to copy more than this into a socket.
 const MAX_DIRECT_BYTES: usize = 64 << 10;
-const KEPT_ROOM_BYTES: usize = 256 << 10;
+const RETAINED_CAPACITY_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Outbox {
-    queue: Mutex<Queue>,
+    queue: Mutex<SendQueue>,
     filled: Notify,
 }
 
 #[derive(Default)]
-struct Queue {
+struct SendQueue {
     bytes: Vec<u8>,
     /// The connection, while nothing waits and nothing is being written.
     idle: Option<Arc<OwnedWriteHalf>>,
@@ -35,7 +35,7 @@ struct Queue {
 }
 
 /// Keeps senders off a connection that has ended, and the rest of a frame off the next.
-struct Draining<'a>(&'a Outbox);
+struct DrainGuard<'a>(&'a Outbox);
 
 impl Outbox {
     /// Queues a frame, or returns false if too much is waiting.
@@ -62,7 +62,7 @@ impl Outbox {
         }
     }
 
-    fn append(&self, queue: &mut Queue, bytes: &[u8]) -> bool {
+    fn append(&self, queue: &mut SendQueue, bytes: &[u8]) -> bool {
         if queue.bytes.len() >= MAX_BYTES {
             return false;
         }
@@ -85,7 +85,7 @@ impl Outbox {
 
     /// Writes what is queued, until that fails.
     pub async fn drain_into(&self, writer: OwnedWriteHalf) -> io::Result<Infallible> {
-        let (writer, _draining, mut writing) = (Arc::new(writer), Draining(self), Vec::new());
+        let (writer, _draining, mut writing) = (Arc::new(writer), DrainGuard(self), Vec::new());
         loop {
             {
                 let mut queue = self.queue.lock();
@@ -99,14 +99,14 @@ impl Outbox {
             }
             write_all(&writer, &writing).await?;
             writing.clear();
-            writing.shrink_to(KEPT_ROOM_BYTES);
+            writing.shrink_to(RETAINED_CAPACITY_BYTES);
         }
     }
 }
 
-impl Drop for Draining<'_> {
+impl Drop for DrainGuard<'_> {
     fn drop(&mut self) {
-        *self.0.queue.lock() = Queue::default();
+        *self.0.queue.lock() = SendQueue::default();
     }
 }
 

@@ -15,9 +15,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::frame::{self, Frame, Kind};
+use super::frame::{self, Frame, FrameKind};
+use super::keepalive::ServerKeepalive;
 use super::outbox::Outbox;
-use super::pulse::Callee;
 use super::{Channel, Message, Request};
 use crate::{Cluster, MemberId};
 
@@ -25,7 +25,7 @@ use crate::{Cluster, MemberId};
 /// and one that finds no room tries again only a second later.
 const BACKLOG: u32 = 4096;
 /// A process that has just been killed may let go of its folder before its ports.
-const PORT_PATIENCE: Duration = Duration::from_secs(2);
+const PORT_TIMEOUT: Duration = Duration::from_secs(2);
 const PORT_RETRY: Duration = Duration::from_millis(20);
 /// Connections that have yet to greet. Anybody can make them, and each takes a file descriptor.
 const MAX_UNGREETED: usize = 128;
@@ -35,8 +35,8 @@ const GREETING_GRACE: Duration = Duration::from_millis(50);
 const MAX_REQUESTS: usize = 16 << 10;
 
 /// Decodes a frame and acts on it. For a request, it returns the work of making the reply's frame.
-type Handler = Box<dyn Fn(&Frame) -> postcard::Result<Option<Replying>> + Send + Sync>;
-type Replying = BoxFuture<'static, Option<Vec<u8>>>;
+type Handler = Box<dyn Fn(&Frame) -> postcard::Result<Option<ReplyFuture>> + Send + Sync>;
+type ReplyFuture = BoxFuture<'static, Option<Vec<u8>>>;
 
 /// What a process does with each type of request and message.
 #[derive(Default)]
@@ -56,7 +56,7 @@ pub struct BindError {
 
 /// Listens on `address`. If the port is in use, it waits a moment for it.
 pub async fn bind(address: &str) -> Result<TcpListener, BindError> {
-    let give_up = Instant::now() + PORT_PATIENCE;
+    let give_up = Instant::now() + PORT_TIMEOUT;
     let reason = loop {
         match listen(address).await {
             Ok(listener) => return Ok(listener),
@@ -98,7 +98,7 @@ impl Router {
         self.route(R::METHOD, move |frame| {
             let reply = answer(postcard::from_bytes(&frame.body)?);
             let call = frame.call;
-            let encode = move |reply| frame::encode(Kind::Reply, R::METHOD, call, &reply);
+            let encode = move |reply| frame::encode(FrameKind::Reply, R::METHOD, call, &reply);
             Ok(Some(reply.map(encode).boxed()))
         })
     }
@@ -128,7 +128,7 @@ impl Router {
     fn route(
         mut self,
         method: u16,
-        handler: impl Fn(&Frame) -> postcard::Result<Option<Replying>> + Send + Sync + 'static,
+        handler: impl Fn(&Frame) -> postcard::Result<Option<ReplyFuture>> + Send + Sync + 'static,
     ) -> Self {
         let earlier = self.handlers.insert(method, Box::new(handler));
         assert!(earlier.is_none(), "method {method} has two handlers");
@@ -204,24 +204,24 @@ impl Router {
 
     async fn serve_connection(&self, stream: TcpStream, channel: Channel) -> io::Error {
         let replies =
-            Arc::new(Replies { channel, outbox: Outbox::default(), overflowed: Notify::new() });
+            Arc::new(ReplySender { channel, outbox: Outbox::default(), overflowed: Notify::new() });
         let slots = Arc::new(Semaphore::new(MAX_REQUESTS));
         let receive = |frame| {
             self.dispatch(&frame, &replies, &slots);
             Ok(())
         };
         tokio::select! {
-            error = frame::converse(stream, &replies.outbox, Callee::new(), receive) => error,
+            error = frame::run_connection(stream, &replies.outbox, ServerKeepalive::new(), receive) => error,
             () = replies.overflowed.notified() => io::Error::other("it does not read its replies"),
         }
     }
 
-    fn dispatch(&self, frame: &Frame, replies: &Arc<Replies>, slots: &Arc<Semaphore>) {
+    fn dispatch(&self, frame: &Frame, replies: &Arc<ReplySender>, slots: &Arc<Semaphore>) {
         let kind = frame.kind;
         let method = frame.method;
         let call = frame.call;
         let refuse = |reason| {
-            if kind == Kind::Request {
+            if kind == FrameKind::Request {
                 replies.refuse(method, call, reason);
             }
         };
@@ -251,13 +251,13 @@ impl Router {
 
 /// A connection's way back. A reply cannot just be dropped, since its caller would wait for ever,
 /// so one that does not fit closes the connection.
-struct Replies {
+struct ReplySender {
     channel: Channel,
     outbox: Outbox,
     overflowed: Notify,
 }
 
-impl Replies {
+impl ReplySender {
     fn push(&self, frame: &[u8]) {
         if !self.outbox.send_on(self.channel, frame) {
             self.overflowed.notify_one();
@@ -265,7 +265,7 @@ impl Replies {
     }
 
     fn refuse(&self, method: u16, call: u64, reason: &str) {
-        self.push(&frame::encode(Kind::Refusal, method, call, &reason).unwrap_or_default());
+        self.push(&frame::encode(FrameKind::Error, method, call, &reason).unwrap_or_default());
     }
 }
 
@@ -275,13 +275,13 @@ mod tests {
 
     #[tokio::test]
     async fn a_port_that_is_in_use_is_waited_for_but_not_for_ever() {
-        let holder = bind("127.0.0.1:0").await.unwrap();
-        let address = holder.local_addr().unwrap().to_string();
+        let replica_node = bind("127.0.0.1:0").await.unwrap();
+        let address = replica_node.local_addr().unwrap().to_string();
         assert!(bind(&address).await.unwrap_err().to_string().contains("the port is in use"));
 
         let mut successor = bind(&address).boxed();
         assert!((&mut successor).now_or_never().is_none());
-        drop(holder);
+        drop(replica_node);
         successor.await.unwrap();
     }
 }

@@ -27,7 +27,7 @@ pub struct Allocator;
 /// Measures how much memory the current thread takes from now on.
 ///
 /// Memory that one thread allocates and another frees is charged to the first and credited to the
-/// second. Where much of it changes hands, the receiver corrects for that with [`take_over`].
+/// second. Where much of it changes hands, the receiver corrects for that with [`charge_received`].
 #[derive(Clone, Copy)]
 pub struct AllocationMeter(isize);
 
@@ -44,7 +44,7 @@ impl AllocationMeter {
 }
 
 /// Charges the current thread for bytes that another thread allocated and handed to it.
-pub fn take_over(bytes: usize) {
+pub fn charge_received(bytes: usize) {
     add(bytes as isize);
 }
 
@@ -58,7 +58,7 @@ pub fn uncharged<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// Gives the free blocks in this thread's cache back to the allocator.
-pub fn release() {
+pub fn flush_thread_cache() {
     // SAFETY: this control reads and writes nothing.
     #[cfg(feature = "jemalloc")]
     unsafe {
@@ -110,8 +110,8 @@ mod tests {
     #[test]
     fn uncharged_work_leaves_the_meter_as_it_was() {
         let meter = AllocationMeter::start();
-        take_over(100);
-        uncharged(|| take_over(1 << 30));
+        charge_received(100);
+        uncharged(|| charge_received(1 << 30));
         assert_eq!(meter.net_bytes(), 100);
     }
 }

@@ -23,9 +23,9 @@ const GRANULE_BYTES: usize = 64 << 10;
 
 /// Memory that requests share. Clones refer to the same budget.
 #[derive(Clone)]
-pub struct MemoryBudget(Arc<Shared>);
+pub struct MemoryBudget(Arc<BudgetCounters>);
 
-struct Shared {
+struct BudgetCounters {
     limit_bytes: usize,
     reserved_bytes: AtomicUsize,
 }
@@ -47,7 +47,7 @@ pub struct BudgetExceeded {
 impl MemoryBudget {
     /// An empty budget.
     pub fn new(limit_bytes: usize) -> Self {
-        MemoryBudget(Arc::new(Shared { limit_bytes, reserved_bytes: AtomicUsize::new(0) }))
+        MemoryBudget(Arc::new(BudgetCounters { limit_bytes, reserved_bytes: AtomicUsize::new(0) }))
     }
 
     /// What all requests hold now.
@@ -92,7 +92,7 @@ impl Reservation {
         if wanted_bytes == self.bytes {
             return Ok(());
         }
-        let Shared { limit_bytes, ref reserved_bytes } = *self.budget.0;
+        let BudgetCounters { limit_bytes, ref reserved_bytes } = *self.budget.0;
         let update = |reserved: usize| {
             let total = (reserved - self.bytes).saturating_add(wanted_bytes);
             let free = limit_bytes.saturating_sub(total);

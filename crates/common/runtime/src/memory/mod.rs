@@ -1,7 +1,7 @@
 //! The allocator, budgets for the memory of requests, and giving free memory back to the system.
 //!
 //! jemalloc returns free pages to the system by itself. But each thread also has a cache of free
-//! blocks, which shrinks only while that thread allocates. So every lasting thread must [`release`]
+//! blocks, which shrinks only while that thread allocates. So every lasting thread must [`flush_thread_cache`]
 //! now and then. Those with a loop of their own call it there, and the workers of a [`runtime`] are
 //! woken for it.
 
@@ -19,17 +19,19 @@ use nix::time::{ClockId, clock_gettime};
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-pub use self::allocator::{AllocationMeter, Allocator, release, take_over, uncharged};
+pub use self::allocator::{
+    AllocationMeter, Allocator, charge_received, flush_thread_cache, uncharged,
+};
 pub use self::budget::{BudgetExceeded, MemoryBudget, Reservation};
 
 /// How often a thread should release.
-pub const PERIOD: Duration = Duration::from_secs(2);
+pub const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 /// A runtime is idle if all its workers together were busy for less than this in half a period.
 const IDLE_WORK: Duration = Duration::from_millis(100);
 /// A process is quiet if it used less CPU time than this in half a period.
 const QUIET_CPU_TIME: Duration = Duration::from_millis(500);
 /// The longest that a worker is kept from its work while the others are woken.
-const ROLL_CALL: Duration = Duration::from_millis(10);
+const BARRIER_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// The machine's memory, or less if a container or a service manager has set a limit.
 pub fn machine_bytes() -> u64 {
@@ -59,28 +61,28 @@ fn limit_files(groups: &str) -> impl Iterator<Item = String> {
 /// It is for servers. A process started from a quiet one would inherit its ban on huge pages.
 pub fn runtime(builder: &mut Builder, priority: Priority) -> io::Result<Runtime> {
     builder.on_thread_start(move || priority.adopt());
-    let runtime = builder.thread_keep_alive(PERIOD).build()?;
-    keep_releasing(runtime.handle().clone())?;
+    let runtime = builder.thread_keep_alive(FLUSH_INTERVAL).build()?;
+    start_cache_flusher(runtime.handle().clone())?;
     Ok(runtime)
 }
 
 /// Starts the thread that wakes idle workers, so that they release.
-fn keep_releasing(runtime: Handle) -> io::Result<()> {
-    let releasing = move || {
+fn start_cache_flusher(runtime: Handle) -> io::Result<()> {
+    let flushing = move || {
         loop {
             // The last roll call is work too, and must not be counted.
-            std::thread::sleep(PERIOD / 2);
+            std::thread::sleep(FLUSH_INTERVAL / 2);
             let earlier = time_worked(&runtime);
             let earlier_cpu = process_cpu_time();
-            std::thread::sleep(PERIOD / 2);
+            std::thread::sleep(FLUSH_INTERVAL / 2);
             let is_quiet = process_cpu_time().saturating_sub(earlier_cpu) < QUIET_CPU_TIME;
             allow_huge_pages(!is_quiet);
             if time_worked(&runtime).saturating_sub(earlier) < IDLE_WORK {
-                on_each_worker(&runtime, release, ROLL_CALL);
+                on_each_worker(&runtime, flush_thread_cache, BARRIER_TIMEOUT);
             }
         }
     };
-    std::thread::Builder::new().name("memory".into()).spawn(releasing).map(drop)
+    std::thread::Builder::new().name("memory".into()).spawn(flushing).map(drop)
 }
 
 /// The kernel turns any 2 MiB with a single resident page back into a huge page, which would undo
@@ -102,21 +104,21 @@ fn time_worked(runtime: &Handle) -> Duration {
 }
 
 /// No task can be sent to a given worker. So there is one for each, which holds on to its worker
-/// until all have begun, or `patience` runs out.
-fn on_each_worker(runtime: &Handle, work: impl Fn() + Clone + Send + 'static, patience: Duration) {
+/// until all have begun, or `max_wait` runs out.
+fn on_each_worker(runtime: &Handle, work: impl Fn() + Clone + Send + 'static, max_wait: Duration) {
     let workers = runtime.metrics().num_workers();
-    let roll = Arc::new((Mutex::new(workers), Condvar::new()));
-    let until = std::time::Instant::now() + patience;
+    let barrier = Arc::new((Mutex::new(workers), Condvar::new()));
+    let until = std::time::Instant::now() + max_wait;
     for _ in 0..workers {
-        let roll = roll.clone();
+        let barrier = barrier.clone();
         let work = work.clone();
         runtime.spawn(async move {
-            let mut absent = roll.0.lock();
+            let mut absent = barrier.0.lock();
             *absent -= 1;
             if *absent == 0 {
-                roll.1.notify_all();
+                barrier.1.notify_all();
             }
-            roll.1.wait_while_until(&mut absent, |absent| *absent > 0, until);
+            barrier.1.wait_while_until(&mut absent, |absent| *absent > 0, until);
             drop(absent);
             work();
         });

@@ -11,14 +11,14 @@
 //! are also *nicer* than the threads that carry commits, and background work is nicer still. The
 //! differences are small: niceness counts against other programs too, and seals must not starve.
 
-mod spread;
+mod affinity;
 
 use std::io;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
 
-pub use self::spread::SpreadThread;
+pub use self::affinity::ThreadAffinity;
 
 /// The system's usual slice lies between these, at one to three milliseconds.
 const SHORT_SLICE: Duration = Duration::from_micros(300);
@@ -31,7 +31,7 @@ const BACKGROUND_NICENESS: i32 = SEARCH_NICENESS + 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// It passes things on, and many wait for it: the network, and Raft.
-    Prompt,
+    Urgent,
     /// It works for somebody who waits: a statement or a replica.
     Ordinary,
     /// It executes searches. However many there are, they must not delay commits.
@@ -45,7 +45,7 @@ impl Priority {
     /// again. If the system refuses, the thread goes on as it was.
     pub fn adopt(self) {
         match self {
-            Priority::Prompt => schedule(0, SHORT_SLICE),
+            Priority::Urgent => schedule(0, SHORT_SLICE),
             Priority::Ordinary => schedule(0, Duration::ZERO),
             Priority::Search => schedule(SEARCH_NICENESS, Duration::ZERO),
             Priority::Background => schedule(BACKGROUND_NICENESS, LONG_SLICE),

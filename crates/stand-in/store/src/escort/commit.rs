@@ -19,7 +19,7 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use snapdex_link::Presence;
 use snapdex_mvcc::Commit;
-use snapdex_protocol::latency::Stage;
+use snapdex_protocol::latency::CommitStage;
 use snapdex_rows::{Result, SqlState, Transaction};
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
@@ -129,7 +129,7 @@ async fn decide(
         Ok(()) if gap.is_some() => leader.publish(writer).await,
         applied => applied.map_err(|_| Deposed),
     };
-    Stage::Log.record(queued_at.elapsed());
+    CommitStage::Log.record(queued_at.elapsed());
     visible.map_err(|Deposed| {
         leader.end();
         SqlState::TRANSACTION_RESOLUTION_UNKNOWN.because(

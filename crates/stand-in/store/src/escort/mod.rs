@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use snapdex_protocol::latency::Stage;
-use snapdex_protocol::to_database::Refusal;
+use snapdex_protocol::latency::CommitStage;
+use snapdex_protocol::to_database::DatabaseError;
 use snapdex_rows::{Result, Savepoint, Snapshot, Transaction};
 use snapdex_sql::{Call, Notices, Purpose};
 
@@ -59,9 +59,9 @@ impl snapdex_sql::Escort for Escort {
     }
 
     fn record_write(&self, took: Duration, lock_wait: Duration) {
-        Stage::Statement.record(took);
+        CommitStage::Statement.record(took);
         if !lock_wait.is_zero() {
-            Stage::LockWait.record(lock_wait);
+            CommitStage::LockWait.record(lock_wait);
         }
     }
 
@@ -75,8 +75,8 @@ impl snapdex_sql::Escort for Escort {
     async fn import(&mut self, token: &str) -> Result<Snapshot> {
         match self.leader.resolve(token, Duration::ZERO).await {
             Ok((snapshot, _)) => Ok(snapshot),
-            Err(Refusal::Failed(error)) => Err(error.into()),
-            Err(Refusal::NotLeading) => Err(Deposed.into()),
+            Err(DatabaseError::Failed(error)) => Err(error.into()),
+            Err(DatabaseError::NotLeading) => Err(Deposed.into()),
         }
     }
 
@@ -105,7 +105,7 @@ impl snapdex_sql::Escort for Escort {
         let Escort { exports, relay, builds, memory, leader, is_unconfirmed } = *self;
         drop(exports);
         let outcome = if transaction.has_changes() {
-            Stage::Commit.time(commit::commit(&leader, relay, transaction)).await
+            CommitStage::Commit.time(commit::commit(&leader, relay, transaction)).await
         } else if is_unconfirmed {
             leader.confirm().await.map_err(Into::into)
         } else {

@@ -15,7 +15,7 @@ use snapdex_link::Leases;
 use snapdex_mvcc::{Horizon, Position, Snapshot};
 use snapdex_protocol::Network;
 use snapdex_protocol::status::{CleanupStatus, OpenSnapshot};
-use snapdex_protocol::to_database::{Lease, Terms};
+use snapdex_protocol::to_database::{HorizonLease, LeaseReply};
 use snapdex_rows::{self as rows, Kept};
 use tokio::time::sleep;
 
@@ -70,9 +70,9 @@ impl Horizons<'_> {
         Ok(self.state.feed.head())
     }
 
-    pub fn renew(&self, lease: Lease) -> Terms {
+    pub fn renew(&self, lease: HorizonLease) -> LeaseReply {
         self.holders.leases.renew(lease, Instant::now());
-        Terms { present: Position(self.state.database().position().0), cleanup: self.status() }
+        LeaseReply { present: Position(self.state.database().position().0), cleanup: self.status() }
     }
 
     pub fn status(&self) -> CleanupStatus {

@@ -23,8 +23,8 @@ use snapdex_link::{Deadlines, Link, Token};
 use snapdex_mvcc::{self as mvcc, Generation, Own, Position, Signature, Succession};
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::Network;
-use snapdex_protocol::latency::Stage;
-use snapdex_protocol::to_database::{CatalogueEntry, Grant, Refusal};
+use snapdex_protocol::latency::CommitStage;
+use snapdex_protocol::to_database::{CatalogueEntry, DatabaseError, SearchSnapshot};
 use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
 use tokio_util::sync::CancellationToken;
 
@@ -183,7 +183,7 @@ impl Leader {
     }
 
     /// Leave to search at the present.
-    pub async fn fresh(&self) -> Result<Grant, Deposed> {
+    pub async fn fresh(&self) -> Result<SearchSnapshot, Deposed> {
         // As in Raft's ReadIndex, the position is read first. It is recent enough, and during the
         // round the feed has time to bring it to the nodes.
         let present = self.present();
@@ -194,12 +194,12 @@ impl Leader {
     }
 
     /// The present as this store has it, which nothing has shown to be current.
-    pub fn present(&self) -> Grant {
+    pub fn present(&self) -> SearchSnapshot {
         // Read apart, the position could be later than the drop of a listed index, which no longer
         // hears of commits.
         let (tables, position) = self.database.present();
         let indexes = Arc::new(tables.iter().filter_map(catalogue_entry).collect());
-        Grant { snapshot: self.sign(position, None), indexes, pinned_index: None }
+        SearchSnapshot { snapshot: self.sign(position, None), indexes, pinned_index: None }
     }
 
     /// The snapshot behind an open token of either kind, for SQL and for the nodes.
@@ -207,7 +207,7 @@ impl Leader {
         &self,
         token: &str,
         keep_alive: Duration,
-    ) -> Result<(Snapshot, Grant), Refusal> {
+    ) -> Result<(Snapshot, SearchSnapshot), DatabaseError> {
         self.confirm().await?;
         let token = Token::parse(token).ok_or_else(Token::refusal)?;
         let export = self.exports.lock().get(&token).cloned();
@@ -223,7 +223,7 @@ impl Leader {
         let committed = self.indexes().filter(|index| !own_drops.contains(&index.generation));
         let indexes = Arc::new(own_indexes.into_iter().chain(committed).collect());
         let at = self.sign(snapshot.position(), own);
-        Ok((snapshot, Grant { snapshot: at, indexes, pinned_index }))
+        Ok((snapshot, SearchSnapshot { snapshot: at, indexes, pinned_index }))
     }
 
     /// The committed indexes.
@@ -233,7 +233,7 @@ impl Leader {
 }
 
 async fn confirm(replica: &Replica, term: u64) -> Result<(), Deposed> {
-    match Stage::Confirm.time(replica.group.confirm()).await {
+    match CommitStage::Confirm.time(replica.group.read_index()).await {
         Ok(confirmed) if confirmed.term == term => Ok(()),
         _ => Err(Deposed),
     }
@@ -245,9 +245,9 @@ impl Drop for Leader {
     }
 }
 
-impl From<Deposed> for Refusal {
-    fn from(Deposed: Deposed) -> Refusal {
-        Refusal::NotLeading
+impl From<Deposed> for DatabaseError {
+    fn from(Deposed: Deposed) -> DatabaseError {
+        DatabaseError::NotLeading
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use snapdex_link::{Deadlines, Token};
 use snapdex_mvcc::Position;
 use snapdex_protocol::status::PinStatus;
-use snapdex_protocol::to_database::Refusal;
+use snapdex_protocol::to_database::DatabaseError;
 
 use super::queue::{Deposed, Queue};
 use crate::replica::{Operation, Pin, State};
@@ -38,7 +38,7 @@ pub fn restart_clocks(state: &State) -> Deadlines {
 
 impl Pins<'_> {
     /// Pins the present.
-    pub async fn pin(&self, index: &str, keep_alive: Duration) -> Result<Token, Refusal> {
+    pub async fn pin(&self, index: &str, keep_alive: Duration) -> Result<Token, DatabaseError> {
         let token = self.deadlines.reserve(keep_alive)?;
         let index = index.into();
         let created = SystemTime::now();
@@ -48,7 +48,7 @@ impl Pins<'_> {
     }
 
     /// The pin, if it is open. It is then kept for at least `keep_alive` longer.
-    pub async fn find(&self, token: Token, keep_alive: Duration) -> Result<Pin, Refusal> {
+    pub async fn find(&self, token: Token, keep_alive: Duration) -> Result<Pin, DatabaseError> {
         let is_open = self.deadlines.extend(token, keep_alive)?;
         let pin = self.state.pins.lock().get(&token).cloned().ok_or_else(Token::refusal)?;
         if !is_open {
@@ -62,7 +62,7 @@ impl Pins<'_> {
     }
 
     /// Releases pins, if they are open.
-    pub async fn unpin(&self, tokens: &[String]) -> Result<(), Refusal> {
+    pub async fn unpin(&self, tokens: &[String]) -> Result<(), DatabaseError> {
         let is_logged = |token: &Token| self.state.pins.lock().contains_key(token);
         let logged: BTreeSet<_> =
             tokens.iter().filter_map(|text| Token::parse(text)).filter(is_logged).collect();
@@ -71,7 +71,7 @@ impl Pins<'_> {
     }
 
     /// Releases the pin with this id, if it is open.
-    pub async fn release(&self, id: u64) -> Result<(), Refusal> {
+    pub async fn release(&self, id: u64) -> Result<(), DatabaseError> {
         let named =
             |(token, pin): (&Token, &Pin)| (pin.details.id == id).then(|| token.to_string());
         let token = self.state.pins.lock().iter().find_map(named);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use snapdex_link::{Gathering, Presence};
-use snapdex_protocol::latency::Stage;
+use snapdex_protocol::latency::CommitStage;
 use tokio::sync::oneshot;
 
 use crate::replica::{Operation, Replica};
@@ -32,7 +32,7 @@ pub struct Queue(Gathering<(Operation, Receipt)>);
 
 impl Queue {
     pub fn new() -> Queue {
-        Queue(Gathering::new(LONGEST_WAIT, Stage::LogQueue))
+        Queue(Gathering::new(LONGEST_WAIT, CommitStage::LogQueue))
     }
 
     /// Queues `operation` at once. The future resolves when this store has applied it.
@@ -89,10 +89,10 @@ pub fn log<'a>(
     operations: &[Operation],
 ) -> impl Future<Output = Result<(), Deposed>> + use<'a> {
     let entry = postcard::to_stdvec(operations).expect("plain data always encodes");
-    let committed = Stage::LogReplicate.time(replica.group.propose(entry.into(), Some(term)));
+    let committed = CommitStage::LogReplicate.time(replica.group.propose(entry.into(), Some(term)));
     async move {
         let log_index = committed.await.map_err(|_| Deposed)?;
-        Stage::LogApply.time(replica.state.reaches(log_index)).await;
+        CommitStage::LogApply.time(replica.state.reaches(log_index)).await;
         Ok(())
     }
 }

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use snapdex_disk::Disk;
+use snapdex_disk::DiskMonitor;
 
 use super::paced::PacedFile;
 use super::state::{Frozen, Thawed};
@@ -37,7 +37,7 @@ const MIN_PAUSE: Duration = Duration::from_secs(2);
 /// The durable checkpoint in a store's folder.
 pub struct Checkpoints {
     dir: PathBuf,
-    disk: Disk,
+    disk: DiskMonitor,
     log_index: u64,
     size_bytes: u64,
     logged_since_bytes: u64,
@@ -68,7 +68,7 @@ impl Checkpoints {
     /// one to give a peer. So it does if that is damaged, and a peer can make up for it.
     pub fn open(
         dir: &Path,
-        disk: &Disk,
+        disk: &DiskMonitor,
         empty: Frozen,
         has_peers: bool,
     ) -> Result<(Checkpoints, Thawed)> {

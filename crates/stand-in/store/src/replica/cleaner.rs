@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use snapdex_mvcc::Position;
-use snapdex_protocol::upkeep::{CLEANUP_ROUND, Cleaned};
+use snapdex_protocol::maintenance::{CLEANUP_ROUND, CleanupProgress};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout_at};
@@ -44,7 +44,7 @@ impl Cleaner {
 
     /// Cleans for an operator, once this store has applied the log `through` a position, and then
     /// waits for `shrinking` with what time is left.
-    pub async fn clean_now(&self, through: Position, shrinking: impl Future) -> Cleaned {
+    pub async fn clean_now(&self, through: Position, shrinking: impl Future) -> CleanupProgress {
         let until = tokio::time::Instant::now() + CLEANUP_ROUND;
         let cleaning = async {
             self.state.reaches_position(through).await;
@@ -53,7 +53,7 @@ impl Cleaner {
         let done = timeout_at(until, cleaning).await.is_ok();
         // Under writes there is always another checkpoint to wait for, so this is not insisted on.
         let _ = timeout_at(until, shrinking).await;
-        Cleaned { done, removable_versions: self.state.database().census().removable }
+        CleanupProgress { done, removable_versions: self.state.database().census().removable }
     }
 
     /// It rests for as long as it works, which leaves the tables' locks free half of the time.
@@ -67,7 +67,7 @@ impl Cleaner {
                 working_since = Instant::now();
             });
             // Cleanups take turns on the threads that other work has left, which keeps them alive.
-            snapdex_runtime::memory::release();
+            snapdex_runtime::memory::flush_thread_cache();
         })
         .await;
     }

@@ -15,8 +15,10 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
-use snapdex_consensus::{Consensus, Entry, Event, Events, Group, GroupId, Import, Origin};
-use snapdex_disk::{Damage, Disk};
+use snapdex_consensus::{
+    CheckpointImport, Consensus, Entry, Event, Events, Group, GroupId, StartMode,
+};
+use snapdex_disk::{DamagedFile, DiskMonitor};
 use snapdex_protocol::{Cluster, Member};
 use snapdex_runtime::priority::Priority;
 use tokio::runtime::Handle;
@@ -54,7 +56,7 @@ pub struct Replica {
 
 struct Applier {
     replica: Replica,
-    disk: Disk,
+    disk: DiskMonitor,
     checkpoints: Checkpoints,
     writing: JoinSet<Result<Written>>,
     /// Whoever asked for the checkpoint that is being written.
@@ -67,7 +69,7 @@ impl Replica {
     /// lives, which resolves only if that fails.
     pub async fn join(
         dir: &Path,
-        disk: &Disk,
+        disk: &DiskMonitor,
         consensus: &Consensus,
         cluster: &Cluster,
     ) -> Result<(Replica, impl Future<Output = Error> + use<>)> {
@@ -79,7 +81,7 @@ impl Replica {
         let members: Vec<_> = cluster.stores.iter().map(Member::id).collect();
         // An empty folder may be one that was lost, so we never claim to be new.
         let (group, events) =
-            consensus.join(GROUP, &members, state.log_index(), Origin::Unknown)?;
+            consensus.join(GROUP, &members, state.log_index(), StartMode::Unknown)?;
         group.checkpointed(state.log_index());
 
         let (shrinking, askers) = mpsc::channel(1);
@@ -96,7 +98,7 @@ impl Replica {
         };
         let (runtime, (mut report, failure)) = (Handle::current(), oneshot::channel());
         std::thread::Builder::new().name("apply".into()).spawn(move || {
-            Priority::Prompt.adopt();
+            Priority::Urgent.adopt();
             let result = runtime.block_on(async {
                 tokio::select! {
                     result = applier.run(events, askers) => result,
@@ -147,7 +149,7 @@ impl Applier {
                 }
                 () = &mut period_end => {
                     period_end.set(sleep(REST_PERIOD));
-                    snapdex_runtime::memory::release();
+                    snapdex_runtime::memory::flush_thread_cache();
                     let is_at_rest = std::mem::take(&mut self.logged_lately_bytes) < REST_BYTES;
                     if is_at_rest && self.checkpoints.is_wasteful(self.replica.state.items()) {
                         self.start_checkpoint();
@@ -178,7 +180,7 @@ impl Applier {
     }
 
     /// What is in memory was read when the file was sound, so no peer is needed.
-    fn mend(&mut self, damage: &Damage) {
+    fn mend(&mut self, damage: &DamagedFile) {
         self.disk.note_damage(&damage.description);
         // It may be that there is nothing left to keep.
         let _ = self.disk.set_aside(&damage.path);
@@ -202,7 +204,7 @@ impl Applier {
         Ok(())
     }
 
-    fn install(&mut self, import: Import) -> Result<()> {
+    fn install(&mut self, import: CheckpointImport) -> Result<()> {
         if import.index > self.replica.state.log_index() {
             let read = Draft::read(&import.dir);
             let read = read.inspect_err(|error| tracing::warn!("a peer's checkpoint: {error:#}"));

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use snapdex_disk::Disk;
+use snapdex_disk::DiskMonitor;
 use tokio::sync::watch;
 
 /// Flushing this often keeps the log's own fsyncs from queueing behind a gigabyte of ours.
@@ -20,7 +20,7 @@ const REST: Duration = Duration::from_millis(8);
 /// It ends with its checksum, for the scrubber.
 pub struct PacedFile {
     file: File,
-    disk: Disk,
+    disk: DiskMonitor,
     /// How much more it is expected to take, which the disk keeps free.
     expected_bytes: u64,
     unsynced_bytes: usize,
@@ -33,7 +33,7 @@ pub struct PacedFile {
 impl PacedFile {
     pub fn new(
         file: File,
-        disk: Disk,
+        disk: DiskMonitor,
         expected_bytes: u64,
         applied: watch::Receiver<u64>,
     ) -> PacedFile {

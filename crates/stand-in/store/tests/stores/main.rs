@@ -8,7 +8,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use snapdex_protocol::to_database::Refusal;
+use snapdex_protocol::to_database::DatabaseError;
 use snapdex_protocol::{Cluster, Member, Network, Request};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
@@ -160,23 +160,27 @@ impl Rig {
     /// Waits until every store is caught up and voting.
     async fn whole(&self) {
         let network = Network::new(&self.cluster);
-        let describe = snapdex_protocol::to_database::Describe;
+        let describe = snapdex_protocol::to_database::GetStoreReport;
         eventually("all stores voting", async || {
-            let reports = network.survey(&self.cluster.stores, &describe, PATIENCE).await;
+            let reports = network.call_all(&self.cluster.stores, &describe, PATIENCE).await;
             let voters = reports.values().filter(|report| report.group.voting).count();
-            (voters == STORES && reports.values().any(|report| report.group.whole)).then_some(())
+            (voters == STORES && reports.values().any(|report| report.group.all_in_sync))
+                .then_some(())
         })
         .await;
     }
 
     /// Asks the leader as a node would. An error is its SQLSTATE.
-    async fn ask<T>(&self, request: impl Request<Reply = Result<T, Refusal>>) -> Result<T, &str> {
+    async fn ask<T>(
+        &self,
+        request: impl Request<Reply = Result<T, DatabaseError>>,
+    ) -> Result<T, &str> {
         let network = Network::new(&self.cluster);
         let leader = self.leader().await.0;
         match network.call(self.cluster.stores[leader].id(), &request).await.unwrap() {
             Ok(reply) => Ok(reply),
-            Err(Refusal::Failed(error)) => Err(error.kind.sqlstate()),
-            Err(Refusal::NotLeading) => panic!("the leader changed"),
+            Err(DatabaseError::Failed(error)) => Err(error.kind.sqlstate()),
+            Err(DatabaseError::NotLeading) => panic!("the leader changed"),
         }
     }
 }

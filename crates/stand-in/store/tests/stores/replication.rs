@@ -1,6 +1,6 @@
 //! Losing stores, and getting them back.
 
-use snapdex_protocol::to_database::{Pin, Resolve, Unpin};
+use snapdex_protocol::to_database::{PinSnapshot, ResolveToken, UnpinSnapshots};
 
 use super::*;
 
@@ -55,7 +55,7 @@ async fn a_leader_without_a_majority_neither_reads_nor_acknowledges() {
 async fn an_emptied_store_copies_a_checkpoint_and_pins_outlive_everything() {
     let (mut rig, session) = Rig::with_rows().await;
     session.run(INDEX).await;
-    let pin = Pin { index: "t".into(), keep_alive: Duration::from_secs(3600) };
+    let pin = PinSnapshot { index: "t".into(), keep_alive: Duration::from_secs(3600) };
     let token = rig.ask(pin).await.unwrap();
     let emptied = (rig.leader().await.0 + 1) % STORES;
     rig.stores[emptied] = None;
@@ -83,8 +83,8 @@ async fn an_emptied_store_copies_a_checkpoint_and_pins_outlive_everything() {
     assert_eq!(session.search().await, [(1, 10), (2, 20)]);
 
     let tokens = vec![token.clone(), token.clone(), "forged".into()];
-    assert_eq!(rig.ask(Unpin { tokens }).await, Ok(()));
-    assert_eq!(rig.ask(Resolve { token, keep_alive: None }).await.unwrap_err(), "72000");
+    assert_eq!(rig.ask(UnpinSnapshots { tokens }).await, Ok(()));
+    assert_eq!(rig.ask(ResolveToken { token, keep_alive: None }).await.unwrap_err(), "72000");
     assert_eq!(session.run(SUM).await, "30");
 }
 

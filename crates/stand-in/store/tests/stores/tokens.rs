@@ -1,13 +1,13 @@
 //! When tokens are open.
 
-use snapdex_protocol::to_database::{Pin, Resolve};
+use snapdex_protocol::to_database::{PinSnapshot, ResolveToken};
 
 use super::*;
 
 const SNAPSHOT: &str = "SELECT snapdex.snapshot()";
 
 async fn is_open(rig: &Rig, token: &str) -> bool {
-    rig.ask(Resolve { token: token.into(), keep_alive: None }).await.is_ok()
+    rig.ask(ResolveToken { token: token.into(), keep_alive: None }).await.is_ok()
 }
 
 #[tokio::test]
@@ -43,11 +43,11 @@ async fn an_importer_gets_the_snapshot_without_its_makers_writes() {
 #[tokio::test]
 async fn a_pin_needs_an_index_and_expires() {
     let (rig, session) = Rig::with_rows().await;
-    let pin = || Pin { index: "t".into(), keep_alive: Duration::from_millis(100) };
+    let pin = || PinSnapshot { index: "t".into(), keep_alive: Duration::from_millis(100) };
     assert_eq!(rig.ask(pin()).await, Err("42P01"));
     session.run(INDEX).await;
     let token = rig.ask(pin()).await.unwrap();
     eventually("expiry", async || (!is_open(&rig, &token).await).then_some(())).await;
-    let revival = Resolve { token, keep_alive: Some(Duration::from_secs(60)) };
+    let revival = ResolveToken { token, keep_alive: Some(Duration::from_secs(60)) };
     assert_eq!(rig.ask(revival).await.unwrap_err(), "72000");
 }

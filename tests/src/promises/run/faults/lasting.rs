@@ -237,7 +237,7 @@ impl<'a> Saboteur<'a> {
             groups.retain(|group| group.len() == 3 && group.iter().any(|(name, _)| *name == down));
             for (name, group) in groups.into_iter().flatten().filter(|(name, _)| *name != down) {
                 ensure!(
-                    group["holds_pledge"] == true && group["voting"] == true,
+                    group["holds_promise"] == true && group["voting"] == true,
                     "{name}: {group}"
                 );
             }

@@ -11,14 +11,16 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use snapdex_protocol::Membership;
 
 use super::machine::Disk;
-use super::world::{Fate, STEPS_A_SECOND, World, id};
-use crate::member::wire::{Body, Outlook, Pledge, Point, RaftMessage, Report, Role};
-use crate::types::{Options, Origin};
+use super::simulated_group::{PacketFate, STEPS_PER_SECOND, SimulatedGroup, id};
+use crate::member::wire::{
+    KnownMembership, LogId, MessageBody, PairingPromise, RaftMessage, RejoinReport, RejoinRole,
+};
+use crate::types::{Options, StartMode};
 
 const SECONDS: u64 = 40;
 
 struct Chaos {
-    world: World,
+    world: SimulatedGroup,
     backups: Vec<Vec<Disk>>,
     /// Those that have lost something since all who did were last whole.
     damaged: BTreeSet<usize>,
@@ -42,8 +44,8 @@ impl Chaos {
             slack_bytes,
             ..Options::default()
         };
-        let origin = if seed.is_multiple_of(5) { Origin::New } else { Origin::Unknown };
-        let mut world = World::new(seed, size, options, origin);
+        let origin = if seed.is_multiple_of(5) { StartMode::New } else { StartMode::Unknown };
+        let mut world = SimulatedGroup::new(seed, size, options, origin);
         let fury = *[0.005, 0.02, 0.06].choose(&mut world.random).unwrap();
         world.add_spares(spares);
         let (backups, has_map) =
@@ -59,7 +61,7 @@ impl Chaos {
         let at = self.world.random.random_range(0..self.world.size());
         match self.world.random.random_range(0..100) {
             0..25 => self.world.propose(at),
-            25..50 => self.world.confirm(at),
+            25..50 => self.world.read_index(at),
             50..56 => self.world.start(at),
             56 => self.world.machines[at].checkpoint(),
             57 => self.backups[at].push(self.world.disk(at)),
@@ -71,7 +73,7 @@ impl Chaos {
             self.fault(at);
         }
         self.world.step();
-        if self.damaged.iter().all(|&at| self.world.is_whole(at)) {
+        if self.damaged.iter().all(|&at| self.world.is_recovered(at)) {
             self.damaged.clear();
         }
     }
@@ -94,15 +96,15 @@ impl Chaos {
     /// Does what a cluster's map and its nodes would, each in its own time.
     fn manage(&mut self, at: usize) {
         let world = &mut self.world;
-        let membership = world.judge.membership();
+        let membership = world.checker.membership();
         match world.random.random_range(0..40) {
             0 => {
                 let mut all: Vec<_> = (0..world.size()).collect();
                 all.shuffle(&mut world.random);
                 all.truncate(self.size + world.random.random_range(0..4) / 3);
-                world.aim = all;
+                world.target = all;
             }
-            1..4 if self.has_map && world.judge.is_out(id(at)) => {
+            1..4 if self.has_map && world.checker.is_out(id(at)) => {
                 world.restart_with(at, Disk::deleted(membership));
                 self.damaged.remove(&at);
             }
@@ -120,7 +122,7 @@ impl Chaos {
             2 => world.machines.iter_mut().for_each(|machine| machine.crash(0)),
             3..7 => self.damage(at),
             7..11 => self.break_links(),
-            11..15 => world.network = Box::new(|_| Fate::Arrives),
+            11..15 => world.network = Box::new(|_| PacketFate::Arrives),
             15..17 => world.mishap = *[0.0, 0.02, 0.2].choose(&mut world.random).unwrap(),
             _ => world.disk_speeds[at] = *[1.0, 1.0, 0.3, 0.03].choose(&mut world.random).unwrap(),
         }
@@ -138,7 +140,7 @@ impl Chaos {
     fn break_links(&mut self) {
         let size = self.world.size();
         let random = &mut self.world.random;
-        let fate = *[Fate::Lost, Fate::Waits].choose(random).unwrap();
+        let fate = *[PacketFate::Lost, PacketFate::Waits].choose(random).unwrap();
         let alone = random.random_range(0..size);
         let broken = random.random::<u64>() & random.random::<u64>();
         let isolates = random.random_bool(0.5);
@@ -147,7 +149,7 @@ impl Chaos {
                 true => packet.from == alone || packet.to == alone,
                 false => broken >> (packet.from * size + packet.to) & 1 == 1,
             };
-            if is_cut { fate } else { Fate::Arrives }
+            if is_cut { fate } else { PacketFate::Arrives }
         });
     }
 }
@@ -161,9 +163,9 @@ fn seeds() -> Range<u64> {
 /// Runs one seed, and returns how many commits, confirmations, imports and changes it saw.
 fn run(seed: u64, size: usize, spares: usize) -> [u64; 4] {
     let mut chaos = Chaos::new(seed, size, spares);
-    (0..SECONDS * STEPS_A_SECOND).for_each(|_| chaos.step());
-    let World { judge, imports, .. } = &chaos.world;
-    let counts = [judge.acknowledged, judge.confirmed, *imports, judge.changes()];
+    (0..SECONDS * STEPS_PER_SECOND).for_each(|_| chaos.step());
+    let SimulatedGroup { checker, imports, .. } = &chaos.world;
+    let counts = [checker.acknowledged, checker.confirmed, *imports, checker.changes()];
     let mut world = chaos.world;
     (0..world.size()).for_each(|at| world.start(at));
     world.recover();
@@ -181,15 +183,15 @@ fn survives(size: usize, spares: usize) {
         seeds().map(|seed| catch_unwind(|| run(seed, size, spares)).map_err(|_| seed)).collect();
     let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
     assert!(failed.is_empty(), "{} seeds failed with {size} members: {failed:?}", failed.len());
-    let [commits, confirmations, imports, changes] =
+    let [commits, read_indexes, imports, changes] =
         [0, 1, 2, 3].map(|at| outcomes.iter().flatten().map(|counts| counts[at]).sum::<u64>());
     println!(
-        "{size} members, {spares} spares: {commits} commits, {confirmations} confirmations, \
+        "{size} members, {spares} spares: {commits} commits, {read_indexes} confirmations, \
          {imports} imports, {changes} changes"
     );
     assert!(
         commits > 0
-            && confirmations > 0
+            && read_indexes > 0
             && (imports > 0 || size < 3)
             && (changes > 0 || spares == 0),
         "the faults left nothing to check"
@@ -251,13 +253,13 @@ fn a_seed_replays() {
 fn nonsense_from_a_peer_causes_no_panic() {
     for seed in seeds() {
         let options = Options { slack_bytes: 0, ..Options::default() };
-        let mut world = World::new(seed, 3, options, Origin::Unknown);
+        let mut world = SimulatedGroup::new(seed, 3, options, StartMode::Unknown);
         for _ in 0..5 {
             world.commit();
         }
         let victim = seed as usize % 3;
         let liar = (seed as usize + 1) % 3;
-        world.aim = vec![liar, victim];
+        world.target = vec![liar, victim];
         if seed % 2 == 0 {
             world.restart_with(victim, world.disk(victim));
             world.run_until(|world| {
@@ -270,7 +272,7 @@ fn nonsense_from_a_peer_causes_no_panic() {
             .sessions
             .get(id(victim))
             .unwrap()
-            .wrap(true, Body::Ask { round: 0 });
+            .wrap(true, MessageBody::Ask { round: 0 });
         world.tell(victim);
         let machine = &mut world.machines[victim];
         for _ in 0..2000 {
@@ -298,7 +300,7 @@ fn nonsense_from_a_peer_causes_no_panic() {
 }
 
 /// Any message at all, with numbers that are mostly close enough to the truth to get far.
-fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> Body {
+fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
     let kind = random.random_range(0..20);
     let flag = random.random::<bool>();
     let length = random.random_range(0..4);
@@ -312,43 +314,43 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> Body {
         2..12 => truth,
         _ => (truth + 2).saturating_sub(random.random_range(0..6)),
     };
-    let point = Point { term: near(term), index: near(last) };
+    let log_id = LogId { term: near(term), index: near(last) };
     let index = near(last);
     let entries = (0..length).map(|_| (near(term), Bytes::new())).collect();
     let membership = Membership { index: near(last), term: near(term), voters, learners };
     let term = near(term);
     let message = match kind {
-        0 => return Body::Commit { term, index },
-        1 => return Body::Poll { term, round: index },
-        2 => return Body::PollReply { term, round: index },
+        0 => return MessageBody::Commit { term, index },
+        1 => return MessageBody::Poll { term, round: index },
+        2 => return MessageBody::PollReply { term, round: index },
         3 => {
-            let outlook =
-                Outlook { pending: flag.then(|| membership.clone()), settled: membership };
-            let report = Report {
+            let known_membership =
+                KnownMembership { pending: flag.then(|| membership.clone()), settled: membership };
+            let report = RejoinReport {
                 round: length,
                 term,
-                last: point,
-                role: Role::Leader,
+                last: log_id,
+                role: RejoinRole::Leader,
                 is_voter: flag,
-                outlook,
-                pledge: flag.then_some(Pledge { id: index, term, last: point }),
+                known_membership,
+                promise: flag.then_some(PairingPromise { id: index, term, last: log_id }),
             };
-            return Body::Report(report.into());
+            return MessageBody::Report(report.into());
         }
         4 => RaftMessage::Appended { index },
-        5 => RaftMessage::Rejected { index, hint: point },
+        5 => RaftMessage::Rejected { index, hint: log_id },
         6 => RaftMessage::Heartbeat { commit: index },
         7 => RaftMessage::HeartbeatReply,
-        8 => RaftMessage::Snapshot { base: point, membership },
-        9 => RaftMessage::PreVote { last: point },
+        8 => RaftMessage::Snapshot { base: log_id, membership },
+        9 => RaftMessage::PreVote { last: log_id },
         10 => RaftMessage::PreVoteReply { granted: flag },
-        11 => RaftMessage::Vote { last: point, handover: flag },
+        11 => RaftMessage::Vote { last: log_id, transfer: flag },
         12..15 => RaftMessage::VoteReply { granted: flag },
         15 => RaftMessage::TimeoutNow,
         _ => {
             let memberships = Vec::from_iter(flag.then_some(membership));
-            RaftMessage::Append { after: point, entries, memberships, commit: index }
+            RaftMessage::Append { after: log_id, entries, memberships, commit: index }
         }
     };
-    Body::Raft { term, message }
+    MessageBody::Raft { term, message }
 }

@@ -8,12 +8,12 @@ use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use snapdex_protocol::Membership;
 
-use crate::member::{Archive, Member, Need, Setup, Stored, Write};
+use crate::member::{CheckpointRequest, LogReader, LogWrite, Member, MemberConfig, StoredLog};
 
 /// All that survives a crash.
 #[derive(Clone, Default)]
 pub struct Disk {
-    stored: Stored,
+    stored: StoredLog,
     entries: BTreeMap<u64, Entry>,
     /// The caller's state is simply the data of every entry so far.
     pub checkpoint: Vec<Bytes>,
@@ -31,8 +31,8 @@ pub struct Process {
     pub member: Member,
     pub boot: u64,
     pub state: Vec<Bytes>,
-    pub unsynced: VecDeque<Write>,
-    pub need: Option<Need>,
+    pub unsynced: VecDeque<LogWrite>,
+    pub checkpoint_request: Option<CheckpointRequest>,
 }
 
 impl Disk {
@@ -41,7 +41,7 @@ impl Disk {
         Disk { heard: Some(membership), ..Disk::default() }
     }
 
-    fn write(&mut self, write: Write) {
+    fn write(&mut self, write: LogWrite) {
         if write.reset {
             self.entries.clear();
         }
@@ -50,11 +50,11 @@ impl Disk {
         }
         self.entries.extend(write.entries.into_iter().map(|entry| (entry.index, entry)));
         self.stored.hard = write.hard;
-        if let Some(outline) = write.outline {
-            self.entries = self.entries.split_off(&(outline.base.index + 1));
-            self.stored.outline = outline;
+        if let Some(meta) = write.meta {
+            self.entries = self.entries.split_off(&(meta.base.index + 1));
+            self.stored.meta = meta;
         }
-        self.stored.last = self.stored.outline.base.index + self.entries.len() as u64;
+        self.stored.last = self.stored.meta.base.index + self.entries.len() as u64;
         assert!(
             self.entries.last_key_value().is_none_or(|(&last, _)| last == self.stored.last),
             "a gap"
@@ -63,7 +63,7 @@ impl Disk {
     }
 }
 
-impl Archive for Arc<Mutex<Disk>> {
+impl LogReader for Arc<Mutex<Disk>> {
     fn read(&self, low: u64, high: u64, _max_bytes: u64) -> Vec<Entry> {
         let disk = self.lock();
         (low..high.min(low + 20)).map(|index| disk.entries[&index].clone()).collect()
@@ -71,12 +71,18 @@ impl Archive for Arc<Mutex<Disk>> {
 }
 
 impl Machine {
-    pub fn start(&mut self, setup: Setup) {
+    pub fn start(&mut self, setup: MemberConfig) {
         let Disk { stored, checkpoint: state, .. } = self.disk.lock().clone();
         let boot = setup.boot;
-        let setup = Setup { applied: state.len() as u64, ..setup };
+        let setup = MemberConfig { applied: state.len() as u64, ..setup };
         let member = Member::new(setup, stored, Box::new(self.disk.clone())).unwrap();
-        self.process = Some(Process { member, boot, state, unsynced: VecDeque::new(), need: None });
+        self.process = Some(Process {
+            member,
+            boot,
+            state,
+            unsynced: VecDeque::new(),
+            checkpoint_request: None,
+        });
     }
 
     /// Kills the process. The first `lucky` of its unsynced writes reach the disk all the same.

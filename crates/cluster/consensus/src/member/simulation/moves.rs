@@ -1,25 +1,27 @@
 //! Particular histories in which the membership changes.
 
 use super::machine::Disk;
-use super::stories::{A, B, C, D, E, nobody_leads, raft_message, restart, settled, split, within};
-use super::world::{Fate, World, id};
+use super::scenarios::{
+    A, B, C, D, E, nobody_leads, raft_message, restart, settled, split, within,
+};
+use super::simulated_group::{PacketFate, SimulatedGroup, id};
 use crate::member::wire::RaftMessage;
 
 const F: usize = 5;
 
 /// A, B and C, which A leads, and three spares.
-fn three_and_spares() -> World {
+fn three_and_spares() -> SimulatedGroup {
     let mut world = settled(3);
     world.add_spares(3);
     world
 }
 
-fn move_to(world: &mut World, aim: &[usize]) -> u64 {
-    world.aim_for(aim);
+fn move_to(world: &mut SimulatedGroup, target: &[usize]) -> u64 {
+    world.set_target_members(target);
     world.run_until(|world| world.has_arrived())
 }
 
-fn cut_logs(world: &mut World) {
+fn compact_logs(world: &mut SimulatedGroup) {
     world.run(1);
     world.machines.iter_mut().for_each(|machine| machine.checkpoint());
     world.run(1);
@@ -28,10 +30,10 @@ fn cut_logs(world: &mut World) {
 #[test]
 fn a_group_moves_to_other_machines_and_refuses_only_while_it_hands_over() {
     let mut world = three_and_spares();
-    world.aim_for(&[D, E, F]);
+    world.set_target_members(&[D, E, F]);
     while !world.has_arrived() {
         assert!(world.commit() < 200);
-        assert!(world.judge.membership().voters.len() >= 3);
+        assert!(world.checker.membership().voters.len() >= 3);
         assert!(world.now < 1000, "it has taken ten seconds");
     }
     assert!(world.leads(D));
@@ -51,12 +53,12 @@ fn a_group_grows_from_one_and_shrinks_to_another() {
 fn a_newcomer_gets_the_membership_with_a_checkpoint_and_keeps_it_through_cuts() {
     let mut world = three_and_spares();
     move_to(&mut world, &[A, B, E]);
-    cut_logs(&mut world);
+    compact_logs(&mut world);
     move_to(&mut world, &[A, B, D]);
     assert_eq!(world.imports, 1);
     world.commit();
-    cut_logs(&mut world);
-    let membership = world.judge.membership();
+    compact_logs(&mut world);
+    let membership = world.checker.membership();
     world.machines.iter_mut().for_each(|machine| machine.crash(0));
     world.start(D);
     let progress = world.member(D).unwrap().progress();
@@ -81,14 +83,14 @@ fn a_dead_member_is_replaced_and_then_no_longer_waited_for() {
 fn a_newcomer_that_cannot_catch_up_costs_the_group_nothing() {
     let mut world = three_and_spares();
     world.disk_speeds[D] = 0.0;
-    world.aim_for(&[A, B, D, E]);
+    world.set_target_members(&[A, B, D, E]);
     world.machines[E].crash(0);
     world.run(5);
-    assert_eq!(world.judge.membership().learners, [id(D)]);
+    assert_eq!(world.checker.membership().learners, [id(D)]);
     world.machines[B].crash(0);
     assert!(world.commit() < 100);
     world.machines[D].crash(0);
-    world.run_until(|world| world.judge.membership().learners.is_empty());
+    world.run_until(|world| world.checker.membership().learners.is_empty());
     world.run(1);
     [A, B, C].into_iter().for_each(|at| restart(&mut world, at));
     world.commit();
@@ -99,10 +101,10 @@ fn a_fit_member_is_not_removed_while_one_that_stays_is_down() {
     let mut world = settled(4);
     world.machines[B].crash(0);
     world.run(2);
-    world.aim = vec![A, B, C];
+    world.target = vec![A, B, C];
     world.tell(A);
     world.run(5);
-    assert_eq!(world.judge.membership().voters.len(), 4);
+    assert_eq!(world.checker.membership().voters.len(), 4);
     world.recover();
 }
 
@@ -135,11 +137,11 @@ fn a_member_that_was_deleted_is_no_witness_for_the_old_days() {
     move_to(&mut world, &[A, D, E]);
     world.commit();
     world.restart_with(A, yesterday);
-    world.restart_with(B, Disk::deleted(world.judge.membership()));
+    world.restart_with(B, Disk::deleted(world.checker.membership()));
     split(&mut world, &[&[A, B, C]]);
     world.run(10);
     assert!(nobody_leads(&world));
-    world.aim = vec![A, B, D];
+    world.target = vec![A, B, D];
     world.recover();
 }
 
@@ -159,7 +161,7 @@ fn a_member_can_be_removed_and_added_again_with_its_log_or_without() {
     for is_deleted in [false, true] {
         move_to(&mut world, &[A, B, D]);
         if is_deleted {
-            world.restart_with(C, Disk::deleted(world.judge.membership()));
+            world.restart_with(C, Disk::deleted(world.checker.membership()));
         }
         world.run(40);
         assert!(world.leads(A), "the one that was removed has disturbed the leader");
@@ -177,21 +179,21 @@ fn a_learner_that_leads_under_an_entry_which_nobody_else_has_is_asked() {
         matches!(raft_message(packet), Some(RaftMessage::Append { memberships, .. })
             if memberships.iter().any(|membership| membership.voters.contains(&id(D))))
     };
-    world.aim_for(&[A, B, C, D]);
+    world.set_target_members(&[A, B, C, D]);
     world.network = Box::new(move |packet| match promotes(packet) && packet.to != D {
-        true => Fate::Lost,
-        false => Fate::Arrives,
+        true => PacketFate::Lost,
+        false => PacketFate::Arrives,
     });
-    world.run_until(|world| !world.judge.membership().learners.is_empty());
+    world.run_until(|world| !world.checker.membership().learners.is_empty());
     world.disk_speeds[A] = 0.0;
     world.run_until(|world| world.member(D).unwrap().is_voter(id(D)));
     world.step();
     restart(&mut world, A);
     world.disk_speeds[A] = 1.0;
     world.network = Box::new(|packet| match raft_message(packet) {
-        Some(RaftMessage::PreVote { .. }) if packet.from != D => Fate::Lost,
+        Some(RaftMessage::PreVote { .. }) if packet.from != D => PacketFate::Lost,
         Some(RaftMessage::Append { .. }) => within(&[&[B, D]], packet),
-        _ => Fate::Arrives,
+        _ => PacketFate::Arrives,
     });
     world.run_until(|world| world.leads(D));
     world.propose(D);
@@ -200,7 +202,7 @@ fn a_learner_that_leads_under_an_entry_which_nobody_else_has_is_asked() {
     split(&mut world, &[&[A, B, C]]);
     (0..50).for_each(|_| world.step());
     split(&mut world, &[&[C, D]]);
-    world.run_until(|world| world.judge.commit() == world.member(D).unwrap().progress().last);
+    world.run_until(|world| world.checker.commit() == world.member(D).unwrap().progress().last);
     split(&mut world, &[&[A, B]]);
     world.run(10);
     assert!(nobody_leads(&world));
@@ -211,12 +213,12 @@ fn a_learner_that_leads_under_an_entry_which_nobody_else_has_is_asked() {
 fn a_learner_confirms_nothing() {
     let mut world = three_and_spares();
     world.disk_speeds[D] = 0.0;
-    world.aim_for(&[A, B, C, D]);
+    world.set_target_members(&[A, B, C, D]);
     world.run(1);
     split(&mut world, &[&[A, D]]);
-    world.confirm(A);
-    world.run_until(|world| !world.judge.is_waiting());
-    assert_eq!((world.judge.membership().learners, world.judge.confirmed), (vec![id(D)], 0));
+    world.read_index(A);
+    world.run_until(|world| !world.checker.is_waiting());
+    assert_eq!((world.checker.membership().learners, world.checker.confirmed), (vec![id(D)], 0));
 }
 
 /// Or its change and one that an earlier leader left behind could each find a majority.
@@ -225,10 +227,10 @@ fn a_new_leader_changes_nothing_until_it_has_committed() {
     let mut world = three_and_spares();
     world.machines[A].crash(0);
     world.network = Box::new(|packet| match raft_message(packet) {
-        Some(RaftMessage::Append { .. }) => Fate::Lost,
-        _ => Fate::Arrives,
+        Some(RaftMessage::Append { .. }) => PacketFate::Lost,
+        _ => PacketFate::Arrives,
     });
-    world.aim_for(&[B, C, D]);
+    world.set_target_members(&[B, C, D]);
     world.run(5);
     assert!(world.leads(B) && !world.member(B).unwrap().membership().includes(id(D)));
     world.recover();
@@ -239,11 +241,11 @@ fn a_new_leader_changes_nothing_until_it_has_committed() {
 fn an_entry_is_never_sent_without_its_membership() {
     let mut world = three_and_spares();
     world.network = Box::new(|packet| match (packet.from, packet.to, raft_message(packet)) {
-        (A, _, Some(_)) => Fate::Lost,
-        (B | C, A, _) => Fate::Waits,
-        _ => Fate::Arrives,
+        (A, _, Some(_)) => PacketFate::Lost,
+        (B | C, A, _) => PacketFate::Waits,
+        _ => PacketFate::Arrives,
     });
-    world.aim_for(&[A, B, C, D]);
+    world.set_target_members(&[A, B, C, D]);
     world.run_until(|world| world.leads(B));
     assert!(world.leads(A) && world.member(A).unwrap().membership().includes(id(D)));
     world.member(A).unwrap().probe(id(D));
@@ -259,12 +261,12 @@ fn an_entry_is_never_sent_without_its_membership() {
 fn a_new_leader_gives_a_slow_learner_time_to_answer() {
     let mut world = three_and_spares();
     world.disk_speeds[D] = 0.0;
-    world.aim_for(&[A, B, C, D]);
+    world.set_target_members(&[A, B, C, D]);
     world.run(15);
-    let membership = world.judge.membership();
+    let membership = world.checker.membership();
     world.machines[A].crash(0);
     split(&mut world, &[&[B, C]]);
     world.commit();
     world.run(1);
-    assert_eq!(world.judge.membership(), membership);
+    assert_eq!(world.checker.membership(), membership);
 }

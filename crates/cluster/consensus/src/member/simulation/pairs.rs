@@ -1,12 +1,12 @@
 //! One of three members is down, and the others restart.
 
 use super::machine::Disk;
-use super::stories::{A, B, C, D, nobody_leads, raft_message, restart, settled, split, within};
-use super::world::{Fate, World, id};
+use super::scenarios::{A, B, C, D, nobody_leads, raft_message, restart, settled, split, within};
+use super::simulated_group::{PacketFate, SimulatedGroup, id};
 use crate::member::wire::RaftMessage;
 
 /// Has the monitors of A and B say which members are down, and lets them act on it.
-fn observe(world: &mut World, down: &[usize]) {
+fn observe(world: &mut SimulatedGroup, down: &[usize]) {
     let down: Vec<_> = down.iter().copied().map(id).collect();
     for at in [A, B] {
         world.member(at).unwrap().set_down(&down);
@@ -14,7 +14,7 @@ fn observe(world: &mut World, down: &[usize]) {
     world.run(2);
 }
 
-fn without_c() -> World {
+fn without_c() -> SimulatedGroup {
     let mut world = settled(3);
     split(&mut world, &[&[A, B]]);
     observe(&mut world, &[C]);
@@ -30,7 +30,7 @@ fn either_survivor_may_restart_with_any_disk_again_and_again() {
             world.commit();
             world.restart_with(at, disk.unwrap_or_else(|| world.disk(at)));
             assert!(world.commit() < 3000);
-            world.run_until(|world| world.is_whole(at));
+            world.run_until(|world| world.is_recovered(at));
             observe(&mut world, &[C]);
         }
     }
@@ -54,7 +54,7 @@ fn a_survivor_may_stay_down_for_a_long_time_before_it_restarts() {
 fn a_new_boot_keeps_the_pledge_until_its_partner_releases_it() {
     let mut world = without_c();
     restart(&mut world, B);
-    world.run_until(|world| world.is_whole(B));
+    world.run_until(|world| world.is_recovered(B));
     world.commit();
     split(&mut world, &[&[B, C]]);
     world.run(10);
@@ -71,7 +71,7 @@ fn once_the_third_is_back_any_member_may_fail_again() {
     world.machines[C].crash(0);
     split(&mut world, &[&[A, B, C]]);
     world.start(C);
-    world.run_until(|world| world.is_whole(C));
+    world.run_until(|world| world.is_recovered(C));
     world.machines[A].crash(0);
     assert!(world.commit() < 3000);
 }
@@ -92,13 +92,13 @@ fn either_survivor_may_restart_while_the_third_is_being_replaced() {
     let mut world = without_c();
     world.add_spares(1);
     world.network = Box::new(|packet| match raft_message(packet) {
-        Some(RaftMessage::Append { .. }) if packet.to == D => Fate::Lost,
+        Some(RaftMessage::Append { .. }) if packet.to == D => PacketFate::Lost,
         _ => within(&[&[A, B, D]], packet),
     });
-    world.aim_for(&[A, B, D]);
+    world.set_target_members(&[A, B, D]);
     for at in [B, A] {
         observe(&mut world, &[C]);
-        assert_eq!(world.judge.membership().learners, [id(D)]);
+        assert_eq!(world.checker.membership().learners, [id(D)]);
         restart(&mut world, at);
         world.tell(at);
         assert!(world.commit() < 3000);

@@ -1,0 +1,144 @@
+//! A dev cluster's folder, and what it remembers from one run to the next.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::Arguments;
+use crate::retry::retry;
+
+const TOPOLOGY_FILE: &str = "dev.json";
+
+/// A run that has just been killed holds its lock until the kernel has finished with it.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The folder, locked against any other `dev`.
+pub struct DevFolder {
+    path: PathBuf,
+    topology: DevTopology,
+    _lock: File,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DevTopology {
+    /// Random, so that no two dev clusters can be taken for each other.
+    pub cluster: String,
+    pub nodes: u16,
+    pub stores: u16,
+    pub zones: Option<u16>,
+    pub port: u16,
+    pub demo: Option<DemoState>,
+    #[serde(default)]
+    pub database: Database,
+}
+
+/// What the stores are.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Database {
+    #[default]
+    StandIn,
+    /// There is one, however many were asked for.
+    Postgres,
+}
+
+/// How far the demo has got.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DemoState {
+    /// The table is the demo's, and may be incomplete.
+    Loading { rows: u64 },
+    /// The table is the user's to change.
+    Loaded { rows: u64 },
+}
+
+impl DevFolder {
+    pub async fn open(arguments: &Arguments) -> Result<DevFolder> {
+        let context = || format!("cannot use the folder {}", arguments.dir.display());
+        fs::create_dir_all(&arguments.dir).with_context(context)?;
+        let path = arguments.dir.canonicalize().with_context(context)?;
+        let lock = File::open(&path).with_context(context)?;
+        if retry(LOCK_TIMEOUT, || lock.try_lock()).await.is_err() {
+            bail!(
+                "{} is in use by another snapdex; stop it, or give another --dir",
+                path.display()
+            );
+        }
+        let topology = match fs::read(path.join(TOPOLOGY_FILE)) {
+            Ok(saved) => DevTopology::resume(&saved, arguments),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(DevTopology::new(arguments)),
+            Err(error) => Err(error.into()),
+        };
+        Ok(DevFolder { path, topology: topology.with_context(context)?, _lock: lock })
+    }
+
+    /// Where it is, as an absolute path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn topology(&self) -> &DevTopology {
+        &self.topology
+    }
+
+    pub fn save(&self) -> Result<()> {
+        let path = self.path.join(TOPOLOGY_FILE);
+        snapdex_protocol::write_atomically(&path, &serde_json::to_vec_pretty(&self.topology)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn save_demo(&mut self, demo: DemoState) -> Result<()> {
+        self.topology.demo = Some(demo);
+        self.save()
+    }
+}
+
+impl DevTopology {
+    fn new(arguments: &Arguments) -> DevTopology {
+        let (database, stores) = match arguments.postgres {
+            true => (Database::Postgres, 1),
+            false => (Database::StandIn, arguments.stores.unwrap_or(3)),
+        };
+        DevTopology {
+            cluster: format!("dev-{:08x}", rand::random::<u32>()),
+            nodes: arguments.nodes.unwrap_or(3),
+            stores,
+            zones: arguments.zones,
+            port: arguments.port.unwrap_or(9200),
+            demo: None,
+            database,
+        }
+    }
+
+    /// The saved shape. Its ports and zones may change, and it may gain nodes.
+    fn resume(saved: &[u8], arguments: &Arguments) -> Result<DevTopology> {
+        let topology: DevTopology = serde_json::from_slice(saved)
+            .with_context(|| format!("its {TOPOLOGY_FILE} is damaged, or of another release"))?;
+        let DevTopology { nodes, stores, database, .. } = topology;
+        ensure!(
+            database == Database::Postgres || !arguments.postgres,
+            "its cluster was made without --postgres, which cannot change; \
+             leave out --postgres to resume it, or give another --dir"
+        );
+        ensure!(
+            database == Database::Postgres || arguments.stores.is_none_or(|asked| asked == stores),
+            "its cluster was made with --stores {stores}, which cannot change; \
+             leave out --stores to resume it, or give another --dir"
+        );
+        ensure!(
+            arguments.nodes.is_none_or(|asked| asked >= nodes),
+            "its cluster has --nodes {nodes}, which can only grow; leave out --nodes to resume it, \
+             and use `snapdex drain` to empty a node"
+        );
+        Ok(DevTopology {
+            nodes: arguments.nodes.unwrap_or(nodes),
+            zones: arguments.zones.or(topology.zones),
+            port: arguments.port.unwrap_or(topology.port),
+            ..topology
+        })
+    }
+}

@@ -1,0 +1,118 @@
+//! Each process's name, ports, folder and command.
+//!
+//! From the first port P: nodes serve HTTP from P and their peers from P+200, and stores serve SQL
+//! from P+400 and their peers from P+450.
+
+use std::net::TcpListener;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+
+use super::dev_folder::{Database, DevFolder, DevTopology};
+use crate::manifest::{Manifest, Process, Role};
+use crate::retry::retry;
+
+pub const NODES: RangeInclusive<i64> = 1..=200;
+pub const STORES: RangeInclusive<i64> = 1..=50;
+pub const FIRST_PORTS: RangeInclusive<i64> = 1..=65_535 - 499;
+
+/// A process that has just been killed holds its ports until the kernel has finished with it.
+const PORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One member's name and addresses.
+struct MemberAddresses {
+    name: String,
+    clients: String,
+    peers: String,
+    zone: Option<String>,
+}
+
+/// The processes to start, with no pids yet.
+pub fn plan(home: &DevFolder) -> Result<Manifest> {
+    let topology = home.topology();
+    ensure!(
+        NODES.contains(&topology.nodes.into())
+            && STORES.contains(&topology.stores.into())
+            && FIRST_PORTS.contains(&topology.port.into()),
+        "dev.json in {} is damaged",
+        home.path().display()
+    );
+    let binary = text(&std::env::current_exe()?)?;
+    let nodes = nodes(topology);
+    let stores = stores(topology);
+    let all_nodes = members(&nodes);
+    let all_stores = members(&stores);
+    let cluster = ["--cluster", &topology.cluster, "--nodes", &all_nodes, "--stores", &all_stores];
+
+    let process = |place: &MemberAddresses, role: Role| {
+        let (verb, clients) = match role {
+            Role::Store { .. } => ("store", "--sql"),
+            Role::Node { .. } => ("node", "--http"),
+        };
+        let dir = home.path().join(&place.name);
+        let own =
+            [&binary, verb, "--name", &place.name, "--dir", &text(&dir)?, clients, &place.clients];
+        let zone = place.zone.iter().flat_map(|zone| ["--zone", zone]);
+        let kind =
+            (verb == "store" && topology.database == Database::Postgres).then_some("--postgres");
+        let command = own.into_iter().chain(zone).chain(kind).chain(cluster);
+        let command = command.map(String::from).collect();
+        Ok(Process { name: place.name.clone(), role, pid: 0, dir, command })
+    };
+    let stores = stores.iter().map(|at| process(at, Role::Store { sql: at.clients.clone() }));
+    let nodes = nodes.iter().map(|at| process(at, Role::Node { http: at.clients.clone() }));
+    Ok(Manifest { processes: stores.chain(nodes).collect::<Result<_>>()? })
+}
+
+/// Fails if any port is taken, so that no process is started only to be stopped again.
+pub async fn expect_free_ports(topology: &DevTopology) -> Result<()> {
+    for MemberAddresses { name, clients, peers, .. } in
+        nodes(topology).into_iter().chain(stores(topology))
+    {
+        for address in [clients, peers] {
+            retry(PORT_TIMEOUT, || TcpListener::bind(&address)).await.map_err(|error| {
+                anyhow!(
+                    "{name} cannot listen on {address}: {error}; \
+                     stop whatever holds that port, or choose others with --port"
+                )
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn nodes(topology: &DevTopology) -> Vec<MemberAddresses> {
+    let zone = |at: u16| Some(format!("zone-{}", at.checked_rem(topology.zones?)? + 1));
+    let nodes = places("node", topology.nodes, topology.port, topology.port + 200);
+    nodes
+        .into_iter()
+        .zip(0..)
+        .map(|(place, at)| MemberAddresses { zone: zone(at), ..place })
+        .collect()
+}
+
+fn stores(topology: &DevTopology) -> Vec<MemberAddresses> {
+    places("store", topology.stores, topology.port + 400, topology.port + 450)
+}
+
+fn places(kind: &str, count: u16, client_port: u16, peer_port: u16) -> Vec<MemberAddresses> {
+    let place = |at: u16| MemberAddresses {
+        name: format!("{kind}-{}", at + 1),
+        clients: format!("127.0.0.1:{}", client_port + at),
+        peers: format!("127.0.0.1:{}", peer_port + at),
+        zone: None,
+    };
+    (0..count).map(place).collect()
+}
+
+fn members(places: &[MemberAddresses]) -> String {
+    let members: Vec<_> = places.iter().map(|at| format!("{}={}", at.name, at.peers)).collect();
+    members.join(",")
+}
+
+fn text(path: &Path) -> Result<String> {
+    let text = path.to_str().map(String::from);
+    text.with_context(|| format!("{} is not UTF-8, so JSON cannot hold it", path.display()))
+}

@@ -1,0 +1,150 @@
+//! `snapdex cleanup`, `pins` and `vouch`: the few things that an operator may have to do by hand.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use indicatif::HumanDuration;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use snapdex_protocol::status::{ClusterStatus, PinStatus};
+
+use crate::client::Client;
+use crate::locate::ClusterLocation;
+use crate::status::{describe_cleanup, table};
+use crate::terminal::{count, say, spinner, warn};
+
+/// Remove now every version that no snapshot can see, or turn automatic cleanup off or on
+///
+/// Cleanup runs by itself, when it is worth its cost. This command has every store and node do all
+/// of it now, even while it is off, and waits until they have. What open snapshots see stays.
+#[derive(Args)]
+pub struct CleanupArguments {
+    /// Stop cleanup from running by itself, until --on. Dead versions then pile up
+    #[arg(long, conflicts_with = "on")]
+    off: bool,
+    /// Let cleanup run by itself again
+    #[arg(long)]
+    on: bool,
+    #[command(flatten)]
+    location: ClusterLocation,
+}
+
+/// List the pinned snapshots, or release one
+///
+/// A pin keeps the versions that it sees, in every index and table, until it expires. Its id is
+/// enough to release it, but is not its token and cannot be searched with.
+#[derive(Args)]
+pub struct PinsArguments {
+    /// Release this pin. Searches with its token then get 404
+    #[arg(long, value_name = "ID")]
+    release: Option<u64>,
+    /// Print JSON, for scripts
+    #[arg(long, conflicts_with = "release")]
+    json: bool,
+    #[command(flatten)]
+    location: ClusterLocation,
+}
+
+/// Go on without a member that is gone for good, at the risk of losing commits
+///
+/// Members that restart together wait to hear from all the others, since any one might be the only
+/// one with the newest commits. This command tells every store and node that answers to stop
+/// waiting for those that do not. A majority of each group must still be up.
+///
+/// You are giving your word that no survivor's folder has been emptied, or put back to an older
+/// copy. If one has, ACKNOWLEDGED COMMITS CAN BE LOST FOR GOOD, and nothing will say so. If the
+/// missing member can be started at all, start it instead.
+///
+/// The word holds until each process next restarts.
+#[derive(Args)]
+pub struct VouchArguments {
+    #[command(flatten)]
+    location: ClusterLocation,
+}
+
+#[derive(Deserialize)]
+struct CleanupReply {
+    done: bool,
+    removable_versions: u64,
+    absent: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct VouchReply {
+    vouched_for: Vec<String>,
+    absent: Vec<String>,
+}
+
+pub async fn cleanup(CleanupArguments { off, on, location }: CleanupArguments) -> Result<()> {
+    let client = location.client()?;
+    if off || on {
+        set_cleanup(&client, on).await?;
+        say(if on { "Cleanup is on." } else { "Cleanup is off, until `snapdex cleanup --on`." });
+        return Ok(());
+    }
+    let spinner = spinner("Cleaning up");
+    let mut path = "/_cleanup";
+    let absent = loop {
+        let cleaned: CleanupReply = read(client.post(path, &Value::Null).await?)?;
+        if cleaned.done {
+            break cleaned.absent;
+        }
+        path = "/_cleanup?resume=true";
+        spinner.set_message(format!("{} to go", count(cleaned.removable_versions, "version")));
+    };
+    drop(spinner);
+    if !absent.is_empty() {
+        warn(format_args!("Not cleaned, for want of an answer: {}.", absent.join(", ")));
+    }
+    let status: ClusterStatus = read(client.get("/_status").await?)?;
+    say("All that could be removed has gone.");
+    status.cleanup.iter().for_each(|cleanup| say(describe_cleanup(cleanup)));
+    Ok(())
+}
+
+pub async fn set_cleanup(client: &Client, automatic: bool) -> Result<()> {
+    client.put("/_cleanup", &json!({"automatic": automatic})).await.map(drop)
+}
+
+pub async fn pins(PinsArguments { release, json, location }: PinsArguments) -> Result<()> {
+    let client = location.client()?;
+    if let Some(id) = release {
+        client.delete(&format!("/_pins/{id}")).await?;
+        say(format_args!("Released pin {id}."));
+        return Ok(());
+    }
+    let mut answer = client.get("/_pins").await?;
+    if json {
+        say(format_args!("{answer:#}"));
+    } else {
+        say(describe_pins(&read::<Vec<_>>(answer["pins"].take())?));
+    }
+    Ok(())
+}
+
+pub async fn vouch(VouchArguments { location }: VouchArguments) -> Result<()> {
+    let vouched: VouchReply = read(location.client()?.post("/_vouch", &Value::Null).await?)?;
+    say(format_args!("Vouched for {}.", vouched.vouched_for.join(", ")));
+    say(format_args!("They will stop waiting for {}.", vouched.absent.join(", ")));
+    Ok(())
+}
+
+fn describe_pins(pins: &[PinStatus]) -> String {
+    if pins.is_empty() {
+        return "No snapshot is pinned.".into();
+    }
+    let time = |seconds| HumanDuration(Duration::from_secs(seconds)).to_string();
+    let row = |pin: &PinStatus| {
+        let age = time(pin.age_seconds);
+        let left = time(pin.expires_in_seconds);
+        vec![pin.id.to_string(), pin.index.clone(), pin.position.to_string(), age, left]
+    };
+    table("id,index,position,age,expires in", pins.iter().map(row))
+}
+
+pub fn read<T: DeserializeOwned>(answer: Value) -> Result<T> {
+    serde_json::from_value(answer)
+        .context("the node's answer is not understood; is it of this release?")
+}

@@ -1,0 +1,219 @@
+//! The log that all groups share, and the thread that writes it.
+//!
+//! The writer takes whatever has gathered while it was busy, from any groups, as one batch with one
+//! fsync. So batches grow with the load and with the disk's slowness, and a lone write waits for
+//! nothing. Beside its entries each group has two small records: its hard state and its outline.
+//!
+//! A batch is synced before the next is written. A power cut can lose any unsynced page, not only
+//! the last ones, and on opening the engine checks the entries of its last batch alone.
+//!
+//! After a failed write or fsync nobody knows what the disk holds, and a second fsync would not
+//! say. So the log *fails*: it writes and reports nothing more, until the process starts again.
+
+mod engine;
+mod failure;
+mod open;
+mod purge;
+mod zero_fill;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use raft::eraftpb::Entry;
+use raft_engine::{Command, LogBatch, MessageExt};
+use serde::de::DeserializeOwned;
+use snapdex_planted_bugs::Bug;
+use snapdex_protocol::latency::CommitStage;
+use tokio::sync::watch;
+
+use self::engine::Engine;
+pub use self::failure::LogFailure;
+use crate::member::{LogMeta, LogReader, LogWrite, StoredHardState, StoredLog};
+use crate::types::GroupId;
+
+const HARD_KEY: &[u8] = b"hard";
+const META_KEY: &[u8] = b"outline";
+/// To read one entry the engine reads the whole batch that it was written in.
+const BATCH_BYTES: usize = 1 << 20;
+const READ_ATTEMPTS: usize = 3;
+
+#[derive(Clone)]
+pub struct LogStore {
+    engine: Arc<Engine>,
+    /// How many writes there have been. Whoever writes holds it throughout.
+    writes: Arc<Mutex<u64>>,
+    /// Held by whoever frees files.
+    purging: Arc<Mutex<()>>,
+    /// The number of the last batch that was synced, in any run.
+    batches: Arc<AtomicU64>,
+    failure: Arc<watch::Sender<Option<String>>>,
+    timing: Arc<Mutex<WriteTiming>>,
+}
+
+#[derive(Default)]
+struct WriteTiming {
+    /// When the batch that is being written was begun.
+    running_since: Option<Instant>,
+    /// How long the last batch took, until that is read.
+    latest: Option<Duration>,
+}
+
+pub enum LogChange {
+    Write(LogWrite),
+    Remove,
+}
+
+struct EntryIndexer;
+
+impl MessageExt for EntryIndexer {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+impl LogStore {
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        let has_state = |id: &u64| self.engine.get(*id, HARD_KEY).is_some();
+        self.engine.raft_groups().into_iter().filter(has_state).map(GroupId)
+    }
+
+    /// What an earlier run left of `group`, which must not have been written to since.
+    pub fn load(&self, group: GroupId) -> Result<StoredLog, String> {
+        let hard: StoredHardState = self.record(group, HARD_KEY)?;
+        let meta: LogMeta = self.record(group, META_KEY)?;
+        let base = meta.base.index;
+        // Entries that were cut can come back, if the engine had moved them to another file.
+        let mut writes = self.writes.lock();
+        *writes += 1;
+        self.engine.compact_to(group.0, base + 1);
+        let last = self.engine.last_index(group.0).unwrap_or(0).max(base);
+        let stored = StoredLog { hard, meta, last };
+        let starts_at_base = self.engine.first_index(group.0).is_none_or(|first| first == base + 1);
+        if starts_at_base && stored.is_consistent() { Ok(stored) } else { Err(damaged(group)) }
+    }
+
+    pub fn log_reader(&self, group: GroupId) -> Box<dyn LogReader> {
+        Box::new((self.clone(), group))
+    }
+
+    /// How long the latest batch took, if there has been one since the last call. A batch that is
+    /// still being written counts if it has taken longer, so that a disk which hangs is noticed.
+    pub fn take_write_latency(&self) -> Option<Duration> {
+        let mut timing = self.timing.lock();
+        timing.latest.take().max(timing.running_since.map(|start| start.elapsed()))
+    }
+
+    /// Makes the changes that `queue` brings, and hands their tags to `synced`, until it closes.
+    pub fn keep_writing<T>(
+        &self,
+        queue: &Receiver<Vec<(GroupId, LogChange, T)>>,
+        synced: impl Fn(Vec<T>),
+    ) {
+        loop {
+            let first = match queue.recv_timeout(snapdex_runtime::memory::FLUSH_INTERVAL) {
+                Ok(first) => first,
+                Err(RecvTimeoutError::Timeout) => {
+                    snapdex_runtime::memory::flush_thread_cache();
+                    continue;
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
+            let changes: Vec<_> = [first].into_iter().chain(queue.try_iter()).flatten().collect();
+            let began = Instant::now();
+            self.attempt("write", || self.write(changes, &synced));
+            CommitStage::Fsync.record(began.elapsed());
+        }
+    }
+
+    fn write<T>(
+        &self,
+        changes: Vec<(GroupId, LogChange, T)>,
+        synced: impl Fn(Vec<T>),
+    ) -> raft_engine::Result<()> {
+        let mut writes = self.writes.lock();
+        *writes += 1;
+        let mut batch = LogBatch::default();
+        let mut tags = Vec::new();
+        let mut changes = changes.into_iter().peekable();
+        while let Some((group, change, tag)) = changes.next() {
+            add(&mut batch, group, change)?;
+            tags.push(tag);
+            if batch.approximate_size() >= BATCH_BYTES || changes.peek().is_none() {
+                let number = self.batches.load(SeqCst) + 1;
+                open::number_batch(&mut batch, number)?;
+                let start = Instant::now();
+                self.timing.lock().running_since = Some(start);
+                let written = self.engine.write(&mut batch, !Bug::FsyncSkipped.is_planted());
+                *self.timing.lock() =
+                    WriteTiming { running_since: None, latest: Some(start.elapsed()) };
+                written?;
+                self.batches.store(number, SeqCst);
+                synced(std::mem::take(&mut tags));
+            }
+        }
+        Ok(())
+    }
+
+    fn record<T: DeserializeOwned + Default>(
+        &self,
+        group: GroupId,
+        key: &[u8],
+    ) -> Result<T, String> {
+        let Some(bytes) = self.engine.get(group.0, key) else { return Ok(T::default()) };
+        postcard::from_bytes(&bytes).map_err(|_| damaged(group))
+    }
+}
+
+fn add(batch: &mut LogBatch, GroupId(id): GroupId, change: LogChange) -> raft_engine::Result<()> {
+    let LogChange::Write(write) = change else {
+        batch.add_command(id, Command::Clean);
+        return Ok(());
+    };
+    let unencodable = |error: postcard::Error| raft_engine::Error::Other(error.into());
+    if write.reset {
+        batch.add_command(id, Command::Clean);
+    }
+    batch.add_entries::<EntryIndexer>(id, &write.entries)?;
+    batch.put(id, HARD_KEY.into(), postcard::to_stdvec(&write.hard).map_err(unencodable)?)?;
+    if let Some(meta) = write.meta {
+        batch.put(id, META_KEY.into(), postcard::to_stdvec(&meta).map_err(unencodable)?)?;
+        batch.add_command(id, Command::Compact { index: meta.base.index + 1 });
+    }
+    Ok(())
+}
+
+fn damaged(group: GroupId) -> String {
+    format!("the records of group {group} contradict its entries")
+}
+
+impl LogReader for (LogStore, GroupId) {
+    fn read(&self, low: u64, high: u64, max_bytes: u64) -> Vec<Entry> {
+        let (disk, GroupId(id)) = self;
+        let max_bytes = usize::try_from(max_bytes).ok();
+        let mut problem = String::new();
+        // A purge can move an entry between the engine's finding it and reading it.
+        for _ in 0..READ_ATTEMPTS {
+            let mut entries = Vec::new();
+            match disk.engine.fetch_entries_to::<EntryIndexer>(
+                *id,
+                low,
+                high,
+                max_bytes,
+                &mut entries,
+            ) {
+                Ok(1..) => return entries,
+                Ok(0) => problem = format!("entry {low} is missing"),
+                Err(error) => problem = error.to_string(),
+            }
+        }
+        disk.fail_to_read(problem)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,117 @@
+//! Giving the log's space back.
+//!
+//! While the log is busy, the engine frees old files once they hold much garbage, by when it seldom has
+//! to move anything out of them. That leaves hundreds of megabytes behind when writes stop. So a log
+//! that has come to rest is *shrunk*: what is still wanted is copied, and every other file goes.
+//!
+//! The engine's steps for that assume that nobody writes meanwhile. They could free a file whose
+//! last write is not yet in its tables, or which holds the only record of a group's removal. So
+//! most of the copying is done first, freeing nothing that a write could touch, and the rest with
+//! writers kept out. Any write in between ends the attempt.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use parking_lot::MutexGuard;
+use raft_engine::internals::LogQueue;
+
+use super::{LogStore, META_KEY};
+use crate::member::LogMeta;
+
+/// A purge copies the entries that are still needed, and a busy group has many. So the log may hold
+/// this much garbage for each group, up to a limit, before it is purged.
+const GARBAGE_BYTES_PER_GROUP: u64 = 32 << 20;
+const MAX_GARBAGE_BYTES: u64 = 512 << 20;
+/// Headers and hard states are written with the entries. Up to one part in this many of the entries'
+/// size, they do not count as garbage: a purge would have to copy every entry to remove them.
+const OVERHEAD_DIVISOR: u64 = 4;
+const PURGE_PERIOD: Duration = Duration::from_secs(2);
+/// The log is at rest after this many periods without a write.
+const IDLE_PERIODS: u64 = 2;
+/// The engine moves a group's old entries only at the tenth purge that finds them in the way.
+const PURGES_UNTIL_REWRITE: usize = 10;
+const NEGLIGIBLE_BYTES: u64 = 64 << 10;
+/// The engine's way to say "copy, but free nothing".
+const STOP_AFTER_COPYING: Option<u64> = Some(2);
+
+impl LogStore {
+    /// Frees the files that no group needs any more, until `stop` closes.
+    pub fn keep_purging(&self, stop: &Receiver<()>) {
+        let mut writes = 0;
+        let mut quiet_periods = 0;
+        // A restart begins the engine's count again, so short lives would never free anything.
+        let mut purges = PURGES_UNTIL_REWRITE;
+        let mut noted = 0;
+        while stop.recv_timeout(PURGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
+            let groups = self.groups().count() as u64;
+            let allowed_bytes = MAX_GARBAGE_BYTES.min(groups * GARBAGE_BYTES_PER_GROUP);
+            (0..std::mem::replace(&mut purges, 1)).for_each(|_| self.purge(allowed_bytes));
+            self.attempt("keep track of", || Ok(self.record_last_batch(&mut noted)?));
+            snapdex_runtime::memory::flush_thread_cache();
+            let earlier = std::mem::replace(&mut writes, *self.writes.lock());
+            quiet_periods = if writes == earlier { quiet_periods + 1 } else { 0 };
+            if quiet_periods == IDLE_PERIODS {
+                self.shrink();
+            }
+        }
+    }
+
+    /// Shrinks the log, if that would free more than it copies.
+    pub fn shrink(&self) {
+        let size_bytes: u64 =
+            self.files().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+        if size_bytes > 2 * self.wanted_bytes() + NEGLIGIBLE_BYTES {
+            self.attempt("shrink", || {
+                self.rewrite();
+                Ok(())
+            });
+        }
+    }
+
+    pub(super) fn rewrite(&self) {
+        let (_purging, steps) = (self.purging.lock(), self.engine.purge_manager());
+        let writes_before = *self.writes.lock();
+        // Space is freed by whoever closes a file last, and writers should not wait for that.
+        let _open: Vec<_> = self.files().map(File::open).collect();
+        steps.must_rewrite_rewrite_queue();
+        let (oldest, active) = self.engine.file_span(LogQueue::Append);
+        if oldest < active {
+            steps.must_rewrite_append_queue(Some(active - 1), STOP_AFTER_COPYING);
+        }
+        let mut writes = self.writes.lock();
+        if *writes == writes_before {
+            steps.must_rewrite_append_queue(None, None);
+            MutexGuard::bump(&mut writes);
+        }
+        if *writes == writes_before {
+            // This closes the file of copies, which gives up the room that was reserved in it.
+            steps.must_purge_all_stale();
+        }
+    }
+
+    /// Frees old files, if the log holds more garbage than is allowed.
+    ///
+    /// A log that is merely long must be left alone. The engine would take its old entries to be in
+    /// the way, and copy them all at full speed, which frees nothing. A store's log is like that: it
+    /// is cut only at a checkpoint, and those are minutes apart.
+    pub(super) fn purge(&self, allowed_garbage_bytes: u64) {
+        let _purging = self.purging.lock();
+        let wanted_bytes = self.wanted_bytes();
+        let needed_bytes = wanted_bytes + wanted_bytes / OVERHEAD_DIVISOR;
+        if self.engine.get_used_size() as u64 > needed_bytes + allowed_garbage_bytes {
+            self.attempt("tidy", || self.engine.purge_expired_files().map(drop));
+        }
+    }
+
+    /// About the size of all the entries that have not been cut.
+    fn wanted_bytes(&self) -> u64 {
+        let metas = self.groups().filter_map(|group| self.record(group, META_KEY).ok());
+        metas.map(|meta: LogMeta| meta.size_bytes()).sum()
+    }
+
+    fn files(&self) -> impl Iterator<Item = PathBuf> {
+        fs::read_dir(self.engine.path()).into_iter().flatten().flatten().map(|file| file.path())
+    }
+}

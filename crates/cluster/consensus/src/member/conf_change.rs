@@ -1,0 +1,113 @@
+//! How a leader brings its group to the members that the caller aims for.
+//!
+//! It works out each step afresh from the membership in force, so a new leader, or a new aim, goes
+//! on from wherever things stand. No step leaves the group less able to commit than it has to be:
+//!
+//! - A newcomer becomes a learner only once it answers, and a voter only once it is *fit*: caught up
+//!   and whole. A learner that falls silent is dropped until it answers again, since members that
+//!   restart together would wait for it (see `rejoin.rs`).
+//! - A voter is removed only while there are more voters than the aim has, and a fit majority stays.
+//!   One that is not fit goes first. One that is fit goes only if all who stay are.
+//! - A leader never removes itself. It hands over, and its successor does.
+
+use snapdex_protocol::{MemberId, Membership};
+
+use super::Member;
+use super::peer_session::PeerSession;
+
+/// A learner that has not been heard from for this long is dropped.
+const LEARNER_SILENT_TICKS: u32 = 200;
+/// A newcomer must have been heard from within this time.
+const NEWCOMER_SILENT_TICKS: u32 = 10;
+
+/// The members that the caller wants, the preferred leader first.
+pub struct TargetMembers {
+    pub members: Vec<MemberId>,
+    /// Until the caller has named an aim, the list is only an order of preference.
+    pub is_named: bool,
+}
+
+impl Member {
+    /// Names the members that the group should come to have, unless no group could have them.
+    pub fn set_target_members(&mut self, members: Vec<MemberId>) {
+        if Membership::initial(&members).is_well_formed() {
+            self.target = TargetMembers { members, is_named: true };
+        }
+    }
+
+    /// Those whom this member would add, if it leads.
+    pub(super) fn newcomers(&self) -> impl Iterator<Item = MemberId> {
+        let changes_members = self.target.is_named && self.leadership.is_some();
+        self.target
+            .members
+            .iter()
+            .copied()
+            .filter(move |&id| changes_members && !self.membership().includes(id))
+    }
+
+    /// Whether this member leads, and has committed both the last change and an entry of its own.
+    pub(super) fn is_settled(&self) -> bool {
+        self.leadership.is_some()
+            && self.membership().index <= self.raft.raft_log.committed
+            && self.raft.commit_to_current_term()
+    }
+
+    /// Takes a step towards the aim, if there is one that is safe now.
+    pub(super) fn advance_membership(&mut self) {
+        if self.target.is_named
+            && self.is_settled()
+            && let Some(next) = self.next_membership()
+        {
+            self.change_membership(next);
+        }
+    }
+
+    fn next_membership(&self) -> Option<Membership> {
+        let now = self.membership();
+        let mut learners = now.learners.iter().copied();
+        // Followers do not talk to one another, so a new leader must first give it time to answer.
+        let is_gone = |id| {
+            self.sessions.get(id).is_none_or(|s| s.silent_ticks >= LEARNER_SILENT_TICKS)
+                && self.progress_of(id).is_none_or(|p| !p.live)
+        };
+        let is_useless = |&id: &MemberId| !self.target.members.contains(&id) || is_gone(id);
+        if let Some(id) = learners.clone().find(is_useless).or_else(|| self.leaver()) {
+            return Some(without(now, id));
+        }
+        if let Some(id) = learners.find(|&id| self.is_in_sync(id)) {
+            let mut next = without(now, id);
+            next.voters.push(id);
+            return Some(next);
+        }
+        let mut next = now.clone();
+        let answers = |session: &PeerSession| session.was_heard_within(NEWCOMER_SILENT_TICKS);
+        next.learners
+            .push(self.newcomers().find(|&id| self.sessions.get(id).is_some_and(answers))?);
+        next.is_well_formed().then_some(next)
+    }
+
+    /// The voter to remove now.
+    fn leaver(&self) -> Option<MemberId> {
+        let now = self.membership();
+        let is_leaving = |id: &MemberId| !self.target.members.contains(id) && *id != self.me();
+        let leaver =
+            now.voters.iter().copied().filter(is_leaving).min_by_key(|&id| self.is_in_sync(id))?;
+        let next = without(now, leaver);
+        let is_safe = match self.is_in_sync(leaver) {
+            true => next.voters.iter().all(|&id| self.is_in_sync(id)),
+            false => next.has_majority(|id| self.is_in_sync(id)),
+        };
+        (is_safe && now.voters.len() > self.target.members.len()).then_some(leaver)
+    }
+
+    pub(super) fn is_in_sync(&self, id: MemberId) -> bool {
+        self.progress_of(id).is_some_and(|progress| progress.caught_up && progress.voting)
+    }
+}
+
+fn without(membership: &Membership, id: MemberId) -> Membership {
+    let mut next = membership.clone();
+    next.voters.retain(|&voter| voter != id);
+    next.learners.retain(|&learner| learner != id);
+    next
+}

@@ -1,0 +1,131 @@
+//! When a leader should transfer leadership, and to whom. `leader.rs` carries the transfer out.
+//!
+//! Followers send their [`LeaderFitness`] with each answer to a heartbeat. The leader transfers to one that
+//! is clearly fitter than itself, and otherwise to the member that the caller prefers. None of this
+//! bears on safety: a transfer is an ordinary election that starts early.
+//!
+//! Three rules keep leadership from flapping:
+//!
+//! - A reason must hold without a break for some time before the leader acts on it.
+//! - A member must be much worse than another to lose leadership, and nearly as good to get it back.
+//! - A member may be unfit only while it leads, or only now and then. So one that has given up
+//!   leadership is *on probation*, for twice as long each time, and does not get it back merely
+//!   because it is preferred. One that was slow does not relieve a slow leader either.
+
+use snapdex_protocol::MemberId;
+use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
+
+use super::wire::FitnessReport;
+use super::{Member, TICK_MS};
+
+const TICKS_PER_SECOND: u64 = 1000 / TICK_MS;
+const FIRST_BACKOFF_TICKS: u64 = 20 * TICKS_PER_SECOND;
+const MAX_BACKOFF_TICKS: u64 = 3600 * TICKS_PER_SECOND;
+/// A member starts with a clean record once it has been off probation for this long.
+const BACKOFF_RESET_TICKS: u64 = 3600 * TICKS_PER_SECOND;
+
+/// Why leadership should move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferReason {
+    Unfit(UnfitReason),
+    /// The caller prefers another leader, or wants this member out of the group.
+    Placement,
+}
+
+/// The time for which this member is not to be given leadership.
+#[derive(Default)]
+pub struct LeadershipBackoff {
+    cause: Option<UnfitReason>,
+    until_tick: u64,
+    length_ticks: u64,
+}
+
+impl TransferReason {
+    /// How long it must hold before the leader acts. Members notice a change in the cluster up to
+    /// half a second apart, and that must not look like a difference between them.
+    pub fn hold_ticks(self) -> u32 {
+        match self {
+            TransferReason::Unfit(UnfitReason::CutOff) => 15,
+            TransferReason::Unfit(UnfitReason::Degraded) => 80,
+            TransferReason::Placement => 20,
+        }
+    }
+
+    /// How long proposals may be held back for each stage of the transfer. A slow leader needs longer.
+    pub fn timeout_ticks(self) -> u32 {
+        match self {
+            TransferReason::Unfit(_) => 40,
+            TransferReason::Placement => 10,
+        }
+    }
+
+    /// How long to wait after a transfer that failed.
+    pub fn retry_ticks(self) -> u32 {
+        match self {
+            TransferReason::Unfit(UnfitReason::CutOff) => 10,
+            TransferReason::Unfit(UnfitReason::Degraded) | TransferReason::Placement => 200,
+        }
+    }
+}
+
+impl LeadershipBackoff {
+    pub fn begin(&mut self, cause: UnfitReason, now_tick: u64) {
+        self.cause = Some(cause);
+        if now_tick >= self.until_tick + BACKOFF_RESET_TICKS {
+            self.length_ticks = 0;
+        }
+        self.length_ticks = (2 * self.length_ticks).clamp(FIRST_BACKOFF_TICKS, MAX_BACKOFF_TICKS);
+        self.until_tick = now_tick + self.length_ticks;
+    }
+}
+
+impl Member {
+    /// Takes the latest measurements of this process's links and disk.
+    pub fn set_fitness(&mut self, fitness: LeaderFitness) {
+        self.fitness = fitness;
+    }
+
+    pub(super) fn fitness_report(&self) -> FitnessReport {
+        let backoff = self.backoff.cause.filter(|_| self.ticks < self.backoff.until_tick);
+        FitnessReport { fitness: self.fitness, backoff }
+    }
+
+    /// The member that this one should transfer leadership to, if any is ready to take it.
+    pub(super) fn successor(&self) -> Option<(MemberId, TransferReason)> {
+        let leadership = self.leadership.as_ref()?;
+        let can_lead =
+            |id: &MemberId| *id != self.me() && self.is_voter(*id) && self.is_in_sync(*id);
+        let candidates = self.target.members.iter().copied().filter(can_lead);
+        let candidates = candidates.filter_map(|id| Some((id, leadership.fitness_report_of(id)?)));
+
+        let fitter = candidates.clone().filter_map(|(id, fitness_report)| {
+            let unfit_reason = self.fitness.unfit_compared_to(&fitness_report.fitness)?;
+            let is_eligible = unfit_reason == UnfitReason::CutOff
+                || fitness_report.backoff != Some(UnfitReason::Degraded);
+            // A candidate that is itself much worse than another would soon have to transfer again.
+            let is_outdone = candidates.clone().any(|(_, other)| {
+                fitness_report.fitness.unfit_compared_to(&other.fitness).is_some()
+            });
+            is_eligible.then_some((unfit_reason, is_outdone, id))
+        });
+        let fittest =
+            fitter.min_by_key(|&(unfit_reason, is_outdone, _)| (unfit_reason, is_outdone));
+        if let Some((unfit_reason, _, id)) = fittest {
+            return Some((id, TransferReason::Unfit(unfit_reason)));
+        }
+
+        let is_acceptable = |(_, fitness_report): &(MemberId, FitnessReport)| {
+            fitness_report.backoff.is_none()
+                && fitness_report.fitness.is_about_as_good_as(&self.fitness)
+        };
+        let is_leaving = self.target.is_named && !self.target.members.contains(&self.me());
+        let chosen = if is_leaving {
+            candidates.min_by_key(|candidate| !is_acceptable(candidate))
+        } else {
+            let is_preferred =
+                |id| self.options.return_to_preferred && id == self.target.members[0];
+            candidates.filter(is_acceptable).find(|&(id, _)| is_preferred(id))
+        };
+        chosen.map(|(id, _)| (id, TransferReason::Placement))
+    }
+}

@@ -1,0 +1,140 @@
+//! What must hold of a group whatever happens to it, checked from outside.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use snapdex_protocol::{MemberId, Membership};
+use tokio::sync::oneshot::{self, error::TryRecvError};
+
+use crate::member::{Member, Proposal, ReadIndexWaiter};
+use crate::types::{Entry, NotLeader, Progress, ProposeError, ReadIndex};
+
+#[derive(Default)]
+pub struct InvariantChecker {
+    /// The term of each entry that anyone has ever believed committed.
+    terms: BTreeMap<u64, u64>,
+    /// Each entry that was ever delivered or acknowledged.
+    data: BTreeMap<u64, Bytes>,
+    /// The boot that led in each term.
+    leaders: BTreeMap<u64, u64>,
+    /// Each membership that anyone has ever believed committed.
+    memberships: BTreeMap<u64, Membership>,
+    /// For each member, the last entry with which any leader has included it, committed or not.
+    included: BTreeMap<MemberId, u64>,
+    proposals: Vec<(Bytes, oneshot::Receiver<Result<u64, ProposeError>>)>,
+    refused: Vec<Bytes>,
+    /// With the highest index committed when each began.
+    read_indexes: Vec<(u64, oneshot::Receiver<Result<ReadIndex, NotLeader>>)>,
+    proposed: u64,
+    pub acknowledged: u64,
+    pub confirmed: u64,
+}
+
+impl InvariantChecker {
+    pub fn commit(&self) -> u64 {
+        self.terms.last_key_value().map_or(0, |(&index, _)| index)
+    }
+
+    /// The newest committed membership.
+    pub fn membership(&self) -> Membership {
+        self.memberships.values().next_back().cloned().unwrap_or_default()
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.memberships.keys().filter(|&&index| index > 1).count() as u64
+    }
+
+    /// Whether `id` has been left out, and no leader has tried to add it since.
+    pub fn is_out(&self, id: MemberId) -> bool {
+        self.included.get(&id).copied().unwrap_or(0) < self.membership().index
+    }
+
+    pub fn proposal(&mut self) -> Proposal {
+        self.proposed += 1;
+        let data = Bytes::from(self.proposed.to_string());
+        let (reply, outcome) = oneshot::channel();
+        self.proposals.push((data.clone(), outcome));
+        Proposal { data, in_term: None, reply }
+    }
+
+    pub fn confirmation(&mut self) -> ReadIndexWaiter {
+        let (reply, outcome) = oneshot::channel();
+        self.read_indexes.push((self.commit(), outcome));
+        reply
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.proposals.is_empty() || !self.read_indexes.is_empty()
+    }
+
+    pub fn inspect(&mut self, member: &Member, boot: u64) {
+        let Progress { commit, membership, .. } = member.progress();
+        let known = self.memberships.entry(membership.index).or_insert_with(|| membership.clone());
+        assert_eq!(*known, membership, "memberships differ");
+        let commit = member.log_id(commit);
+        let due =
+            self.memberships.range(..=commit.index).next_back().map_or(0, |(&index, _)| index);
+        assert!(membership.index >= due, "a membership was missed");
+        assert_eq!(
+            *self.terms.entry(commit.index).or_insert(commit.term),
+            commit.term,
+            "commits differ"
+        );
+        if member.leadership.is_some() {
+            for id in member.membership().members() {
+                let included = self.included.entry(id).or_default();
+                *included = member.membership().index.max(*included);
+            }
+            assert_eq!(
+                *self.leaders.entry(member.raft.term).or_insert(boot),
+                boot,
+                "two leaders in a term"
+            );
+        }
+    }
+
+    pub fn delivered(&mut self, entry: &Entry) {
+        assert_eq!(
+            *self.terms.entry(entry.index).or_insert(entry.term),
+            entry.term,
+            "terms differ"
+        );
+        self.committed(entry.index, &entry.data);
+    }
+
+    pub fn collect_answers(&mut self) {
+        for (data, mut outcome) in std::mem::take(&mut self.proposals) {
+            match outcome.try_recv() {
+                Ok(Ok(index)) => {
+                    self.committed(index, &data);
+                    self.acknowledged += 1;
+                }
+                Ok(Err(ProposeError::NotLeader { .. })) => self.refused.push(data),
+                Ok(Err(ProposeError::Unknown)) | Err(TryRecvError::Closed) => {}
+                Err(TryRecvError::Empty) => self.proposals.push((data, outcome)),
+            }
+        }
+        self.read_indexes.retain_mut(|(commit, outcome)| {
+            let answer = outcome.try_recv();
+            if let Ok(Ok(confirmed)) = answer {
+                assert!(confirmed.index >= *commit, "a confirmation was stale");
+                self.confirmed += 1;
+            }
+            answer == Err(TryRecvError::Empty)
+        });
+    }
+
+    /// Checks a caller's final state against everything that was ever said.
+    pub fn check_state(&self, state: &[Bytes]) {
+        assert!(state.iter().eq(self.data.values()), "a state lacks committed entries");
+        let logged: std::collections::HashSet<_> = state.iter().collect();
+        assert!(
+            !self.refused.iter().any(|data| logged.contains(data)),
+            "a refused proposal committed"
+        );
+    }
+
+    fn committed(&mut self, index: u64, data: &Bytes) {
+        assert_eq!(self.data.entry(index).or_insert_with(|| data.clone()), data, "entries differ");
+    }
+}

@@ -1,0 +1,77 @@
+//! Leadership goes to a fitter member soon enough, and does not flap.
+
+use std::time::Duration;
+
+use snapdex_protocol::fitness::LeaderFitness;
+
+use super::scenarios::{A, B, C};
+use super::simulated_group::SimulatedGroup;
+use crate::types::{Options, StartMode};
+
+const CUT_OFF: LeaderFitness = LeaderFitness { unreachable_groups: 1, ..slow(0) };
+
+const fn slow(millis: u64) -> LeaderFitness {
+    LeaderFitness {
+        unreachable_groups: 0,
+        unreachable_nodes: 0,
+        network_latency: Duration::from_millis(millis),
+        disk_latency: Duration::ZERO,
+    }
+}
+
+/// A group that A leads, and is preferred to.
+fn group() -> SimulatedGroup {
+    let mut world = SimulatedGroup::new(0, 3, Options::default(), StartMode::New);
+    world.recover();
+    world.run(2);
+    world
+}
+
+/// How many elections there are in so many seconds, given each member's fitness in each second.
+fn elections(
+    world: &mut SimulatedGroup,
+    seconds: u64,
+    fitness: impl Fn(&SimulatedGroup, usize, u64) -> LeaderFitness,
+) -> u64 {
+    let before = world.member(A).unwrap().status().term;
+    for second in 0..seconds {
+        for at in [A, B, C] {
+            let fitness = fitness(world, at, second);
+            world.member(at).unwrap().set_fitness(fitness);
+        }
+        world.run(1);
+    }
+    world.member(A).unwrap().status().term - before
+}
+
+#[test]
+fn an_unfit_leader_is_replaced_by_the_fittest_and_returns_once_it_is_well() {
+    for (fitness, limit_millis) in [(CUT_OFF, 1000), (slow(900), 5000)] {
+        let mut world = group();
+        world.member(A).unwrap().set_fitness(fitness);
+        world.member(B).unwrap().set_fitness(slow(100));
+        assert!(world.run_until(|world| world.leads(C)) < limit_millis);
+        assert_eq!(elections(&mut world, 300, |_, at, _| [fitness, slow(100), slow(0)][at]), 0);
+        world.member(A).unwrap().set_fitness(slow(0));
+        world.run_until(|world| world.leads(A));
+        world.recover();
+    }
+}
+
+#[test]
+fn nothing_moves_when_all_are_unfit_or_one_is_only_briefly() {
+    assert_eq!(elections(&mut group(), 60, |_, _, _| CUT_OFF), 0);
+    assert_eq!(elections(&mut group(), 60, |_, at, _| slow(400 - 100 * at as u64)), 0);
+    let bursts =
+        |_: &SimulatedGroup, at, second| slow(if at == A && second % 4 < 3 { 500 } else { 1 });
+    assert_eq!(elections(&mut group(), 60, bursts), 0);
+}
+
+#[test]
+fn a_fault_that_follows_the_leader_or_comes_and_goes_moves_leadership_ever_more_seldom() {
+    let overloaded = |world: &SimulatedGroup, at, _| slow(if world.leads(at) { 500 } else { 1 });
+    assert!(elections(&mut group(), 1800, overloaded) < 25);
+    let flaky =
+        |_: &SimulatedGroup, at, second| if at == A && second % 8 < 3 { CUT_OFF } else { slow(0) };
+    assert!(elections(&mut group(), 1800, flaky) < 15);
+}

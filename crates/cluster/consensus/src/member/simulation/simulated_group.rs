@@ -1,0 +1,346 @@
+//! A group's machines and the network between them. Time passes in steps, five to a tick.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use snapdex_protocol::MemberId;
+
+use super::invariants::InvariantChecker;
+use super::machine::{Disk, Machine, Process};
+use crate::member::{Envelope, Member, MemberConfig, TICK_MS};
+use crate::types::{Options, StartMode};
+
+const STEPS_PER_TICK: u64 = 5;
+pub const STEPS_PER_SECOND: u64 = STEPS_PER_TICK * 1000 / TICK_MS;
+
+pub struct SimulatedGroup {
+    pub random: SmallRng,
+    pub checker: InvariantChecker,
+    pub machines: Vec<Machine>,
+    /// How many of the machines, from the first, the group was made with.
+    initial_members: usize,
+    /// The machines that should be its members.
+    pub target: Vec<usize>,
+    pub options: Options,
+    pub packets: Vec<Packet>,
+    /// Decides what becomes of each packet that is due.
+    pub network: Box<dyn Fn(&Packet) -> PacketFate>,
+    /// The chance that a packet is lost, that it is doubled, and that it is delayed.
+    pub mishap: f64,
+    /// For each machine, the chance that its disk does something in a step.
+    pub disk_speeds: Vec<f64>,
+    pub imports: u64,
+    pub now: u64,
+}
+
+#[derive(Clone)]
+pub struct Packet {
+    pub from: usize,
+    pub to: usize,
+    pub envelope: Envelope,
+    due: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum PacketFate {
+    Arrives,
+    Waits,
+    Lost,
+}
+
+pub fn id(at: usize) -> MemberId {
+    MemberId(at as u64 + 1)
+}
+
+fn place(id: MemberId) -> usize {
+    id.0 as usize - 1
+}
+
+impl SimulatedGroup {
+    pub fn new(seed: u64, size: usize, options: Options, origin: StartMode) -> SimulatedGroup {
+        let mut world = SimulatedGroup {
+            random: SmallRng::seed_from_u64(seed),
+            checker: InvariantChecker::default(),
+            machines: (0..size).map(|_| Machine::default()).collect(),
+            initial_members: size,
+            target: (0..size).collect(),
+            options,
+            packets: Vec::new(),
+            network: Box::new(|_| PacketFate::Arrives),
+            mishap: 0.0,
+            disk_speeds: vec![1.0; size],
+            imports: 0,
+            now: 0,
+        };
+        (0..size).for_each(|at| world.start_as(at, origin.clone()));
+        world
+    }
+
+    /// Adds machines that are not members, and do not run yet.
+    pub fn add_spares(&mut self, spares: usize) {
+        self.machines.resize_with(self.size() + spares, Machine::default);
+        self.disk_speeds.resize(self.size(), 1.0);
+    }
+
+    /// Tells one member the aim.
+    pub fn tell(&mut self, at: usize) {
+        let target = self.target.iter().copied().map(id).collect();
+        if let Some(member) = self.member(at) {
+            member.set_target_members(target);
+        }
+    }
+
+    /// Starts the machines in `target`, and tells everyone.
+    pub fn set_target_members(&mut self, target: &[usize]) {
+        self.target = target.into();
+        target.iter().for_each(|&at| self.start(at));
+        (0..self.size()).for_each(|at| self.tell(at));
+    }
+
+    /// Whether the group has just the members that it should have, and they all know.
+    pub fn has_arrived(&self) -> bool {
+        let membership = self.checker.membership();
+        let knows = |&at: &usize| {
+            let process = self.machines[at].process.as_ref();
+            self.is_voting(at)
+                && process.is_some_and(|p| {
+                    *p.member.membership() == membership
+                        && p.member.known_membership().pending.is_none()
+                })
+        };
+        membership.members().count() == self.target.len() && self.target.iter().all(knows)
+    }
+
+    pub fn size(&self) -> usize {
+        self.machines.len()
+    }
+
+    pub fn member(&mut self, at: usize) -> Option<&mut Member> {
+        self.machines[at].process.as_mut().map(|process| &mut process.member)
+    }
+
+    pub fn disk(&self, at: usize) -> Disk {
+        self.machines[at].disk.lock().clone()
+    }
+
+    pub fn is_voting(&self, at: usize) -> bool {
+        self.machines[at].process.as_ref().is_some_and(|process| process.member.status().voting)
+    }
+
+    pub fn is_recovered(&self, at: usize) -> bool {
+        self.machines[at]
+            .process
+            .as_ref()
+            .is_some_and(|process| process.member.rejoin.is_recovered())
+    }
+
+    pub fn leads(&self, at: usize) -> bool {
+        self.machines[at].process.as_ref().is_some_and(|p| p.member.leadership.is_some())
+    }
+
+    pub fn start(&mut self, at: usize) {
+        if self.machines[at].process.is_none() {
+            let heard = self.machines[at].disk.lock().heard.clone();
+            self.start_as(at, heard.map_or(StartMode::Unknown, StartMode::Joining));
+        }
+    }
+
+    fn start_as(&mut self, at: usize, origin: StartMode) {
+        let members = (0..self.initial_members).map(id).collect();
+        let boot = self.random.random();
+        self.machines[at].start(MemberConfig {
+            me: id(at),
+            members,
+            boot,
+            applied: 0,
+            origin,
+            options: self.options,
+        });
+    }
+
+    /// Kills a process, and starts it again on `disk`.
+    pub fn restart_with(&mut self, at: usize, disk: Disk) {
+        self.machines[at].crash(0);
+        *self.machines[at].disk.lock() = disk;
+        self.start(at);
+    }
+
+    pub fn propose(&mut self, at: usize) {
+        if let Some(process) = &mut self.machines[at].process {
+            process.member.propose(self.checker.proposal());
+        }
+    }
+
+    pub fn read_index(&mut self, at: usize) {
+        if let Some(process) = &mut self.machines[at].process {
+            process.member.read_index(self.checker.confirmation());
+        }
+    }
+
+    pub fn step(&mut self) {
+        self.now += 1;
+        self.carry_packets();
+        for at in 0..self.size() {
+            if self.random.random_bool(self.disk_speeds[at]) {
+                self.machines[at].sync(self.random.random_range(1..8));
+            }
+            self.import(at);
+            self.turn(at);
+        }
+        self.checker.collect_answers();
+        self.check_promises();
+    }
+
+    /// The invariant of `pairing.rs`. Chance would seldom turn a breach of it into a lost entry.
+    fn check_promises(&self) {
+        let members = || self.machines.iter().flat_map(|it| &it.process).map(|it| &it.member);
+        for holder in members().filter(|member| member.pairing.holds_promise()) {
+            for giver in members().filter(|it| holder.pairing.held_from(it.me()).is_some()) {
+                let is_bound = giver.pairing.given_to() == Some(holder.me());
+                assert!(
+                    is_bound || giver.rejoin.min_term().is_none(),
+                    "a pledge is held but not kept"
+                );
+            }
+        }
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        (0..seconds * STEPS_PER_SECOND).for_each(|_| self.step());
+    }
+
+    /// Runs until `done`, and returns how many simulated milliseconds that took.
+    #[track_caller]
+    pub fn run_until(&mut self, mut done: impl FnMut(&mut SimulatedGroup) -> bool) -> u64 {
+        let start = self.now;
+        while !done(self) {
+            assert!(
+                self.now - start < 60 * STEPS_PER_SECOND,
+                "the group is stuck:\n{}",
+                self.describe()
+            );
+            self.step();
+        }
+        (self.now - start) * 1000 / STEPS_PER_SECOND
+    }
+
+    /// Ends all faults, and checks that the group recovers with everything that it committed.
+    pub fn recover(&mut self) {
+        self.network = Box::new(|_| PacketFate::Arrives);
+        self.mishap = 0.0;
+        self.disk_speeds.fill(1.0);
+        let processes = self.machines.iter_mut().flat_map(|machine| &mut machine.process);
+        processes.for_each(|process| process.member.set_down(&[]));
+        let target = self.target.clone();
+        self.set_target_members(&target);
+        self.run_until(|world| !world.checker.is_waiting() && world.has_arrived());
+        self.commit();
+        self.run_until(|world| {
+            let commit = world.checker.commit() as usize;
+            let is_current =
+                |m: &Machine| m.process.as_ref().is_some_and(|p| p.state.len() == commit);
+            !world.checker.is_waiting()
+                && target.iter().map(|&at| &world.machines[at]).all(is_current)
+        });
+        for process in target.iter().flat_map(|&at| &self.machines[at].process) {
+            self.checker.check_state(&process.state);
+        }
+    }
+
+    /// Proposes to whoever leads until something is acknowledged, and returns the time taken.
+    #[track_caller]
+    pub fn commit(&mut self) -> u64 {
+        let before = self.checker.acknowledged;
+        self.run_until(|world| {
+            let done = world.checker.acknowledged > before;
+            if let Some(at) = (0..world.size()).find(|&at| world.leads(at) && !done) {
+                world.propose(at);
+            }
+            done
+        })
+    }
+
+    fn describe(&self) -> String {
+        let line = |Process { member, state, .. }: &Process| {
+            let status = member.status();
+            let progress = member.progress();
+            let last = member.log_id(member.progress().last);
+            let me = member.me();
+            let pending = member.known_membership().pending;
+            let applied = state.len();
+            format!(
+                "{me:?} {status:?} {progress:?} then {pending:?}, ends at {last:?}, applied {applied}\n"
+            )
+        };
+        self.machines.iter().flat_map(|machine| &machine.process).map(line).collect()
+    }
+
+    fn carry_packets(&mut self) {
+        for packet in std::mem::take(&mut self.packets) {
+            match if packet.due > self.now { PacketFate::Waits } else { (self.network)(&packet) } {
+                PacketFate::Waits => self.packets.push(packet),
+                PacketFate::Lost => {}
+                PacketFate::Arrives => {
+                    if let Some(member) = self.member(packet.to) {
+                        member.receive(id(packet.from), packet.envelope);
+                    }
+                }
+            }
+        }
+    }
+
+    fn post(&mut self, from: usize, to: usize, envelope: Envelope) {
+        let copies = 1 + usize::from(self.random.random_bool(self.mishap))
+            - usize::from(self.random.random_bool(self.mishap));
+        for _ in 0..copies {
+            let delay = if self.random.random_bool(self.mishap) {
+                self.random.random_range(0..3 * STEPS_PER_SECOND)
+            } else {
+                0
+            };
+            self.packets.push(Packet {
+                from,
+                to,
+                envelope: envelope.clone(),
+                due: self.now + delay,
+            });
+        }
+    }
+
+    fn import(&mut self, at: usize) {
+        let Some(process) = &mut self.machines[at].process else { return };
+        let Some(checkpoint_request) =
+            process.checkpoint_request.take_if(|_| self.random.random_bool(0.05))
+        else {
+            return;
+        };
+        let have = process.state.len();
+        let peer = &self.machines[place(checkpoint_request.from)];
+        let checkpoint = peer.disk.lock().checkpoint.clone();
+        let index = Some(checkpoint.len() as u64)
+            .filter(|&i| i >= checkpoint_request.at_least && peer.process.is_some());
+        if index.is_some() && checkpoint.len() > have {
+            self.machines[at].install(checkpoint);
+            self.imports += 1;
+        }
+        self.member(at).unwrap().imported(index);
+    }
+
+    fn turn(&mut self, at: usize) {
+        let Some(process) = &mut self.machines[at].process else { return };
+        if (self.now + at as u64).is_multiple_of(STEPS_PER_TICK) {
+            process.member.tick();
+        }
+        let effects = process.member.flush();
+        process.unsynced.extend(effects.write);
+        process.checkpoint_request = process.checkpoint_request.or(effects.checkpoint_request);
+        self.checker.inspect(&process.member, process.boot);
+        for entry in process.member.take_committed() {
+            self.checker.delivered(&entry);
+            process.state.push(entry.data);
+            assert_eq!(entry.index, process.state.len() as u64, "entries were skipped or repeated");
+        }
+        for (to, envelope) in effects.messages {
+            self.post(at, place(to), envelope);
+        }
+    }
+}

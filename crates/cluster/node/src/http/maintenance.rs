@@ -1,0 +1,123 @@
+//! What an operator can have the whole cluster do, by asking any one node.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::json;
+use snapdex_mvcc::Position;
+use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_protocol::maintenance::{CLEANUP_ROUND, CleanUp, VouchForSurvivors};
+use snapdex_protocol::to_database::GetStoreReport;
+use snapdex_protocol::to_node::GetNodeReport;
+use snapdex_protocol::{Cluster, Member, Network};
+use snapdex_schema::ErrorKind;
+
+use super::request::{HandlerResult, HttpRequest};
+use crate::coalesced_poll::CoalescedPoll;
+use crate::node::Node;
+use crate::search::Deadline;
+
+/// How long a process that is up may take to answer, beyond the work that it was asked for.
+const TIMEOUT: Duration = Duration::from_secs(3);
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
+/// The least time between the starts of two rounds of cleanup.
+const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How far the members have got with a cleanup.
+pub struct CleanupRound {
+    is_done: bool,
+    removable_versions: u64,
+    absent: Vec<String>,
+}
+
+/// Starts the rounds in which every member is asked to clean up. All operators who wait share one,
+/// which goes by the latest horizon that any of them wants.
+pub fn start_cleanup_rounds(
+    discovery: NodeDiscovery,
+    network: Network,
+) -> CoalescedPoll<CleanupRound, Option<Position>> {
+    CoalescedPoll::start_with(CLEANUP_INTERVAL, move |through| {
+        let mut members = members(&discovery.cluster());
+        let network = network.clone();
+        async move {
+            let replies =
+                network.call_all(&members, &CleanUp { through }, CLEANUP_ROUND + TIMEOUT).await;
+            members.retain(|member| !replies.contains_key(&member.id()));
+            let busy = || replies.values().filter(|reply| !reply.done);
+            CleanupRound {
+                is_done: busy().next().is_none(),
+                removable_versions: busy().map(|reply| reply.removable_versions).sum(),
+                absent: members.into_iter().map(|member| member.name).collect(),
+            }
+        }
+    })
+}
+
+/// Has every process that answers remove what it can, and waits until they have or the time is up.
+pub async fn clean_up(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
+    let deadline = Deadline::after(call.take_duration("timeout")?.or(Some(CLEANUP_TIMEOUT)));
+    let resumes = call.take("resume").is_some_and(|value| value != "false");
+    call.expect_no_more()?;
+    let mut through = match resumes {
+        true => None,
+        false => Some(deadline.database(node.coordinator.database.settle_horizon()).await?),
+    };
+    // A member that missed one round may not have heard of the cleanup at all.
+    let mut absent = BTreeSet::new();
+    loop {
+        let round = node.cleanup.get_with(through.take()).await?;
+        absent.extend(round.absent.iter().cloned());
+        if round.is_done || deadline.has_passed() {
+            let left = round.removable_versions;
+            let reply =
+                json!({"done": round.is_done, "removable_versions": left, "absent": absent});
+            return call.reply(reply.to_string());
+        }
+    }
+}
+
+pub async fn set_cleanup(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct CleanupSetting {
+        automatic: bool,
+    }
+
+    let deadline = Deadline::after(call.take_duration("timeout")?);
+    call.expect_no_more()?;
+    let CleanupSetting { automatic } = serde_json::from_str(&call.body).map_err(|_| {
+        ErrorKind::Invalid
+            .because(r#"the body must be {"automatic": true} or {"automatic": false}"#)
+    })?;
+    deadline.database(node.coordinator.database.set_cleanup(automatic)).await?;
+    call.reply(json!({"automatic": automatic}).to_string())
+}
+
+/// The word lasts as long as a process does, so it is not given when nobody is missing.
+pub async fn vouch(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
+    call.expect_no_more()?;
+    let network = &node.coordinator.network;
+    let cluster = &node.discovery.cluster();
+    let report = GetNodeReport::default();
+    let members = members(cluster);
+    let (stores, nodes) = tokio::join!(
+        network.call_all(&cluster.stores, &GetStoreReport, TIMEOUT),
+        network.call_all(&cluster.nodes, &report, TIMEOUT)
+    );
+    if stores.len() + nodes.len() == members.len() {
+        Err(ErrorKind::Invalid.because("every member answers, so there is no need to vouch"))?;
+    }
+    let told = network.call_all(&members, &VouchForSurvivors, TIMEOUT).await;
+    let names = |was_told| {
+        let those = members.iter().filter(|member| told.contains_key(&member.id()) == was_told);
+        those.map(|member| &member.name).collect::<Vec<_>>()
+    };
+    call.reply(json!({"vouched_for": names(true), "absent": names(false)}).to_string())
+}
+
+fn members(cluster: &Cluster) -> Vec<Member> {
+    cluster.stores.iter().chain(&cluster.nodes).cloned().collect()
+}

@@ -1,0 +1,168 @@
+//! What every handler needs of a request, and the shapes of its response.
+
+use std::time::Duration;
+
+use axum::RequestExt;
+use axum::body::Body;
+use axum::extract::{FromRequest, Query, RawPathParams, Request};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use serde_json::json;
+use snapdex_query::limits::MAX_BODY_BYTES;
+use snapdex_query::parse_duration;
+use snapdex_schema::{Error, ErrorKind, Result};
+use tokio::time::timeout;
+
+use super::connections::TRANSFER_TIMEOUT;
+
+const MAX_DISCARDED_BYTES: usize = 256 << 20;
+/// `?pretty` is ignored for a larger response. It parses the response, at many times its size.
+const MAX_PRETTY_BYTES: usize = 2 << 20;
+const MAX_SPARE_BYTES: usize = 64 << 10;
+
+/// A request, read whole.
+pub struct HttpRequest {
+    /// The index in the path, if there is one.
+    pub index: Option<String>,
+    /// The URL's parameters that nobody has taken yet.
+    pub parameters: Vec<(String, String)>,
+    pub body: String,
+    pretty: bool,
+}
+
+/// An error on its way to the client.
+pub struct HttpError(Error);
+
+/// What a handler returns.
+pub type HandlerResult = Result<Response, HttpError>;
+
+impl<S: Send + Sync> FromRequest<S> for HttpRequest {
+    type Rejection = HttpError;
+
+    async fn from_request(mut request: Request, _: &S) -> Result<Self, HttpError> {
+        let path = request.extract_parts::<RawPathParams>().await;
+        let index = path.map_err(|e| invalid(e.body_text()))?.iter().next().map(|(_, v)| v.into());
+        HttpRequest::read(index, request).await
+    }
+}
+
+impl HttpRequest {
+    /// Reads a request whose path names `index`.
+    pub async fn read(index: Option<String>, request: Request) -> Result<Self, HttpError> {
+        let Query(parameters) =
+            Query::try_from_uri(request.uri()).map_err(|e| invalid(e.body_text()))?;
+        let body = timeout(TRANSFER_TIMEOUT, read(request.into_body())).await.map_err(|_| {
+            invalid(format!("the body did not arrive within {TRANSFER_TIMEOUT:?}"))
+        })??;
+        let body = String::from_utf8(body)
+            .map_err(|error| invalid(format!("the body is not UTF-8: {error}")))?;
+        let mut call = HttpRequest { index, parameters, body, pretty: false };
+        call.pretty = call.take("pretty").is_some_and(|value| value != "false");
+        Ok(call)
+    }
+
+    /// Takes a parameter of the URL.
+    pub fn take(&mut self, name: &str) -> Option<String> {
+        self.parameters.extract_if(.., |(key, _)| key == name).last().map(|(_, value)| value)
+    }
+
+    /// Takes a parameter such as `30s`.
+    pub fn take_duration(&mut self, name: &str) -> Result<Option<Duration>> {
+        self.take(name).map(|text| parse_duration(&text)).transpose()
+    }
+
+    /// Refuses the parameters that nobody took.
+    pub fn expect_no_more(&self) -> Result<()> {
+        match self.parameters.first() {
+            Some((name, _)) => {
+                Err(ErrorKind::Invalid.because(format!("the parameter [{name}] is not supported")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// A successful response.
+    pub fn reply(&self, body: impl Into<String>) -> HandlerResult {
+        let mut body = body.into();
+        if self.pretty
+            && body.len() <= MAX_PRETTY_BYTES
+            && let Ok(value) = serde_json::from_str::<serde_json::Value>(&body)
+        {
+            body = format!("{value:#}\n");
+        }
+        Ok(json(StatusCode::OK, body))
+    }
+}
+
+/// A body that is too large is still read to its end, within reason. Most clients send all of it
+/// before they listen, and would otherwise see a broken connection in place of the refusal.
+async fn read(body: Body) -> Result<Vec<u8>> {
+    let mut chunks = body.into_data_stream();
+    let mut kept = Vec::new();
+    let mut size_bytes = 0;
+    while size_bytes <= MAX_DISCARDED_BYTES
+        && let Some(chunk) = chunks.next().await
+    {
+        let chunk = chunk
+            .map_err(|error| ErrorKind::Invalid.because(format!("the body is broken: {error}")))?;
+        size_bytes += chunk.len();
+        if size_bytes <= MAX_BODY_BYTES {
+            kept.extend_from_slice(&chunk);
+        }
+        // A compressed body can yield a thousand times its size without waiting for the socket.
+        tokio::task::coop::consume_budget().await;
+    }
+    if size_bytes > MAX_BODY_BYTES {
+        let reason = format!("the body is over the limit of {MAX_BODY_BYTES} bytes");
+        return Err(ErrorKind::Invalid.because(reason));
+    }
+    Ok(kept)
+}
+
+fn invalid(reason: String) -> Error {
+    ErrorKind::Invalid.because(reason)
+}
+
+impl From<Error> for HttpError {
+    fn from(error: Error) -> Self {
+        HttpError(error)
+    }
+}
+
+impl HttpError {
+    /// The body of the response.
+    pub fn to_json(&self) -> String {
+        error_json(self.0.kind.name(), &self.0.reason, self.0.kind.status())
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.kind.status());
+        json(status.unwrap_or(StatusCode::INTERNAL_SERVER_ERROR), self.to_json())
+    }
+}
+
+pub fn error_json(kind: &str, reason: &str, status: u16) -> String {
+    let cause = json!({"type": kind, "reason": reason});
+    json!({"error": {"root_cause": [cause], "type": kind, "reason": reason}, "status": status})
+        .to_string()
+}
+
+pub fn json(status: StatusCode, mut body: String) -> Response {
+    // The memory budget counts a response by its length.
+    if body.capacity() - body.len() > MAX_SPARE_BYTES {
+        body.shrink_to_fit();
+    }
+    let mut response = Response::new(Body::from(body));
+    *response.status_mut() = status;
+    let json = const { HeaderValue::from_static("application/json; charset=UTF-8") };
+    response.headers_mut().insert(header::CONTENT_TYPE, json);
+    response
+}
+
+/// The `_shards` of a response. An answer comes from all of them, or there is none.
+pub fn all_shards(shards: u16) -> serde_json::Value {
+    json!({"total": shards, "successful": shards, "skipped": 0, "failed": 0})
+}

@@ -1,0 +1,134 @@
+//! Noticing a copy that stands still, although its node answers.
+//!
+//! A node may hear the map's leader and not a shard's, and then a move to it would never end. How
+//! long a move should take nobody knows, since shards are large and copying may be throttled. So it is
+//! not timed, only watched: its node must keep receiving files, or its replica keep changing. A node
+//! that does neither *rests* for a while, which calls off the moves to it and sends the next elsewhere.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use snapdex_protocol::MemberId;
+use snapdex_protocol::map::{ClusterMap, MoveStage, ReplicaGroup};
+use snapdex_protocol::status::{NodeReport, ReplicaReport};
+
+/// Long enough for a piece of a file to get its turn under the tightest throttle.
+const STALL_TIMEOUT: Duration = Duration::from_secs(300);
+const EXCLUSION_TIME: Duration = Duration::from_secs(60);
+
+/// What the map's leader remembers of the copies that are being made.
+#[derive(Default)]
+pub struct StalledCopies {
+    /// How far each had got, and for how long it has been there.
+    copies: HashMap<(ReplicaGroup, MemberId), (CopyProgress, Duration)>,
+    /// With the time that each has left.
+    excluded: HashMap<MemberId, Duration>,
+}
+
+/// Figures that change when a copy is getting anywhere.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct CopyProgress {
+    copied_bytes: u64,
+    versions: Option<(u64, u64)>,
+}
+
+impl StalledCopies {
+    /// Takes in a round of reports, which came `passed` after the last. Returns the nodes that now
+    /// begin to rest.
+    pub fn update(
+        &mut self,
+        map: &ClusterMap,
+        reports: &HashMap<MemberId, NodeReport>,
+        passed: Duration,
+    ) -> Vec<MemberId> {
+        self.excluded.retain(|_, left| left.checked_sub(passed).map(|less| *left = less).is_some());
+        let copies = map.moves.iter().filter_map(|(&replica_group, each)| {
+            let MoveStage::Copying { to, .. } = each.stage else { return None };
+            // Without a leader there is nothing to be had, which is no fault of this node's.
+            reports.values().find(|report| leads(report, replica_group))?;
+            let now = copy_progress(reports.get(&to)?, replica_group);
+            let before = self.copies.get(&(replica_group, to)).filter(|(before, _)| *before == now);
+            Some((
+                (replica_group, to),
+                (now, before.map_or(Duration::ZERO, |(_, still)| *still + passed)),
+            ))
+        });
+        self.copies = copies.collect();
+        let stalled = self.copies.extract_if(|_, (_, still)| *still >= STALL_TIMEOUT);
+        let nodes = stalled.map(|((_, node), _)| node);
+        nodes.filter(|&node| self.excluded.insert(node, EXCLUSION_TIME).is_none()).collect()
+    }
+
+    /// The nodes that are to be given nothing just now.
+    pub fn excluded(&self) -> impl Iterator<Item = MemberId> {
+        self.excluded.keys().copied()
+    }
+}
+
+fn replica(report: &NodeReport, replica_group: ReplicaGroup) -> Option<&ReplicaReport> {
+    report.replicas.iter().find(|replica| ReplicaGroup::Shard(replica.shard) == replica_group)
+}
+
+fn leads(report: &NodeReport, replica_group: ReplicaGroup) -> bool {
+    let group = match replica_group {
+        ReplicaGroup::Map => report.map.as_ref(),
+        ReplicaGroup::Shard(_) => replica(report, replica_group).map(|replica| &replica.group),
+    };
+    group.is_some_and(|group| group.leading)
+}
+
+fn copy_progress(report: &NodeReport, replica_group: ReplicaGroup) -> CopyProgress {
+    let versions = replica(report, replica_group).map(|it| (it.live_versions, it.dead_versions));
+    CopyProgress { copied_bytes: report.copied_bytes, versions }
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_protocol::map::{BootId, ReplicaMove};
+    use snapdex_protocol::status::GroupReport;
+
+    use super::*;
+
+    const LEADER: MemberId = MemberId(1);
+    const NEWCOMER: MemberId = MemberId(2);
+
+    /// Runs a round a second, and returns those after which the newcomer is resting.
+    fn rests(seconds: u64, is_led: bool, copied_bytes: impl Fn(u64) -> u64) -> Vec<u64> {
+        let stage = MoveStage::Copying { to: NEWCOMER, from: None };
+        let moves = [(ReplicaGroup::Map, ReplicaMove { stage, since: 1 })].into();
+        let mut map = ClusterMap { moves, ..Default::default() };
+        let mut stalls = StalledCopies::default();
+        let report = |leading, copied_bytes| NodeReport {
+            boot: BootId(0),
+            map: Some(GroupReport { leading, ..Default::default() }),
+            map_version: 1,
+            disk: Default::default(),
+            copied_bytes,
+            replicas: Vec::new(),
+        };
+        let is_resting = |&at: &u64| {
+            let reports =
+                [(LEADER, report(is_led, 0)), (NEWCOMER, report(false, copied_bytes(at)))];
+            if stalls.update(&map, &reports.into(), Duration::from_secs(1)) == [NEWCOMER] {
+                map.moves.clear();
+            }
+            stalls.excluded().eq([NEWCOMER])
+        };
+        (0..seconds).filter(is_resting).collect()
+    }
+
+    #[test]
+    fn a_node_whose_copy_stands_still_rests_and_is_then_tried_again() {
+        let began = 10 + STALL_TIMEOUT.as_secs();
+        assert_eq!(
+            rests(1000, true, |at| at.min(10)),
+            Vec::from_iter(began..=began + EXCLUSION_TIME.as_secs())
+        );
+    }
+
+    #[test]
+    fn a_copy_may_be_as_slow_as_it_likes_or_wait_for_a_leader() {
+        assert!(rests(5000, true, |at| at / (STALL_TIMEOUT.as_secs() - 1)).is_empty());
+        assert!(rests(5000, false, |_| 0).is_empty());
+    }
+}

@@ -1,0 +1,171 @@
+//! The map as the planner sees it: nodes by number, loads counted, and moves under way taken as made.
+
+use std::collections::HashMap;
+
+use snapdex_protocol::MemberId;
+use snapdex_protocol::map::{ClusterMap, DesiredState, MoveStage, ReplicaGroup, RosterEntry};
+
+use super::NodeReports;
+
+/// The map is kept on this many nodes, if there are so many.
+pub const MAP_VOTERS: usize = 5;
+
+pub struct ClusterModel {
+    /// The roster, by name.
+    pub hosts: Vec<NodeModel>,
+    /// The map's own group, and then each generation.
+    pub indexes: Vec<IndexPlacement>,
+    /// How many shards each seat holds, of all generations.
+    pub loads: Vec<i32>,
+}
+
+/// A node.
+pub struct NodeModel {
+    pub node: MemberId,
+    /// Nodes with no zone are each in one of their own.
+    pub zone: usize,
+    pub condition: NodeCondition,
+}
+
+/// What a node is good for, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NodeCondition {
+    /// It may be given more.
+    Open,
+    /// It is down, and may be back soon, or it is short of room. It keeps what it has.
+    Closed,
+    Away,
+    Draining,
+    Removing,
+}
+
+/// The shards of one generation.
+pub struct IndexPlacement {
+    pub copies: usize,
+    pub placements: Vec<ShardPlacement>,
+    /// How many of them each seat holds.
+    pub loads: Vec<i32>,
+}
+
+/// One subject.
+pub struct ShardPlacement {
+    pub replica_group: ReplicaGroup,
+    pub replica_nodes: Vec<usize>,
+    /// Whether a move could begin.
+    pub is_free: bool,
+}
+
+/// A change of one holder.
+#[derive(Clone, Copy, Debug)]
+pub struct PlannedMove {
+    pub index: usize,
+    pub placement: usize,
+    pub from: Option<usize>,
+    pub to: Option<usize>,
+}
+
+impl ClusterModel {
+    pub fn new(map: &ClusterMap, node_reports: &NodeReports) -> ClusterModel {
+        let hosts = hosts(map, node_reports);
+        let numbers: HashMap<_, _> = hosts.iter().map(|host| host.node).zip(0..).collect();
+        let placement = |replica_group| {
+            let mut replica_nodes = map.replica_nodes(replica_group).to_vec();
+            if let Some(MoveStage::Copying { to, from }) = map.stage(replica_group) {
+                replica_nodes.retain(|&replica_node| Some(replica_node) != from);
+                replica_nodes.push(to);
+            }
+            let replica_nodes =
+                replica_nodes.iter().filter_map(|node| numbers.get(node).copied()).collect();
+            let is_free =
+                map.stage(replica_group).is_none() && node_reports.is_movable(replica_group);
+            ShardPlacement { replica_group, replica_nodes, is_free }
+        };
+        let mut model = ClusterModel { loads: vec![0; hosts.len()], hosts, indexes: Vec::new() };
+        model.add_index(MAP_VOTERS, vec![placement(ReplicaGroup::Map)]);
+        for routing in map.routings.values() {
+            let placements =
+                routing.iter().map(|(shard, _)| placement(ReplicaGroup::Shard(shard))).collect();
+            model.add_index(usize::from(routing.definition.replicas) + 1, placements);
+        }
+        model
+    }
+
+    pub fn add_index(&mut self, copies: usize, placements: Vec<ShardPlacement>) {
+        let index = self.indexes.len();
+        let held = placements.iter().flat_map(|placement| placement.replica_nodes.clone());
+        let held: Vec<_> = held.collect();
+        self.indexes.push(IndexPlacement { copies, placements, loads: vec![0; self.hosts.len()] });
+        held.into_iter().for_each(|host| self.count(index, host, 1));
+    }
+
+    pub fn take(&mut self, PlannedMove { index, placement, from, to }: PlannedMove) {
+        let replica_nodes = &mut self.indexes[index].placements[placement].replica_nodes;
+        replica_nodes.retain(|&replica_node| Some(replica_node) != from);
+        replica_nodes.extend(to);
+        from.inspect(|&host| self.count(index, host, -1));
+        to.inspect(|&host| self.count(index, host, 1));
+    }
+
+    /// Puts the holders of the free rows in the map, as they stand here.
+    pub fn write_replica_nodes(&self, map: &mut ClusterMap) {
+        for placement in self
+            .indexes
+            .iter()
+            .flat_map(|index| &index.placements)
+            .filter(|placement| placement.is_free)
+        {
+            let nodes = self.nodes(placement);
+            if nodes != map.replica_nodes(placement.replica_group)
+                && let Some(replica_nodes) = map.replica_nodes_mut(placement.replica_group)
+            {
+                *replica_nodes = nodes;
+            }
+        }
+    }
+
+    pub fn nodes(&self, placement: &ShardPlacement) -> Vec<MemberId> {
+        placement.replica_nodes.iter().map(|&host| self.hosts[host].node).collect()
+    }
+
+    pub fn is_open(&self, host: usize) -> bool {
+        self.hosts[host].condition == NodeCondition::Open
+    }
+
+    /// A replica of the map weighs nothing.
+    fn count(&mut self, index: usize, host: usize, change: i32) {
+        if index > 0 {
+            self.indexes[index].loads[host] += change;
+            self.loads[host] += change;
+        }
+    }
+}
+
+/// How many copies a subject should have, given nodes enough.
+pub fn copies(map: &ClusterMap, replica_group: ReplicaGroup) -> usize {
+    let ReplicaGroup::Shard(shard) = replica_group else { return MAP_VOTERS };
+    map.routings
+        .get(&shard.generation)
+        .map_or(0, |routing| usize::from(routing.definition.replicas) + 1)
+}
+
+fn hosts(map: &ClusterMap, node_reports: &NodeReports) -> Vec<NodeModel> {
+    let mut roster: Vec<_> = map.roster.iter().collect();
+    roster.sort_by_key(|(_, node)| &node.info.member.name);
+    let mut zones = HashMap::new();
+    let host = |(at, (&node, entry)): (usize, (_, &RosterEntry))| {
+        let zone = entry.info.zone.clone().map_or(at, |zone| *zones.entry(zone).or_insert(at));
+        let condition = match entry.desired_state {
+            DesiredState::Removing => NodeCondition::Removing,
+            DesiredState::Draining => NodeCondition::Draining,
+            DesiredState::Serving
+                if node_reports.is_up(node) && !node_reports.is_unfit_target(node) =>
+            {
+                NodeCondition::Open
+            }
+            DesiredState::Serving if entry.is_away => NodeCondition::Away,
+            DesiredState::Serving => NodeCondition::Closed,
+        };
+        NodeModel { node, zone, condition }
+    };
+    roster.into_iter().enumerate().map(host).collect()
+}

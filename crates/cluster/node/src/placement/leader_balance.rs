@@ -1,0 +1,132 @@
+//! Spreading the preferred leaders, which take the writes and send the log to the rest.
+//!
+//! A shard can be led only by a holder, so the node that leads most may share no shard with the one
+//! that leads least. The lead is then passed along a chain, in which each node gives up one shard and
+//! takes on another.
+//!
+//! In a large cluster, only some of the nodes lead. The database sends a packet to every leading node
+//! for each group of commits, hundreds of times per second, and each of those nodes starts its own
+//! round of messages and fsyncs. So the cost grows with the number of leading nodes, and hardly with
+//! the number of shards that each one leads.
+
+use std::collections::VecDeque;
+
+use super::cluster_model::{ClusterModel, ShardPlacement};
+
+/// More nodes than this lead shards only if no fewer hold a copy of every shard between them.
+pub const MAX_LEADING_NODES: usize = 12;
+
+/// Reorders the holders of the free rows, until each rack's leaders are spread as evenly as they can
+/// be over the nodes that may lead, and within that, the leaders of all racks together.
+pub fn even_out(model: &mut ClusterModel) {
+    let may_lead = choose_leading_hosts(model);
+    for index in 1..model.indexes.len() {
+        for at in 0..model.indexes[index].placements.len() {
+            let replica_nodes = &model.indexes[index].placements[at].replica_nodes;
+            if replica_nodes.first().is_some_and(|&leader| !may_lead[leader])
+                && let Some(heir) =
+                    replica_nodes.iter().position(|&host| may_lead[host] && model.is_open(host))
+            {
+                model.indexes[index].placements[at].replica_nodes[..=heir].rotate_right(1);
+            }
+        }
+        even_out_index(model, index, &may_lead);
+    }
+}
+
+/// Says of each seat whether it may lead. It finds a minimal set cover, by leaving out one seat after
+/// another as long as every shard still has a holder that can lead it.
+///
+/// The seats that lead nothing at present are left out first, so a choice that has been made stays.
+fn choose_leading_hosts(model: &ClusterModel) -> Vec<bool> {
+    let mut held: Vec<Vec<&ShardPlacement>> = vec![Vec::new(); model.hosts.len()];
+    for placement in model.indexes.iter().skip(1).flat_map(|index| &index.placements) {
+        placement.replica_nodes.iter().for_each(|&host| held[host].push(placement));
+    }
+    let mut hosts: Vec<_> = (0..model.hosts.len()).collect();
+    hosts
+        .sort_by_key(|&host| held[host].iter().any(|placement| placement.replica_nodes[0] == host));
+
+    let mut may_lead = vec![true; hosts.len()];
+    let mut leading = hosts.len();
+    for host in hosts {
+        let has_other_leader = |placement: &&ShardPlacement| {
+            let leader = placement.replica_nodes[0];
+            let can_take_over = |&other: &usize| {
+                // A leader that is down keeps its place, since it will probably be back soon.
+                let is_able = other == leader || placement.is_free && model.is_open(other);
+                other != host && may_lead[other] && is_able
+            };
+            placement.replica_nodes.iter().any(can_take_over)
+        };
+        if leading > MAX_LEADING_NODES && held[host].iter().all(has_other_leader) {
+            may_lead[host] = false;
+            leading -= 1;
+        }
+    }
+    may_lead
+}
+
+fn even_out_index(model: &mut ClusterModel, index: usize, may_lead: &[bool]) {
+    while let Some(chain) = find_chain(model, index, may_lead) {
+        for (placement, host) in chain {
+            model.indexes[index].placements[placement]
+                .replica_nodes
+                .sort_by_key(|&replica_node| replica_node != host);
+        }
+    }
+}
+
+/// Rows, each with its new leader, that would between them make things more even.
+fn find_chain(
+    model: &ClusterModel,
+    index: usize,
+    may_lead: &[bool],
+) -> Option<Vec<(usize, usize)>> {
+    let (mut here, mut overall) = (vec![0; model.hosts.len()], vec![0; model.hosts.len()]);
+    let mut led = vec![Vec::new(); model.hosts.len()];
+    for (number, each) in model.indexes.iter().enumerate().skip(1) {
+        for (at, placement) in each.placements.iter().enumerate() {
+            let Some(&leader) = placement.replica_nodes.first() else { continue };
+            overall[leader] += 1;
+            here[leader] += i32::from(number == index);
+            led[leader].extend((number == index && placement.is_free).then_some(at));
+        }
+    }
+    let mut hosts: Vec<_> = (0..model.hosts.len()).filter(|&host| model.is_open(host)).collect();
+    hosts.sort_by_key(|&host| (-here[host], -overall[host]));
+    hosts.into_iter().find_map(|from| {
+        let gains = |to: usize| (here[to] + 1, overall[to] + 1) < (here[from], overall[from]);
+        chain_from(model, index, &led, may_lead, from, gains)
+    })
+}
+
+/// The shortest chain from a seat to any that `gains`, given the rows that each seat leads.
+fn chain_from(
+    model: &ClusterModel,
+    index: usize,
+    led: &[Vec<usize>],
+    may_lead: &[bool],
+    from: usize,
+    gains: impl Fn(usize) -> bool,
+) -> Option<Vec<(usize, usize)>> {
+    let mut is_reached = vec![false; model.hosts.len()];
+    let mut frontier = VecDeque::from([(from, Vec::new())]);
+    is_reached[from] = true;
+    while let Some((host, chain)) = frontier.pop_front() {
+        if gains(host) {
+            return Some(chain);
+        }
+        for &placement in &led[host] {
+            for &next in &model.indexes[index].placements[placement].replica_nodes {
+                if may_lead[next]
+                    && model.is_open(next)
+                    && !std::mem::replace(&mut is_reached[next], true)
+                {
+                    frontier.push_back((next, [&chain[..], &[(placement, next)]].concat()));
+                }
+            }
+        }
+    }
+    None
+}

@@ -1,0 +1,123 @@
+//! Taking moves through their stages, and turning them round when a node is lost on the way.
+//!
+//! [`snapdex_protocol::map::MoveStage`] has the picture. A stage ends only on evidence that was gathered
+//! after every node that is up had learnt of it, so that none is still acting on the stage before.
+
+use snapdex_protocol::MemberId;
+use snapdex_protocol::map::{ClusterMap, DesiredState, MoveStage, ReplicaGroup, ReplicaMove};
+
+use super::NodeReports;
+
+/// Begins to replace a holder, to add one, or to do without one.
+pub fn begin(
+    map: &mut ClusterMap,
+    replica_group: ReplicaGroup,
+    from: Option<MemberId>,
+    to: Option<MemberId>,
+) {
+    let stage = match to {
+        Some(to) => Some(MoveStage::Copying { to, from }),
+        None => switch(map, replica_group, from, None),
+    };
+    enter(map, replica_group, stage);
+}
+
+/// Notes the memberships that the groups have committed, and ends the stages that are over.
+pub fn advance(map: &mut ClusterMap, node_reports: &NodeReports) {
+    for (replica_group, known) in &mut map.memberships {
+        let seen = node_reports.groups.get(replica_group).map(|group| &group.membership);
+        if let Some(later) = seen.filter(|seen| seen.index > known.index) {
+            *known = later.clone();
+        }
+    }
+    for (replica_group, ReplicaMove { stage, since }) in map.moves.clone() {
+        let next = match redirected(map, node_reports, replica_group, stage) {
+            Some(turned) => Some(turned),
+            None if node_reports.all_know(since) => {
+                next_stage(map, node_reports, replica_group, stage)
+            }
+            None => continue,
+        };
+        if next != Some(stage) {
+            enter(map, replica_group, next);
+        }
+    }
+}
+
+fn next_stage(
+    map: &mut ClusterMap,
+    node_reports: &NodeReports,
+    replica_group: ReplicaGroup,
+    stage: MoveStage,
+) -> Option<MoveStage> {
+    let is_member =
+        |node| map.memberships.get(&replica_group).is_some_and(|known| known.includes(node));
+    match stage {
+        MoveStage::Copying { to, from } if node_reports.has_caught_up(replica_group, to) => {
+            switch(map, replica_group, from, Some(to))
+        }
+        MoveStage::Switching(from) => Some(MoveStage::Retiring(from)),
+        // A newcomer that was given up may be in a change that is logged and not yet committed. Then
+        // members that restart wait for its word, so it must stay until a leader has none pending.
+        MoveStage::Retiring(from) if !is_member(from) && node_reports.is_settled(replica_group) => {
+            None
+        }
+        MoveStage::Copying { .. } | MoveStage::Retiring(_) => Some(stage),
+    }
+}
+
+/// What a move must become, if a node has changed so that it is useless or would never end.
+fn redirected(
+    map: &ClusterMap,
+    node_reports: &NodeReports,
+    replica_group: ReplicaGroup,
+    stage: MoveStage,
+) -> Option<MoveStage> {
+    let is_gone = |node: MemberId| map.roster.get(&node).is_none_or(|node| node.is_gone());
+    let is_draining = |node| {
+        map.roster.get(&node).is_some_and(|node| node.desired_state == DesiredState::Draining)
+    };
+    let lost_replica_node = map
+        .replica_nodes(replica_group)
+        .iter()
+        .copied()
+        .find(|&replica_node| is_gone(replica_node));
+    match stage {
+        MoveStage::Copying { to, .. } if is_gone(to) || node_reports.is_unfit_target(to) => {
+            Some(MoveStage::Retiring(to))
+        }
+        MoveStage::Copying { to, from } if lost_replica_node.is_some() => (!from
+            .is_some_and(is_gone))
+        .then_some(MoveStage::Copying { to, from: lost_replica_node }),
+        MoveStage::Copying { to, .. } if is_draining(to) => Some(MoveStage::Retiring(to)),
+        // The group will not let a live member go while it is short of one.
+        MoveStage::Switching(from) | MoveStage::Retiring(from)
+            if !is_gone(from) && !node_reports.is_unfit_target(from) =>
+        {
+            lost_replica_node.map(|lost| MoveStage::Copying { to: from, from: Some(lost) })
+        }
+        _ => None,
+    }
+}
+
+/// Steers searches from one node to the other, and returns the stage that follows.
+fn switch(
+    map: &mut ClusterMap,
+    replica_group: ReplicaGroup,
+    from: Option<MemberId>,
+    to: Option<MemberId>,
+) -> Option<MoveStage> {
+    let replica_nodes = map.replica_nodes_mut(replica_group)?;
+    match replica_nodes.iter().position(|&replica_node| Some(replica_node) == from) {
+        Some(at) => drop(replica_nodes.splice(at..=at, to)),
+        None => replica_nodes.extend(to),
+    }
+    from.map(MoveStage::Switching)
+}
+
+fn enter(map: &mut ClusterMap, replica_group: ReplicaGroup, stage: Option<MoveStage>) {
+    match stage {
+        Some(stage) => map.moves.insert(replica_group, ReplicaMove { stage, since: map.version }),
+        None => map.moves.remove(&replica_group),
+    };
+}

@@ -1,0 +1,126 @@
+//! What the nodes have just reported, as far as placement needs it.
+
+use std::collections::{HashMap, HashSet};
+
+use snapdex_mvcc::Position;
+use snapdex_protocol::map::ReplicaGroup;
+use snapdex_protocol::status::{DiskState, GroupReport, NodeReport};
+use snapdex_protocol::{MemberId, Membership};
+
+/// One round of reports.
+#[derive(Default)]
+pub struct NodeReports {
+    /// The version of the map that each node has, of those that answered.
+    pub(super) versions: HashMap<MemberId, u64>,
+    /// Those of them whose disks are not sound.
+    pub(super) bad_disks: HashMap<MemberId, DiskState>,
+    /// Nodes that have not answered for some rounds, though they are not yet given up, or to which a
+    /// copy has lately stood still.
+    pub avoided: HashSet<MemberId>,
+    pub(super) groups: HashMap<ReplicaGroup, GroupSummary>,
+}
+
+/// What the replicas of one subject said.
+#[derive(Default)]
+pub(super) struct GroupSummary {
+    /// The latest that any of them knows to be committed.
+    pub membership: Membership,
+    pub leader: Option<MemberId>,
+    /// The highest term that any is in, and whether its leader has no change of membership pending.
+    pub settled: (u64, bool),
+    /// Those that vote and can answer searches, and how far each is in the feed.
+    pub in_sync: Vec<(MemberId, Position)>,
+    /// How far the furthest had got by the round before. Reports are not made at one instant, so
+    /// under writes nobody could be seen to have caught up with this round's.
+    pub previous_position: Option<Position>,
+}
+
+impl NodeReports {
+    /// The survey made of `reports`, which came after those of `last`.
+    pub fn new(reports: &HashMap<MemberId, NodeReport>, last: &NodeReports) -> NodeReports {
+        let mut node_reports = NodeReports::default();
+        for (&node, report) in reports {
+            node_reports.versions.insert(node, report.map_version);
+            node_reports
+                .bad_disks
+                .extend((report.disk != DiskState::Healthy).then_some((node, report.disk)));
+            if let Some(group) = &report.map {
+                node_reports.note(ReplicaGroup::Map, node, group, Some(Position(0)));
+            }
+            for replica in &report.replicas {
+                let position = (replica.ready && !replica.failed).then_some(replica.position);
+                node_reports.note(
+                    ReplicaGroup::Shard(replica.shard),
+                    node,
+                    &replica.group,
+                    position,
+                );
+            }
+        }
+        for (replica_group, group) in &mut node_reports.groups {
+            let earlier =
+                last.groups.get(replica_group).into_iter().flat_map(|group| &group.in_sync);
+            group.previous_position = earlier.map(|&(_, position)| position).max();
+        }
+        node_reports
+    }
+
+    /// Whether the node answered, and can keep what it has.
+    pub fn is_up(&self, node: MemberId) -> bool {
+        self.versions.contains_key(&node) && self.bad_disks.get(&node) != Some(&DiskState::Failed)
+    }
+
+    /// Whether it is plain that the node can take no more just now.
+    pub(super) fn is_unfit_target(&self, node: MemberId) -> bool {
+        self.bad_disks.contains_key(&node) || self.avoided.contains(&node)
+    }
+
+    /// Whether every node that answered has this version of the map, or a later one.
+    pub(super) fn all_know(&self, version: u64) -> bool {
+        self.versions.values().all(|&known| known >= version)
+    }
+
+    /// Whether the subject has a leader with something sound to copy.
+    pub(super) fn is_movable(&self, replica_group: ReplicaGroup) -> bool {
+        let is_led = |group: &GroupSummary| {
+            group.in_sync.iter().any(|&(node, _)| group.leader == Some(node))
+        };
+        self.groups.get(&replica_group).is_some_and(is_led)
+    }
+
+    /// Whether the subject's committed membership is also the one in force.
+    pub(super) fn is_settled(&self, replica_group: ReplicaGroup) -> bool {
+        self.groups.get(&replica_group).is_some_and(|group| group.settled.1)
+    }
+
+    /// Whether the node's replica is as good as any: it votes, and answers without delay.
+    pub(super) fn has_caught_up(&self, replica_group: ReplicaGroup, node: MemberId) -> bool {
+        self.groups.get(&replica_group).is_some_and(
+            |GroupSummary { membership, in_sync, previous_position, .. }| {
+                let is_level = |position| {
+                    previous_position.is_some_and(|previous_position| position >= previous_position)
+                };
+                membership.voters.contains(&node)
+                    && in_sync.iter().any(|&(each, position)| each == node && is_level(position))
+            },
+        )
+    }
+
+    fn note(
+        &mut self,
+        replica_group: ReplicaGroup,
+        node: MemberId,
+        part: &GroupReport,
+        at: Option<Position>,
+    ) {
+        let group = self.groups.entry(replica_group).or_default();
+        if part.membership.index > group.membership.index {
+            group.membership = part.membership.clone();
+        }
+        group.settled = group.settled.max((part.term, part.settled));
+        if part.leading {
+            group.leader = Some(node);
+        }
+        group.in_sync.extend(at.filter(|_| part.voting).map(|position| (node, position)));
+    }
+}

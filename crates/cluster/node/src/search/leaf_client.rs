@@ -1,0 +1,137 @@
+//! The leaves that a root can call on: this node directly, and the others over the network.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use snapdex_protocol::{MemberId, Message, Network};
+use tokio::time::{sleep, timeout};
+
+use super::leaf::{
+    AttemptId, Cancel, IsRunning, Leaf, LeafError, LeafRequest, LeafResponse, RemoteLeafRequest,
+    RequestSource,
+};
+use super::node_loads::{LoadReport, NodeLoads};
+use super::request::BoundRequest;
+use super::round_trips::RoundTripTimes;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(25);
+/// A shorter wait is not worth reporting unasked.
+const NOTABLE_WAIT: Duration = Duration::from_millis(3);
+/// In a larger cluster every node is always being sent requests, and reports with its responses.
+const MAX_NODES_TOLD: usize = 4;
+/// A leaf goes on for this much longer than its root, so that the root is the one to notice a timeout.
+const TIMEOUT_SLACK: Duration = Duration::from_millis(20);
+
+/// Says that a node has a queue.
+#[derive(Serialize, Deserialize)]
+pub struct BusyNotice {
+    pub node: MemberId,
+    pub report: LoadReport,
+}
+
+impl Message for BusyNotice {
+    const METHOD: u16 = 59;
+}
+
+/// What all the searches that one node receives have in common.
+pub struct LeafClient {
+    pub me: MemberId,
+    pub network: Network,
+    pub local: Leaf,
+    pub loads: NodeLoads,
+    pub round_trips: RoundTripTimes,
+    pub hedges: Counter,
+    pub retries: Counter,
+    pub rounds: Counter,
+    pub requests: Counter,
+}
+
+/// Cancels a request to another node if it is dropped before the response has come.
+struct CancelOnDrop<'a> {
+    network: &'a Network,
+    node: MemberId,
+    attempt: AttemptId,
+}
+
+impl LeafClient {
+    /// Sends one request of a search to a leaf. Another node needs the `body` as text.
+    /// Dropping the future cancels the request.
+    pub async fn search(
+        &self,
+        node: MemberId,
+        request: LeafRequest,
+        bound: &Arc<BoundRequest>,
+        body: impl FnOnce() -> Arc<str>,
+    ) -> Result<LeafResponse, LeafError> {
+        if node == self.me {
+            return self.local.search(request, RequestSource::Local(bound.clone())).await;
+        }
+        let cancel = CancelOnDrop { network: &self.network, node, attempt: request.attempt };
+        let remote = RemoteLeafRequest {
+            request,
+            body: body(),
+            now_micros: bound.now_micros,
+            timeout: bound.deadline.remaining() + TIMEOUT_SLACK,
+        };
+        let reply = self.network.call(node, &remote).await;
+        std::mem::forget(cancel);
+        let (response, report) = reply.map_err(|_| LeafError::Behind(remote.request.shards))?;
+        self.loads.record(node, report);
+        response
+    }
+
+    /// Whether a leaf says, within `time_limit`, that an attempt waits for nothing but a core.
+    pub async fn is_running(
+        &self,
+        node: MemberId,
+        attempt: AttemptId,
+        time_limit: Duration,
+    ) -> bool {
+        if node == self.me {
+            return self.local.is_running(attempt);
+        }
+        let reply = timeout(time_limit, self.network.call(node, &IsRunning(attempt))).await;
+        matches!(reply, Ok(Ok(true)))
+    }
+
+    /// Keeps this node and the others informed about one another. It never ends.
+    pub async fn exchange_load_reports(&self) {
+        let measuring = self.round_trips.measure(&self.network, || self.others());
+        tokio::join!(measuring, self.report_when_busy());
+    }
+
+    async fn report_when_busy(&self) {
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            let busy = BusyNotice { node: self.me, report: self.local.scheduler.load_report() };
+            if busy.report.wait >= NOTABLE_WAIT {
+                let mut others = self.others();
+                others.shuffle(&mut rand::rng());
+                let peers = others.into_iter().filter_map(|node| self.network.peer(node));
+                peers.take(MAX_NODES_TOLD).for_each(|peer| peer.send(&busy));
+            }
+        }
+    }
+
+    /// Whether this node reaches nobody, though there are too many others for that to be chance.
+    pub fn is_cut_off(&self) -> bool {
+        let others = self.others();
+        let stores = self.network.cluster().stores.iter().map(|store| store.id());
+        others.len() > 1 && stores.chain(others).all(|member| self.network.is_down(member))
+    }
+
+    fn others(&self) -> Vec<MemberId> {
+        self.network.nodes().iter().map(|node| node.id()).filter(|&node| node != self.me).collect()
+    }
+}
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        if let Some(peer) = self.network.peer(self.node) {
+            peer.send(&Cancel(self.attempt));
+        }
+    }
+}

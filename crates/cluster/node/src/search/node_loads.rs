@@ -1,0 +1,199 @@
+//! What a root expects of each node. It only steers: no answer depends on it.
+//!
+//! With every reply a node says how busy it has been and how long its queue is. A node that keeps a
+//! request waiting for anything but a core is recorded for that too. All of it fades, so a node that was
+//! slow is soon tried again.
+//!
+//! A request is *late* when it has taken well over the usual time, reckoned as TCP does for its
+//! timeouts. Hedges are paid for out of budgets that finished requests refill, as gRPC's retries are.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use snapdex_protocol::MemberId;
+use tokio::time::Instant;
+
+const WAIT_HALF_LIFE: Duration = Duration::from_millis(100);
+/// A load is a mean over about this long.
+pub const LOAD_HALF_LIFE: Duration = Duration::from_millis(1400);
+/// Until a node has been silent for this long, its load is taken to be as it said.
+const LOAD_GRACE: Duration = Duration::from_millis(100);
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+const MAX_DELAY: Duration = Duration::from_secs(5);
+const MIN_LATENESS: Duration = Duration::from_millis(10);
+const MAX_LATENESS: Duration = Duration::from_millis(100);
+/// The usual time is over about this many requests.
+const MEMORY: u32 = 32;
+
+/// How a node's cores are doing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// How long a request would wait for one.
+    pub wait: Duration,
+    /// How many searches there have been for each, lately.
+    pub load: f32,
+}
+
+/// What is expected of one node.
+#[derive(Clone, Copy, Default)]
+pub struct NodeStatus {
+    pub report: LoadReport,
+    /// How long it keeps requests waiting before they even join its queue.
+    pub delay: Duration,
+}
+
+/// Why an attempt is worth hedging.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum HedgeReason {
+    /// Its node is silent, or is waiting for a replica to catch up. A hedge repeats no work.
+    Blocked,
+    /// It is queued or running, but far behind the other leaves. A hedge doubles its work.
+    Slow,
+}
+
+/// What has been seen lately.
+#[derive(Default)]
+pub struct NodeLoads(Mutex<LoadHistory>);
+
+#[derive(Default)]
+struct LoadHistory {
+    nodes: HashMap<MemberId, (NodeStatus, Instant)>,
+    usual: Duration,
+    deviation: Duration,
+    /// For each kind of [`HedgeReason`], the requests that must finish before its budget is full again.
+    owed_requests: [u32; 2],
+}
+
+impl HedgeReason {
+    /// How many requests must finish to pay for one hedge.
+    fn requests_per_hedge(self) -> u32 {
+        match self {
+            HedgeReason::Blocked => 10,
+            HedgeReason::Slow => 100,
+        }
+    }
+
+    /// How many hedges can be saved up.
+    fn max_burst(self) -> u32 {
+        match self {
+            // This is enough for all that are in flight to a node at the moment that it stops.
+            HedgeReason::Blocked => 1000,
+            HedgeReason::Slow => 10,
+        }
+    }
+}
+
+impl NodeLoads {
+    /// Records what `node` says of itself.
+    pub fn record(&self, node: MemberId, report: LoadReport) {
+        self.revise(node, |status| status.report = report);
+    }
+
+    /// Records that `node` keeps requests out of its queue for this long.
+    pub fn record_delay(&self, node: MemberId, delay: Duration) {
+        self.revise(node, |status| status.delay = status.delay.max(delay.min(MAX_DELAY)));
+    }
+
+    fn revise(&self, node: MemberId, revise: impl FnOnce(&mut NodeStatus)) {
+        let now = Instant::now();
+        let mut seen = self.0.lock();
+        let known = seen.nodes.entry(node).or_insert((NodeStatus::default(), now));
+        *known = (faded(*known, now), now);
+        revise(&mut known.0);
+    }
+
+    /// What is expected of each node that has been heard of lately.
+    pub fn statuses(&self) -> HashMap<MemberId, NodeStatus> {
+        let now = Instant::now();
+        let mut seen = self.0.lock();
+        seen.nodes.retain(|_, known| now - known.1 < FORGOTTEN_AFTER);
+        seen.nodes.iter().map(|(&node, &known)| (node, faded(known, now))).collect()
+    }
+
+    pub fn record_latency(&self, took: Duration) {
+        let took = took.min(MAX_LATENESS);
+        let mut seen = self.0.lock();
+        let blend = |old: Duration, new: Duration| (old * (MEMORY - 1) + new) / MEMORY;
+        seen.deviation = blend(seen.deviation, took.abs_diff(seen.usual));
+        seen.usual = blend(seen.usual, took);
+        seen.owed_requests = seen.owed_requests.map(|owed| owed.saturating_sub(1));
+    }
+
+    /// The time after which a request is late.
+    pub fn lateness(&self) -> Duration {
+        let seen = self.0.lock();
+        (seen.usual + 4 * seen.deviation).clamp(MIN_LATENESS, MAX_LATENESS)
+    }
+
+    /// Pays for a hedge, if the budget allows.
+    pub fn buy_hedge(&self, stall: HedgeReason) -> bool {
+        let price = stall.requests_per_hedge();
+        let owed = &mut self.0.lock().owed_requests[stall as usize];
+        let can_pay = *owed + price <= stall.max_burst() * price;
+        *owed += if can_pay { price } else { 0 };
+        can_pay
+    }
+}
+
+fn faded((status, since): (NodeStatus, Instant), now: Instant) -> NodeStatus {
+    let age = now.saturating_duration_since(since);
+    let of_waits = left_after(age, WAIT_HALF_LIFE);
+    let of_load = left_after(age.saturating_sub(LOAD_GRACE), LOAD_HALF_LIFE);
+    let LoadReport { wait, load } = status.report;
+    NodeStatus {
+        report: LoadReport { wait: wait.mul_f32(of_waits), load: load * of_load },
+        delay: status.delay.mul_f32(of_waits),
+    }
+}
+
+/// How much is left of something that fades.
+pub fn left_after(time: Duration, half_life: Duration) -> f32 {
+    (-time.div_duration_f32(half_life)).exp2()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn once_the_savings_are_spent_only_a_small_part_of_requests_are_hedged() {
+        let loads = NodeLoads::default();
+        for (stall, saved, earned) in
+            [(HedgeReason::Slow, 10, 50), (HedgeReason::Blocked, 1000, 500)]
+        {
+            assert_eq!((0..5000).filter(|_| loads.buy_hedge(stall)).count(), saved);
+            let finish_and_hedge = |_: &u32| {
+                loads.record_latency(Duration::ZERO);
+                loads.buy_hedge(stall)
+            };
+            assert_eq!((0..5000).filter(finish_and_hedge).count(), earned);
+        }
+    }
+
+    #[test]
+    fn lateness_follows_the_usual_time() {
+        let loads = NodeLoads::default();
+        let lateness_after = |millis| {
+            (0..1000).for_each(|_| loads.record_latency(Duration::from_millis(millis)));
+            loads.lateness().as_millis()
+        };
+        assert!(matches!([1, 40, 5000].map(lateness_after), [10, 39..=41, 99..=100]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_node_is_forgiven() {
+        let loads = NodeLoads::default();
+        let node = MemberId(1);
+        loads.record(node, LoadReport { wait: Duration::from_millis(400), load: 1.0 });
+        loads.record_delay(node, Duration::from_millis(800));
+        tokio::time::sleep(2 * WAIT_HALF_LIFE).await;
+        loads.record_delay(node, Duration::from_millis(10));
+        let NodeStatus { report: LoadReport { wait, load }, delay } = loads.statuses()[&node];
+        assert!(matches!((wait.as_millis(), load), (99..=100, 0.94..0.96)));
+        assert!(matches!(delay.as_millis(), 199..=200));
+        tokio::time::sleep(FORGOTTEN_AFTER).await;
+        assert!(loads.statuses().is_empty());
+    }
+}

@@ -1,0 +1,90 @@
+//! What one search expects each replica to cost it.
+//!
+//! That is the node's queue and its distance, and the search's own experience too: a replica that has
+//! failed it is tried again only when the others have failed as often.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use snapdex_mvcc::ShardId;
+use snapdex_protocol::MemberId;
+use snapdex_search::query_key;
+
+use super::node_loads::{LoadReport, NodeStatus};
+use super::plan::SearchPlan;
+use super::replica_selection::{self, CostModel, SelectedNode};
+
+/// The wait that is expected of a replica that is down or far behind.
+pub const UNAVAILABLE_WAIT: Duration = Duration::from_secs(60);
+/// The same for each time that it has failed this search, so that replicas take turns.
+const WAIT_PER_FAILURE: Duration = Duration::from_secs(3600);
+
+/// What a search expects of the replicas, at one moment.
+pub struct ReplicaCosts<'a> {
+    plan: &'a SearchPlan<'a>,
+    nodes: HashMap<MemberId, NodeStatus>,
+    failures: Vec<(MemberId, u16)>,
+}
+
+impl<'a> ReplicaCosts<'a> {
+    /// The costs as they are now. Nodes that have been `tried` count as having failed.
+    pub fn new(plan: &'a SearchPlan<'a>, tried: &[MemberId]) -> Self {
+        let leaves = plan.leaves;
+        let mut statuses = leaves.loads.statuses();
+        statuses.entry(leaves.me).or_default().report = leaves.local.scheduler.load_report();
+        let mut nodes = HashMap::default();
+        for &node in plan.routing.shards.iter().flatten() {
+            nodes.entry(node).or_insert_with(|| {
+                let mut status = statuses.get(&node).copied().unwrap_or_default();
+                let is_down = node != leaves.me && leaves.network.is_down(node);
+                status.delay += leaves.round_trips.round_trip(node)
+                    + UNAVAILABLE_WAIT * u32::from(is_down)
+                    + WAIT_PER_FAILURE * u32::from(tried.contains(&node));
+                status
+            });
+        }
+        ReplicaCosts { plan, nodes, failures: plan.failures.list() }
+    }
+
+    /// The best replicas of `shards`.
+    pub fn select(&self, shards: &[u16]) -> Vec<SelectedNode> {
+        let SearchPlan { routing, leaves, request, .. } = self.plan;
+        replica_selection::choose(
+            &routing.shards,
+            shards,
+            leaves.me,
+            query_key(&request.parsed.query),
+            self,
+        )
+    }
+
+    /// The same, unless one of them has been tried, or would keep the search waiting for `too_long`.
+    pub fn backups(&self, shards: &[u16], too_long: Duration) -> Option<Vec<SelectedNode>> {
+        let is_prompt = |SelectedNode { node, shards }: &SelectedNode| {
+            let wait = |shard| self.delay(*node, shard) + self.report(*node).wait;
+            shards.iter().all(|&shard| wait(shard) < too_long.min(WAIT_PER_FAILURE))
+        };
+        Some(self.select(shards)).filter(|backups| backups.iter().all(is_prompt))
+    }
+
+    /// The longest wait for a core among the selected nodes.
+    pub fn queueing_delay(&self, selection: &[SelectedNode]) -> Duration {
+        selection.iter().map(|it| self.nodes[&it.node].report.wait).max().unwrap_or_default()
+    }
+}
+
+impl CostModel for ReplicaCosts<'_> {
+    fn delay(&self, node: MemberId, number: u16) -> Duration {
+        let SearchPlan { leaves, routing, .. } = self.plan;
+        let shard = ShardId { generation: routing.generation, number };
+        let is_behind = node == leaves.me && !leaves.local.seems_current(shard);
+        let failures = self.failures.iter().filter(|&&failure| failure == (node, number)).count();
+        self.nodes[&node].delay
+            + UNAVAILABLE_WAIT * u32::from(is_behind)
+            + WAIT_PER_FAILURE * failures as u32
+    }
+
+    fn report(&self, node: MemberId) -> LoadReport {
+        self.nodes[&node].report
+    }
+}

@@ -1,0 +1,113 @@
+//! A busy replica rests between turns, unless somebody needs it.
+//!
+//! Applying a change costs far less than waking up to do it: the caches are cold, and whatever the
+//! change touches must be copied, since searches hold the last state. Yet nobody can tell whether a
+//! change has been applied, except by asking for a state that has it. So after a turn the replica
+//! lets its inputs gather, until somebody does ask or a little time has passed.
+//!
+//! A search asks its replicas one after another. When the first can answer, the feed has come for
+//! them all, so all are roused then and take their turns side by side.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::FutureExt;
+use snapdex_mvcc::Position;
+use tokio::sync::Notify;
+use tokio::time::{Instant, Sleep, sleep};
+
+/// The longest rest. No answer depends on it, and no search or commit waits for it.
+const MAX_LINGER: Duration = Duration::from_millis(25);
+
+/// The latest position at which any of a node's replicas has been searched.
+#[derive(Default)]
+pub struct SearchedPosition {
+    position: AtomicU64,
+    risen: Notify,
+}
+
+/// Ends one replica's rest.
+#[derive(Clone)]
+pub struct ReplicaWaker {
+    own: Arc<Notify>,
+    searched: Arc<SearchedPosition>,
+}
+
+/// One replica's rest.
+pub struct Linger {
+    waker: ReplicaWaker,
+    end: Pin<Box<Sleep>>,
+    is_on: bool,
+}
+
+impl ReplicaWaker {
+    pub fn new(searched: Arc<SearchedPosition>) -> Self {
+        ReplicaWaker { own: Arc::default(), searched }
+    }
+
+    /// Asks for a turn, now or with the next input. Whoever is not content with the state that it
+    /// publishes must ring again.
+    pub fn wake(&self) {
+        self.own.notify_one();
+    }
+
+    /// Tells the node's other replicas that they are about to be searched at `position`.
+    pub fn wake_siblings(&self, Position(position): Position) {
+        let SearchedPosition { position: latest, risen } = &*self.searched;
+        if latest.load(Relaxed) < position && latest.fetch_max(position, Relaxed) < position {
+            risen.notify_waiters();
+        }
+    }
+}
+
+impl Linger {
+    pub fn new(waker: ReplicaWaker) -> Self {
+        Linger { waker, end: Box::pin(sleep(Duration::ZERO)), is_on: false }
+    }
+
+    /// Begins a rest. It answers those who have rung, so a state must be published afterwards.
+    pub fn begin(&mut self) {
+        let _ = self.waker.own.notified().now_or_never();
+        self.end.as_mut().reset(Instant::now() + MAX_LINGER);
+        self.is_on = true;
+    }
+
+    /// Waits until the rest is over. It is cancel-safe.
+    pub async fn over(&mut self, has_feed: impl Fn() -> bool) {
+        while self.is_on {
+            self.is_on = tokio::select! {
+                () = self.waker.searched.risen.notified() => !has_feed(),
+                () = self.waker.own.notified() => false,
+                () = &mut self.end => false,
+            };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn length(linger: &mut Linger, has_feed: bool, meanwhile: impl FnOnce()) -> Duration {
+        let began = Instant::now();
+        linger.begin();
+        tokio::join!(biased; linger.over(|| has_feed), async { meanwhile() });
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rest_ends_early_only_for_somebody_who_needs_the_replica() {
+        let searched = Arc::new(SearchedPosition::default());
+        let own = ReplicaWaker::new(searched.clone());
+        let other = ReplicaWaker::new(searched);
+        let linger = &mut Linger::new(own.clone());
+        assert_eq!(length(linger, false, || own.wake()).await, Duration::ZERO);
+        assert_eq!(length(linger, true, || other.wake_siblings(Position(2))).await, Duration::ZERO);
+        own.wake();
+        assert_eq!(length(linger, true, || other.wake()).await, MAX_LINGER);
+        assert_eq!(length(linger, true, || other.wake_siblings(Position(2))).await, MAX_LINGER);
+        assert_eq!(length(linger, false, || other.wake_siblings(Position(3))).await, MAX_LINGER);
+    }
+}

@@ -1,0 +1,118 @@
+//! What a replica does about damage to its files.
+//!
+//! Replicas of a shard seal and merge in their own ways, so no peer has the same file, and a damaged
+//! replica is replaced whole. Nor would one file be enough: commits find the versions that they end
+//! by reading segments, so what the replica has worked out since the damage is in doubt too.
+//!
+//! Meanwhile it takes no part in its group, writes nothing and gives nothing to a peer. Its files go
+//! only once a peer's have been verified, so the last copy of a shard is never thrown away.
+
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use snapdex_consensus::Events;
+use snapdex_disk::{DamagedFile, DiskMonitor};
+use snapdex_index::{IndexError, Replica};
+use snapdex_mvcc::{Position, ShardId};
+use snapdex_protocol::status::DiskState;
+use snapdex_schema::Mapping;
+use tokio::time::sleep;
+
+use super::driver::ReplicaDriver;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const MAX_PAUSE: Duration = Duration::from_secs(10);
+
+/// Opens a replica. A damaged one starts again from nothing, to be refilled by its peers; without
+/// any, it stays shut.
+pub fn open(
+    disk: &DiskMonitor,
+    dir: &Path,
+    shard: ShardId,
+    mapping: &Arc<Mapping>,
+    start: Position,
+    has_peers: bool,
+) -> Result<Option<Replica>> {
+    let open = || Replica::open(dir, shard, mapping.clone(), start);
+    match open() {
+        Err(damage @ IndexError::Damaged { .. }) => disk.note_damage(&damage.to_string()),
+        opened => return Ok(Some(opened?)),
+    }
+    Ok(has_peers.then(|| Replica::set_aside(dir).and_then(|()| open())).transpose()?)
+}
+
+impl ReplicaDriver {
+    /// Whether no damage is known. Ask before the replica reads its segments, and afterwards.
+    pub(super) fn is_intact(&mut self) -> bool {
+        if self.damage.is_none() && !self.replica.is_sound() {
+            let dir = self.dir.display();
+            self.damage = Some(format!("a segment in {dir} is damaged: it has been written to"));
+        }
+        self.damage.is_none()
+    }
+
+    /// Takes in why a job failed. Either way the replica starts no more.
+    pub(super) fn note_failure(&mut self, error: IndexError) {
+        match error.or_missing() {
+            damage @ IndexError::Damaged { .. } => self.damage = Some(damage.to_string()),
+            error => self.disk.fail(error.to_string()),
+        }
+    }
+
+    /// One round of the scrubber over the replica's checkpoint.
+    pub(super) fn scrub(&self) -> BoxFuture<'static, Vec<DamagedFile>> {
+        let disk = self.disk.clone();
+        let files = self.replica.checkpoint().files;
+        async move { disk.scrub(files).await }.boxed()
+    }
+
+    /// Takes in what the scrubber found. Files that were merged away meanwhile do not count.
+    pub(super) fn note_scrubbed(&mut self, found: Vec<DamagedFile>) {
+        let files = self.replica.checkpoint().files;
+        if let Some(damage) = found.into_iter().find(|damage| files.contains(&damage.path)) {
+            self.damage = Some(damage.description);
+        }
+    }
+
+    /// Replaces the replica with a peer's, however long it takes for one to be had.
+    pub(super) async fn repair(&mut self, events: &mut Events) -> Result<()> {
+        self.damage.iter().for_each(|damage| self.disk.note_damage(damage));
+        self.replica.state().segments().for_each(|segment| segment.condemn());
+        self.group.abstain(true);
+        self.publish();
+        while self.jobs.join_next().await.is_some() {}
+        let mut pause = FIRST_PAUSE;
+        while !self.try_copy_from_peer(pause, events).await? {
+            pause = MAX_PAUSE.min(2 * pause);
+        }
+        events.restart_after(self.replica.log_index());
+        self.damage = None;
+        self.follow_disk();
+        Ok(())
+    }
+
+    /// The group's events are dropped meanwhile, which refuses a peer that wants our files.
+    async fn try_copy_from_peer(&mut self, pause: Duration, events: &mut Events) -> Result<bool> {
+        let group = self.group.clone();
+        let peer = self.any_peer();
+        let peer = peer.filter(|_| self.disk.state() == DiskState::Healthy);
+        let mut fetching = pin!(async {
+            sleep(pause).await;
+            group.fetch(peer?).await.ok()
+        });
+        loop {
+            tokio::select! {
+                fetched = &mut fetching => match fetched {
+                    Some(fetched) => return self.install(&fetched.dir).await,
+                    None => return Ok(false),
+                },
+                event = events.next() => drop(event.context("its Raft group has stopped")?),
+            }
+        }
+    }
+}

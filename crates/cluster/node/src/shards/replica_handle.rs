@@ -1,0 +1,194 @@
+//! A replica, as the rest of the node sees it.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use snapdex_consensus::Group;
+use snapdex_index::{State, Unproven};
+use snapdex_mvcc::{Position, ShardId, Snapshot};
+use snapdex_protocol::latency::CommitStage;
+use snapdex_protocol::maintenance::CleanupProgress;
+use snapdex_protocol::status::ReplicaReport;
+use snapdex_protocol::to_node::{AppendReply, LogEntryId, NotLeader};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::driver::{CleanupPhase, PublishedState};
+use super::early_ack::{BatchHeader, EarlyAck};
+use super::feed::EmptyFeedRange;
+use super::linger::ReplicaWaker;
+use crate::group;
+
+/// A handle on an open replica.
+pub struct ReplicaHandle {
+    shard: ShardId,
+    group: Group,
+    published: watch::Receiver<PublishedState>,
+    empty_range: EmptyFeedRange,
+    waker: ReplicaWaker,
+    early_ack: watch::Sender<EarlyAck>,
+    /// The last position at which it kept a search waiting in vain.
+    missed: AtomicU64,
+    pub(super) cleanup_wanted: watch::Sender<Option<Position>>,
+}
+
+impl ReplicaHandle {
+    pub(super) fn new(
+        shard: ShardId,
+        group: Group,
+        published: watch::Receiver<PublishedState>,
+        empty_range: EmptyFeedRange,
+        waker: ReplicaWaker,
+    ) -> Self {
+        ReplicaHandle {
+            shard,
+            group,
+            published,
+            empty_range,
+            waker,
+            early_ack: watch::Sender::default(),
+            missed: AtomicU64::new(0),
+            cleanup_wanted: watch::Sender::default(),
+        }
+    }
+
+    /// Commits a batch to the shard's log, and says where its stream then stands.
+    pub fn append(
+        &self,
+        batch: Bytes,
+    ) -> impl Future<Output = Result<AppendReply, NotLeader>> + use<> {
+        let proposed = CommitStage::Replicate.time(group::propose(&self.group, batch.clone()));
+        let mut published = self.published.clone();
+        let early_ack = self.early_ack.clone();
+        let waker = self.waker.clone();
+        CommitStage::Append.time(async move {
+            let header = BatchHeader::of(&batch);
+            let logged @ LogEntryId { index, .. } = proposed.await?;
+            if let Some(header) = header {
+                let applied = {
+                    let now = published.borrow();
+                    (now.log_index, now.stream)
+                };
+                early_ack.send_modify(|early_ack| early_ack.add(index, header, applied));
+            }
+            let mut early_ack = early_ack.subscribe();
+            let is_applied = |now: &PublishedState| {
+                if now.log_index < index {
+                    waker.wake();
+                }
+                now.log_index >= index
+            };
+            loop {
+                if let Some(applied) = early_ack.borrow_and_update().reaching(index) {
+                    return Ok(AppendReply { applied, logged });
+                }
+                tokio::select! {
+                    applied = published.wait_for(is_applied) => {
+                        let applied = applied.map_err(|_| NotLeader::default())?.stream;
+                        return Ok(AppendReply { applied, logged });
+                    }
+                    Ok(()) = early_ack.changed() => {}
+                }
+            }
+        })
+    }
+
+    /// Takes the link's word that an entry is committed.
+    pub fn committed(&self, LogEntryId { index, term }: LogEntryId) {
+        self.group.hear_of_commit(term, index);
+    }
+
+    /// Waits for a state that proves itself caught up to `snapshot`.
+    pub async fn proven(&self, snapshot: &Snapshot, until: Instant) -> Result<State, Unproven> {
+        let state =
+            self.state(until, |state| state.proves(snapshot) != Err(Unproven::Behind)).await;
+        let verdict = state.proves(snapshot);
+        if verdict == Err(Unproven::Behind) {
+            self.missed.store(snapshot.position.max(snapshot.signature.since).0, Relaxed);
+        }
+        verdict.map(|()| self.waker.wake_siblings(snapshot.position)).map(|()| state)
+    }
+
+    /// The first state that `is_acceptable`, or the latest when the time is up.
+    async fn state(&self, until: Instant, is_acceptable: impl Fn(&State) -> bool) -> State {
+        let mut published = self.published.clone();
+        let mut empty_range = self.empty_range.clone();
+        loop {
+            let mut state = published.borrow_and_update().state.clone();
+            state.pass(empty_range.range());
+            if is_acceptable(&state) {
+                return state;
+            }
+            self.waker.wake();
+            tokio::select! {
+                Ok(()) = published.changed() => {}
+                () = empty_range.changed() => {}
+                () = sleep_until(until) => return state,
+            }
+        }
+    }
+
+    /// Whether it has made up for the last time that it was late. This only steers searches.
+    pub fn seems_current(&self) -> bool {
+        let missed = Position(self.missed.load(Relaxed));
+        missed == Position(0) || {
+            let mut state = self.published.borrow().state.clone();
+            state.pass(self.empty_range.clone().range());
+            state.is_ready() && state.position() >= missed
+        }
+    }
+
+    /// Has the replica remove all that it can, if it is given a position to wait for first, and
+    /// waits until it has or the time is up. One that is being built has nothing to remove yet.
+    pub async fn clean_up(&self, through: Option<Position>, until: Instant) -> CleanupProgress {
+        let mut published = self.published.clone();
+        if !published.borrow().state.is_ready() {
+            return CleanupProgress { done: true, removable_versions: 0 };
+        }
+        if through.is_some() {
+            self.cleanup_wanted.send_replace(through);
+        }
+        let cleaning = async {
+            let _ = self.cleanup_wanted.subscribe().wait_for(Option::is_none).await;
+            let _ = published.wait_for(|now| !now.is_cleaning).await;
+        };
+        let done = timeout_at(until, cleaning).await.is_ok();
+        // Under writes there may always be another job to wait for, so this is not insisted on.
+        drop(
+            timeout_at(until, published.wait_for(|now| now.cleanup_phase == CleanupPhase::None))
+                .await,
+        );
+        CleanupProgress {
+            done,
+            removable_versions: published.borrow().state.stats().removable_versions,
+        }
+    }
+
+    /// How the replica is, once it has reached `expected` or the time is up.
+    pub async fn report(&self, expected: Option<&Snapshot>, until: Instant) -> ReplicaReport {
+        let position = expected.map_or(Position(0), |snapshot| snapshot.position);
+        let state = self.state(until, |state| state.position() >= position).await;
+        let PublishedState { durable_position, stream, .. } = *self.published.borrow();
+        let stats = state.stats();
+        let proof = expected.map(|snapshot| state.proves(snapshot));
+        ReplicaReport {
+            shard: self.shard,
+            group: self.group.report().await,
+            ready: stats.ready && state.is_sound(),
+            failed: state.failure().is_some() || matches!(proof, Some(Err(Unproven::Failed(_)))),
+            position: stats.position,
+            durable_position,
+            stream,
+            live_versions: stats.live_versions,
+            dead_versions: stats.dead_versions,
+            pinned_versions: stats.pinned_versions,
+            removable_versions: stats.removable_versions,
+            unresolved_versions: stats.unresolved_versions,
+            side_records: stats.side_records,
+            orphaned_side_records: stats.orphaned_side_records,
+            horizon: stats.horizon,
+            segments: stats.segments,
+            disk_bytes: stats.disk_bytes,
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! How much of a node's memory its replicas' tails may take.
+//!
+//! A tail takes eight times the bytes of a segment, and on the heap. With a fixed size for each, a
+//! node that is sent rows for dozens of replicas at once would fill gigabytes. So they share one sum.
+
+use std::sync::Arc;
+
+use snapdex_index::Limits;
+
+/// What all the tails may take before they are due to be sealed.
+const NODE_BYTES: usize = 256 << 20;
+
+/// Smaller tails would make too many small segments.
+const MIN_BYTES: usize = 4 << 20;
+
+/// A share in the sum. The node keeps one that takes nothing, and each replica has a clone.
+#[derive(Clone, Default)]
+pub struct TailBudget(Arc<()>);
+
+impl TailBudget {
+    /// The size at which a replica should now seal its tail.
+    pub fn bytes(&self) -> usize {
+        let replicas = Arc::strong_count(&self.0) - 1;
+        (NODE_BYTES / replicas.max(1)).clamp(MIN_BYTES, Limits::default().tail_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_share_shrinks_while_there_are_many_replicas() {
+        let node = TailBudget::default();
+        let mut replicas = vec![node.clone(); 32];
+        assert_eq!(replicas[0].bytes(), NODE_BYTES / 32);
+        replicas.truncate(1);
+        assert_eq!(replicas[0].bytes(), Limits::default().tail_bytes);
+    }
+}

@@ -1,0 +1,31 @@
+//! Small files that are replaced whole.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+/// Replaces the file at `path`, so that after a crash it is whole, and either old or new.
+pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let new = path.with_added_extension("new");
+    let mut file = File::create(&new)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(&new, path)?;
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// Like [`write_atomically`], with a CRC-32 of `bytes` at the end.
+pub fn write_checksummed(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    write_atomically(path, &[bytes, &crc32fast::hash(bytes).to_le_bytes()].concat())
+}
+
+/// Reads what [`write_checksummed`] wrote. A damaged file is [`io::ErrorKind::InvalidData`].
+pub fn read_checksummed(path: &Path) -> io::Result<Vec<u8>> {
+    match fs::read(path)?.split_last_chunk() {
+        Some((bytes, sum)) if crc32fast::hash(bytes) == u32::from_le_bytes(*sum) => {
+            Ok(bytes.into())
+        }
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong")),
+    }
+}

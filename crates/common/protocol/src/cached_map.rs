@@ -1,0 +1,84 @@
+//! A process's copy of the cluster's map, which only ever moves forward.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::map::{ClusterMap, MapVersion};
+use crate::to_node::{LONG_POLL, WatchMap};
+use crate::{Member, MemberId, Network};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// With no map, this many nodes are asked. Each will send all of it, and the first is its maker.
+const FIRST_SOURCES: usize = 5;
+
+/// The latest map that this process has seen. Clones share it.
+#[derive(Clone, Default)]
+pub struct CachedMap(watch::Sender<Arc<ClusterMap>>);
+
+impl CachedMap {
+    /// The map as it is now.
+    pub fn get(&self) -> Arc<ClusterMap> {
+        self.0.borrow().clone()
+    }
+
+    /// A way to wait for changes.
+    pub fn subscribe(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.0.subscribe()
+    }
+
+    /// Takes `map`, unless the copy is later already.
+    pub fn offer(&self, map: Arc<ClusterMap>) {
+        self.0.send_if_modified(|held| {
+            let is_later = map.full_version() > held.full_version();
+            if is_later {
+                *held = map;
+            }
+            is_later
+        });
+    }
+
+    /// Keeps up with whichever of the map's keepers knows most. It never ends.
+    ///
+    /// All the keepers that an old copy names may have gone, so each other node has a turn as well.
+    pub async fn follow(&self, network: &Network) {
+        for turn in 0_usize.. {
+            let held = self.get();
+            let nodes = network.nodes();
+            let mut sources: Vec<_> = match held.is_placeholder() {
+                true => {
+                    let mut ids = nodes.iter().map(Member::id);
+                    let first = ids.next();
+                    let up = ids.filter(|&node| !network.is_down(node));
+                    first.into_iter().chain(up).take(FIRST_SOURCES).collect()
+                }
+                false => held.map_voters.clone(),
+            };
+            let other = turn.checked_rem(nodes.len()).map(|at| nodes[at].id());
+            sources.extend(other.filter(|other| !sources.contains(other)));
+
+            let ask = |node| later_map(network, node, held.full_version());
+            let asking = async {
+                let mut calls: FuturesUnordered<_> = sources.into_iter().map(ask).collect();
+                let Some(map) = calls.next().await else { return pending().await };
+                self.offer(map);
+            };
+            let _ = timeout(LONG_POLL, asking).await;
+        }
+    }
+}
+
+/// Asks `node` until it has a map that is later than `after`.
+async fn later_map(network: &Network, node: MemberId, after: MapVersion) -> Arc<ClusterMap> {
+    loop {
+        match network.call(node, &WatchMap { after }).await {
+            Ok(Some(map)) => return map,
+            Ok(None) | Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}

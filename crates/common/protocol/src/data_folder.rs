@@ -1,0 +1,213 @@
+//! A member's folder on disk.
+//!
+//! Before a process touches anything in it, the folder must be empty, or say that it belongs to
+//! this member of this cluster in this format. It is then locked for as long as the process lives.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cluster, read_checksummed, write_atomically, write_checksummed};
+
+/// The version of the folder's layout.
+const FORMAT: u32 = 6;
+const IDENTITY: &str = "identity.json";
+/// The same with a checksum. No peer can say whose a folder is, so each file mends the other.
+const SPARE_IDENTITY: &str = "identity.spare";
+
+/// A folder that this process holds.
+#[derive(Debug)]
+pub struct DataFolder {
+    path: PathBuf,
+    _lock: File,
+}
+
+/// Why a folder cannot be used. It has not been changed.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use the folder {}: {reason}", path.display())]
+pub struct FolderError {
+    path: PathBuf,
+    reason: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FolderIdentity {
+    format: u32,
+    cluster: String,
+    member: String,
+    /// For a store, all of them: its majorities are counted among these, so they must not change.
+    stores: Vec<String>,
+}
+
+impl DataFolder {
+    /// Takes `path` for the member called `name`, making it if need be, and writes `pid` in it.
+    pub fn claim(path: &Path, cluster: &Cluster, name: &str) -> Result<DataFolder, FolderError> {
+        claim(path, &FolderIdentity::new(cluster, name))
+            .map_err(|error| FolderError { path: path.into(), reason: error.to_string() })
+    }
+
+    /// Where the folder is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+fn claim(path: &Path, identity: &FolderIdentity) -> io::Result<DataFolder> {
+    fs::create_dir_all(path)?;
+    let lock = File::open(path)?;
+    lock.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => {
+            io::Error::other("another process is using it; stop that one, or give another --dir")
+        }
+        TryLockError::Error(error) => error,
+    })?;
+    match read_checksummed(&path.join(SPARE_IDENTITY)).or_else(|_| fs::read(path.join(IDENTITY))) {
+        Ok(found) => {
+            identity.check(&found).map_err(io::Error::other)?;
+            repair_identity(path, &found);
+        }
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            expect_empty(path)?;
+            let text = serde_json::to_vec_pretty(identity)?;
+            // The spare goes first: left alone by a crash, it can tell whether it is sound.
+            write_checksummed(&path.join(SPARE_IDENTITY), &text)?;
+            write_atomically(&path.join(IDENTITY), &text)?;
+            File::open(path.join(".."))?.sync_all()?;
+        }
+        Err(error) => return Err(error),
+    }
+    let file = path.join("pid");
+    let pid = format!("{}\n", std::process::id());
+    // On a full disk the old file's block may be the only one to be had. Without even that, the
+    // process should still come up, and say what is wrong.
+    let _ = write_atomically(&file, pid.as_bytes()).or_else(|_| fs::write(&file, &pid));
+    Ok(DataFolder { path: path.into(), _lock: lock })
+}
+
+/// One sound file is enough to go on with, so a failure here can wait for the next start.
+fn repair_identity(path: &Path, text: &[u8]) {
+    let plain = path.join(IDENTITY);
+    let spare = path.join(SPARE_IDENTITY);
+    if fs::read(&plain).ok().as_deref() != Some(text) {
+        tracing::warn!("{} is damaged, and is written again from its spare", plain.display());
+        let _ = write_atomically(&plain, text);
+    }
+    if read_checksummed(&spare).is_err() {
+        let _ = write_checksummed(&spare, text);
+    }
+}
+
+fn expect_empty(path: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(path)? {
+        let name = entry?.file_name();
+        let harmless = [SPARE_IDENTITY, "identity.spare.new", "pid", "lost+found"];
+        if !harmless.iter().any(|harmless| name == *harmless) {
+            return Err(io::Error::other(format!(
+                "it holds {} but no {IDENTITY}, so it is not Snapdex's; give an empty folder",
+                name.display()
+            )));
+        }
+    }
+    Ok(())
+}
+
+impl FolderIdentity {
+    fn new(cluster: &Cluster, member: &str) -> Self {
+        let mut stores: Vec<String> = cluster.stores.iter().map(|m| m.name.clone()).collect();
+        stores.sort();
+        FolderIdentity {
+            format: FORMAT,
+            cluster: cluster.name.clone(),
+            member: member.into(),
+            stores: if stores.iter().any(|store| store == member) { stores } else { Vec::new() },
+        }
+    }
+
+    fn check(&self, found: &[u8]) -> Result<(), String> {
+        #[derive(Deserialize)]
+        struct FormatHeader {
+            format: u32,
+        }
+        let damaged = |error| {
+            format!("{IDENTITY} is damaged ({error}); empty the folder to refill it from its peers")
+        };
+        let FormatHeader { format } = serde_json::from_slice(found).map_err(damaged)?;
+        if format != FORMAT {
+            return Err(format!(
+                "it has format version {format}, and this release reads {FORMAT}; \
+                 run the release that wrote it"
+            ));
+        }
+        let found: FolderIdentity = serde_json::from_slice(found).map_err(damaged)?;
+        if (&found.cluster, &found.member) != (&self.cluster, &self.member) {
+            return Err(format!(
+                "it belongs to {} of cluster {}, not to {} of cluster {}; check --dir",
+                found.member, found.cluster, self.member, self.cluster
+            ));
+        }
+        if found.stores != self.stores {
+            return Err(format!(
+                "its cluster was made with the stores {}; \
+                 their addresses may change, but the stores may not",
+                found.stores.join(", ")
+            ));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Member;
+
+    fn cluster(name: &str, stores: &[&str]) -> Cluster {
+        let member = |name: &&str| Member { name: name.to_string(), address: String::new() };
+        Cluster { name: name.into(), nodes: vec![], stores: stores.iter().map(member).collect() }
+    }
+
+    fn refusal(path: &Path, cluster: &Cluster, name: &str) -> String {
+        DataFolder::claim(path, cluster, name).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn a_folder_serves_one_member_of_one_cluster() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path();
+        let ours = cluster("shop", &["a", "b"]);
+        let held = DataFolder::claim(path, &ours, "a").unwrap();
+        assert!(refusal(path, &ours, "a").contains("another process"));
+        drop(held);
+
+        assert!(refusal(path, &ours, "b").contains("belongs to a"));
+        assert!(refusal(path, &cluster("bank", &["a", "b"]), "a").contains("cluster shop"));
+        assert!(refusal(path, &cluster("shop", &["a"]), "a").contains("stores may not"));
+        DataFolder::claim(path, &cluster("shop", &["b", "a"]), "a").unwrap();
+    }
+
+    #[test]
+    fn a_first_start_that_was_cut_short_and_then_damaged_is_begun_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path();
+        let ours = cluster("shop", &["a"]);
+        fs::create_dir(path.join("identity.spare.new")).unwrap();
+        assert!(DataFolder::claim(path, &ours, "a").is_err() && !path.join(IDENTITY).exists());
+        fs::remove_dir(path.join("identity.spare.new")).unwrap();
+        fs::write(path.join(SPARE_IDENTITY), "damaged").unwrap();
+        DataFolder::claim(path, &ours, "a").unwrap();
+    }
+
+    #[test]
+    fn a_foreign_folder_is_left_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path();
+        let ours = cluster("shop", &["a"]);
+        fs::write(path.join("thesis.tex"), "").unwrap();
+        assert!(refusal(path, &ours, "a").contains("not Snapdex's"));
+        fs::write(path.join(IDENTITY), r#"{"format": 99}"#).unwrap();
+        assert!(refusal(path, &ours, "a").contains("format version 99"));
+        assert_eq!(fs::read_dir(path).unwrap().count(), 2);
+    }
+}

@@ -1,0 +1,174 @@
+//! How a process comes to know the nodes, when they join, leave and change their addresses.
+//!
+//! The roster is in the map, so every process follows the map and keeps its copy on disk. That is
+//! not enough: the map's own group cannot elect a leader among members that cannot find each other,
+//! and an emptied process has no copy to start from. So each node also announces itself to all that
+//! it knows, again and again, and any process will introduce the rest to whoever asks.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use crate::map::{ClusterMap, NodeInfo};
+use crate::{CachedMap, Cluster, Member, MemberId, Message, Network, Router, requests, state_file};
+
+const FILE: &str = "known-map";
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Announcements are this far apart, and further in a large cluster.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+const INTERVAL_PER_PEER: Duration = Duration::from_millis(25);
+
+/// Asks any member what it knows of the cluster.
+#[derive(Serialize, Deserialize)]
+pub struct DescribeCluster;
+
+requests! {
+    DescribeCluster = 30 => ClusterDescription;
+}
+
+/// What a member knows of the cluster.
+#[derive(Serialize, Deserialize)]
+pub struct ClusterDescription {
+    /// The stores, and the nodes as far as it knows them.
+    pub cluster: Cluster,
+    /// If it is a node that has never seen a map, itself.
+    pub newcomer: Option<NodeInfo>,
+    /// If it has a map, the nodes that have been taken off the roster.
+    pub removed: Option<Vec<MemberId>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct AddressAnnouncement {
+    member: Member,
+    has_moved: bool,
+}
+
+impl Message for AddressAnnouncement {
+    const METHOD: u16 = 31;
+}
+
+/// What this process knows of the cluster. Clones share it.
+#[derive(Clone)]
+pub struct NodeDiscovery {
+    /// Its peers.
+    pub network: Network,
+    /// The latest map that it has seen.
+    pub map: CachedMap,
+    /// The latest that it will still have after a restart. Replicas are opened and deleted by this
+    /// one, so that none is ever deleted on the word of a map from before it was made.
+    pub saved: CachedMap,
+    path: PathBuf,
+}
+
+impl NodeDiscovery {
+    /// Starts from the copy of the map in `dir`, if it has a sound one.
+    pub fn open(dir: &Path, network: Network) -> NodeDiscovery {
+        let (map, saved) = Default::default();
+        let discovery = NodeDiscovery { network, map, saved, path: dir.join(FILE) };
+        let known = Arc::new(NodeDiscovery::known_map(dir));
+        discovery.update_peers(&ClusterMap::default(), &known);
+        discovery.map.offer(known.clone());
+        discovery.saved.offer(known);
+        discovery
+    }
+
+    /// The copy of the map in `dir`, or an empty map.
+    pub fn known_map(dir: &Path) -> ClusterMap {
+        let read = state_file::read(&dir.join(FILE)).inspect_err(|error| tracing::warn!("{error}"));
+        read.ok().flatten().unwrap_or_default()
+    }
+
+    /// Adds the answers to peers. A node says what it is, for as long as it has no map.
+    pub fn routes(&self, router: Router, node: Option<NodeInfo>) -> Router {
+        let discovery = self.clone();
+        let network = self.network.clone();
+        router
+            .request(move |DescribeCluster| {
+                std::future::ready(discovery.describe_cluster(node.as_ref()))
+            })
+            .message(move |AddressAnnouncement { member, has_moved }| {
+                learn(&network, &member, has_moved)
+            })
+    }
+
+    /// Follows the map, and keeps the network and the saved copy in step with it. It never ends.
+    pub async fn run(self) {
+        tokio::join!(self.map.follow(&self.network), self.keep_peers_updated(), self.keep_saving());
+    }
+
+    /// Tells every peer where this node is. It never ends.
+    pub async fn announce(&self, member: &Member) {
+        loop {
+            let map = self.map.get();
+            let has_moved = map.moved.contains(&member.id())
+                || map.roster.get(&member.id()).is_some_and(|known| known.info.member != *member);
+            let announcement = AddressAnnouncement { member: member.clone(), has_moved };
+            let cluster = self.cluster();
+            for peer in cluster.members().filter_map(|peer| self.network.peer(peer.id())) {
+                peer.send(&announcement);
+            }
+            sleep(ANNOUNCEMENT_INTERVAL + INTERVAL_PER_PEER * cluster.nodes.len() as u32).await;
+        }
+    }
+
+    /// The stores, and the roster; or without a map, every node that has been heard of.
+    pub fn cluster(&self) -> Cluster {
+        let roster = self.map.get().nodes();
+        let nodes = if roster.is_empty() { self.network.nodes() } else { roster };
+        Cluster { nodes, ..self.network.cluster().clone() }
+    }
+
+    fn describe_cluster(&self, node: Option<&NodeInfo>) -> ClusterDescription {
+        let map = self.map.get();
+        let newcomer = node.filter(|_| map.is_placeholder()).cloned();
+        let removed = map.moved.iter().copied().filter(|node| !map.roster.contains_key(node));
+        let removed = (!map.is_placeholder()).then(|| removed.collect());
+        ClusterDescription { cluster: self.cluster(), newcomer, removed }
+    }
+
+    async fn keep_peers_updated(&self) {
+        let mut maps = self.map.subscribe();
+        let mut last = self.saved.get();
+        loop {
+            let map = maps.borrow_and_update().clone();
+            self.update_peers(&last, &map);
+            last = map;
+            let _ = maps.changed().await;
+        }
+    }
+
+    fn update_peers(&self, last: &ClusterMap, map: &ClusterMap) {
+        let removed = last.roster.keys().filter(|node| !map.roster.contains_key(node));
+        removed.for_each(|&node| self.network.forget(node));
+        for (node, entry) in &map.roster {
+            learn(&self.network, &entry.info.member, map.moved.contains(node));
+        }
+    }
+
+    async fn keep_saving(&self) {
+        let mut maps = self.map.subscribe();
+        loop {
+            let saved = self.saved.get().full_version();
+            let Ok(map) =
+                maps.wait_for(|map| map.full_version() > saved).await.map(|map| map.clone())
+            else {
+                return;
+            };
+            match block_in_place(|| state_file::write(&self.path, &*map)) {
+                Ok(()) => self.saved.offer(map),
+                Err(error) => {
+                    tracing::warn!("{error}");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+}
+
+fn learn(network: &Network, member: &Member, has_moved: bool) {
+    if has_moved { network.learn(member) } else { network.learn_unless_told(member) }
+}

@@ -1,0 +1,95 @@
+//! Reaching the leader of a Raft group, whoever that has become.
+//!
+//! A leader that is paused or cut off refuses nothing: it is only silent, as a slow one is. To give
+//! up on it early would repeat work when it is slow, and to give up late would outlast the election.
+//! So its call is left open, and meanwhile the other members are asked in turn. They refuse at once
+//! until one of them leads, and the first real answer wins.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::to_node::NotLeader;
+use crate::{MemberId, Network, Request};
+
+/// A member that is connected, and has not answered in this time, may be asked again.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// While a call is open, another member is asked this many times in each spell of patience.
+const CALLS_PER_HEDGE_DELAY: u32 = 4;
+
+/// A search for a leader.
+pub struct LeaderLookup<'a> {
+    /// The group. It must not be empty.
+    pub members: &'a [MemberId],
+    /// Who is asked first.
+    pub guess: MemberId,
+    /// How long the guess is given before the others are asked as well.
+    pub hedge_after: Duration,
+}
+
+impl LeaderLookup<'_> {
+    /// Sends `request`, which must be safe to repeat, until `classify` takes a reply for a leader's,
+    /// however long that takes. Returns who answered, and what.
+    pub async fn call<R: Request, T>(
+        &self,
+        network: &Network,
+        request: &R,
+        classify: impl Fn(R::Reply) -> Result<T, NotLeader>,
+    ) -> (MemberId, T) {
+        let ask = |member| async move {
+            let reply = timeout(ATTEMPT_TIMEOUT, network.call(member, request)).await;
+            (member, reply.ok().and_then(Result::ok))
+        };
+        let hedge_after = self.hedge_after + time_to_send(request);
+        let mut open = Vec::new();
+        let mut calls = FuturesUnordered::new();
+        let mut next = Some(self.guess);
+        let mut last = self.guess;
+        let mut rejections = 0;
+        loop {
+            if let Some(member) = next {
+                calls.push(ask(member));
+                open.push(member);
+                last = member;
+            }
+            let mut hint = None;
+            let mut until = Instant::now() + hedge_after;
+            while let Ok(Some((member, reply))) = timeout_at(until, calls.next()).await {
+                match reply.map_or(Err(NotLeader::default()), &classify) {
+                    Ok(answer) => return (member, answer),
+                    Err(rejection) => hint = rejection.hint,
+                }
+                open.retain(|&other| other != member);
+                rejections += 1;
+                until = until.min(Instant::now() + hedge_after / CALLS_PER_HEDGE_DELAY);
+            }
+            if open.is_empty() && rejections > 1 {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            next = self.choose(hint, last, &open, |member| network.is_down(member));
+        }
+    }
+
+    /// The hint, or else the member after `last`, passing over those that are down if it can.
+    fn choose(
+        &self,
+        hint: Option<MemberId>,
+        last: MemberId,
+        open: &[MemberId],
+        is_down: impl Fn(MemberId) -> bool,
+    ) -> Option<MemberId> {
+        let after = self.members.iter().position(|&member| member == last).map_or(0, |at| at + 1);
+        let following = self.members.iter().cycle().skip(after).take(self.members.len()).copied();
+        let free = hint.into_iter().chain(following).filter(|member| !open.contains(member));
+        free.min_by_key(|&member| is_down(member))
+    }
+}
+
+/// A large request is given longer, as if it went at a megabyte a second, so that copies of it do
+/// not choke a network that is slow already.
+fn time_to_send(request: &impl Request) -> Duration {
+    Duration::from_micros(postcard::experimental::serialized_size(request).unwrap_or(0) as u64)
+}

@@ -1,0 +1,43 @@
+//! What is asked of every process, node or store alike, on an operator's behalf.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::Position;
+
+use crate::requests;
+use crate::status::DiskReport;
+
+/// How long a process works on a [`CleanUp`] before it says how far it has got.
+pub const CLEANUP_ROUND: Duration = Duration::from_secs(5);
+
+requests! {
+    CleanUp = 60 => CleanupProgress;
+    VouchForSurvivors = 61 => ();
+    CheckDisk = 62 => DiskReport;
+}
+
+/// Removes all that can be removed, whether or not cleanup is on and however little it gains.
+#[derive(Serialize, Deserialize)]
+pub struct CleanUp {
+    /// The horizon to go by is in the feed at or before this position. `None` asks for nothing
+    /// new, and only waits for what was asked before.
+    pub through: Option<Position>,
+}
+
+/// How far a [`CleanUp`] has got. One that is not done goes on by itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CleanupProgress {
+    /// Whether the work is over.
+    pub done: bool,
+    /// What it has yet to remove.
+    pub removable_versions: u64,
+}
+
+/// An operator's word that the members which still answer have lost nothing.
+#[derive(Serialize, Deserialize)]
+pub struct VouchForSurvivors;
+
+/// Asks how a process's disk is. It is answered even by one that could not start because of it.
+#[derive(Serialize, Deserialize)]
+pub struct CheckDisk;

@@ -1,0 +1,55 @@
+//! What the database gives a node to search with: a snapshot, and the indexes that it may ask.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Generation, Position, Snapshot};
+use snapdex_schema::{ErrorKind, Result};
+
+/// Leave to search at a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchSnapshot {
+    /// The snapshot.
+    pub snapshot: Snapshot,
+    /// The indexes that exist now.
+    pub indexes: Arc<Vec<CatalogueEntry>>,
+    /// For a pin, the index that it names.
+    pub pinned_index: Option<String>,
+}
+
+/// An index, as the database knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogueEntry {
+    /// Its name.
+    pub name: String,
+    /// The generation that serves it.
+    pub generation: Generation,
+    /// Snapshots before this position do not have it.
+    pub since: Position,
+    /// A later snapshot to search this index at, because it shows the same rows as the grant's. A
+    /// transaction's token needs one for an index that the transaction built after its snapshot.
+    pub instead: Option<Box<Snapshot>>,
+}
+
+impl SearchSnapshot {
+    /// The snapshot at which to search one of its generations.
+    pub fn into_snapshot(self, generation: Generation) -> Snapshot {
+        let entry = self.indexes.iter().find(|entry| entry.generation == generation);
+        match entry.and_then(|entry| entry.instead.clone()) {
+            Some(later) => {
+                Snapshot { position: later.position, running: later.running, ..self.snapshot }
+            }
+            None => self.snapshot,
+        }
+    }
+
+    /// The generation that serves the index `name` at this snapshot.
+    pub fn generation(&self, name: &str) -> Result<Generation> {
+        match self.indexes.iter().find(|entry| entry.name == name) {
+            Some(entry) if entry.since <= self.snapshot.position => Ok(entry.generation),
+            Some(_) => Err(ErrorKind::NoIndex
+                .because(format!("index [{name}] was created after this snapshot was taken"))),
+            None => Err(ErrorKind::NoIndex.because(format!("no such index [{name}]"))),
+        }
+    }
+}
